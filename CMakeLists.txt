@@ -1,0 +1,51 @@
+cmake_minimum_required(VERSION 3.25)
+
+# g++ 12 destroys temporaries inside co_await expressions twice, so the compiler is clang.
+set(CMAKE_CXX_COMPILER clang++-19 CACHE STRING "C++ compiler")
+set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
+project(fencevol VERSION 0.1.0 LANGUAGES CXX)
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+  message(FATAL_ERROR "fencevol requires clang; CMAKE_CXX_COMPILER is ${CMAKE_CXX_COMPILER}")
+endif()
+
+set(FENCEVOL_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    -Wno-missing-designated-field-initializers -g1 -gdwarf-4
+                    -fno-omit-frame-pointer)
+add_link_options(-fuse-ld=mold)
+if(FENCEVOL_SANITIZERS)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -DNDEBUG -D_GLIBCXX_ASSERTIONS")
+  add_compile_options(-fsanitize=${FENCEVOL_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${FENCEVOL_SANITIZERS})
+else()
+  set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+# A module depends only on modules above it.
+add_module(base fmt::fmt spdlog::spdlog tl::expected absl::any_invocable absl::btree Boost::headers
+           PkgConfig::isal tomlplusplus::tomlplusplus)
+add_module(runtime fencevol_base PkgConfig::uring OpenSSL::SSL Threads::Threads)
+add_module(protocol fencevol_runtime)
+add_module(membership fencevol_protocol)
+add_module(store fencevol_protocol)
+add_module(replication fencevol_store fencevol_membership)
+add_module(lock fencevol_protocol)
+add_module(volume fencevol_lock fencevol_membership)
+add_module(transaction fencevol_volume)
+add_module(shard fencevol_transaction fencevol_replication)
+add_module(disk fencevol_transaction)
+add_module(nbd fencevol_disk)
+add_module(node fencevol_nbd fencevol_shard)
+
+add_subdirectory(src/cli)
+add_subdirectory(bench)
+add_subdirectory(tests)

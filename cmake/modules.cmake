@@ -1,0 +1,18 @@
+# Defines the library `target` from the sources in `directory`; ARGN lists its dependencies.
+function(add_directory_library target directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  if(sources)
+    add_library(${target} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(${target} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(${target} ${scope} ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(${target} ${scope} ${ARGN})
+endfunction()
+
+# Defines fencevol_<name> from src/<name>; ARGN lists its dependencies.
+function(add_module name)
+  add_directory_library(fencevol_${name} ${PROJECT_SOURCE_DIR}/src/${name} ${ARGN})
+endfunction()

@@ -1,0 +1,24 @@
+// Byte containers and size constants.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace fencevol {
+
+using Bytes = std::vector<uint8_t>;
+using ByteView = std::span<const uint8_t>;
+using MutableByteView = std::span<uint8_t>;
+
+inline constexpr uint64_t kibibyte = 1024;
+inline constexpr uint64_t mebibyte = 1024 * kibibyte;
+inline constexpr uint64_t gibibyte = 1024 * mebibyte;
+inline constexpr uint64_t tebibyte = 1024 * gibibyte;
+
+constexpr uint64_t divide_round_up(uint64_t value, uint64_t divisor) {
+  return (value + divisor - 1) / divisor;
+}
+
+}  // namespace fencevol

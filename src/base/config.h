@@ -1,0 +1,63 @@
+// The parsed cluster configuration. docs/configuration.md describes each key.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/identifiers.h"
+#include "base/time.h"
+
+namespace fencevol {
+
+struct HostSettings {
+  uint64_t cache_size = 4 * gibibyte;
+  uint64_t dirty_limit = 2 * gibibyte;  // Half of cache_size unless it is set.
+  Duration dirty_timeout = 5s;
+  // Uncommitted bytes that one flush, or the background write-back, may have sent to one shard.
+  uint64_t writeback_window = 1 * mebibyte;
+  uint64_t max_locks = 262144;
+  // Upper bound of the adaptive time for which a contended lock is kept after its grant.
+  Duration max_hold_time = 1ms;
+};
+
+struct TargetSettings {
+  uint64_t store_size = 12 * gibibyte;
+  bool direct_mode = true;
+};
+
+// The tunable values of one node: the cluster-wide values with the node's own overrides applied.
+struct Settings {
+  Duration heartbeat_interval = 100ms;
+  Duration lease_timeout = 1s;
+  Duration fence_timeout = 1500ms;
+  Duration idle_fence_timeout = 15s;
+  Duration target_timeout = 700ms;
+  HostSettings host;
+  TargetSettings target;
+};
+
+struct NodeConfig {
+  std::string name;
+  std::string address;  // HOST:PORT
+  std::string data_directory;
+  // On memory-backed storage, outside data_directory: survives the process but not the machine.
+  std::string runtime_directory;
+  std::string store_path;  // Targets only: a file or a block device.
+  std::string nbd_socket;  // Hosts only.
+  Settings settings;
+};
+
+struct ClusterConfig {
+  ClusterId cluster_id{};
+  std::string key_file;
+  // The following three values are read by `format` only; afterwards the stored values apply.
+  uint64_t volume_size = 8 * tebibyte;
+  uint32_t data_shard_count = 4;
+  uint32_t shard_group_count = 2;  // Threads on each target.
+  std::vector<NodeConfig> monitors;
+  std::vector<NodeConfig> targets;
+  std::vector<NodeConfig> hosts;
+};
+
+}  // namespace fencevol

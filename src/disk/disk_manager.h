@@ -1,0 +1,102 @@
+// The thin disks of the volume, as one host sees them during one host epoch.
+//
+// Callbacks may run inside the call that they were passed to, only while the lease is held (I1),
+// and never after Volume::close(). When the epoch ends: close the volume, destroy every DiskHandle,
+// destroy the manager, destroy the volume.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "volume/volume.h"
+
+namespace fencevol {
+
+struct DiskInfo {
+  uint64_t id = 0;  // Never reused.
+  std::string name;
+  uint64_t size = 0;
+};
+
+struct AllocationRun {
+  uint64_t length = 0;
+  bool is_allocated = false;  // An unallocated run reads as zeros.
+};
+
+// One client connection's use of a disk. The caller has checked that every range is nonempty and
+// within the disk; ranges have any alignment. Buffers stay valid until the callback.
+class DiskHandle {
+ public:
+  // Requires that close() has completed, or that the volume is closed.
+  virtual ~DiskHandle() = default;
+
+  virtual const DiskInfo& get_info() const = 0;
+
+  virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
+  virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
+  // Makes the range read as zeros. If `deallocate` is set, extents that it covers are freed;
+  // otherwise they are allocated.
+  virtual void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) = 0;
+  // Commits every completed write of every handle of this disk on this host, and their mapping.
+  virtual void flush(Callback<Status> done) = 0;
+  // Returns consecutive runs from `offset` that cover at least 1 and at most `length` bytes.
+  virtual void get_allocation(uint64_t offset, uint64_t length,
+                              Callback<Result<std::vector<AllocationRun>>> done) = 0;
+  // The operation's bytes lie within one block. It is committed, with its mapping, at completion.
+  virtual void execute_atomic(uint64_t offset, AtomicOperation operation,
+                              Callback<Result<uint64_t>> done) = 0;
+
+  // Waits for the handle's operations, flushes, and gives up the host's open lock if this was the
+  // disk's last handle. `done` may destroy the handle. No operation may follow.
+  virtual void close(Callback<> done) = 0;
+};
+
+// Counts the opens of a disk by all hosts (I6).
+struct OpenHistory {
+  uint64_t open_count = 0;
+  // The value of open_count after the last open by a host other than this one; 0 if none.
+  uint64_t last_foreign_open = 0;
+};
+
+struct DiskCheckReport {
+  uint64_t disk_count = 0;
+  uint64_t mapped_extent_count = 0;
+  uint64_t reserved_extent_count = 0;
+  std::vector<std::string> problems;
+};
+
+class DiskManager {
+ public:
+  virtual ~DiskManager() = default;
+
+  // Creates all of the disks, durably, or none if a name is invalid, repeated or taken.
+  virtual void create_disks(std::vector<std::string> names, uint64_t size,
+                            Callback<Status> done) = 0;
+  // Fails with ErrorCode::busy if a host has the disk open. Frees its extents and store space.
+  virtual void delete_disk(std::string name, Callback<Status> done) = 0;
+  // Shrinking fails with ErrorCode::busy if a host has the disk open.
+  virtual void resize_disk(std::string name, uint64_t size, Callback<Status> done) = 0;
+  virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
+  virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
+
+  // Completes once every other host that has the disk open has answered a probe or been fenced, and
+  // this host's handles whose client has disconnected are closed (I7). `is_client_closed` is asked
+  // at every such probe; once it returns true, the caller must go on to close() the handle.
+  virtual void open_disk(std::string name, Function<bool()> is_client_closed,
+                         Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
+  virtual void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) = 0;
+
+  // Verifies the catalog, maps, bitmap and reservations against one another.
+  virtual void check_metadata(Callback<Result<DiskCheckReport>> done) = 0;
+  virtual uint64_t get_journal_transaction_count() const = 0;
+
+  // For a clean leave, after every handle is closed: returns the reservations and commits all
+  // metadata in place. The manager writes nothing afterwards.
+  virtual void shut_down(Callback<> done) = 0;
+};
+
+// The manager is usable at once; requests wait until it has set up its journal.
+std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume);
+
+}  // namespace fencevol

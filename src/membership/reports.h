@@ -1,0 +1,98 @@
+// What hosts and targets tell the monitors in every heartbeat. Reports are level-triggered: a node
+// repeats a request until a view grants it or makes it obsolete.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "membership/view.h"
+
+namespace fencevol {
+
+enum class ShardChangeKind : uint8_t {
+  // From a restarted primary whose log equals that of every in-sync peer, or which is the only
+  // in-sync target and has proof that its disk is current: a new epoch for this incarnation.
+  restart_primary,
+  // From a restarted, only in-sync target without such proof (I16). The monitors first start a new
+  // epoch with no primary_incarnation. They name this incarnation once every active host reports
+  // that epoch, and no position known to a host or to them exceeds ShardReport::last_position.
+  restart_unproven_primary,
+  // From an in-sync target whose disk is proven current and which cannot continue with `peer`
+  // (I12): `peer` leaves in_sync, and the requester is, or in a new epoch becomes, the primary.
+  // If `peer` is not in sync, only the revision changes, which settles an add_peer request (I15).
+  exclude_peer,
+  // From the primary, which already waits for the acknowledgements of `peer` (I15).
+  add_peer,
+  // From a primary that has stopped serving, with everything committed: `peer` becomes the primary
+  // of a new epoch. The monitors always answer, if necessary by changing only the revision.
+  hand_over,
+};
+
+enum class ExclusionReason : uint8_t {
+  peer_unreachable,  // Refused or reset connection.
+  peer_silent,       // No message or no progress for target_timeout.
+  peer_behind,       // Its log is shorter than the requester's, so the requester must be kept.
+};
+
+struct ShardChange {
+  ShardChangeKind kind{};
+  uint64_t revision = 0;  // The request is void unless this is the shard's current revision.
+  TargetId peer{};
+  Incarnation peer_incarnation{};  // For hand_over.
+  ExclusionReason reason{};        // For exclude_peer.
+  bool operator==(const ShardChange&) const = default;
+};
+
+// The serving primary's report about hosts.
+struct FencingReport {
+  // `fencing` hosts whose fence record, and on the metadata shard whose journal replay, is
+  // committed at or before ShardReport::committed_position.
+  std::vector<HostIdentity> fenced_hosts;
+  // Hosts whose release, probe answer or reclaim another host waits for. A waiter is counted only
+  // once it has held its lease for fence_timeout.
+  std::vector<HostIdentity> awaited_hosts;
+  // The awaited hosts that have shown the primary no progress for fence_timeout.
+  std::vector<HostIdentity> unresponsive_hosts;
+  bool operator==(const FencingReport&) const = default;
+};
+
+enum class ReplicaRole : uint8_t { waiting, resyncing, backup, primary };
+
+struct ShardReport {
+  ShardId shard{};
+  uint64_t revision = 0;  // Of the ShardEntry that the target has adopted.
+  // `backup`: in sync and proven current, so the monitors may promote it. `primary`: serving.
+  ReplicaRole role{};
+  LogPosition last_position;  // Durable on this target.
+  LogPosition committed_position;
+  // A primary has had records without commit progress for this long; zero otherwise.
+  Duration commit_stall{};
+  // The target's own disk has had a write in flight for this long; zero otherwise.
+  Duration disk_stall{};
+  std::optional<ShardChange> change;
+  FencingReport fencing;
+  // For `status`.
+  std::string waiting_reason;
+  uint64_t uncommitted_bytes = 0;
+  uint64_t live_bytes = 0;
+  uint64_t resync_copied_bytes = 0;
+  uint64_t resync_remaining_bytes = 0;
+};
+
+struct HostShardReport {
+  ShardEpoch adopted_epoch{};      // The host ignores every message of older epochs (I10).
+  LogPosition committed_position;  // The highest that a primary has acknowledged to the host.
+  bool is_reachable = true;        // False after target_timeout without a message of the primary.
+};
+
+struct HostReport {
+  std::vector<HostShardReport> shards;
+  uint64_t lock_count = 0;
+  uint64_t dirty_bytes = 0;
+  uint64_t cached_bytes = 0;
+  uint64_t journal_transaction_count = 0;  // Transactions that are not yet written in place.
+};
+
+}  // namespace fencevol

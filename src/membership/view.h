@@ -1,0 +1,63 @@
+// The view: the one value that the monitors agree on.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "protocol/record.h"
+
+namespace fencevol {
+
+enum class HostState : uint8_t { active, fencing, fenced, stopped };
+
+struct HostEntry {
+  std::string name;
+  std::string address;
+  HostState state{};
+  // Starts at 1. Incremented by the change to `fenced` or `stopped`; the host then rejoins under
+  // the incremented value.
+  HostEpoch epoch{};
+  Incarnation incarnation{};  // The process that is, or last was, active.
+};
+
+struct TargetEntry {
+  std::string name;
+  std::string address;
+};
+
+struct ShardEntry {
+  ShardEpoch epoch{};     // Incremented by every change or restart of the primary (I14).
+  uint64_t revision = 0;  // Incremented by every granted ShardChange.
+  TargetId primary{};
+  // The only process that may serve in `epoch`; zero while there is none.
+  Incarnation primary_incarnation{};
+  std::vector<TargetId> replicas;  // The first is the preferred primary.
+  std::vector<TargetId> in_sync;   // Includes `primary`.
+  // A position that is known to be committed. A disk that ends before it is stale (I16).
+  LogPosition committed_floor;
+};
+
+struct View {
+  // Returns null if `host` has never joined.
+  const HostEntry* find_host(HostId host) const {
+    return to_integer(host) < hosts.size() ? &hosts[to_integer(host)] : nullptr;
+  }
+  const ShardEntry& get_shard(ShardId shard) const { return shards.at(to_integer(shard)); }
+  const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
+
+  ClusterId cluster_id{};
+  uint64_t version = 0;  // Members see committed views only, in ascending order, possibly not all.
+  uint64_t volume_size = 0;
+  std::vector<HostEntry> hosts;
+  std::vector<TargetEntry> targets;
+  std::vector<ShardEntry> shards;  // The metadata shard, then the data shards.
+};
+
+struct HostIdentity {
+  HostId host{};
+  HostEpoch epoch{};
+  auto operator<=>(const HostIdentity&) const = default;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,22 @@
+// The values of Endpoint::channel.
+#pragma once
+
+#include "base/identifiers.h"
+
+namespace fencevol {
+
+inline constexpr uint32_t admin_channel = 0;      // Every role: requests of the CLI.
+inline constexpr uint32_t heartbeat_channel = 1;  // Monitors: from hosts and targets.
+inline constexpr uint32_t consensus_channel = 2;  // Monitors: from monitors.
+
+// Targets: from hosts, while the target is the shard's serving primary.
+constexpr uint32_t get_shard_channel(ShardId shard) {
+  return 16 + 2 * to_integer(shard);
+}
+
+// Targets: from the shard's other replicas.
+constexpr uint32_t get_replication_channel(ShardId shard) {
+  return 17 + 2 * to_integer(shard);
+}
+
+}  // namespace fencevol

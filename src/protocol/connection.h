@@ -1,0 +1,75 @@
+// Typed messages over a stream. A frame is a FrameHeader and one value in the encoding of
+// base/codec.h.
+#pragma once
+
+#include <memory>
+
+#include "base/callback.h"
+#include "base/codec.h"
+#include "runtime/stream.h"
+
+namespace fencevol {
+
+inline constexpr uint16_t wire_version = 1;
+inline constexpr uint32_t max_frame_size = 32 * mebibyte;
+
+// Splits a stream into frames. A handler may destroy the connection during any call.
+class FramedConnection : private StreamHandler {
+ public:
+  FramedConnection(const FramedConnection&) = delete;
+  FramedConnection& operator=(const FramedConnection&) = delete;
+  ~FramedConnection() override;
+
+  Stream& get_stream() { return *stream_; }
+  // Sets the function that is called whenever the stream's output queue becomes empty.
+  void set_drain_handler(Callback<> on_drain) { handlers_->on_drain = std::move(on_drain); }
+
+ protected:
+  // `on_frame` returns false if the payload is malformed.
+  FramedConnection(std::unique_ptr<Stream> stream, Function<bool(ByteView)> on_frame,
+                   Callback<const Error&> on_close);
+
+  // Appends a frame header to the output and returns the space for the payload.
+  uint8_t* append_frame(size_t payload_size);
+
+ private:
+  // Shared with a call in progress, so that the running handler outlives the connection.
+  struct Handlers {
+    Function<bool(ByteView)> on_frame;
+    Callback<const Error&> on_close;
+    Callback<> on_drain;
+    bool is_closed = false;
+  };
+
+  size_t on_data(ByteView data) override;
+  void on_close(const Error& error) override;
+  void on_drain() override;
+
+  std::unique_ptr<Stream> stream_;
+  std::shared_ptr<Handlers> handlers_;
+};
+
+// ByteView fields of a received message are valid until `on_message` returns. `on_close` is the
+// last call, also after a malformed frame; the owner then destroys the connection.
+template <class Incoming, class Outgoing>
+class Connection final : public FramedConnection {
+ public:
+  Connection(std::unique_ptr<Stream> stream, Callback<Incoming&> on_message,
+             Callback<const Error&> on_close)
+      : FramedConnection(
+            std::move(stream),
+            [on_message = std::move(on_message)](ByteView payload) mutable {
+              std::optional<Incoming> message = decode<Incoming>(payload);
+              if (message) {
+                on_message(*message);
+              }
+              return message.has_value();
+            },
+            std::move(on_close)) {}
+
+  void send(const Outgoing& message) {
+    encode_into(append_frame(get_encoded_size(message)), message);
+  }
+};
+
+}  // namespace fencevol

@@ -1,0 +1,49 @@
+// Lock modes and atomic operations, as clients, hosts and targets name them.
+#pragma once
+
+#include <compare>
+#include <variant>
+
+#include "base/bytes.h"
+
+namespace fencevol {
+
+enum class LockMode : uint8_t { shared, exclusive };
+
+// Writes `replacement` if the bytes equal `expected`, which has the same size. The result is 1 if
+// they did, otherwise 0.
+struct CompareAndWrite {
+  Bytes expected;
+  Bytes replacement;
+};
+
+// Sets or clears bit `bit` (0 is the least significant) of one byte. The result is its old value.
+struct AssignBit {
+  uint8_t bit = 0;
+  bool value = false;
+};
+
+// Applies to bytes within one block.
+using AtomicOperation = std::variant<CompareAndWrite, AssignBit>;
+
+enum class AdvisoryNamespace : uint8_t {
+  open_disk,    // Held shared by every host that has the disk open.
+  application,  // Byte ranges that applications lock.
+};
+
+struct AdvisoryResource {
+  AdvisoryNamespace lock_namespace{};
+  uint64_t disk_id = 0;
+  auto operator<=>(const AdvisoryResource&) const = default;
+};
+
+// A lock that protects no cached data and is never called back. Locks conflict with one another
+// even if one host holds both.
+struct AdvisoryLock {
+  AdvisoryResource resource;
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;
+  LockMode mode{};
+};
+
+}  // namespace fencevol

@@ -1,0 +1,50 @@
+#include "protocol/record.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace fencevol {
+
+void ShardState::apply_record(const RecordHeader& header) {
+  FENCEVOL_CHECK(header.position.lsn == position.lsn + 1 && header.position.epoch >= position.epoch,
+                 "record {}/{} follows {}/{}", header.position.epoch, header.position.lsn,
+                 position.epoch, position.lsn);
+  if (header.position.epoch != position.epoch) {
+    epoch_starts.push_back(header.position);
+  }
+  position = header.position;
+  if (const auto* fence = std::get_if<FenceHost>(&header.body)) {
+    HostRecord& host = hosts[fence->host];
+    host.fenced_epoch = std::max(host.fenced_epoch, fence->epoch);
+  }
+  for (const AppliedRequest& request : header.requests) {
+    HostRecord& host = hosts[request.id.host];
+    if (host.slot_epoch != request.id.epoch) {
+      host.slot_epoch = request.id.epoch;
+      host.slots.clear();
+    }
+    FENCEVOL_CHECK(request.id.slot < request_slot_count, "slot={}", request.id.slot);
+    if (request.id.slot >= host.slots.size()) {
+      host.slots.resize(request.id.slot + 1);
+    }
+    host.slots[request.id.slot] = {request.id.sequence, request.result};
+  }
+}
+
+bool ShardState::is_fenced(HostId host, HostEpoch epoch) const {
+  const auto found = hosts.find(host);
+  return found != hosts.end() && epoch <= found->second.fenced_epoch;
+}
+
+const SlotState* ShardState::find_duplicate(const RequestId& id) const {
+  const auto found = hosts.find(id.host);
+  if (found == hosts.end() || found->second.slot_epoch != id.epoch ||
+      id.slot >= found->second.slots.size()) {
+    return nullptr;
+  }
+  const SlotState& slot = found->second.slots[id.slot];
+  return id.sequence <= slot.sequence ? &slot : nullptr;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,93 @@
+// The records of a shard's replicated log, and the state that they build up besides the blocks.
+#pragma once
+
+#include <compare>
+#include <map>
+#include <variant>
+#include <vector>
+
+#include "protocol/geometry.h"
+
+namespace fencevol {
+
+// Log sequence number. Consecutive within a shard, across shard epochs; the first record has 1.
+using Lsn = uint64_t;
+
+struct LogPosition {
+  ShardEpoch epoch{};
+  Lsn lsn = 0;
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+inline constexpr uint32_t max_record_block_count = 256;
+inline constexpr uint32_t request_slot_count = 1024;
+
+// Identifies a host's request for the duplicate check (I13). Sequences start at 1, and the
+// requests of one slot take effect in sequence order.
+struct RequestId {
+  HostId host{};
+  HostEpoch epoch{};
+  uint32_t slot = 0;  // Below request_slot_count.
+  uint64_t sequence = 0;
+};
+
+struct AppliedRequest {
+  RequestId id;
+  uint64_t result = 0;  // What an atomic operation returned.
+};
+
+// Replaces 1 to max_record_block_count distinct blocks atomically. The record's data holds their
+// contents in the same order.
+struct WriteBlocks {
+  std::vector<BlockIndex> blocks;
+};
+
+// Unmaps the blocks, so that they read as zeros.
+struct ZeroBlocks {
+  BlockSet blocks;
+};
+
+// No later record originates from `epoch`, or an earlier epoch, of `host`.
+struct FenceHost {
+  HostId host{};
+  HostEpoch epoch{};
+};
+
+// The first record of every primary.
+struct StartEpoch {};
+
+using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch>;
+
+struct RecordHeader {
+  LogPosition position;
+  std::vector<AppliedRequest> requests;  // The requests that this record carries out.
+  RecordBody body;
+};
+
+struct SlotState {
+  uint64_t sequence = 0;
+  uint64_t result = 0;
+};
+
+struct HostRecord {
+  HostEpoch fenced_epoch{};  // The highest fenced epoch. Host epochs start at 1.
+  HostEpoch slot_epoch{};    // The epoch that `slots` belongs to.
+  std::vector<SlotState> slots;
+};
+
+// The result of applying a prefix of a shard's log, except for the blocks.
+struct ShardState {
+  // `header.position.lsn` is position.lsn + 1.
+  void apply_record(const RecordHeader& header);
+
+  bool is_fenced(HostId host, HostEpoch epoch) const;
+
+  // Returns the state of the request's slot if the request has taken effect, otherwise null.
+  const SlotState* find_duplicate(const RequestId& id) const;
+
+  LogPosition position;                   // Of the last record.
+  std::vector<LogPosition> epoch_starts;  // Of the first record of each shard epoch, ascending.
+  std::map<HostId, HostRecord> hosts;
+};
+
+}  // namespace fencevol

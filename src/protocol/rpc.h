@@ -1,0 +1,68 @@
+// One request and one response per connection, for administration. Neither type may contain a
+// ByteView.
+#pragma once
+
+#include <map>
+
+#include "protocol/connection.h"
+#include "runtime/task.h"
+
+namespace fencevol {
+
+template <class Response, class Request>
+Task<Result<Response>> call_remote(EventLoop& loop, Endpoint endpoint, Request request,
+                                   Duration timeout) {
+  std::unique_ptr<Connection<Result<Response>, Request>> connection;
+  std::unique_ptr<Timer> timer;
+  co_return co_await await_callback<Result<Response>>([&](auto done) {
+    connection = std::make_unique<Connection<Result<Response>, Request>>(
+        loop.connect(endpoint), [done](Result<Response>& response) { done(std::move(response)); },
+        [done](const Error& error) { done(tl::unexpected(error)); });
+    connection->send(request);
+    timer = loop.create_timer([done, &endpoint, timeout] {
+      done(make_error(ErrorCode::timeout, "{} did not answer within {} ms", endpoint.address,
+                      timeout / 1ms));
+    });
+    timer->start(timeout);
+  });
+}
+
+// Runs `handler` for each request. A handler continues if its caller disconnects.
+template <class Request, class Response>
+class RpcServer {
+ public:
+  using Handler = Function<Task<Result<Response>>(Request)>;
+
+  explicit RpcServer(Handler handler) : handler_(std::move(handler)) {}
+
+  Status listen(EventLoop& loop, const Endpoint& endpoint) {
+    return loop.listen(endpoint, [this](auto stream) { accept_stream(std::move(stream)); })
+        .map([this](auto listener) { listener_ = std::move(listener); });
+  }
+
+ private:
+  using CallerConnection = Connection<Request, Result<Response>>;
+
+  void accept_stream(std::unique_ptr<Stream> stream) {
+    const uint64_t id = next_connection_id_++;
+    connections_[id] = std::make_unique<CallerConnection>(
+        std::move(stream), [this, id](Request& request) { start_request(id, std::move(request)); },
+        [this, id](const Error&) { connections_.erase(id); });
+  }
+
+  void start_request(uint64_t id, Request request) {
+    tasks_.spawn(handler_(std::move(request)), [this, id](Result<Response> response) {
+      if (const auto found = connections_.find(id); found != connections_.end()) {
+        found->second->send(response);
+      }
+    });
+  }
+
+  Handler handler_;
+  std::unique_ptr<Listener> listener_;
+  std::map<uint64_t, std::unique_ptr<CallerConnection>> connections_;
+  uint64_t next_connection_id_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,61 @@
+// The boundary between replication and the service that a shard's primary gives to hosts.
+#pragma once
+
+#include <memory>
+
+#include "base/callback.h"
+#include "base/error.h"
+#include "membership/member.h"
+#include "protocol/record.h"
+
+namespace fencevol {
+
+// The replicated log of one shard during one shard epoch, as its primary sees it.
+class PrimaryLog {
+ public:
+  virtual ~PrimaryLog() = default;
+
+  // Includes uncommitted records.
+  virtual const ShardState& get_state() const = 0;
+  virtual LogPosition get_committed_position() const = 0;
+
+  // Orders a record, writes it locally and ships it. Never calls the service.
+  virtual Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) = 0;
+
+  // Reads versions that were committed at some time during the operation. A corrupt block is
+  // fetched from the peer and repaired; ErrorCode::corruption means that no copy is readable.
+  // `done` may run inside the call, and never runs after the service is destroyed.
+  virtual void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) = 0;
+  virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
+
+  // Space (I18), in blocks: see ShardStore. get_quota() is the least quota of the targets that
+  // commit. set_desired_quota() lowers it at once; it raises it once each of them has agreed, and
+  // calls ShardService::on_quota_answer() when each has answered this request or a later one.
+  virtual uint64_t get_live_block_count() const = 0;
+  virtual uint64_t get_quota() const = 0;
+  virtual uint64_t get_unassigned_block_count() const = 0;
+  virtual void set_desired_quota(uint64_t block_count) = 0;
+
+  // Sets this shard's part of the target's heartbeats.
+  virtual void set_fencing_report(FencingReport report) = 0;
+};
+
+// Created once the new primary has committed its whole log (I14). Destroyed, outside any of its
+// own calls, when the target stops serving the shard epoch.
+class ShardService {
+ public:
+  virtual ~ShardService() = default;
+
+  // The committed position has advanced.
+  virtual void on_commit() = 0;
+  virtual void on_quota_answer() = 0;
+  // A newer view in which this process is still the primary of the same shard epoch.
+  virtual void on_view(ViewPointer view) = 0;
+  // For a hand-over. While paused, the service appends nothing.
+  virtual void set_paused(bool is_paused) = 0;
+};
+
+using ShardServiceFactory = Function<std::unique_ptr<ShardService>(
+    ShardId shard, PrimaryLog& log, const Lease& lease, ViewPointer view)>;
+
+}  // namespace fencevol

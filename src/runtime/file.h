@@ -1,0 +1,66 @@
+// Files and block devices, accessed with direct I/O.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/callback.h"
+#include "base/error.h"
+
+namespace fencevol {
+
+// Offsets, lengths and buffer addresses of all file I/O are multiples of this.
+inline constexpr size_t file_alignment = 4096;
+
+// An uninitialized buffer that is suitable for file I/O. `size` is a multiple of file_alignment.
+class AlignedBuffer {
+ public:
+  AlignedBuffer() = default;
+  explicit AlignedBuffer(size_t size)
+      : data_(new (std::align_val_t{file_alignment}) uint8_t[size]), size_(size) {}
+
+  MutableByteView get_bytes() const { return {data_.get(), data_ ? size_ : 0}; }
+
+ private:
+  struct Deleter {
+    void operator()(uint8_t* data) const {
+      ::operator delete[](data, std::align_val_t{file_alignment});
+    }
+  };
+
+  std::unique_ptr<uint8_t[], Deleter> data_;
+  size_t size_ = 0;
+};
+
+enum class WriteMode : uint8_t {
+  // After a power loss, any subset of the write's 512-byte sectors may be missing, until a sync()
+  // that started after its completion has completed.
+  unsynced,
+  // Durable on completion (O_DSYNC). Says nothing about other writes.
+  durable,
+};
+
+// Operations run concurrently and complete in any order, always from the event loop, and transfer
+// all bytes or fail. A buffer stays valid until its completion. Destruction waits for operations
+// in flight and drops their callbacks without calling them, so a callback may own its buffer.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual uint64_t get_size() const = 0;
+  virtual void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) = 0;
+  virtual void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) = 0;
+  virtual void sync(Callback<Status> done) = 0;
+};
+
+// Shared memory, backed by a file in a runtime directory. A store into it survives the death of
+// the process at any instruction. After a reboot the region is all zeros. Usable from any thread.
+class VolatileRegion {
+ public:
+  virtual ~VolatileRegion() = default;
+
+  virtual MutableByteView get_bytes() = 0;
+};
+
+}  // namespace fencevol

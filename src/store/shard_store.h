@@ -1,0 +1,91 @@
+// One shard's part of a target's store. Used from the thread of the shard's group only.
+//
+// The log has a committed prefix, which the index reflects and reads return, and an uncommitted
+// tail, which can be truncated. After a restart the committed prefix may be shorter than it was;
+// the remainder is then part of the tail again. Everything that is recovered is durable.
+//
+// A failed write or sync ends the process through Runtime::exit_with_error(). Callbacks never run
+// inside the call that they were passed to, except where stated.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/error.h"
+#include "base/time.h"
+#include "protocol/record.h"
+
+namespace fencevol {
+
+struct StoreReadResult {
+  BlockData blocks;   // Valid until the callback returns. Excludes the corrupt blocks.
+  BlockMask corrupt;  // Unreadable, or different from their checksum.
+};
+
+class ShardStore {
+ public:
+  virtual ~ShardStore() = default;
+
+  virtual const ShardState& get_committed_state() const = 0;
+  virtual const ShardState& get_appended_state() const = 0;  // Includes the tail.
+  virtual Lsn get_durable_lsn() const = 0;
+  // For how long appended data has waited without any of it becoming durable.
+  virtual Duration get_write_stall() const = 0;
+  // Sets the function that is called after get_durable_lsn() has advanced.
+  virtual void set_durable_handler(Callback<> on_durable) = 0;
+
+  // Copies the next record to the tail. The appends of all shards of the group are written
+  // together. Never fails: if no segment is free, durability waits for compaction.
+  virtual void append(const RecordHeader& header, ByteView data) = 0;
+  // Moves the records up to `lsn`, at most get_durable_lsn(), to the committed prefix.
+  virtual void commit(Lsn lsn) = 0;
+  // Removes the tail after `lsn`, at least the committed LSN; `done` runs once that is durable.
+  // Nothing is appended or committed until then.
+  virtual void truncate(Lsn lsn, Callback<> done) = 0;
+
+  // Reads the versions that are committed at the call. `done` may run inside the call.
+  virtual void read(const BlockSet& blocks, Callback<const StoreReadResult&> done) = 0;
+  virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
+  // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
+  // that of the block's committed version.
+  virtual bool repair_block(BlockIndex block, ByteView data) = 0;
+  // An order-independent hash of the index and checksum of every committed block.
+  virtual uint64_t get_digest() const = 0;
+
+  // Space (I18). The quotas of all data shards together never exceed what the store can hold while
+  // it still compacts, and a shard's quota is never less than its live blocks. The metadata shard
+  // has reserved space besides. The primary keeps live and uncommitted blocks within the quota.
+  virtual uint64_t get_live_block_count() const = 0;
+  // Raises or lowers the quota toward `block_count` and returns the new quota.
+  virtual uint64_t request_quota(uint64_t block_count) = 0;
+  // The blocks that no shard's quota covers.
+  virtual uint64_t get_unassigned_block_count() const = 0;
+
+  // Resync source (I15). Change tracking survives restarts.
+  //
+  // Declares that every replica, in sync or not, has the records up to `lsn`.
+  virtual void set_change_floor(Lsn lsn) = 0;
+  // Returns, ascending, a superset of the extents that committed records after `lsn` wrote or
+  // zeroed. With `lsn` 0 that includes every extent that has a mapped block.
+  virtual std::vector<ExtentIndex> list_changed_extents(Lsn lsn) const = 0;
+  // Returns a superset of the blocks of `extent` that they changed, which is close to exact if
+  // `lsn` is at least the change floor.
+  virtual BlockMask get_changed_blocks(ExtentIndex extent, Lsn lsn) const = 0;
+
+  // Resync destination. The tail is empty during these calls, and they become durable in order.
+  //
+  // Replaces `blocks` with `contents`, the source's committed data as of `source_lsn`, without
+  // changing the shard's state. Blocks in `lost` have no readable copy and read as corrupt.
+  virtual void install_blocks(const BlockSet& blocks, const BlockData& contents,
+                              const BlockMask& lost, Lsn source_lsn) = 0;
+  // Makes `state` the committed state; records may be appended after it at once. The durable LSN
+  // advances to it when it and all earlier calls are durable.
+  virtual void install_state(const ShardState& state) = 0;
+  // Drops every block and resets the state to that of a newly formatted shard.
+  virtual void clear() = 0;
+  // Calls `done` once everything passed to the store so far is durable.
+  virtual void wait_until_durable(Callback<> done) = 0;
+};
+
+}  // namespace fencevol

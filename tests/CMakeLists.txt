@@ -1,0 +1,16 @@
+find_package(GTest REQUIRED)
+
+add_directory_library(fencevol_simulator ${CMAKE_CURRENT_SOURCE_DIR}/simulator fencevol_runtime)
+target_include_directories(fencevol_simulator INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+include_directories(${CMAKE_CURRENT_SOURCE_DIR})
+
+# unit/<module>/ becomes the program <module>_test, linked with fencevol_<module>.
+file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(module ${modules})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
+  add_executable(${module}_test ${sources})
+  set_target_properties(${module}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  target_link_libraries(${module}_test fencevol_${module} fencevol_simulator GTest::gtest_main)
+endforeach()
+
+add_subdirectory(simulation)
