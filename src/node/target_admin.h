@@ -1,0 +1,44 @@
+// The administration protocol of a target: call_remote<TargetAdminResponse, TargetAdminRequest> on
+// admin_channel. The response is the alternative with the same index as the request.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "replication/replica_reports.h"
+#include "runtime/event_log.h"
+
+namespace fencevol {
+
+// Compares the replicas of each shard that the target serves as primary; I/O continues. Ask every
+// target to cover every shard.
+struct CompareReplicasRequest {};
+struct CompareReplicasResponse {
+  std::vector<ReplicaComparison> shards;
+};
+
+// Verifies the checksum of every block on this target now, and repairs from the peer. Ask every
+// target to cover every replica. The duration is proportional to the stored data.
+struct ScrubRequest {};
+struct ScrubResponse {
+  std::vector<ScrubReport> shards;
+};
+
+struct TargetEventsRequest {};
+struct TargetEventsResponse {
+  std::vector<Event> events;
+};
+
+struct TargetStatisticsRequest {};
+struct TargetStatisticsResponse {
+  std::vector<ReplicaStatistics> shards;
+  std::map<std::string, uint64_t> counters;  // See base/counters.h.
+};
+
+using TargetAdminRequest = std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest,
+                                        TargetStatisticsRequest>;
+using TargetAdminResponse = std::variant<CompareReplicasResponse, ScrubResponse,
+                                         TargetEventsResponse, TargetStatisticsResponse>;
+
+}  // namespace fencevol
