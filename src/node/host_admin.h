@@ -1,0 +1,86 @@
+// The administration protocol of a host: protocol/rpc.h on admin_channel.
+//
+// A disk request waits while the host has no epoch. If the epoch ends while it runs, it fails with
+// ErrorCode::unavailable, and may or may not have taken effect.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "disk/disk_manager.h"
+#include "protocol/channels.h"
+#include "protocol/rpc.h"
+#include "runtime/event_log.h"
+
+namespace fencevol {
+
+// Each request names the alternative of HostAdminResponse that answers it.
+
+struct CreateDisksRequest {
+  using Response = std::monostate;
+  std::vector<std::string> names;
+  uint64_t size = 0;
+};
+
+struct DeleteDiskRequest {
+  using Response = std::monostate;
+  std::string name;
+};
+
+struct ResizeDiskRequest {
+  using Response = std::monostate;
+  std::string name;
+  uint64_t size = 0;
+};
+
+struct ListDisksRequest {
+  using Response = std::vector<DiskInfo>;
+};
+
+struct CheckMetadataRequest {
+  using Response = DiskCheckReport;
+};
+
+struct HostReadiness {
+  // The host has an epoch and a lease, its NBD socket accepts connections, and it is not stopping.
+  bool is_ready = false;
+  std::string waiting_reason;  // Empty if `is_ready`.
+  HostEpoch epoch{};           // Zero while there is none.
+  uint64_t connection_count = 0;
+  uint64_t stale_client_count = 0;
+};
+
+// Answered at once, in every state.
+struct HostReadinessRequest {
+  using Response = HostReadiness;
+};
+
+// Answered at once, in every state.
+struct HostEventsRequest {
+  using Response = std::vector<Event>;
+};
+
+using HostAdminRequest =
+    std::variant<CreateDisksRequest, DeleteDiskRequest, ResizeDiskRequest, ListDisksRequest,
+                 CheckMetadataRequest, HostReadinessRequest, HostEventsRequest>;
+using HostAdminResponse = std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport,
+                                       HostReadiness, std::vector<Event>>;
+
+// Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
+template <class Request>
+Task<Result<typename Request::Response>> call_host(EventLoop& loop, std::string address,
+                                                   Request request, Duration timeout) {
+  Result<HostAdminResponse> response = co_await call_remote<HostAdminResponse>(
+      loop, Endpoint{address, admin_channel}, HostAdminRequest(std::move(request)), timeout);
+  if (!response) {
+    co_return forward_error(response);
+  }
+  if (auto* value = std::get_if<typename Request::Response>(&*response)) {
+    co_return std::move(*value);
+  }
+  co_return make_error(ErrorCode::protocol_violation, "{} answered with unexpected alternative {}",
+                       address, response->index());
+}
+
+}  // namespace fencevol
