@@ -23,6 +23,11 @@ struct StoreReadResult {
   BlockMask corrupt;  // Unreadable, or different from their checksum.
 };
 
+struct ChangedExtents {
+  std::vector<ExtentIndex> extents;  // Ascending; may be empty before the end.
+  std::optional<ExtentIndex> next;   // Where to continue, unless the listing is complete.
+};
+
 class ShardStore {
  public:
   virtual ~ShardStore() = default;
@@ -48,7 +53,7 @@ class ShardStore {
   virtual void read(const BlockSet& blocks, Callback<const StoreReadResult&> done) = 0;
   virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
   // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
-  // that of the block's committed version.
+  // that of the block's committed version. Reads return the new copy once it is durable.
   virtual bool repair_block(BlockIndex block, ByteView data) = 0;
   // An order-independent hash of the index and checksum of every committed block.
   virtual uint64_t get_digest() const = 0;
@@ -66,14 +71,32 @@ class ShardStore {
   //
   // Declares that every replica, in sync or not, has the records up to `lsn`.
   virtual void set_change_floor(Lsn lsn) = 0;
-  // Returns, ascending, a superset of the extents that committed records after `lsn` wrote or
-  // zeroed. With `lsn` 0 that includes every extent that has a mapped block.
-  virtual std::vector<ExtentIndex> list_changed_extents(Lsn lsn) const = 0;
+  // Discards up to this LSN may have been forgotten, so a replica whose base position is lower
+  // must clear() and copy from LSN 0. It rises at install_state(), and when the shard has too many
+  // tombstones; check it again at the end of each listing.
+  virtual Lsn get_oldest_tracked_lsn() const = 0;
+  // Returns a superset of the extents that committed records after `lsn` changed. With `lsn` 0
+  // that includes every extent that has a mapped block. One call examines a bounded number of
+  // extents, from `start` on.
+  virtual ChangedExtents scan_changed_extents(Lsn lsn, ExtentIndex start) const = 0;
+  // Runs a whole scan at once, which takes about 5 ms per million extents.
+  std::vector<ExtentIndex> list_changed_extents(Lsn lsn) const {
+    std::vector<ExtentIndex> extents;
+    for (std::optional<ExtentIndex> start = 0; start;) {
+      const ChangedExtents part = scan_changed_extents(lsn, *start);
+      extents.insert(extents.end(), part.extents.begin(), part.extents.end());
+      start = part.next;
+    }
+    return extents;
+  }
   // Returns a superset of the blocks of `extent` that they changed, which is close to exact if
   // `lsn` is at least the change floor.
   virtual BlockMask get_changed_blocks(ExtentIndex extent, Lsn lsn) const = 0;
 
   // Resync destination. The tail is empty during these calls, and they become durable in order.
+  // The states change at once; blocks, digest and change tracking change when the call is durable.
+  // Until then get_live_block_count() counts every installed block as new. The caller keeps that
+  // count within the quota, or else the group's log may wait for space forever.
   //
   // Replaces `blocks` with `contents`, the source's committed data as of `source_lsn`, without
   // changing the shard's state. Blocks in `lost` have no readable copy and read as corrupt.

@@ -1,0 +1,79 @@
+// A target's store: one file or block device, context.node.store_path, that all its shards share.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/node_context.h"
+#include "runtime/task.h"
+#include "store/shard_store.h"
+
+namespace fencevol {
+
+// What the superblock says about the store's owner.
+struct StoreParameters {
+  uint32_t get_group_count() const;
+
+  ClusterId cluster_id{};
+  TargetId target{};
+  std::vector<uint32_t> shard_groups;  // The group of each shard, indexed by ShardId.
+};
+
+enum class FormatMode : uint8_t {
+  // Fails with ErrorCode::already_exists unless the path is absent or starts with 1 MiB of zeros.
+  preserve_data,
+  // Turns a missing, blank or unrecoverable store into an empty replica. Still fails with
+  // ErrorCode::already_exists if an intact superblock names another cluster or target.
+  reinitialize,
+};
+
+// Cumulative since the store was opened, except for the sizes.
+struct StoreStatistics {
+  uint64_t segment_size = 0;
+  uint64_t segment_count = 0;
+  uint64_t free_segment_count = 0;
+  uint64_t capacity_block_count = 0;  // The limit of the sum of all quotas.
+  uint64_t appended_bytes = 0;        // Block data passed to the store.
+  // Bytes written to the disk. Their sum over appended_bytes is the write amplification.
+  uint64_t log_bytes = 0;
+  uint64_t compaction_bytes = 0;
+  uint64_t checkpoint_bytes = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t log_write_count = 0;
+  Duration total_log_write_time{};
+  Duration max_log_write_time{};
+  uint64_t corrupt_block_count = 0;  // Checksum mismatches that reads and compaction found.
+};
+
+// Destroy it only when its loops run no more callbacks, or all run on the calling thread.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Thread-safe. The result is used on the loop of the shard's group only.
+  virtual ShardStore& get_shard(ShardId shard) = 0;
+  // Thread-safe.
+  virtual StoreStatistics get_statistics() const = 0;
+};
+
+inline constexpr uint64_t min_store_size = 4 * mebibyte;
+inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larger device is unused.
+
+// The following tasks run on context.loop.
+
+// Creates the file with context.node.settings.target.store_size bytes if the path does not exist.
+Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode);
+
+// Fails with ErrorCode::not_found if the store is missing or blank, and with ErrorCode::corruption
+// if no copy of the superblock is intact.
+Task<Result<StoreParameters>> read_store_parameters(NodeContext context);
+
+// Recovers each group on its loop; `group_loops` has get_group_count() elements, and may include
+// context.loop. Fails like read_store_parameters(); with ErrorCode::invalid_argument if the store
+// belongs to another cluster or target; and with ErrorCode::corruption if durable records or the
+// checkpoint are damaged. After a failure the loops can be used for another attempt. The task is
+// cancelled only under the condition for destroying a Store.
+Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
+                                                std::vector<EventLoop*> group_loops);
+
+}  // namespace fencevol
