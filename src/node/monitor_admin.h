@@ -1,0 +1,119 @@
+// The administration protocol of monitors (admin_channel), and its client side.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "membership/reports.h"
+#include "runtime/node_context.h"
+#include "runtime/task.h"
+
+namespace fencevol {
+
+// `waiting`: its disk is not proven current (I16).
+enum class MonitorState : uint8_t { down, waiting, follower, leader };
+// `in_sync`: in every shard's in-sync set, as a serving primary or a proven backup.
+// `resyncing`: sends heartbeats but is not `in_sync`; its shard reports give the reason.
+enum class TargetState : uint8_t { in_sync, resyncing, down };
+
+std::string_view get_state_name(MonitorState state);
+std::string_view get_state_name(TargetState state);
+std::string_view get_state_name(HostState state);
+std::string_view get_role_name(ReplicaRole role);
+
+struct MonitorStatus {
+  std::string name;
+  MonitorState state{};
+  uint64_t term = 0;
+  uint64_t view_version = 0;
+  std::string waiting_reason;
+};
+
+struct HostStatus {
+  std::string name;
+  HostState state{};
+  HostEpoch epoch{};
+  bool has_lease = false;
+  Duration silence{};  // Since the last heartbeat.
+  HostReport report;   // The last one of the current epoch; empty if there is none.
+};
+
+struct TargetStatus {
+  std::string name;
+  TargetState state{};
+  bool has_lease = false;
+  Duration silence{};
+  std::vector<ShardReport> shards;  // The last reports; empty if there are none.
+};
+
+struct ShardStatus {
+  bool is_serving = false;
+  std::string waiting_reason;  // Why it is not serving.
+};
+
+// The cluster as one monitor sees it.
+struct ClusterStatus {
+  std::string monitor_name;  // The monitor that answered.
+  // Without quorum, the other fields describe the last state that the monitor knows.
+  bool has_quorum = false;
+  View view;  // Has no hosts, targets or shards if the monitor has no state.
+  std::vector<MonitorStatus> monitors;  // Indexed by MonitorId.
+  std::vector<HostStatus> hosts;        // Indexed like view.hosts.
+  std::vector<TargetStatus> targets;    // Indexed like view.targets.
+  std::vector<ShardStatus> shards;      // Indexed like view.shards.
+  // Conditions that need an operator, such as two processes with one host name.
+  std::vector<std::string> warnings;
+};
+
+// Response: ClusterStatus.
+struct GetClusterStatus {};
+
+// Response: the events that this monitor recorded. View changes are recorded by the leader.
+struct GetMonitorEvents {};
+
+// To the leader. Response: the host's new epoch, once the view has ended `host.epoch`.
+struct FenceHostRequest {
+  HostIdentity host;
+};
+
+// To a `waiting` monitor: it accepts the newest state that it has seen as current. Empty response.
+struct ForceMonitorRequest {};
+
+// To the leader: `target` becomes the primary and the only in-sync target of each shard that has
+// no serving primary. Response: those shards, once the view is committed.
+struct ForcePrimaryRequest {
+  TargetId target{};
+};
+
+using MonitorRequest = std::variant<GetClusterStatus, GetMonitorEvents, FenceHostRequest,
+                                    ForceMonitorRequest, ForcePrimaryRequest>;
+using MonitorResponse = std::variant<std::monostate, ClusterStatus, std::vector<Event>, HostEpoch,
+                                     std::vector<ShardId>>;
+
+// In the functions below, `loop` and `cluster` outlive the task.
+
+// Returns the status from the best-informed monitor: the leader if one has quorum, otherwise the
+// monitor with the newest view. Fails only if no monitor answers within `timeout`.
+Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterConfig& cluster,
+                                                 Duration timeout = 2s);
+
+// Returns the events of all monitors that answer, ordered by wall time. The kinds are "joined",
+// "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion", "in_sync",
+// "hand_over", "override", "leader" and "monitor_recovery".
+Task<Result<std::vector<Event>>> fetch_monitor_events(EventLoop& loop, const ClusterConfig& cluster,
+                                                      Duration timeout = 2s);
+
+// Fences the current epoch of the host, across leader changes, and returns its new epoch once
+// `fenced` is committed. Returns at once if the host is already `fenced` or `stopped`.
+Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
+                                   std::string host_name, Duration timeout = 60s);
+
+// Operator overrides of I16. They lose committed state if the disk is in fact stale.
+Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name);
+Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
+                                                 std::string target_name);
+
+}  // namespace fencevol
