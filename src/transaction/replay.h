@@ -19,7 +19,7 @@ class ReplayStorage {
 };
 
 struct ReplaySummary {
-  uint64_t transaction_count = 0;
+  uint64_t transaction_count = 0;  // Those that were not yet written in place.
   uint64_t written_block_count = 0;
 };
 
