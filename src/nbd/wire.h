@@ -57,9 +57,7 @@ inline constexpr uint16_t export_flag_send_flush = 1 << 2;
 inline constexpr uint16_t export_flag_send_fua = 1 << 3;
 inline constexpr uint16_t export_flag_send_trim = 1 << 5;
 inline constexpr uint16_t export_flag_send_write_zeroes = 1 << 6;
-inline constexpr uint16_t export_flag_send_df = 1 << 7;
 inline constexpr uint16_t export_flag_can_multi_conn = 1 << 8;
-inline constexpr uint16_t export_flag_send_fast_zero = 1 << 11;
 
 inline constexpr uint16_t command_read = 0;
 inline constexpr uint16_t command_write = 1;
@@ -71,9 +69,7 @@ inline constexpr uint16_t command_block_status = 7;
 
 inline constexpr uint16_t command_flag_fua = 1 << 0;
 inline constexpr uint16_t command_flag_no_hole = 1 << 1;
-inline constexpr uint16_t command_flag_df = 1 << 2;
 inline constexpr uint16_t command_flag_req_one = 1 << 3;
-inline constexpr uint16_t command_flag_fast_zero = 1 << 4;
 
 inline constexpr uint16_t chunk_flag_done = 1 << 0;
 inline constexpr uint16_t chunk_none = 0;

@@ -1,6 +1,6 @@
 // The administration protocol of a host: protocol/rpc.h on admin_channel.
 //
-// A disk request waits while the host has no epoch. If the epoch ends while it runs, it fails with
+// A disk request waits up to 10 s for an epoch. If the epoch ends while it runs, it fails with
 // ErrorCode::unavailable, and may or may not have taken effect.
 #pragma once
 

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/error.h"
+
+namespace fencevol::nbd {
+
+// What the two protocol phases ask of their connection. No call destroys the caller.
+class ConnectionControl {
+ public:
+  // Makes the connection call consume_input() again, from the event loop.
+  virtual void schedule_progress() = 0;
+  // Stops reading. The connection closes once the started requests are answered.
+  virtual void start_close() = 0;
+  // Logs, at a limited rate, an error that was caused by the client or returned to it.
+  virtual void log_client_error(const Error& error) = 0;
+
+ protected:
+  ~ConnectionControl() = default;
+};
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,95 @@
+#include "nbd/disk_session.h"
+
+#include "base/counters.h"
+
+namespace fencevol::nbd {
+
+DiskSession::DiskSession(ClientRegistry& registry, Result<ProcessIdentity> client,
+                         Function<bool()> is_client_closed)
+    : registry_(registry),
+      client_(std::move(client)),
+      is_client_closed_(std::move(is_client_closed)) {}
+
+Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
+  // I6: a client without an identity could not be recognized when it reconnects.
+  if (!client_) {
+    increment_counter<"nbd.unidentified_client_refused">();
+    co_return make_error(ErrorCode::unauthenticated,
+                         "the host cannot identify the client process ({}); run the client in the "
+                         "host's PID namespace or in a descendant of it",
+                         client_.error().message);
+  }
+  disks_ = &disks;
+
+  // A stale client is refused before the open, which other hosts would count as a foreign open.
+  const Result<DiskInfo> disk = co_await await_callback<Result<DiskInfo>>(
+      [&](auto done) { disks.find_disk(name, std::move(done)); });
+  if (!disk) {
+    co_return forward_error(disk);
+  }
+  if (Status status = co_await check_client(*disk); !status) {
+    co_return status;
+  }
+
+  auto handle = co_await await_callback<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
+    disks.open_disk(
+        name, [this] { return is_client_closed_(); }, std::move(done));
+  });
+  if (!handle) {
+    co_return forward_error(handle);
+  }
+  handle_ = std::move(*handle);
+
+  // During the open, another host may have opened the disk, or the name may have changed its disk.
+  Status status = co_await check_client(handle_->get_info());
+  if (status && is_client_closed_()) {
+    increment_counter<"nbd.client_closed_during_open">();
+    status =
+        make_error(ErrorCode::connection_closed, "the connection closed while opening '{}'", name);
+  }
+  if (status) {
+    status = registry_.add_handle(*client_, handle_->get_info());
+  }
+  if (!status) {
+    co_await close_handle();
+  }
+  co_return status;
+}
+
+Task<> DiskSession::close_disk(bool is_clean_stop) {
+  const uint64_t disk_id = handle_->get_info().id;
+  std::optional<uint64_t> open_count;
+  if (is_clean_stop) {
+    // Without a history, the count 0 makes the client stale if another host ever opened the disk.
+    open_count = (co_await read_open_history(disk_id)).value_or(OpenHistory{}).open_count;
+  }
+  co_await close_handle();
+  registry_.remove_handle(*client_, disk_id, open_count);
+}
+
+Task<Status> DiskSession::check_client(DiskInfo disk) {
+  if (registry_.is_suspended(*client_, disk.id)) {
+    const Result<OpenHistory> history = co_await read_open_history(disk.id);
+    if (!history) {
+      co_return forward_error(history);
+    }
+    registry_.apply_open_history(*client_, disk.id, *history);
+  }
+  Status status = registry_.check_client(*client_, disk);
+  if (!status) {
+    increment_counter<"nbd.stale_client_refused">();
+  }
+  co_return status;
+}
+
+Task<Result<OpenHistory>> DiskSession::read_open_history(uint64_t disk_id) {
+  co_return co_await await_callback<Result<OpenHistory>>(
+      [&](auto done) { disks_->get_open_history(disk_id, std::move(done)); });
+}
+
+Task<> DiskSession::close_handle() {
+  co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
+  handle_.reset();
+}
+
+}  // namespace fencevol::nbd

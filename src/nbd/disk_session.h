@@ -1,0 +1,43 @@
+// One connection's disk handle, kept consistent with the client's record in the registry (I6).
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "disk/disk_manager.h"
+#include "nbd/client_registry.h"
+#include "runtime/task.h"
+
+namespace fencevol::nbd {
+
+class DiskSession {
+ public:
+  // `is_client_closed` is that of DiskManager::open_disk().
+  DiskSession(ClientRegistry& registry, Result<ProcessIdentity> client,
+              Function<bool()> is_client_closed);
+
+  // Opens the disk and records the client, or does neither. Cancel it only when the epoch ends.
+  Task<Status> open_disk(DiskManager& disks, std::string name);
+  // Null unless a disk is open.
+  DiskHandle* get_handle() const { return handle_.get(); }
+
+  // Flushes and closes the disk, then removes the client's record or, if `is_clean_stop`, suspends
+  // it. Cancel it only when the epoch ends.
+  Task<> close_disk(bool is_clean_stop);
+  // Destroys the handle of an epoch that has ended. The record stays.
+  void drop_handle() { handle_.reset(); }
+
+ private:
+  Task<Status> check_client(DiskInfo disk);
+  Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
+  Task<> close_handle();
+
+  ClientRegistry& registry_;
+  Result<ProcessIdentity> client_;
+  Function<bool()> is_client_closed_;
+  DiskManager* disks_ = nullptr;  // That of handle_.
+  std::unique_ptr<DiskHandle> handle_;
+};
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,26 @@
+// The bounds that protect a host, and its other clients, from one NBD client.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace fencevol::nbd {
+
+struct Limits {
+  size_t max_connections = 8192;
+  size_t max_connections_per_process = 4096;
+  size_t max_requests_per_connection = 512;
+
+  // Request buffers and unsent replies. A connection may always use `guaranteed_memory`. Beyond
+  // that it is bounded by `connection_memory`, and all connections together by `host_memory`.
+  size_t guaranteed_memory = 32 * kibibyte;
+  size_t connection_memory = 8 * mebibyte;
+  size_t host_memory = 32 * mebibyte;
+
+  // How long a client may take to read one option's reply and send its next option.
+  Duration handshake_timeout = 30s;
+  // How long a closing connection waits for the client to send a payload or to read replies.
+  Duration close_timeout = 2s;
+};
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,128 @@
+#include "nbd/server.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol::nbd {
+namespace {
+
+constexpr Duration log_interval = 10s;
+constexpr size_t max_messages_per_interval = 20;
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
+                                                     const Limits& limits) {
+  std::unique_ptr<Server> server(new Server(context, limits));
+  auto listener = context.loop.listen_local(
+      context.node.nbd_socket,
+      [server = server.get()](auto stream) { server->accept_connection(std::move(stream)); });
+  if (!listener) {
+    return forward_error(listener);
+  }
+  server->listener_ = std::move(*listener);
+
+  // Owning the socket shows that no other process of this host still uses the registry.
+  auto registry = ClientRegistry::open_registry(
+      context.runtime, context.node.runtime_directory + "/clients", context.cluster.cluster_id);
+  if (!registry) {
+    return forward_error(registry);
+  }
+  server->state_.registry = std::move(*registry);
+  server->record_stale_clients(server->state_.registry->count_stale_records(),
+                               "left by an earlier host process");
+  return server;
+}
+
+Server::Server(const NodeContext& context, const Limits& limits)
+    : context_(context), state_{context.loop, limits, [this](std::string_view message) {
+                                  log_client_message(message);
+                                }} {}
+
+void Server::on_epoch_start(DiskManager& disks) {
+  state_.disks = &disks;
+  for (const auto& [id, connection] : connections_) {
+    connection->on_epoch_start();
+  }
+}
+
+void Server::on_epoch_end() {
+  state_.disks = nullptr;
+  record_stale_clients(state_.registry->mark_open_clients_stale(), "caused by fencing");
+  for (const auto& [id, connection] : connections_) {
+    connection->on_epoch_end();
+  }
+}
+
+void Server::shut_down(Callback<> done) {
+  listener_.reset();
+  on_shutdown_finished_ = std::move(done);
+  for (const auto& [id, connection] : connections_) {
+    connection->shut_down();
+  }
+  finish_shutdown_if_idle();
+}
+
+size_t Server::count_stale_clients() {
+  state_.registry->remove_exited_clients();
+  return state_.registry->count_stale_records();
+}
+
+void Server::accept_connection(std::unique_ptr<Stream> stream) {
+  Result<ProcessIdentity> client = stream->get_peer_process();
+  if (client && client->pid == 0) {
+    client = make_error(ErrorCode::not_found, "the peer's pid is 0");
+  }
+  const uint32_t pid = client ? client->pid : 0;
+  const auto count = connection_counts_.find(pid);
+  const size_t process_connection_count = count == connection_counts_.end() ? 0 : count->second;
+  if (connections_.size() >= state_.limits.max_connections ||
+      process_connection_count >= state_.limits.max_connections_per_process) {
+    increment_counter<"nbd.connection_limit_reached">();
+    log_client_message(fmt::format(
+        "NBD client with pid {}: refused; it has {} of at most {} connections, the host {} of {}",
+        pid, process_connection_count, state_.limits.max_connections_per_process,
+        connections_.size(), state_.limits.max_connections));
+    return;
+  }
+  ++connection_counts_[pid];
+  const uint64_t id = next_connection_id_++;
+  connections_[id] = std::make_unique<ClientConnection>(
+      state_, std::move(stream), client, [this, id, pid] { remove_connection(id, pid); });
+}
+
+void Server::remove_connection(uint64_t id, uint32_t pid) {
+  connections_.erase(id);
+  if (--connection_counts_[pid] == 0) {
+    connection_counts_.erase(pid);
+  }
+  finish_shutdown_if_idle();
+}
+
+void Server::finish_shutdown_if_idle() {
+  if (connections_.empty() && on_shutdown_finished_) {
+    context_.loop.post(std::exchange(on_shutdown_finished_, nullptr));
+  }
+}
+
+void Server::record_stale_clients(size_t count, std::string_view cause) {
+  if (count > 0) {
+    context_.events.record_event("stale_clients", context_.node.name,
+                                 fmt::format("{} stale (process, disk) pairs {}", count, cause));
+  }
+}
+
+void Server::log_client_message(std::string_view message) {
+  if (const TimePoint now = context_.loop.get_time(); now >= log_interval_end_) {
+    log_interval_end_ = now + log_interval;
+    interval_message_count_ = 0;
+  }
+  if (++interval_message_count_ <= max_messages_per_interval) {
+    log_warning("{}{}", message,
+                interval_message_count_ == max_messages_per_interval
+                    ? " (further NBD client errors are suppressed for up to 10 s)"
+                    : "");
+  }
+}
+
+}  // namespace fencevol::nbd
