@@ -1,0 +1,3 @@
+add_executable(simulator_test tests/simulator_test.cpp)
+target_link_libraries(simulator_test fencevol_simulator GTest::gtest_main)
+set_target_properties(simulator_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
