@@ -1,0 +1,86 @@
+#include "store/checkpoint_format.h"
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/codec.h"
+
+namespace fencevol {
+namespace {
+
+struct PageHeader {
+  uint32_t checksum = 0;
+  uint16_t payload_size = 0;
+  uint16_t is_last = 0;
+};
+static_assert(sizeof(PageHeader) + page_payload_size == block_size);
+static_assert(sizeof(StoredBlock) == 8 && sizeof(BlockMask) == 32);
+
+uint32_t compute_page_checksum(ByteView block, const PageAddress& address) {
+  return compute_crc32c(block.subspan(sizeof(PageHeader::checksum)),
+                        compute_crc32c(encode(address)));
+}
+
+ByteView encode_mask(const BlockMask& mask, std::array<uint8_t, sizeof(BlockMask)>& output) {
+  if (mask.count_blocks() >= output.size()) {
+    encode_into(output.data(), mask);
+    return output;
+  }
+  size_t size = 0;
+  mask.for_each_block([&](uint32_t offset) { output[size++] = offset; });
+  return {output.data(), size};
+}
+
+BlockMask decode_mask(ByteView bytes) {
+  if (bytes.size() == sizeof(BlockMask)) {
+    return *decode<BlockMask>(bytes);
+  }
+  BlockMask mask;
+  for (const uint8_t offset : bytes) {
+    mask.set(offset);
+  }
+  return mask;
+}
+
+}  // namespace
+
+ExtentSnapshot make_extent_snapshot(ExtentIndex extent, const ExtentEntry& entry,
+                                    EncodedMasks& masks) {
+  const std::span<const StoredBlock> blocks = entry.get_blocks();
+  return {extent,
+          entry.get_base_lsn(),
+          entry.get_max_lsn(),
+          encode_mask(entry.get_mapped_mask(), masks[0]),
+          encode_mask(entry.get_changed_mask(), masks[1]),
+          {reinterpret_cast<const uint8_t*>(blocks.data()), blocks.size_bytes()}};
+}
+
+ExtentEntry restore_extent_entry(const ExtentSnapshot& snapshot) {
+  const BlockMask mapped = decode_mask(snapshot.mapped);
+  // Every byte of a stream has passed its checksum, so only a defect in the writer can fail this.
+  FENCEVOL_CHECK(snapshot.blocks.size() == mapped.count_blocks() * sizeof(StoredBlock));
+  alignas(StoredBlock) std::array<uint8_t, blocks_per_extent * sizeof(StoredBlock)> aligned_bytes;
+  std::ranges::copy(snapshot.blocks, aligned_bytes.begin());
+  ExtentEntry entry;
+  entry.restore(
+      snapshot.base_lsn, snapshot.max_lsn, mapped, decode_mask(snapshot.changed),
+      {reinterpret_cast<const StoredBlock*>(aligned_bytes.data()), mapped.count_blocks()});
+  return entry;
+}
+
+void encode_page(const ChunkPage& page, const PageAddress& address, MutableByteView block) {
+  const PageHeader header{0, static_cast<uint16_t>(page.payload.size()), page.is_last};
+  uint8_t* padding = std::ranges::copy(page.payload, encode_into(block.data(), header)).out;
+  std::fill(padding, block.data() + block.size(), 0);
+  encode_into(block.data(), compute_page_checksum(block, address));
+}
+
+std::optional<ChunkPage> decode_page(ByteView block, const PageAddress& address) {
+  const PageHeader header = *decode<PageHeader>(block.first(sizeof(PageHeader)));
+  if (header.checksum != compute_page_checksum(block, address) ||
+      header.payload_size > page_payload_size) {
+    return std::nullopt;
+  }
+  return ChunkPage{block.subspan(sizeof(PageHeader), header.payload_size), header.is_last != 0};
+}
+
+}  // namespace fencevol

@@ -1,0 +1,60 @@
+// What the components of a store share.
+#pragma once
+
+#include <atomic>
+
+#include "store/quota_table.h"
+#include "store/segment_pool.h"
+#include "store/segment_table.h"
+#include "store/superblock.h"
+
+namespace fencevol {
+
+// Written by one group's thread and read by any. See StoreStatistics.
+struct GroupStatistics {
+  std::atomic<uint64_t> appended_bytes = 0;
+  std::atomic<uint64_t> log_bytes = 0;
+  std::atomic<uint64_t> compaction_bytes = 0;
+  std::atomic<uint64_t> checkpoint_bytes = 0;
+  std::atomic<uint64_t> checkpoint_count = 0;
+  std::atomic<uint64_t> log_write_count = 0;
+  std::atomic<Duration::rep> total_log_write_ticks = 0;
+  std::atomic<Duration::rep> max_log_write_ticks = 0;
+  std::atomic<uint64_t> corrupt_block_count = 0;
+};
+
+// Shared by all groups. Thread-safe.
+struct SharedStoreState {
+  explicit SharedStoreState(const Superblock& superblock)
+      : superblock(superblock),
+        pool(superblock.layout),
+        quotas(superblock.layout, superblock.parameters.shard_groups.size()) {}
+
+  const Superblock superblock;
+  SegmentPool pool;
+  QuotaTable quotas;
+};
+
+// Shared by the components of one group, which it outlives.
+struct GroupContext {
+  GroupContext(EventLoop& loop, SharedStoreState& shared, uint32_t group)
+      : loop(loop),
+        layout(shared.superblock.layout),
+        nonce(shared.superblock.nonce),
+        group(group),
+        pool(shared.pool),
+        quotas(shared.quotas),
+        segments(layout) {}
+
+  EventLoop& loop;
+  const StoreLayout layout;
+  const StoreNonce nonce;
+  const uint32_t group;
+  SegmentPool& pool;
+  QuotaTable& quotas;
+  SegmentTable segments;
+  GroupStatistics statistics;
+  std::unique_ptr<StoreFile> file;
+};
+
+}  // namespace fencevol

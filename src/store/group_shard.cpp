@@ -1,0 +1,235 @@
+#include "store/group_shard.h"
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// The entries and blocks that one call of scan_changed_extents() examines.
+constexpr size_t change_scan_cost = 16384;
+
+uint32_t count_installed_blocks(const InstallEntry& entry) {
+  return (entry.mapped | entry.lost).count_blocks();
+}
+
+}  // namespace
+
+GroupShard::GroupShard(GroupContext& context, ShardContents& contents, LogWriter& log,
+                       Compactor& compactor)
+    : context_(context),
+      contents_(contents),
+      log_(log),
+      compactor_(compactor),
+      durable_lsn_(contents.get_last_lsn()) {
+  rebuild_appended_state(durable_lsn_);
+  cover_live_blocks();
+}
+
+void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> blocks) {
+  if (const auto* header = std::get_if<RecordHeader>(&body)) {
+    if (pending_truncation_lsn_ && header->position.lsn > *pending_truncation_lsn_) {
+      increment_counter<"store.pending_record_truncated">();
+      return;
+    }
+  } else if (const auto* install = std::get_if<InstallEntry>(&body)) {
+    pending_install_block_count_ -= count_installed_blocks(*install);
+  } else if (std::holds_alternative<TruncateEntry>(body)) {
+    pending_truncation_lsn_.reset();
+  } else if (std::holds_alternative<ShardState>(body) || std::holds_alternative<ClearEntry>(body)) {
+    --pending_state_count_;
+  }
+  contents_.apply_entry(std::move(body), std::move(blocks));
+  if (pending_state_count_ == 0 && contents_.get_last_lsn() > durable_lsn_) {
+    durable_lsn_ = contents_.get_last_lsn();
+    has_durable_lsn_advanced_ = true;
+  }
+}
+
+void GroupShard::on_batch_durable() {
+  if (std::exchange(has_durable_lsn_advanced_, false) && on_durable_) {
+    const std::shared_ptr<Callback<>> handler = on_durable_;
+    (*handler)();
+  }
+}
+
+const ShardState& GroupShard::get_committed_state() const {
+  return pending_state_count_ > 0 ? pending_state_ : contents_.get_committed_state();
+}
+
+void GroupShard::set_durable_handler(Callback<> on_durable) {
+  on_durable_ = on_durable ? std::make_shared<Callback<>>(std::move(on_durable)) : nullptr;
+}
+
+void GroupShard::append(const RecordHeader& header, ByteView data) {
+  const auto* write = std::get_if<WriteBlocks>(&header.body);
+  FENCEVOL_CHECK(data.size() == (write == nullptr ? 0 : write->blocks.size()) * block_size,
+                 "shard={} lsn={} size={}", get_shard(), header.position.lsn, data.size());
+  FENCEVOL_CHECK(!pending_truncation_lsn_, "shard={} appends during a truncation", get_shard());
+  appended_state_.apply_record(header);
+  log_.append_entry(get_shard(), header, data);
+}
+
+void GroupShard::commit(Lsn lsn) {
+  if (lsn <= get_committed_state().position.lsn) {
+    return;
+  }
+  FENCEVOL_CHECK(lsn <= durable_lsn_ && !pending_truncation_lsn_, "shard={} lsn={} durable={}",
+                 get_shard(), lsn, durable_lsn_);
+  contents_.commit(lsn);
+  cover_live_blocks();
+  log_.on_commit();
+  compactor_.on_references_dropped();
+}
+
+void GroupShard::truncate(Lsn lsn, Callback<> done) {
+  FENCEVOL_CHECK(lsn >= get_committed_state().position.lsn && !pending_truncation_lsn_,
+                 "shard={} lsn={} committed={}", get_shard(), lsn,
+                 get_committed_state().position.lsn);
+  // I18: the tail releases its space at once, because the log may be waiting for that space.
+  contents_.truncate(lsn);
+  compactor_.on_references_dropped();
+  durable_lsn_ = std::min(durable_lsn_, lsn);
+  pending_truncation_lsn_ = lsn;
+  rebuild_appended_state(lsn);
+  log_.append_entry(get_shard(), TruncateEntry{lsn}, {});
+  log_.wait_until_durable(std::move(done));
+}
+
+void GroupShard::rebuild_appended_state(Lsn last_lsn) {
+  appended_state_ = get_committed_state();
+  for (const TailRecord& record : contents_.get_tail()) {
+    appended_state_.apply_record(record.header);
+  }
+  log_.for_each_pending_entry([&](const LogEntry& entry) {
+    const auto* header = std::get_if<RecordHeader>(&entry.body);
+    if (entry.shard == get_shard() && header != nullptr && header->position.lsn <= last_lsn) {
+      appended_state_.apply_record(*header);
+    }
+  });
+}
+
+void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> done) {
+  const ExtentEntry& entry = contents_.get_index().get_extent(blocks.extent);
+  PendingRead read{.done = std::move(done)};
+  ReadPlan plan;
+  (entry.get_mapped_mask() & blocks.mask).for_each_block([&](uint32_t offset) {
+    const StoredBlock stored = *entry.find_block(offset);
+    if (stored.location == no_location) {
+      read.corrupt.set(offset);
+      return;
+    }
+    read.mapped.set(offset);
+    read.blocks.push_back(stored);
+    context_.segments.add_reference(stored.location);
+    plan.add_block(stored.location);
+  });
+  if (read.blocks.empty()) {
+    read.done({.corrupt = read.corrupt});
+    return;
+  }
+  context_.file->read(plan, AlignedBuffer(size_t{plan.get_block_count()} * block_size),
+                      [this, read = std::move(read)](const AlignedBuffer& buffer) mutable {
+                        finish_read(read, buffer);
+                      });
+}
+
+void GroupShard::finish_read(PendingRead& read, const AlignedBuffer& buffer) {
+  size_t index = 0;
+  size_t intact_count = 0;
+  read.mapped.for_each_block([&](uint32_t offset) {
+    const ByteView data = get_blocks(buffer, index, 1);
+    context_.segments.remove_reference(read.blocks[index].location);
+    if (compute_crc32c(data) != read.blocks[index].checksum) {
+      increment_counter<"store.corrupt_block_read">();
+      ++context_.statistics.corrupt_block_count;
+      read.corrupt.set(offset);
+    } else if (intact_count++ != index) {
+      std::ranges::copy(data, get_blocks(buffer, intact_count - 1, 1).data());
+    }
+    ++index;
+  });
+  compactor_.on_references_dropped();
+  read.done({{read.mapped - read.corrupt, get_blocks(buffer, 0, intact_count)}, read.corrupt});
+}
+
+BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
+  return contents_.get_index().get_extent(extent).get_mapped_mask();
+}
+
+bool GroupShard::repair_block(BlockIndex block, ByteView data) {
+  const auto stored = contents_.get_index().find_block(block);
+  if (!stored || stored->location == no_location || data.size() != block_size ||
+      compute_crc32c(data) != stored->checksum) {
+    return false;
+  }
+  increment_counter<"store.block_repaired">();
+  log_.append_entry(get_shard(), RepairEntry{block, stored->location}, data);
+  return true;
+}
+
+uint64_t GroupShard::get_live_block_count() const {
+  return contents_.get_index().get_block_count() + pending_install_block_count_;
+}
+
+uint64_t GroupShard::request_quota(uint64_t block_count) {
+  quota_ = context_.quotas.request_quota(get_shard(), block_count, get_live_block_count());
+  return quota_;
+}
+
+uint64_t GroupShard::get_unassigned_block_count() const {
+  return context_.quotas.get_unassigned_count();
+}
+
+// Quotas are not stored, so after a restart a replica can receive blocks beyond its quota.
+void GroupShard::cover_live_blocks() {
+  if (get_live_block_count() > quota_) {
+    request_quota(0);
+  }
+}
+
+ChangedExtents GroupShard::scan_changed_extents(Lsn lsn, ExtentIndex start) const {
+  ChangedExtents changed;
+  changed.next = contents_.get_index().visit_extents(
+      start, change_scan_cost, [&](ExtentIndex extent, const ExtentEntry& entry) {
+        if (entry.get_max_lsn() > lsn) {
+          changed.extents.push_back(extent);
+        }
+      });
+  return changed;
+}
+
+BlockMask GroupShard::get_changed_blocks(ExtentIndex extent, Lsn lsn) const {
+  return contents_.get_index().get_extent(extent).get_changes_after(lsn);
+}
+
+void GroupShard::install_blocks(const BlockSet& blocks, const BlockData& contents,
+                                const BlockMask& lost, Lsn source_lsn) {
+  check_tail_is_empty();
+  FENCEVOL_CHECK(blocks.mask.contains(contents.mapped | lost) &&
+                     contents.data.size() == size_t{contents.mapped.count_blocks()} * block_size,
+                 "shard={} extent={} size={}", get_shard(), blocks.extent, contents.data.size());
+  const InstallEntry entry{blocks, contents.mapped, lost, source_lsn};
+  pending_install_block_count_ += count_installed_blocks(entry);
+  cover_live_blocks();
+  log_.append_entry(get_shard(), entry, contents.data);
+}
+
+void GroupShard::replace_state(const ShardState& state, LogEntryBody entry) {
+  check_tail_is_empty();
+  pending_state_ = state;
+  appended_state_ = pending_state_;
+  ++pending_state_count_;
+  durable_lsn_ = std::min(durable_lsn_, pending_state_.position.lsn);
+  log_.append_entry(get_shard(), std::move(entry), {});
+}
+
+void GroupShard::check_tail_is_empty() const {
+  FENCEVOL_CHECK(
+      appended_state_.position == get_committed_state().position && !pending_truncation_lsn_,
+      "shard={} appended={} committed={}", get_shard(), appended_state_.position.lsn,
+      get_committed_state().position.lsn);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,142 @@
+#include "base/check.h"
+#include "store/shard_group.h"
+#include "store/store.h"
+
+namespace fencevol {
+namespace {
+
+class GroupedStore final : public Store {
+ public:
+  GroupedStore(const NodeContext& context, const Superblock& superblock,
+               std::vector<EventLoop*> group_loops)
+      : context_(context),
+        shared_(superblock),
+        loops_(std::move(group_loops)),
+        groups_(loops_.size()) {}
+
+  Task<Status> open(std::vector<LogSegments> log_segments) {
+    const Status status = co_await run_on_groups([&](uint32_t group, Callback<Status> done) {
+      groups_[group] =
+          std::make_shared<ShardGroup>(context_.with_loop(*loops_[group]), shared_, group);
+      groups_[group]->recover(std::move(log_segments[group]), std::move(done));
+    });
+    if (!status) {
+      static_cast<void>(co_await run_on_groups([this](uint32_t group, Callback<Status> done) {
+        groups_[group].reset();
+        done({});
+      }));
+      co_return status;
+    }
+    shared_.pool.finish_claims([this] { notify_groups(); });
+    co_return co_await run_on_groups(
+        [this](uint32_t group, Callback<Status> done) { groups_[group]->start(std::move(done)); });
+  }
+
+  ShardStore& get_shard(ShardId shard) override {
+    const uint32_t group = shared_.superblock.parameters.shard_groups.at(to_integer(shard));
+    return groups_[group]->get_shard(shard);
+  }
+
+  StoreStatistics get_statistics() const override {
+    const StoreLayout& layout = shared_.superblock.layout;
+    StoreStatistics statistics{.segment_size = uint64_t{layout.segment_block_count} * block_size,
+                               .segment_count = layout.segment_count - layout.get_first_segment(),
+                               .free_segment_count = shared_.pool.get_free_count(),
+                               .capacity_block_count = layout.get_capacity_block_count()};
+    for (const auto& group : groups_) {
+      group->add_statistics(statistics);
+    }
+    return statistics;
+  }
+
+ private:
+  using GroupOperation = Function<void(uint32_t group, Callback<Status> done) const>;
+
+  // Runs `operation` on the loops of all groups in parallel, and returns the first error.
+  Task<Status> run_on_groups(GroupOperation operation) {
+    std::vector<Task<Status>> tasks;
+    tasks.reserve(groups_.size());
+    for (uint32_t group = 0; group < groups_.size(); ++group) {
+      tasks.push_back(run_on_group(group, operation));
+    }
+    co_return co_await run_concurrently(std::move(tasks));
+  }
+
+  Task<Status> run_on_group(uint32_t group, const GroupOperation& operation) {
+    co_return co_await await_callback<Status>([&](Callback<Status> done) {
+      Callback<Status> post_result = [&loop = context_.loop,
+                                      done = std::move(done)](Status status) mutable {
+        loop.post([done = std::move(done), status = std::move(status)]() mutable { done(status); });
+      };
+      loops_[group]->post([group, &operation, lifetime = std::weak_ptr(lifetime_),
+                           post_result = std::move(post_result)]() mutable {
+        if (!lifetime.expired()) {
+          operation(group, std::move(post_result));
+        }
+      });
+    });
+  }
+
+  void notify_groups() {
+    for (size_t index = 0; index < groups_.size(); ++index) {
+      loops_[index]->post([weak_group = std::weak_ptr(groups_[index])] {
+        if (const auto group = weak_group.lock()) {
+          group->on_pool_change();
+        }
+      });
+    }
+  }
+
+  NodeContext context_;
+  SharedStoreState shared_;
+  const std::vector<EventLoop*> loops_;
+  std::vector<std::shared_ptr<ShardGroup>> groups_;
+  const std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+};
+
+}  // namespace
+
+Task<Result<StoreParameters>> read_store_parameters(NodeContext context) {
+  const auto file = StoreFile::open(context);
+  if (!file) {
+    co_return forward_error(file);
+  }
+  const Result<Superblock> superblock = co_await read_superblock(**file, context.node.store_path);
+  co_return superblock.map(&Superblock::parameters);
+}
+
+Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
+                                                std::vector<EventLoop*> group_loops) {
+  const std::string& path = context.node.store_path;
+  const auto file = StoreFile::open(context);
+  if (!file) {
+    co_return forward_error(file);
+  }
+  // A killed process can leave writes that are readable but not durable.
+  if (const Status status = co_await (*file)->try_sync(); !status) {
+    co_return forward_error(status);
+  }
+  const Result<Superblock> superblock = co_await read_superblock(**file, path);
+  if (!superblock) {
+    co_return forward_error(superblock);
+  }
+  const StoreParameters& owner = superblock->parameters;
+  if (owner.cluster_id != context.cluster.cluster_id || owner.target != target) {
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "store {} belongs to target {} of cluster {:016x}, not to target {} of cluster {:016x}",
+        path, owner.target, to_integer(owner.cluster_id), target,
+        to_integer(context.cluster.cluster_id));
+  }
+  FENCEVOL_CHECK(group_loops.size() == owner.get_group_count(), "loops={} groups={}",
+                 group_loops.size(), owner.get_group_count());
+  auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(group_loops));
+  const Status status = co_await store->open(co_await find_log_segments(**file, *superblock));
+  if (!status) {
+    co_return make_error(status.error().code, "cannot recover store {}: {}", path,
+                         status.error().message);
+  }
+  co_return store;
+}
+
+}  // namespace fencevol

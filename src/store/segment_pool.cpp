@@ -1,0 +1,102 @@
+#include "store/segment_pool.h"
+
+#include <utility>
+
+namespace fencevol {
+
+SegmentPool::SegmentPool(const StoreLayout& layout)
+    : layout_(layout), is_claimed_(layout.segment_count), victim_scores_(layout.group_count) {}
+
+bool SegmentPool::claim_segment(SegmentIndex segment, SegmentUse use) {
+  const std::lock_guard lock(mutex_);
+  if (segment < layout_.get_first_segment() || segment >= layout_.segment_count ||
+      is_claimed_[segment]) {
+    return false;
+  }
+  is_claimed_[segment] = true;
+  checkpoint_segment_count_ += use == SegmentUse::checkpoint ? 1 : 0;
+  return true;
+}
+
+void SegmentPool::finish_claims(Callback<> on_change) {
+  const std::lock_guard lock(mutex_);
+  on_change_ = std::move(on_change);
+  for (SegmentIndex segment = layout_.segment_count; segment-- > layout_.get_first_segment();) {
+    if (!is_claimed_[segment]) {
+      free_segments_.push_back(segment);
+    }
+  }
+  update_deficit();
+}
+
+std::vector<SegmentIndex> SegmentPool::allocate_segments(SegmentUse use, uint32_t count) {
+  std::vector<SegmentIndex> segments;
+  {
+    const std::lock_guard lock(mutex_);
+    if (free_segments_.size() < get_reserve(use) + count) {
+      return {};
+    }
+    segments.assign(free_segments_.rbegin(), free_segments_.rbegin() + count);
+    free_segments_.resize(free_segments_.size() - count);
+    checkpoint_segment_count_ += use == SegmentUse::checkpoint ? count : 0;
+    clock_ += count;
+    update_deficit();
+  }
+  if (get_deficit() > 0) {
+    on_change_();
+  }
+  return segments;
+}
+
+void SegmentPool::release_segments(std::span<const SegmentIndex> segments, SegmentUse use) {
+  if (segments.empty()) {
+    return;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    free_segments_.insert(free_segments_.end(), segments.begin(), segments.end());
+    checkpoint_segment_count_ -= use == SegmentUse::checkpoint ? segments.size() : 0;
+    update_deficit();
+  }
+  on_change_();
+}
+
+bool SegmentPool::can_allocate_segment(SegmentUse use) const {
+  const std::lock_guard lock(mutex_);
+  return free_segments_.size() > get_reserve(use);
+}
+
+uint32_t SegmentPool::get_free_count() const {
+  const std::lock_guard lock(mutex_);
+  return free_segments_.size();
+}
+
+double SegmentPool::publish_victim_score(uint32_t group, double score) {
+  std::unique_lock lock(mutex_);
+  const double previous_best = std::ranges::max(victim_scores_);
+  victim_scores_[group] = score;
+  const double best = std::ranges::max(victim_scores_);
+  lock.unlock();
+  if (best < previous_best && get_deficit() > 0) {
+    on_change_();  // Another group may have deferred to the previous score.
+  }
+  return best;
+}
+
+uint32_t SegmentPool::get_reserve(SegmentUse use) const {
+  if (use == SegmentUse::checkpoint) {
+    return 0;
+  }
+  const uint32_t budget = layout_.get_checkpoint_budget();
+  const uint32_t checkpoint_reserve =
+      std::max(budget - std::min(budget, checkpoint_segment_count_), layout_.group_count);
+  return checkpoint_reserve + (use == SegmentUse::log ? layout_.get_compaction_reserve() : 0);
+}
+
+void SegmentPool::update_deficit() {
+  const size_t target = get_reserve(SegmentUse::log) + layout_.get_max_batch_segment_count() +
+                        layout_.get_compaction_margin();
+  deficit_ = target - std::min(target, free_segments_.size());
+}
+
+}  // namespace fencevol

@@ -1,0 +1,82 @@
+// The part of a shard that is durable: its committed state, its index and its tail. Normal
+// operation and recovery change it through the same functions.
+#pragma once
+
+#include <deque>
+
+#include "store/checkpoint_format.h"
+#include "store/shard_index.h"
+
+namespace fencevol {
+
+// A block that compaction found in the index (`tail_lsn` 0) or in a tail record.
+struct BlockReference {
+  BlockIndex block = 0;
+  Lsn tail_lsn = 0;
+  StoredBlock stored;
+};
+
+class ShardContents {
+ public:
+  using OperationHandler = Callback<const CheckpointOperation&>;
+
+  // `on_operation` is called after each change to the committed state, and may drop tombstones.
+  ShardContents(ShardId shard, SegmentTable& segments, OperationHandler on_operation)
+      : shard_(shard),
+        segments_(segments),
+        on_operation_(std::move(on_operation)),
+        index_(segments) {}
+
+  ShardId get_shard() const { return shard_; }
+  const ShardState& get_committed_state() const { return state_; }
+  const ShardIndex& get_index() const { return index_; }
+  const std::deque<TailRecord>& get_tail() const { return tail_; }
+  Lsn get_last_lsn() const { return state_.position.lsn + tail_.size(); }
+  Lsn get_change_floor() const { return change_floor_; }
+  Lsn get_oldest_tracked_lsn() const { return oldest_tracked_lsn_; }
+
+  void set_change_floor(Lsn lsn) { change_floor_ = lsn; }
+  // Applies an entry of a durable batch, whose data is in `blocks`.
+  void apply_entry(LogEntryBody body, std::vector<StoredBlock> blocks);
+  void commit(Lsn lsn);
+  void truncate(Lsn lsn);
+
+  // Compaction. A reference is live while the same version is at the same location.
+  bool is_live(const BlockReference& reference) const;
+  void relocate_block(const BlockReference& reference, Location location);
+
+  // Checkpoints.
+  ShardSummary make_summary() const;
+  // Does not call `on_operation`.
+  void drop_tombstone(ExtentIndex extent);
+  // Applies an operation of the checkpoint stream without calling `on_operation`.
+  void apply_operation(const CheckpointOperation& operation);
+
+ private:
+  void perform_operation(decltype(CheckpointOperation::body) body);
+  void commit_record(TailRecord record);
+  void unmap_blocks(const BlockSet& blocks, Lsn lsn);
+  void install_blocks(const InstallEntry& entry, std::span<const StoredBlock> blocks);
+  void add_tail_record(TailRecord record);
+  void remove_references(const TailRecord& record);
+  bool is_in_index(const BlockReference& reference) const;
+  // Returns the index of the record in the tail and of the block in that record.
+  std::optional<std::pair<size_t, size_t>> find_in_tail(const BlockReference& reference) const;
+
+  const ShardId shard_;
+  SegmentTable& segments_;
+  OperationHandler on_operation_;
+  ShardIndex index_;
+  ShardState state_;
+  std::deque<TailRecord> tail_;
+  Lsn change_floor_ = 0;
+  Lsn oldest_tracked_lsn_ = 0;
+};
+
+// The shards of one group, ascending.
+using GroupContents = std::deque<ShardContents>;
+
+// Returns null if `shard` is not in the group.
+ShardContents* find_shard_contents(GroupContents& contents, ShardId shard);
+
+}  // namespace fencevol

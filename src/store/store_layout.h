@@ -1,0 +1,65 @@
+// The division of a store into regions and segments, and the space that each use may take.
+// docs/store.md describes the format.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/geometry.h"
+
+namespace fencevol {
+
+using Location = uint32_t;  // The index of a 4 KiB block of the store.
+using SegmentIndex = uint32_t;
+
+// Block 0 holds the superblock, so no data has this location.
+inline constexpr Location no_location = 0;
+inline constexpr uint32_t superblock_copy_count = 2;
+inline constexpr uint32_t root_copy_count = 2;
+
+// A mapped block with no_location is lost: it reads as corrupt.
+struct StoredBlock {
+  Location location = no_location;
+  uint32_t checksum = 0;
+};
+
+constexpr uint32_t count_blocks_for_bytes(uint64_t byte_count) {
+  return static_cast<uint32_t>(divide_round_up(byte_count, block_size));
+}
+
+// Stored in the superblock. Segments are numbered from the start of the store; those before
+// get_first_segment() hold the superblock and the checkpoint roots.
+struct StoreLayout {
+  static StoreLayout make_for_size(uint64_t store_size, uint32_t group_count);
+
+  SegmentIndex get_segment(Location location) const {
+    return location >> std::countr_zero(segment_block_count);
+  }
+  Location get_start(SegmentIndex segment) const { return segment * segment_block_count; }
+  // Returns the number of blocks from `location` to the end of its segment.
+  uint32_t count_remaining_blocks(Location location) const {
+    return segment_block_count - location % segment_block_count;
+  }
+  uint64_t get_block_count() const { return uint64_t{segment_count} * segment_block_count; }
+  uint64_t get_size() const { return get_block_count() * block_size; }
+
+  uint32_t get_root_block_count() const;
+  Location get_root_location(uint32_t group, uint32_t copy) const;
+  SegmentIndex get_first_segment() const;
+
+  // The space budget (I18), in segments.
+  uint32_t get_checkpoint_budget() const;   // For the checkpoint streams of all groups.
+  uint32_t get_compaction_reserve() const;  // Free segments that the log cannot take.
+  uint32_t get_max_batch_segment_count() const;
+  uint32_t get_compaction_margin() const;  // How early compaction starts.
+
+  // The live blocks that the store can hold while compaction still frees segments.
+  uint64_t get_capacity_block_count() const;
+  uint64_t get_metadata_reserve_block_count() const;
+
+  uint32_t segment_block_count = 0;  // A power of two.
+  uint32_t segment_count = 0;
+  uint32_t group_count = 0;
+};
+
+}  // namespace fencevol
