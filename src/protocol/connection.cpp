@@ -50,6 +50,10 @@ size_t FramedConnection::on_data(ByteView data) {
     if (decoder.get_remaining().size() < header.payload_size) {
       return consumed;
     }
+    if (handlers->is_gate_open && !handlers->is_gate_open()) {
+      stream_->pause_input();
+      return consumed;
+    }
     consumed += frame_header_size + header.payload_size;
     if (!handlers->on_frame(decoder.get_remaining().first(header.payload_size))) {
       on_close({ErrorCode::protocol_violation,

@@ -23,6 +23,9 @@ class FramedConnection : private StreamHandler {
   Stream& get_stream() { return *stream_; }
   // Sets the function that is called whenever the stream's output queue becomes empty.
   void set_drain_handler(Callback<> on_drain) { handlers_->on_drain = std::move(on_drain); }
+  // Sets a function that is asked before each frame. If it returns false, the frame stays unread
+  // and the stream's input is paused until the owner resumes it.
+  void set_input_gate(Function<bool()> is_open) { handlers_->is_gate_open = std::move(is_open); }
 
  protected:
   // `on_frame` returns false if the payload is malformed.
@@ -38,6 +41,7 @@ class FramedConnection : private StreamHandler {
     Function<bool(ByteView)> on_frame;
     Callback<const Error&> on_close;
     Callback<> on_drain;
+    Function<bool()> is_gate_open;
     bool is_closed = false;
   };
 

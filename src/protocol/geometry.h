@@ -18,6 +18,7 @@ inline constexpr uint32_t block_size = 4096;
 inline constexpr uint32_t blocks_per_extent = 256;
 inline constexpr uint32_t extent_size = block_size * blocks_per_extent;
 inline constexpr BlockIndex max_block_count = BlockIndex{1} << 48;
+inline constexpr ExtentIndex max_extent_count = max_block_count / blocks_per_extent;
 
 // Holds all metadata and no disk data. The data shards follow it.
 inline constexpr ShardId metadata_shard{0};
@@ -91,6 +92,10 @@ struct BlockMask {
 struct BlockSet {
   static constexpr BlockSet make_single(BlockIndex block) {
     return {block / blocks_per_extent, BlockMask::make_single(block % blocks_per_extent)};
+  }
+
+  constexpr BlockIndex get_block(uint32_t offset) const {
+    return extent * blocks_per_extent + offset;
   }
 
   ExtentIndex extent = 0;

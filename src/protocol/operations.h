@@ -26,6 +26,11 @@ struct AssignBit {
 // Applies to bytes within one block.
 using AtomicOperation = std::variant<CompareAndWrite, AssignBit>;
 
+inline uint32_t get_operand_size(const AtomicOperation& operation) {
+  const auto* compare = std::get_if<CompareAndWrite>(&operation);
+  return compare == nullptr ? 1 : static_cast<uint32_t>(compare->expected.size());
+}
+
 enum class AdvisoryNamespace : uint8_t {
   open_disk,    // Held shared by every host that has the disk open.
   application,  // Byte ranges that applications lock.

@@ -1,0 +1,45 @@
+// A host's advisory locks and probes.
+#pragma once
+
+#include <map>
+
+#include "base/callback.h"
+#include "protocol/shard_messages.h"
+
+namespace fencevol {
+
+// The methods implement those of Volume with the same meaning.
+class AdvisoryClient {
+ public:
+  explicit AdvisoryClient(PrimarySender& sender) : sender_(sender) {}
+
+  uint64_t acquire_lock(const AdvisoryLock& lock, bool wait, Callback<bool> done);
+  void release_lock(uint64_t id);
+  void probe_holders(const AdvisoryResource& resource, Callback<> done);
+
+  void handle_reply(const AdvisoryReply& reply);
+  void handle_probe_answer(const ProbeAnswer& answer);
+
+  std::vector<AdvisoryRequest> list_granted_locks() const;
+  void resend_requests();
+  bool has_pending_requests() const { return !waiting_.empty() || !probes_.empty(); }
+
+ private:
+  struct Waiter {
+    AdvisoryRequest request;
+    Callback<bool> done;
+  };
+
+  struct PendingProbe {
+    AdvisoryResource resource;
+    Callback<> done;
+  };
+
+  PrimarySender& sender_;
+  uint64_t next_id_ = 1;
+  std::map<uint64_t, AdvisoryRequest> granted_;
+  std::map<uint64_t, Waiter> waiting_;
+  std::map<uint64_t, PendingProbe> probes_;
+};
+
+}  // namespace fencevol

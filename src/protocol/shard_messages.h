@@ -1,0 +1,255 @@
+// The messages between a host and the primary of one shard. docs/locks.md describes the exchanges.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "protocol/byte_range.h"
+#include "protocol/operations.h"
+#include "protocol/record.h"
+
+namespace fencevol {
+
+// Sessions
+
+inline constexpr Duration ping_interval = 200ms;
+
+struct Hello {
+  ClusterId cluster{};
+  ShardId shard{};
+  HostId host{};
+  uint64_t session_number = 0;  // Increases, so that a delayed Hello cannot replace a newer one.
+  LogPosition committed_position;
+};
+
+// The host answers with its ReclaimLocks and one ReclaimDone, resends, then sends new work (I10).
+struct Welcome {};
+
+struct Ping {
+  bool is_established = false;  // The host has held its lease for fence_timeout.
+  bool is_progressing = false;  // Whatever it owes an answer for is moving, or waits for a primary.
+};
+
+struct Pong {};
+
+// Cache locks
+
+// Two independent rights per block. The master only adds rights and the host only removes them,
+// so a grant and a release that cross commute, and the host's rights are a subset of the master's
+// record at all times. An exclusive right includes the right to read.
+struct LockRights {
+  BlockMask get_readable() const { return shared | exclusive; }
+  BlockMask get_blocks(LockMode mode) const {
+    return mode == LockMode::exclusive ? exclusive : get_readable();
+  }
+  // The blocks on which these rights exclude another host's use in `mode`.
+  BlockMask get_conflicting(LockMode mode) const {
+    return mode == LockMode::exclusive ? get_readable() : exclusive;
+  }
+  void add_blocks(const BlockMask& blocks, LockMode mode) {
+    (mode == LockMode::exclusive ? exclusive : shared) |= blocks;
+  }
+  bool is_empty() const { return get_readable().is_empty(); }
+
+  LockRights operator|(const LockRights& other) const {
+    return {shared | other.shared, exclusive | other.exclusive};
+  }
+  LockRights operator&(const LockRights& other) const {
+    return {shared & other.shared, exclusive & other.exclusive};
+  }
+  LockRights operator-(const LockRights& other) const {
+    return {shared - other.shared, exclusive - other.exclusive};
+  }
+  bool operator==(const LockRights&) const = default;
+
+  BlockMask shared;
+  BlockMask exclusive;
+};
+
+inline constexpr LockRights all_rights{BlockMask::make_full(), BlockMask::make_full()};
+
+struct ExtentLock {
+  ExtentIndex extent = 0;
+  LockRights rights;
+};
+
+struct LockRequest {
+  uint64_t id = 0;
+  BlockSet blocks;
+  LockMode mode{};
+  bool allows_direct = false;
+  BlockMask read_blocks;  // If not empty, a ReadReply with the same `id` follows the grant.
+};
+
+struct LockGrant {
+  uint64_t id = 0;
+  ExtentLock added;
+  BlockMask direct_blocks;  // If not empty, nothing is granted: these blocks are in direct mode.
+};
+
+// The callback. The host answers with one or more LockRelease.
+struct LockRecall {
+  ExtentLock lock;
+};
+
+struct LockRelease {
+  ExtentLock lock;
+};
+
+struct ReclaimLocks {
+  std::vector<ExtentIndex> whole_extents;  // Held with all_rights.
+  std::vector<ExtentLock> partial_extents;
+};
+
+// Advisory locks, on the metadata shard
+
+struct AdvisoryRequest {
+  uint64_t id = 0;
+  AdvisoryLock lock;
+  bool wait = false;
+};
+
+struct AdvisoryReply {
+  uint64_t id = 0;
+  bool is_granted = false;
+};
+
+struct AdvisoryRelease {
+  uint64_t id = 0;
+};
+
+// From the host that probes, and from the master to each other holder.
+struct Probe {
+  uint64_t id = 0;
+  AdvisoryResource resource;
+};
+
+struct ProbeAnswer {
+  uint64_t id = 0;
+};
+
+struct ReclaimDone {
+  uint64_t credit = 0;  // Unused, and used by dirty or uncommitted blocks.
+  std::vector<AdvisoryRequest> advisory_locks;
+};
+
+// I/O under cache locks
+
+struct ReadRequest {
+  uint64_t id = 0;
+  BlockSet blocks;
+};
+
+struct ReadReply {
+  uint64_t id = 0;
+  Result<BlockData> contents;
+};
+
+// The slot of RequestId that WriteRequest and ZeroRequest share. They commit in sequence order.
+inline constexpr uint32_t cached_write_slot = 0;
+
+// Uses one credit per block.
+struct WriteRequest {
+  uint64_t sequence = 0;
+  std::vector<BlockIndex> blocks;
+  ByteView data;
+};
+
+struct ZeroRequest {
+  uint64_t sequence = 0;
+  BlockSet blocks;
+};
+
+// Acknowledges every sequence up to `sequence`.
+struct CommitNotice {
+  uint64_t sequence = 0;
+  uint64_t credit = 0;  // Granted in place of the credit that the writes used.
+  LogPosition position;
+};
+
+// Space credit, in blocks (I18)
+
+struct CreditRequest {
+  uint64_t block_count = 0;
+};
+
+struct CreditGrant {
+  uint64_t block_count = 0;
+};
+
+struct CreditRecall {};
+
+struct CreditReturn {
+  uint64_t block_count = 0;
+};
+
+// Direct operations, which need no lock: the primary recalls whatever conflicts with them
+
+struct DirectRead {};
+
+struct DirectWrite {
+  Bytes data;
+};
+
+using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation>;
+
+// A slot carries one request at a time.
+struct DirectRequest {
+  uint32_t slot = 0;
+  uint64_t sequence = 0;
+  ExtentIndex extent = 0;
+  ByteRange range;
+  DirectOperation operation;
+};
+
+struct DirectResult {
+  uint64_t value = 0;  // Of an atomic operation.
+  ByteView data;       // Of a read.
+};
+
+struct DirectReply {
+  uint32_t slot = 0;
+  Result<DirectResult> result;
+  BlockMask direct_blocks;  // The extent's blocks that are now in direct mode.
+  LogPosition position;
+};
+
+using HostMessageBody =
+    std::variant<Hello, Ping, ReclaimLocks, ReclaimDone, LockRequest, LockRelease, ReadRequest,
+                 WriteRequest, ZeroRequest, CreditRequest, CreditReturn, DirectRequest,
+                 AdvisoryRequest, AdvisoryRelease, Probe, ProbeAnswer>;
+
+// I4: every request carries both epochs.
+struct HostMessage {
+  HostEpoch host_epoch{};
+  ShardEpoch shard_epoch{};
+  HostMessageBody body;
+};
+
+// A connection belongs to one shard epoch, so these need not name it.
+using PrimaryMessage =
+    std::variant<Welcome, Pong, LockGrant, LockRecall, ReadReply, CommitNotice, CreditGrant,
+                 CreditRecall, DirectReply, AdvisoryReply, Probe, ProbeAnswer>;
+
+// The host's end of a session. Messages are dropped while it is down; each sender repeats what it
+// still needs when the next session starts.
+class PrimarySender {
+ public:
+  virtual void send_message(HostMessageBody body) = 0;
+
+ protected:
+  ~PrimarySender() = default;
+};
+
+// The primary's end of every session. A message to a host without a session is dropped.
+class HostSender {
+ public:
+  virtual void send_message(HostId host, const PrimaryMessage& message) = 0;
+
+ protected:
+  ~HostSender() = default;
+};
+
+}  // namespace fencevol

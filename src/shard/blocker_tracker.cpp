@@ -1,0 +1,45 @@
+#include "shard/blocker_tracker.h"
+
+#include <algorithm>
+
+namespace fencevol {
+namespace {
+
+constexpr Duration max_ping_gap = 3 * ping_interval;
+
+}  // namespace
+
+void BlockerTracker::record_ping(HostId host, const Ping& ping, TimePoint now) {
+  PingHistory& history = pings_[host];
+  if (!ping.is_established) {
+    history.established_since.reset();
+  } else if (!history.established_since || now - history.last_ping_time > max_ping_gap) {
+    history.established_since = now;
+  }
+  history.last_ping_time = now;
+  if (ping.is_progressing) {
+    history.last_progress_time = now;
+  }
+}
+
+bool BlockerTracker::is_established(HostId host, TimePoint now) const {
+  const auto found = pings_.find(host);
+  return found != pings_.end() && found->second.established_since &&
+         found->second.last_ping_time - *found->second.established_since >= ping_interval / 2 &&
+         now - found->second.last_ping_time <= max_ping_gap;
+}
+
+BlockerTracker::Blockers BlockerTracker::classify_hosts(std::set<HostId> awaited, TimePoint now) {
+  std::erase_if(awaited_since_, [&](const auto& entry) { return !awaited.contains(entry.first); });
+  Blockers blockers;
+  for (const HostId host : awaited) {
+    const TimePoint since = awaited_since_.try_emplace(host, now).first->second;
+    if (now - std::max(since, pings_[host].last_progress_time) >= fence_timeout_) {
+      blockers.unresponsive.insert(host);
+    }
+  }
+  blockers.awaited = std::move(awaited);
+  return blockers;
+}
+
+}  // namespace fencevol

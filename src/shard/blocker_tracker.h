@@ -1,0 +1,45 @@
+// Determines which hosts delay others, for the monitors' decision to fence.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/time.h"
+#include "protocol/shard_messages.h"
+
+namespace fencevol {
+
+class BlockerTracker {
+ public:
+  struct Blockers {
+    std::set<HostId> awaited;
+    std::set<HostId> unresponsive;
+  };
+
+  explicit BlockerTracker(Duration fence_timeout) : fence_timeout_(fence_timeout) {}
+
+  void record_ping(HostId host, const Ping& ping, TimePoint now);
+  void record_progress(HostId host, TimePoint now) { pings_[host].last_progress_time = now; }
+  // The primary itself was not serving, so no host is to blame for the time until now.
+  void restart_timers() { awaited_since_.clear(); }
+
+  // Whether the host's waiting counts: it has held its lease for fence_timeout, and its pings are
+  // current and not a burst that an outage delayed.
+  bool is_established(HostId host, TimePoint now) const;
+  // `awaited` are the hosts that an established host waits for at `now`.
+  Blockers classify_hosts(std::set<HostId> awaited, TimePoint now);
+
+ private:
+  struct PingHistory {
+    TimePoint last_ping_time;
+    TimePoint last_progress_time;
+    std::optional<TimePoint> established_since;
+  };
+
+  Duration fence_timeout_;
+  std::map<HostId, PingHistory> pings_;
+  std::map<HostId, TimePoint> awaited_since_;
+};
+
+}  // namespace fencevol

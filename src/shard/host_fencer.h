@@ -1,0 +1,50 @@
+// A primary's part in fencing a host: the fence record and, on the metadata shard, journal replay.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "replication/primary_log.h"
+#include "runtime/task.h"
+
+namespace fencevol {
+
+class HostFencer {
+ public:
+  // `before_append` puts every request that has taken effect into the log. `on_fenced` is called
+  // when list_fenced_hosts() has grown.
+  HostFencer(const NodeContext& context, ShardId shard, PrimaryLog& log, Callback<> before_append,
+             Callback<> on_fenced);
+
+  // The caller already rejects the host's requests. Does nothing if it has been started before.
+  void start_fencing(HostIdentity host, const std::string& host_name);
+  // The view shows that the epoch has ended.
+  void forget_host(HostId host) { fences_.erase(host); }
+  std::vector<HostIdentity> list_fenced_hosts() const;
+
+  void set_paused(bool is_paused);
+  void on_commit() { changed_.notify_all(); }
+
+ private:
+  struct Fence {
+    HostEpoch epoch{};
+    bool is_complete = false;
+    TaskScope task;
+  };
+
+  Task<> fence_host(HostIdentity host, std::string host_name);
+  Task<Status> replay_host_journal(HostIdentity host, std::string host_name);
+  Task<> wait_until_unpaused();
+  Task<> commit_log();
+
+  NodeContext context_;
+  ShardId shard_;
+  PrimaryLog& log_;
+  Callback<> before_append_;
+  Callback<> on_fenced_;
+  bool is_paused_ = false;
+  Condition changed_;
+  std::map<HostId, Fence> fences_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,365 @@
+#include "shard/shard_server.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "base/overloaded.h"
+#include "lock/advisory_master.h"
+#include "protocol/channels.h"
+#include "shard/blocker_tracker.h"
+#include "shard/cached_io.h"
+#include "shard/direct_executor.h"
+#include "shard/host_fencer.h"
+#include "shard/host_sessions.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration tick_interval = 50ms;
+constexpr Duration lease_poll_interval = 2ms;
+constexpr Duration silent_connection_timeout = 60s;
+
+class ShardServer final : public ShardService, HostSessions::Delegate, LockMaster::Delegate {
+ public:
+  ShardServer(const NodeContext& context, ShardId shard, PrimaryLog& log, const Lease& lease,
+              ViewPointer view)
+      : context_(context),
+        shard_(shard),
+        log_(log),
+        lease_(lease),
+        view_(std::move(view)),
+        sessions_(context.loop, *this),
+        locks_(context.loop, sessions_, *this,
+               {.widens_grants = is_data_shard(),
+                .uses_direct_mode = is_data_shard() && context.node.settings.target.direct_mode}),
+        advisory_locks_(sessions_),
+        space_(context.loop, log, sessions_),
+        cached_io_(log, locks_, is_data_shard() ? &space_ : nullptr, sessions_),
+        direct_(context.loop, log, locks_, space_, sessions_),
+        fencer_(
+            context, shard, log, [this] { direct_.append_batch(); },
+            [this] { report_timer_->start(0ns); }),
+        blockers_(context.node.settings.fence_timeout),
+        start_timer_(context.loop.create_timer([this] { start_serving(); })),
+        tick_timer_(context.loop.create_timer([this] { run_tick(); })),
+        report_timer_(context.loop.create_timer([this] { send_report(); })),
+        resume_timer_(context.loop.create_timer([this] { resume_input(); })) {
+    // I10: any host of the view may hold locks that an earlier primary granted.
+    for (uint32_t index = 0; index < view_->hosts.size(); ++index) {
+      const HostEntry& entry = view_->hosts[index];
+      if (entry.state == HostState::active || entry.state == HostState::fencing) {
+        host_epochs_[HostId{index}] = entry.epoch;
+        unreclaimed_hosts_.insert(HostId{index});
+      }
+    }
+    start_timer_->start(0ns);
+  }
+
+  void on_commit() override {
+    cached_io_.on_commit();
+    direct_.on_commit();
+    fencer_.on_commit();
+  }
+
+  void on_quota_answer() override { space_.on_quota_answer(); }
+
+  void on_view(ViewPointer view) override {
+    view_ = std::move(view);
+    for (auto next = host_epochs_.begin(); next != host_epochs_.end();) {
+      const auto [host, epoch] = *next++;
+      // I5: only the end of its epoch takes a host's locks away.
+      if (view_->find_host(host)->epoch > epoch) {
+        drop_host({host, epoch});
+      }
+    }
+    for (uint32_t index = 0; index < view_->hosts.size(); ++index) {
+      const HostEntry& entry = view_->hosts[index];
+      if (entry.state == HostState::fencing) {
+        host_epochs_[HostId{index}] = entry.epoch;
+        sessions_.close_session(HostId{index});
+        fencer_.start_fencing({HostId{index}, entry.epoch}, entry.name);
+      }
+    }
+    report_timer_->start(0ns);
+  }
+
+  void set_paused(bool is_paused) override {
+    is_paused_ = is_paused;
+    direct_.set_paused(is_paused);
+    fencer_.set_paused(is_paused);
+    update_suspension();
+  }
+
+ private:
+  bool is_data_shard() const { return shard_ != metadata_shard; }
+
+  void start_serving() {
+    const Status status = sessions_.listen({context_.node.address, get_shard_channel(shard_)});
+    if (!status) {
+      context_.runtime.exit_with_error(status.error());
+      return;
+    }
+    on_view(view_);
+    update_suspension();
+    last_tick_time_ = context_.loop.get_time();
+    run_tick();
+  }
+
+  void update_suspension() {
+    const bool is_recovering = !unreclaimed_hosts_.empty();
+    if (!is_recovering) {
+      space_.finish_recovery();
+    }
+    locks_.set_suspended(is_recovering || is_paused_);
+    advisory_locks_.set_suspended(is_recovering || is_paused_);
+  }
+
+  void drop_host(HostIdentity host) {
+    const auto count_served = [this] {
+      return locks_.get_served_count() + advisory_locks_.get_served_count();
+    };
+    const uint64_t served_count = count_served();
+    host_epochs_.erase(host.host);
+    unreclaimed_hosts_.erase(host.host);
+    sessions_.close_session(host.host);
+    fencer_.forget_host(host.host);
+    space_.set_credit(host.host, 0);
+    locks_.drop_host(host.host);
+    advisory_locks_.drop_host(host.host);
+    update_suspension();
+    if (count_served() != served_count && log_.get_state().is_fenced(host.host, host.epoch)) {
+      increment_counter<"shard.grant_after_fence">();
+      context_.events.record_event("first_grant", view_->find_host(host.host)->name,
+                                   fmt::format("shard {} served the requests that waited for "
+                                               "epoch {}",
+                                               shard_, host.epoch));
+    }
+  }
+
+  bool is_accepting_messages() override {
+    if (!is_paused_ && lease_.is_held(context_.loop.get_time())) {
+      return true;
+    }
+    resume_timer_->start_unless_pending(lease_poll_interval);
+    return false;
+  }
+
+  void resume_input() {
+    blockers_.restart_timers();
+    if (is_accepting_messages()) {
+      sessions_.resume_input();
+    }
+  }
+
+  Status check_epochs(HostIdentity host, ShardEpoch shard_epoch) const override {
+    const HostEntry* entry = view_->find_host(host.host);
+    if (entry == nullptr || entry->state != HostState::active || entry->epoch != host.epoch ||
+        log_.get_state().is_fenced(host.host, host.epoch)) {
+      increment_counter<"shard.reject_host_epoch">();
+      return make_error(ErrorCode::stale, "host {} is not active in epoch {}", host.host,
+                        host.epoch);
+    }
+    if (shard_epoch != view_->get_shard(shard_).epoch) {
+      increment_counter<"shard.reject_shard_epoch">();
+      return make_error(ErrorCode::stale, "shard {} is not in epoch {}", shard_, shard_epoch);
+    }
+    return {};
+  }
+
+  Status check_hello(const Hello& hello) const override {
+    if (hello.cluster != view_->cluster_id || hello.shard != shard_) {
+      return make_error(ErrorCode::protocol_violation,
+                        "a host addressed shard {} of cluster {} at shard {} of cluster {}",
+                        hello.shard, hello.cluster, shard_, view_->cluster_id);
+    }
+    // P7: after an operator has forced an outdated target into service, a host whose acknowledged
+    // writes are gone must not continue. It cannot reclaim, and is therefore fenced.
+    if (!log_.get_state().contains(hello.committed_position)) {
+      increment_counter<"shard.reject_lost_position">();
+      return make_error(ErrorCode::corruption,
+                        "shard {} lacks record {}/{}, which host {} has seen", shard_,
+                        hello.committed_position.epoch, hello.committed_position.lsn, hello.host);
+    }
+    return {};
+  }
+
+  void on_session_start(HostIdentity host) override {
+    host_epochs_[host.host] = host.epoch;
+    direct_.append_batch();  // The duplicate check must see what the last session has executed.
+    locks_.start_reclaim(host.host);
+  }
+
+  void on_session_end(HostId host) override {
+    cached_io_.cancel_requests(host);
+    direct_.cancel_requests(host);
+    space_.cancel_requests(host);
+    locks_.cancel_requests(host);
+    advisory_locks_.cancel_requests(host);
+  }
+
+  Status on_message(HostIdentity identity, HostMessageBody& body) override {
+    const HostId host = identity.host;
+    Status status;
+    std::visit(
+        Overloaded{
+            [&](const Hello&) {
+              status = make_error(ErrorCode::protocol_violation, "host {} repeats Hello", host);
+            },
+            [&](const Ping& ping) {
+              blockers_.record_ping(host, ping, context_.loop.get_time());
+              sessions_.send_message(host, Pong{});
+            },
+            [&](const ReclaimLocks& reclaim) { status = reclaim_locks(host, reclaim); },
+            [&](const ReclaimDone& reclaim) { finish_reclaim(host, reclaim); },
+            [&](const LockRequest& request) { status = request_lock(host, request); },
+            [&](const LockRelease& release) { locks_.release_lock(host, release.lock); },
+            [&](const ReadRequest& request) { status = cached_io_.handle_read(host, request); },
+            [&](WriteRequest& request) { status = cached_io_.handle_write(identity, request); },
+            [&](const ZeroRequest& request) { status = cached_io_.handle_zero(identity, request); },
+            [&](const CreditRequest& request) { space_.request_credit(host, request.block_count); },
+            [&](const CreditReturn& credit) { space_.return_credit(host, credit.block_count); },
+            [&](DirectRequest& request) { status = submit_direct(identity, request); },
+            [&](const AdvisoryRequest& request) { advisory_locks_.request_lock(host, request); },
+            [&](const AdvisoryRelease& release) { advisory_locks_.release_lock(host, release.id); },
+            [&](const Probe& probe) { advisory_locks_.start_probe(host, probe); },
+            [&](const ProbeAnswer& answer) {
+              advisory_locks_.record_probe_answer(host, answer.id);
+            }},
+        body);
+    return status;
+  }
+
+  Status reclaim_locks(HostId host, const ReclaimLocks& reclaim) {
+    blockers_.record_progress(host, context_.loop.get_time());
+    const auto reclaim_partial = [&](const ExtentLock& lock) {
+      return lock.extent < max_extent_count && locks_.reclaim_lock(host, lock);
+    };
+    const auto reclaim_whole = [&](ExtentIndex extent) {
+      return reclaim_partial({extent, all_rights});
+    };
+    if (!std::ranges::all_of(reclaim.whole_extents, reclaim_whole) ||
+        !std::ranges::all_of(reclaim.partial_extents, reclaim_partial)) {
+      return make_error(ErrorCode::protocol_violation,
+                        "host {} reclaims a lock of shard {} that another host holds", host,
+                        shard_);
+    }
+    return {};
+  }
+
+  void finish_reclaim(HostId host, const ReclaimDone& reclaim) {
+    space_.set_credit(host, reclaim.credit);
+    locks_.finish_reclaim(host);
+    advisory_locks_.reclaim_locks(host, reclaim.advisory_locks);
+    unreclaimed_hosts_.erase(host);
+    update_suspension();
+  }
+
+  Status request_lock(HostId host, const LockRequest& request) {
+    if (request.blocks.mask.is_empty() || request.blocks.extent >= max_extent_count ||
+        request.mode > LockMode::exclusive || !request.blocks.mask.contains(request.read_blocks)) {
+      return make_error(ErrorCode::protocol_violation, "lock request {} of host {} is malformed",
+                        request.id, host);
+    }
+    locks_.request_lock(host, request);
+    return {};
+  }
+
+  Status submit_direct(HostIdentity host, DirectRequest& request) {
+    if (!is_data_shard() || !is_valid_request(request)) {
+      return make_error(ErrorCode::protocol_violation, "direct request {} of host {} is malformed",
+                        request.sequence, host.host);
+    }
+    direct_.submit_request(host, std::move(request));
+    return {};
+  }
+
+  BlockMask get_uncommitted_blocks(ExtentIndex extent) const override {
+    return direct_.get_uncommitted_blocks(extent);
+  }
+
+  void on_grant(HostId host, const LockRequest& request, const LockRights& added) override {
+    const ExtentIndex extent = request.blocks.extent;
+    direct_.drop_images({extent, added.exclusive});
+    if (!request.read_blocks.is_empty()) {
+      const Status status =
+          cached_io_.handle_read(host, {request.id, {extent, request.read_blocks}});
+      FENCEVOL_CHECK(status.has_value(), "{}", status.error().message);
+    }
+  }
+
+  void run_tick() {
+    const TimePoint now = context_.loop.get_time();
+    const bool was_delayed = now - std::exchange(last_tick_time_, now) > 5 * tick_interval;
+    if (was_delayed || !is_accepting_messages()) {
+      blockers_.restart_timers();
+    } else {
+      sessions_.close_silent_connections(silent_connection_timeout);
+    }
+    if (is_data_shard()) {
+      space_.rebalance();
+      direct_.drop_cold_images();
+    }
+    send_report();
+    tick_timer_->start(tick_interval);
+  }
+
+  void send_report() {
+    const TimePoint now = context_.loop.get_time();
+    std::set<HostId> awaited;
+    const auto add_blocker = [&](HostId waiter, HostId holder) {
+      if (waiter != holder && !awaited.contains(holder) && blockers_.is_established(waiter, now)) {
+        awaited.insert(holder);
+      }
+    };
+    locks_.for_each_blocker(add_blocker);
+    advisory_locks_.for_each_blocker(add_blocker);
+    for (const HostId holder : unreclaimed_hosts_) {
+      for (const auto& [waiter, epoch] : host_epochs_) {
+        add_blocker(waiter, holder);
+      }
+    }
+    const BlockerTracker::Blockers blockers = blockers_.classify_hosts(std::move(awaited), now);
+    log_.set_fencing_report({fencer_.list_fenced_hosts(), get_identities(blockers.awaited),
+                             get_identities(blockers.unresponsive)});
+  }
+
+  std::vector<HostIdentity> get_identities(const std::set<HostId>& hosts) const {
+    std::vector<HostIdentity> identities;
+    identities.reserve(hosts.size());
+    for (const HostId host : hosts) {
+      identities.push_back({host, host_epochs_.at(host)});
+    }
+    return identities;
+  }
+
+  NodeContext context_;
+  ShardId shard_;
+  PrimaryLog& log_;
+  const Lease& lease_;
+  ViewPointer view_;
+  bool is_paused_ = false;
+  std::map<HostId, HostEpoch> host_epochs_;  // The hosts that have, or may have, state here.
+  std::set<HostId> unreclaimed_hosts_;
+  TimePoint last_tick_time_;
+  HostSessions sessions_;
+  LockMaster locks_;
+  AdvisoryMaster advisory_locks_;
+  SpaceAccount space_;
+  CachedIo cached_io_;
+  DirectExecutor direct_;
+  HostFencer fencer_;
+  BlockerTracker blockers_;
+  std::unique_ptr<Timer> start_timer_;
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> report_timer_;
+  std::unique_ptr<Timer> resume_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<ShardService> create_shard_server(const NodeContext& context, ShardId shard,
+                                                  PrimaryLog& log, const Lease& lease,
+                                                  ViewPointer view) {
+  return std::make_unique<ShardServer>(context, shard, log, lease, std::move(view));
+}
+
+}  // namespace fencevol

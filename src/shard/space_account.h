@@ -1,0 +1,75 @@
+// I18 on the primary of a data shard: the hosts' space credit and the quota that backs it.
+//
+// Live blocks, uncommitted blocks and credit together stay within the shard's quota. All amounts
+// are in blocks.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/shard_messages.h"
+#include "replication/primary_log.h"
+
+namespace fencevol {
+
+class SpaceAccount {
+ public:
+  SpaceAccount(EventLoop& loop, PrimaryLog& log, HostSender& sender);
+
+  // Until every host has reclaimed, the credit is not fully known and the quota is not lowered.
+  void finish_recovery() { is_recovering_ = false; }
+  // Replaces the host's credit: with its reclaimed amount, or with 0 when it is fenced.
+  void set_credit(HostId host, uint64_t block_count);
+  void request_credit(HostId host, uint64_t block_count);
+  void return_credit(HostId host, uint64_t block_count);
+  // Drops the requests of a host whose session has ended.
+  void cancel_requests(HostId host);
+
+  // A cached write turns credit into uncommitted blocks.
+  void spend_credit(HostId host, uint64_t block_count);
+  // A direct write takes free space instead. Returns false if there is too little.
+  [[nodiscard]] bool try_allocate(uint64_t block_count);
+  // Calls `done`, never inside the call, once `block_count` is free or cannot be obtained.
+  void wait_for_space(HostId host, uint64_t block_count, Callback<> done);
+  // Whether waiting for more space is futile: it has been scarce for some time.
+  bool is_exhausted() const;
+  // Blocks of either kind have committed.
+  void commit_blocks(uint64_t block_count);
+  // Grants up to `block_count` from the free space, and returns how much.
+  uint64_t grant_credit(HostId host, uint64_t block_count);
+
+  void on_quota_answer();
+  // Adjusts the quota, and recalls unused credit while space is scarce. Called periodically.
+  void rebalance();
+
+ private:
+  struct Waiter {
+    HostId host{};
+    uint64_t block_count = 0;
+    Callback<> done;
+  };
+
+  uint64_t get_used_blocks() const;
+  uint64_t get_free_blocks() const;
+  uint64_t get_fair_share() const;
+  bool is_scarce() const;
+  void update_quota();
+  void serve_waiters();
+
+  EventLoop& loop_;
+  PrimaryLog& log_;
+  HostSender& sender_;
+  bool is_recovering_ = true;
+  std::map<HostId, uint64_t> credits_;
+  uint64_t total_credit_ = 0;
+  uint64_t uncommitted_blocks_ = 0;
+  std::deque<Waiter> waiters_;
+  uint64_t awaited_blocks_ = 0;
+  bool is_quota_requested_ = false;
+  uint64_t requested_quota_ = 0;
+  bool is_quota_refused_ = false;           // The last request for more was not granted in full.
+  std::optional<TimePoint> refusal_start_;  // Since when every such request has been refused.
+  std::unique_ptr<Timer> waiter_timer_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,90 @@
+// A host's cached blocks. The cache knows nothing of locks: its user drops a block before it gives
+// up the lock (I8).
+//
+// Eviction is segmented LRU: a block enters the probation list and moves to the protected list when
+// it is used again, so a scan evicts only other blocks that were used once.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <memory>
+
+#include "base/time.h"
+#include "protocol/geometry.h"
+
+namespace fencevol {
+
+class GroupWrites;
+
+struct CachedBlock {
+  using Hook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  bool is_dirty() const { return group != nullptr; }
+
+  ShardId shard{};
+  uint32_t pin_count = 0;  // Pinned blocks are not evicted. Dirty and uncommitted ones are pinned.
+  BlockIndex block = 0;
+  bool is_protected = false;
+  Hook eviction_hook;
+
+  // Owned by WritePipeline.
+  GroupWrites* group = nullptr;
+  uint64_t dirty_serial = 0;
+  TimePoint dirty_time;
+  uint64_t sequence = 0;  // Of the newest uncommitted write that carries the block, or 0.
+  Hook group_hook;
+  Hook age_hook;
+
+  std::array<uint8_t, block_size> data;
+};
+
+template <CachedBlock::Hook CachedBlock::*hook>
+using CachedBlockList =
+    boost::intrusive::list<CachedBlock,
+                           boost::intrusive::member_hook<CachedBlock, CachedBlock::Hook, hook>,
+                           boost::intrusive::constant_time_size<false>>;
+
+class BlockCache {
+ public:
+  struct ExtentContents {
+    BlockMask cached;
+    BlockMask zero;  // Known to be zeros, without a CachedBlock.
+  };
+
+  // Pinned blocks can exceed `size`, which includes the cache's own bookkeeping.
+  explicit BlockCache(uint64_t size);
+
+  ExtentContents get_contents(ShardId shard, ExtentIndex extent) const;
+  CachedBlock* find_block(ShardId shard, BlockIndex block) const;
+  // Adds a block that is not cached, with one pin and unspecified data.
+  CachedBlock& insert_pinned_block(ShardId shard, BlockIndex block);
+  // The blocks are not cached.
+  void add_zero_blocks(ShardId shard, const BlockSet& blocks);
+  void drop_blocks(ShardId shard, const BlockSet& blocks);
+
+  void pin_block(CachedBlock& block);
+  void unpin_block(CachedBlock& block);
+  // Records a use of a block that was already cached.
+  void touch_block(CachedBlock& block);
+
+  uint64_t get_cached_bytes() const { return blocks_.size() * block_size; }
+
+ private:
+  static uint64_t make_key(ShardId shard, uint64_t index) {
+    return to_integer(shard) * max_block_count + index;
+  }
+
+  std::unique_ptr<CachedBlock> extract_block(CachedBlock& block);
+  void link_block(CachedBlock& block);
+
+  size_t capacity_;
+  size_t protected_count_ = 0;
+  CachedBlockList<&CachedBlock::eviction_hook> probation_;  // Least recently used first.
+  CachedBlockList<&CachedBlock::eviction_hook> protected_;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<CachedBlock>> blocks_;
+  boost::unordered_flat_map<uint64_t, ExtentContents> extents_;
+};
+
+}  // namespace fencevol

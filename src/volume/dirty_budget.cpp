@@ -1,0 +1,65 @@
+#include "volume/dirty_budget.h"
+
+#include "base/counters.h"
+
+namespace fencevol {
+
+DirtyBudget::DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_pressure)
+    : limit_(limit_blocks),
+      on_pressure_(std::move(on_pressure)),
+      timer_(loop.create_timer([this] { serve_waiters(); })) {}
+
+bool DirtyBudget::try_reserve(uint64_t block_count, uint64_t own_count) {
+  const bool is_heavy_writer = is_heavy(own_count);
+  if (!waiters_[is_heavy_writer].empty() || !has_room(block_count, is_heavy_writer)) {
+    return false;
+  }
+  force_reserve(block_count);
+  return true;
+}
+
+void DirtyBudget::reserve(uint64_t block_count, uint64_t own_count, Callback<> done) {
+  if (try_reserve(block_count, own_count)) {
+    done();
+    return;
+  }
+  increment_counter<"volume.throttle">();
+  waiters_[is_heavy(own_count)].push_back({block_count, std::move(done)});
+  timer_->start_unless_pending(0ns);
+}
+
+void DirtyBudget::force_reserve(uint64_t block_count) {
+  used_ += block_count;
+  if (is_under_pressure()) {
+    timer_->start_unless_pending(0ns);
+  }
+}
+
+void DirtyBudget::release(uint64_t block_count) {
+  used_ -= block_count;
+  if (has_waiters()) {
+    timer_->start_unless_pending(0ns);
+  }
+}
+
+// A write that is larger than the limit proceeds alone.
+bool DirtyBudget::has_room(uint64_t block_count, bool is_heavy_writer) const {
+  return used_ == 0 || used_ + block_count <= (is_heavy_writer ? limit_ - limit_ / 8 : limit_);
+}
+
+void DirtyBudget::serve_waiters() {
+  for (const bool is_heavy_writer : {false, true}) {
+    std::deque<Waiter>& waiters = waiters_[is_heavy_writer];
+    while (!waiters.empty() && has_room(waiters.front().block_count, is_heavy_writer)) {
+      Waiter waiter = std::move(waiters.front());
+      waiters.pop_front();
+      used_ += waiter.block_count;
+      waiter.done();
+    }
+  }
+  if (is_under_pressure()) {
+    on_pressure_();
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,120 @@
+// Coherent reads and writes of one shard: combines its locks, cached blocks and session.
+#pragma once
+
+#include <map>
+
+#include "lock/advisory_client.h"
+#include "volume/direct_client.h"
+#include "volume/primary_session.h"
+#include "volume/write_pipeline.h"
+
+namespace fencevol {
+
+// The data and metadata methods implement those of Volume with the same meaning.
+class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
+ public:
+  class Delegate {
+   public:
+    virtual Ping make_ping() = 0;
+    virtual void on_grant() = 0;
+    virtual void on_probe(const Probe& probe) = 0;
+
+   protected:
+    ~Delegate() = default;
+  };
+
+  ShardClient(const NodeContext& context, HostIdentity identity, ShardId shard, BlockCache& cache,
+              DirtyBudget& budget, Delegate& delegate);
+
+  void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done);
+  void write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data,
+             Callback<Status> done);
+  void zero(const BlockSet& blocks, Callback<> done);
+  void execute_atomic(ExtentIndex extent, uint32_t offset, AtomicOperation operation,
+                      Callback<Result<uint64_t>> done);
+
+  // Both pin the lock and the cached block.
+  void pin_block(BlockIndex block, LockMode mode, Callback<Result<CachedBlock*>> done);
+  CachedBlock* try_pin_block(BlockIndex block, LockMode mode);
+  void unpin_block(BlockIndex block, LockMode mode);
+  void mark_dirty(BlockIndex block, GroupWrites& group);
+
+  // Starts the write-back that is due and returns excess credit. Called periodically.
+  void run_maintenance();
+  bool has_pending_requests() const;
+
+  PrimarySession& get_session() { return session_; }
+  LockClient& get_locks() { return locks_; }
+  AdvisoryClient& get_advisory_locks() { return advisory_locks_; }
+  WritePipeline& get_pipeline() { return pipeline_; }
+
+ private:
+  struct ReadOperation {
+    BlockSet blocks;
+    ByteRange range;
+    uint8_t* output = nullptr;
+    Callback<Status> done;
+  };
+
+  struct WriteOperation {
+    GroupWrites* group = nullptr;
+    BlockSet blocks;
+    ByteRange range;
+    const uint8_t* data = nullptr;
+    Callback<Status> done;
+  };
+
+  // The data that a grant carries.
+  struct CarriedRead {
+    uint64_t id = 0;
+    BlockMask blocks;
+  };
+
+  struct PendingRead {
+    BlockSet blocks;
+    Callback<const Result<BlockData>&> done;
+  };
+
+  BlockMask get_missing_blocks(const BlockSet& blocks) const;
+  BlockMask copy_cached_blocks(const ReadOperation& read);
+  void read_pinned(ReadOperation read, const CarriedRead& carried);
+  void read_direct(ReadOperation read);
+
+  void take_write_credit(WriteOperation write);
+  void lock_for_write(WriteOperation write);
+  void write_pinned(WriteOperation write, const CarriedRead& carried);
+  void copy_to_cache(const WriteOperation& write);
+  void write_direct(WriteOperation write);
+  void cancel_reservation(uint64_t block_count);
+
+  CachedBlock& pin_cached_block(BlockIndex block, const uint8_t* contents_if_absent);
+  void load_and_pin_blocks(const BlockSet& blocks, const CarriedRead& carried,
+                           Callback<Status> done);
+  void unpin_cached_blocks(const BlockSet& blocks);
+  void fetch_blocks(const BlockSet& blocks, const CarriedRead& carried,
+                    Callback<const Result<BlockData>&> done);
+
+  void on_session_start() override;
+  void on_message(const PrimaryMessage& message) override;
+  Ping make_ping() override { return delegate_.make_ping(); }
+
+  LockClient::WritebackState write_back(const BlockSet& blocks) override;
+  void drop_blocks(const BlockSet& blocks) override { cache_.drop_blocks(shard_, blocks); }
+  BlockMask get_cached_blocks(ExtentIndex extent) const override;
+  uint64_t allocate_request_id() override { return ++request_id_; }
+
+  ShardId shard_;
+  BlockCache& cache_;
+  DirtyBudget& budget_;
+  Delegate& delegate_;
+  uint64_t request_id_ = 0;
+  PrimarySession session_;
+  CreditBalance credit_;
+  WritePipeline pipeline_;
+  LockClient locks_;
+  AdvisoryClient advisory_locks_;
+  DirectClient direct_;
+  std::map<uint64_t, PendingRead> reads_;
+};
+
+}  // namespace fencevol
