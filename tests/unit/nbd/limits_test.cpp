@@ -1,0 +1,131 @@
+#include "unit/nbd/server_fixture.h"
+
+namespace fencevol::nbd {
+namespace {
+
+class LimitsTest : public ServerFixture {
+ protected:
+  // Runs the simulator for a second, and returns the highest memory usage of the server.
+  size_t measure_peak_memory() {
+    size_t peak = 0;
+    std::ignore = simulator.run_until(
+        [&] {
+          peak = std::max(peak, get_server().get_memory_usage());
+          return false;
+        },
+        1s);
+    return peak;
+  }
+};
+
+TEST_F(LimitsTest, ClientThatDoesNotReadIsBoundedAndServedLater) {
+  TestClient& client = open_client();
+  client.get_stream().pause_input();
+  std::vector<uint64_t> cookies(4);
+  for (uint64_t& cookie : cookies) {
+    cookie = client.send_read(0, max_payload_size);
+  }
+  const size_t peak = measure_peak_memory();
+  EXPECT_GT(peak, limits.connection_memory / 2);
+  EXPECT_LE(peak, limits.connection_memory);
+  client.get_stream().resume_input();
+  for (const uint64_t cookie : cookies) {
+    EXPECT_EQ(client.receive_reply(cookie).data.size(), max_payload_size);
+  }
+}
+
+TEST_F(LimitsTest, StalledClientsDoNotBlockAnother) {
+  constexpr size_t stalled_count = 60;
+  for (size_t index = 0; index < stalled_count; ++index) {
+    TestClient& stalled = open_client("disk", index % 3 != 0);
+    stalled.get_stream().pause_input();
+    if (index % 2 == 0) {
+      stalled.send_read(0, max_payload_size);
+    } else {
+      stalled.send_request({.command = command_write, .length = max_payload_size}, Bytes(100));
+    }
+  }
+  const size_t peak = measure_peak_memory();
+  EXPECT_GT(peak, limits.host_memory - mebibyte);
+  EXPECT_LE(peak, limits.host_memory + stalled_count * limits.guaranteed_memory);
+
+  for (const bool is_structured : {true, false}) {
+    TestClient& client = open_client("disk", is_structured);
+    const Bytes data = make_random_bytes(3 * mebibyte);
+    EXPECT_EQ(client.run_write(777, data).error, 0);
+    EXPECT_TRUE(client.run_read(777, data.size()).data == data);
+  }
+  client_process->kill_process();
+  wait_for_connection_count(0);
+  EXPECT_EQ(get_server().get_memory_usage(), 0);
+}
+
+TEST_F(LimitsTest, RequestsInProgressAreBounded) {
+  TestClient& client = open_client();
+  get_manager().hold_operations();
+  std::vector<uint64_t> cookies(10000);
+  for (uint64_t& cookie : cookies) {
+    cookie = client.send_request({.command = command_flush});
+  }
+  simulator.run_for(1s);
+  EXPECT_EQ(get_manager().get_held_count(), limits.max_requests_per_connection);
+  get_manager().release_operations();
+  for (const uint64_t cookie : cookies) {
+    ASSERT_EQ(client.receive_reply(cookie).error, 0);
+  }
+}
+
+TEST_F(LimitsTest, ErrorRepliesAreBounded) {
+  limits.connection_memory = 2 * mebibyte;
+  kill_and_restart_host();
+  TestClient& client = open_client();
+  client.get_stream().pause_input();
+  for (int index = 0; index < 100000; ++index) {
+    client.send_bytes(get_wire_bytes(RequestHeader{.command = 999}));
+  }
+  const size_t peak = measure_peak_memory();
+  EXPECT_GT(peak, mebibyte);
+  EXPECT_LE(peak, limits.connection_memory);
+}
+
+TEST_F(LimitsTest, OptionRepliesAreBounded) {
+  NetworkOptions& options = simulator.get_network().get_options();
+  options.max_buffer_size = options.min_buffer_size;
+  TestClient& client = connect_client();
+  client.exchange_greeting();
+  client.get_stream().pause_input();
+  for (int index = 0; index < 5000; ++index) {
+    client.send_option(1000);
+  }
+  EXPECT_LE(measure_peak_memory(), kibibyte);
+  wait_for_connection_count(0);
+}
+
+TEST_F(LimitsTest, ConnectionsAreBoundedPerProcessAndPerHost) {
+  limits.max_connections_per_process = 2;
+  limits.max_connections = 3;
+  kill_and_restart_host();
+  TestClient& first = open_client();
+  open_client();
+  EXPECT_THROW(connect_client().exchange_greeting(), std::runtime_error);
+  EXPECT_EQ(connect_client(start_client_process()).open_export("disk").type, reply_ack);
+  EXPECT_THROW(connect_client(start_client_process()).exchange_greeting(), std::runtime_error);
+  first.close_stream();
+  wait_for_connection_count(2);
+  open_client();
+}
+
+TEST_F(LimitsTest, StalledClientsDoNotBlockAShutdown) {
+  TestClient& reader = open_client();
+  reader.get_stream().pause_input();
+  reader.send_read(0, max_payload_size);
+  open_client().send_request({.command = command_write, .length = 100}, Bytes(50));
+  connect_client().exchange_greeting();
+  simulator.run_for(1s);
+  const Duration start_time = simulator.get_time();
+  stop_host_cleanly();
+  EXPECT_LT(simulator.get_time() - start_time, limits.close_timeout + 1s);
+}
+
+}  // namespace
+}  // namespace fencevol::nbd

@@ -1,0 +1,75 @@
+// A DiskManager over memory, whose operations a test can delay, hold and fail.
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "disk/disk_manager.h"
+#include "runtime/task.h"
+
+namespace fencevol::nbd {
+
+struct MemoryDisk {
+  void record_foreign_open() { history.last_foreign_open = ++history.open_count; }
+
+  DiskInfo info;
+  Bytes data;
+  std::set<uint64_t> allocated_extents;
+  OpenHistory history;
+  bool has_unflushed_writes = false;
+  // An operation whose range includes this offset fails with `failure_code`.
+  std::optional<uint64_t> failing_offset;
+  ErrorCode failure_code = ErrorCode::corruption;
+};
+
+// Outlives host epochs and processes.
+using MemoryVolume = std::map<std::string, MemoryDisk>;
+
+// An operation takes effect when it completes: inside its call, or after a random delay.
+class MemoryDiskManager final : public DiskManager {
+ public:
+  MemoryDiskManager(EventLoop& loop, MemoryVolume& volume) : loop_(loop), volume_(volume) {}
+
+  // While operations are held, none completes.
+  void hold_operations() { is_holding_ = true; }
+  void release_operations();
+  // Lets the operations that are held now complete, and goes on holding later ones.
+  void release_held_operations();
+  size_t get_held_count() const { return held_operations_.size(); }
+  // The equivalent of Volume::close().
+  void drop_operations();
+  // Asks each handle whether its client has closed, as a probe does. Returns how many say so.
+  size_t probe_handles();
+  size_t get_handle_count() const { return probes_.size(); }
+
+  void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override;
+  void find_disk(std::string name, Callback<Result<DiskInfo>> done) override;
+  void open_disk(std::string name, Function<bool()> is_client_closed,
+                 Callback<Result<std::unique_ptr<DiskHandle>>> done) override;
+  void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) override;
+
+  // The NBD server does not use these.
+  void create_disks(std::vector<std::string>, uint64_t, Callback<Status>) override { abort(); }
+  void delete_disk(std::string, Callback<Status>) override { abort(); }
+  void resize_disk(std::string, uint64_t, Callback<Status>) override { abort(); }
+  void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }
+  uint64_t get_journal_transaction_count() const override { abort(); }
+  void shut_down(Callback<>) override { abort(); }
+
+ private:
+  class Handle;
+
+  void run_operation(Callback<> operation);
+  Task<> run_delayed(Callback<> operation);
+
+  EventLoop& loop_;
+  MemoryVolume& volume_;
+  bool is_holding_ = false;
+  std::vector<Callback<>> held_operations_;
+  std::list<Function<bool()>> probes_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,198 @@
+// I6 and P7.
+#include "unit/nbd/server_fixture.h"
+
+namespace fencevol::nbd {
+namespace {
+
+class StaleClientTest : public ServerFixture {
+ protected:
+  bool is_refused(const std::string& name = "disk") {
+    const OptionReply reply = connect_client().open_export(name);
+    if (reply.type == reply_ack) {
+      return false;
+    }
+    EXPECT_EQ(reply.type, reply_error_policy);
+    EXPECT_NE(reply.get_text().find("is stale for disk '" + name + "'"), std::string::npos);
+    return true;
+  }
+
+  void start_host() {
+    start_host_process();
+    start_epoch();
+  }
+};
+
+TEST_F(StaleClientTest, FencingFailsUnfinishedAndLaterRequests) {
+  TestClient& client = open_client();
+  get_manager().hold_operations();
+  const uint64_t cookies[] = {
+      client.send_read(0, 3 * mebibyte), client.send_request({.command = command_flush}),
+      client.send_write(0, Bytes(10), command_flag_fua),
+      client.send_request({.command = command_write, .length = 2 * mebibyte}, Bytes(10))};
+  wait_for_held_operations(5);
+  simulator.run_for(1s);
+  end_epoch();
+  start_epoch();
+  client.send_bytes(Bytes(2 * mebibyte - 10));
+  for (const uint64_t cookie : cookies) {
+    EXPECT_EQ(client.receive_reply(cookie).error, error_io);
+  }
+  EXPECT_EQ(client.run_flush().error, error_io);
+  EXPECT_EQ(client.run_read(0, 1).error, error_io);
+  EXPECT_EQ(client.run_write(0, Bytes(1)).error, error_io);
+  EXPECT_TRUE(get_disk().allocated_extents.empty());
+}
+
+TEST_F(StaleClientTest, FencingAffectsOnlyTheProcessAndDiskThatWereOpen) {
+  TestClient& client = open_client();
+  end_epoch();
+  start_epoch();
+  client.close_stream();
+  wait_for_connection_count(0);
+  EXPECT_TRUE(is_refused());
+  EXPECT_EQ(get_disk().history.open_count, 1);
+  EXPECT_FALSE(is_refused("other"));
+  EXPECT_EQ(connect_client(start_client_process()).open_export("disk").type, reply_ack);
+}
+
+TEST_F(StaleClientTest, ExportNameIsRefusedToo) {
+  open_client();
+  kill_and_restart_host();
+  TestClient& client = connect_client();
+  client.exchange_greeting();
+  client.send_option(option_export_name, get_string_bytes("disk"));
+  ASSERT_TRUE(client.wait_for_close());
+  EXPECT_FALSE(client.has_input());
+}
+
+TEST_F(StaleClientTest, StaysStaleAcrossRestartsUntilTheProcessExits) {
+  open_client();
+  kill_and_restart_host();
+  EXPECT_TRUE(is_refused());
+  stop_host_cleanly();
+  start_host();
+  EXPECT_TRUE(is_refused());
+  EXPECT_EQ(get_server().count_stale_clients(), 1);
+  client_process->kill_process();
+  EXPECT_EQ(get_server().count_stale_clients(), 0);
+}
+
+TEST_F(StaleClientTest, IsRefusedForANewDiskOfTheSameName) {
+  open_client();
+  kill_and_restart_host();
+  create_disk("disk", mebibyte);
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(StaleClientTest, ClientWhoseCloseHasFlushedIsNotStale) {
+  open_client().close_stream();
+  wait_for_connection_count(0);
+  kill_and_restart_host();
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_F(StaleClientTest, ClientWhoseCloseHasNotFlushedIsStale) {
+  TestClient& client = open_client();
+  client.run_write(0, Bytes(1));
+  get_manager().hold_operations();
+  client.close_stream();
+  wait_for_held_operations(1);
+  kill_and_restart_host();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(StaleClientTest, RecordLastsUntilTheLastConnectionCloses) {
+  open_client();
+  open_client().close_stream();
+  wait_for_connection_count(1);
+  kill_and_restart_host();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(StaleClientTest, CleanStopAnswersStartedRequestsAndFlushes) {
+  TestClient& client = open_client();
+  get_manager().hold_operations();
+  const uint64_t first = client.send_write(0, Bytes{1});
+  const uint64_t second =
+      client.send_request({.command = command_write, .offset = 1, .length = 2}, Bytes{2});
+  simulator.run_for(1s);
+  start_shutdown();
+  client.send_bytes(Bytes{3});
+  client.send_write(3, Bytes{4});
+  simulator.run_for(3 * limits.close_timeout);
+  EXPECT_FALSE(is_shut_down);
+  get_manager().release_operations();
+  EXPECT_EQ(client.receive_reply(first).error, 0);
+  EXPECT_EQ(client.receive_reply(second).error, 0);
+  wait_until([&] { return is_shut_down; });
+  EXPECT_TRUE(has_disk_data(0, Bytes{1, 2, 3, 0}));
+  EXPECT_FALSE(get_disk().has_unflushed_writes);
+}
+
+TEST_F(StaleClientTest, CleanRestartKeepsASharedDiskUsable) {
+  open_client();
+  open_client();
+  get_disk().record_foreign_open();
+  stop_host_cleanly();
+  start_host();
+  // The client has no disk open, so a crash loses nothing of it.
+  kill_and_restart_host();
+  EXPECT_FALSE(is_refused());
+  get_disk().record_foreign_open();
+  EXPECT_FALSE(is_refused());
+  kill_and_restart_host();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(StaleClientTest, ForeignOpenBeforeTheReconnectMakesTheClientStale) {
+  open_client();
+  stop_host_cleanly();
+  start_host();
+  simulator.run_for(1h);
+  get_disk().record_foreign_open();
+  EXPECT_TRUE(is_refused());
+  EXPECT_EQ(get_disk().history.open_count, 2);
+}
+
+TEST_F(StaleClientTest, ForeignOpenDuringTheReconnectMakesTheClientStale) {
+  open_client();
+  stop_host_cleanly();
+  start_host();
+  TestClient& client = connect_client();
+  client.exchange_greeting();
+  get_manager().hold_operations();
+  client.send_option(option_go, make_export_query("disk"));
+  while (get_manager().get_handle_count() == 0) {
+    get_manager().release_held_operations();
+    simulator.run_for(10ms);
+  }
+  get_disk().record_foreign_open();
+  get_manager().release_operations();
+  EXPECT_EQ(client.receive_option_replies().back().type, reply_error_policy);
+  EXPECT_EQ(get_manager().get_handle_count(), 0);
+}
+
+TEST_F(StaleClientTest, FencingDuringACleanStopMakesTheClientStale) {
+  open_client().run_write(0, Bytes(1));
+  get_manager().hold_operations();
+  start_shutdown();
+  wait_for_held_operations(1);
+  get_manager().release_held_operations();
+  simulator.run_for(1s);
+  end_epoch();
+  wait_until([&] { return is_shut_down; });
+  kill_and_restart_host();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(StaleClientTest, UnidentifiedClientIsRefused) {
+  const auto registry = ClientRegistry::open_registry(*host_process, "/run/test", {}).value();
+  DiskSession session(*registry, make_error(ErrorCode::not_found, "no pid"), [] { return false; });
+  const Status status = simulator.run_task(session.open_disk(get_manager(), "disk"));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::unauthenticated);
+  EXPECT_EQ(get_disk().history.open_count, 0);
+}
+
+}  // namespace
+}  // namespace fencevol::nbd
