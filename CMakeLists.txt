@@ -31,7 +31,7 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 # A module depends only on modules above it.
-add_module(base fmt::fmt spdlog::spdlog tl::expected absl::any_invocable absl::btree Boost::headers
+add_module(base fmt::fmt spdlog::spdlog tl::expected absl::any_invocable absl::btree absl::strings Boost::headers
            PkgConfig::isal tomlplusplus::tomlplusplus)
 add_module(runtime fencevol_base PkgConfig::uring OpenSSL::SSL Threads::Threads)
 add_module(protocol fencevol_runtime)

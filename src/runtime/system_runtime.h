@@ -38,7 +38,7 @@ class SystemRuntime : public Runtime {
   // Calls `on_signal` on the main loop after SIGTERM or SIGINT. For one runtime of a process.
   virtual void handle_termination_signals(Callback<> on_signal) = 0;
 
-  // Runs the main loop until `is_done`, which is called after each iteration, returns true. Other
+  // Runs the main loop until `is_done`, which is called between iterations, returns true. Other
   // loops keep running afterwards. Fails after stop() or exit_with_error().
   virtual Status run_until(Function<bool()> is_done) = 0;
 

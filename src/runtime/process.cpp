@@ -1,0 +1,44 @@
+#include "runtime/process.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <csignal>
+
+#include "base/posix.h"
+
+namespace fencevol {
+
+Result<ProcessIdentity> read_process_identity(uint32_t pid) {
+  // Indexes among the fields of proc_pid_stat(5) that follow the command name.
+  constexpr size_t state_index = 0;
+  constexpr size_t thread_count_index = 17;
+  constexpr size_t start_time_index = 19;
+
+  const std::string path = fmt::format("/proc/{}/stat", pid);
+  const Result<std::string> text = read_text_file(path);
+  if (!text) {
+    const bool exists = pid != 0 && (::kill(static_cast<pid_t>(pid), 0) == 0 || errno != ESRCH);
+    return make_error(exists ? ErrorCode::io_error : ErrorCode::not_found, "{}",
+                      text.error().message);
+  }
+  const std::vector<std::string> fields =
+      absl::StrSplit(text->substr(text->rfind(')') + 1), ' ', absl::SkipEmpty());
+  ProcessIdentity process{.pid = pid};
+  if (fields.size() <= start_time_index ||
+      !absl::SimpleAtoi(fields[start_time_index], &process.start_time)) {
+    return make_error(ErrorCode::io_error, "{} has an unknown format", path);
+  }
+  // The main thread is a zombie while other threads still run.
+  if (fields[state_index] == "Z" && fields[thread_count_index] == "1") {
+    return make_error(ErrorCode::not_found, "process {} has exited", pid);
+  }
+  return process;
+}
+
+bool is_process_running(const ProcessIdentity& process) {
+  const Result<ProcessIdentity> current = read_process_identity(process.pid);
+  return current ? *current == process : current.error().code != ErrorCode::not_found;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,14 @@
+// Identifies local processes through /proc.
+#pragma once
+
+#include "runtime/stream.h"
+
+namespace fencevol {
+
+// Fails with ErrorCode::not_found if the process does not exist or has exited.
+Result<ProcessIdentity> read_process_identity(uint32_t pid);
+
+// A process that exists but cannot be inspected counts as running.
+bool is_process_running(const ProcessIdentity& process);
+
+}  // namespace fencevol

@@ -1,0 +1,211 @@
+#include "runtime/ring.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/posix.h"
+
+namespace fencevol {
+namespace {
+
+// Recent kernels charge the queues and the buffer ring to RLIMIT_MEMLOCK, which all processes of a
+// user share. These sizes cost 16 KiB, so the default limit of 8 MiB allows 512 loops.
+constexpr unsigned submission_entry_count = 64;
+constexpr unsigned completion_entry_count = 256;
+// Their product bounds the input that one loop iteration processes.
+constexpr uint16_t buffer_count = 128;
+constexpr size_t buffer_size = 16 * kibibyte;
+constexpr uint16_t buffer_group = 0;
+
+static_assert(buffer_count * sizeof(io_uring_buf) <= file_alignment);
+
+tl::unexpected<Error> make_setup_error(int error_number) {
+  tl::unexpected<Error> error = make_system_error("cannot set up", "io_uring", error_number);
+  error.value().message += error_number == ENOMEM
+                               ? "; raise the limit on locked memory (ulimit -l)"
+                               : "; Linux 6.1 or later is required, with io_uring permitted";
+  return error;
+}
+
+// The kernel leaves the entries queued after these errors, and the next call submits them.
+void check_enter_result(int result) {
+  FENCEVOL_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN || result == -EBUSY,
+                 "io_uring_enter returned {}", result);
+}
+
+}  // namespace
+
+Operation::~Operation() {
+  if (is_pending_) {
+    ring_.abandon_operation(*this);
+  }
+}
+
+io_uring_sqe* Operation::start() {
+  FENCEVOL_CHECK(!is_pending_);
+  io_uring_sqe* entry = ring_.get_entry();
+  io_uring_sqe_set_data(entry, this);
+  is_pending_ = true;
+  if (!ring_.is_shut_down_) {
+    ring_.operations_in_kernel_.push_back(*this);
+  }
+  return entry;
+}
+
+void Operation::start_poll(int descriptor, unsigned events) {
+  io_uring_prep_poll_add(start(), descriptor, events);
+}
+
+void Operation::start_multishot_receive(int socket) {
+  io_uring_sqe* entry = start();
+  io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
+  entry->flags |= IOSQE_BUFFER_SELECT;
+  entry->buf_group = buffer_group;
+}
+
+void Operation::request_cancellation() {
+  if (is_linked()) {
+    io_uring_prep_cancel(ring_.get_entry(), this, 0);
+  }
+}
+
+Result<std::unique_ptr<Ring>> Ring::create() {
+  std::unique_ptr<Ring> ring(new Ring);
+  return ring->initialize().map([&ring] { return std::move(ring); });
+}
+
+Status Ring::initialize() {
+  io_uring_params parameters{.cq_entries = completion_entry_count,
+                             .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL |
+                                      IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN};
+  if (const int result = io_uring_queue_init_params(submission_entry_count, &ring_, &parameters);
+      result < 0) {
+    ring_.ring_fd = -1;
+    return make_setup_error(-result);
+  }
+  buffers_ = AlignedBuffer(buffer_count * buffer_size);
+  buffer_ring_ = AlignedBuffer(file_alignment);
+  std::ranges::fill(buffer_ring_.get_bytes(), 0);
+  io_uring_buf_reg registration{
+      .ring_addr = reinterpret_cast<uintptr_t>(buffer_ring_.get_bytes().data()),
+      .ring_entries = buffer_count,
+      .bgid = buffer_group};
+  if (const int result = io_uring_register_buf_ring(&ring_, &registration, 0); result < 0) {
+    return make_setup_error(-result);
+  }
+  for (uint16_t index = 0; index < buffer_count; ++index) {
+    provide_buffer(index);
+  }
+  return {};
+}
+
+Ring::~Ring() {
+  if (ring_.ring_fd >= 0) {
+    shut_down();
+    io_uring_queue_exit(&ring_);
+  }
+}
+
+io_uring_sqe* Ring::get_entry() {
+  if (is_shut_down_) {
+    return &discarded_entry_;
+  }
+  io_uring_sqe* entry = nullptr;
+  while ((entry = io_uring_get_sqe(&ring_)) == nullptr) {
+    submit();
+  }
+  io_uring_sqe_set_data(entry, nullptr);
+  return entry;
+}
+
+void Ring::submit() {
+  check_enter_result(io_uring_submit(&ring_));
+  collect_completions();
+}
+
+void Ring::poll(bool may_block) {
+  const bool blocks = may_block && completions_.empty();
+  check_enter_result(blocks ? io_uring_submit_and_wait(&ring_, 1)
+                            : io_uring_submit_and_get_events(&ring_));
+  collect_completions();
+  // A signal, such as SIGSTOP, ends the wait before deferred completions are posted. Input that
+  // arrived during the pause must be seen before the timeouts that expired during it.
+  if (blocks && completions_.empty()) {
+    check_enter_result(io_uring_get_events(&ring_));
+    collect_completions();
+  }
+}
+
+void Ring::collect_completions() {
+  unsigned head = 0;
+  unsigned count = 0;
+  io_uring_cqe* entry = nullptr;
+  io_uring_for_each_cqe(&ring_, head, entry) {
+    ++count;
+    if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry))) {
+      completions_.push_back({operation, entry->res, entry->flags});
+      if ((entry->flags & IORING_CQE_F_MORE) == 0) {
+        operation->unlink();
+      }
+    }
+  }
+  io_uring_cq_advance(&ring_, count);
+}
+
+void Ring::dispatch_completion() {
+  const Completion completion = completions_.front();
+  completions_.pop_front();
+  const bool has_buffer = (completion.flags & IORING_CQE_F_BUFFER) != 0;
+  const auto buffer_index = static_cast<uint16_t>(completion.flags >> IORING_CQE_BUFFER_SHIFT);
+  if (Operation* operation = completion.operation) {
+    operation->is_pending_ = (completion.flags & IORING_CQE_F_MORE) != 0;
+    const size_t size = has_buffer ? std::max(completion.result, 0) : 0;
+    operation->handler_(completion.result, get_buffer(buffer_index).first(size));
+  }
+  if (has_buffer) {
+    provide_buffer(buffer_index);
+  }
+}
+
+void Ring::wait_for_release(Operation& operation) {
+  // Disk requests cannot be cancelled; they complete by themselves.
+  operation.request_cancellation();
+  while (operation.is_linked()) {
+    check_enter_result(io_uring_submit_and_wait(&ring_, 1));
+    collect_completions();
+  }
+}
+
+void Ring::abandon_operation(Operation& operation) {
+  wait_for_release(operation);
+  for (Completion& completion : completions_) {
+    if (completion.operation == &operation) {
+      completion.operation = nullptr;
+    }
+  }
+}
+
+void Ring::shut_down() {
+  while (!operations_in_kernel_.empty()) {
+    wait_for_release(operations_in_kernel_.front());
+  }
+  is_shut_down_ = true;
+}
+
+void Ring::provide_buffer(uint16_t index) {
+  // The entries are indexed directly: in C++ the kernel header's flexible array member can have a
+  // nonzero offset.
+  uint8_t* memory = buffer_ring_.get_bytes().data();
+  auto* buffer_ring = reinterpret_cast<io_uring_buf_ring*>(memory);
+  io_uring_buf& entry = reinterpret_cast<io_uring_buf*>(memory)[buffer_ring->tail % buffer_count];
+  entry.addr = reinterpret_cast<uintptr_t>(get_buffer(index).data());
+  entry.len = buffer_size;
+  entry.bid = index;
+  io_uring_buf_ring_advance(buffer_ring, 1);
+}
+
+MutableByteView Ring::get_buffer(uint16_t index) const {
+  return buffers_.get_bytes().subspan(index * buffer_size, buffer_size);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,86 @@
+// The production Stream. Input arrives through a multishot receive. Output leaves through one
+// non-blocking send in the loop's output phase, which completes at once and so needs neither a
+// completion nor a buffer that outlives the call.
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "runtime/reactor.h"
+#include "runtime/tls.h"
+
+namespace fencevol {
+
+class SocketStream final : public Stream {
+ public:
+  // Exactly one of the four functions below starts the stream. `peer_name` is for error messages.
+  SocketStream(Reactor& reactor, std::string peer_name);
+
+  // `peer_name` is the socket's path.
+  void connect_local();
+  void accept_local(FileDescriptor socket);
+  // A failure in `socket` is reported through on_close(); `tls` is then unused.
+  void connect_remote(Result<FileDescriptor> socket, const TlsContext* tls, uint32_t channel);
+  // The preamble has been read. `on_authenticated` may destroy the stream or replace its handler.
+  void accept_remote(FileDescriptor socket, const TlsContext& tls, uint32_t channel,
+                     Callback<> on_authenticated);
+
+  void set_handler(StreamHandler& handler) override { handler_ = &handler; }
+  MutableByteView append_output(size_t size) override;
+  size_t get_queued_bytes() const override;
+  void pause_input() override;
+  void resume_input() override;
+  bool is_peer_closed() const override;
+  Result<ProcessIdentity> get_peer_process() const override;
+
+ private:
+  enum class State : uint8_t { connecting, awaiting_reply, handshaking, open };
+
+  void start_receiving();
+  void handle_receive(int result, ByteView data);
+  void handle_receive_end(int result);
+  Status decode_input(ByteView data);
+  Status accept_reply(ByteView data);
+  void enter_open_state();
+  void deliver_input();
+  bool is_close_due() const;
+  void end_input(Error error);
+
+  void run_output_phase();
+  void send_output();
+  Status prepare_wire_output();
+  void fail_output(Error error);
+
+  Reactor& reactor_;
+  const std::string peer_name_;
+  StreamHandler* handler_ = nullptr;
+  Callback<> on_authenticated_;
+  State state_ = State::connecting;
+  uint32_t channel_ = 0;
+  FileDescriptor socket_;
+
+  ByteQueue input_;  // Plaintext that the handler has not consumed.
+  bool has_unpresented_input_ = false;
+  bool is_paused_ = false;
+  bool has_received_since_start_ = false;  // Of the current multishot receive.
+  std::optional<Error> close_error_;       // Set once no more input can arrive.
+  bool is_close_reported_ = false;
+
+  // Plaintext in chunks of bounded size, so that a long backlog is never copied.
+  std::list<ByteQueue> full_chunks_;
+  size_t full_chunk_bytes_ = 0;
+  ByteQueue last_chunk_;
+  ByteQueue wire_output_;  // Ready for the socket.
+  bool is_drain_due_ = false;
+  bool has_output_failed_ = false;
+
+  std::unique_ptr<TlsSession> tls_;
+  Operation receive_;
+  Operation writability_poll_;
+  ReactorTimer connect_timer_;
+  ReactorTimer delivery_timer_;
+  ReactorTimer output_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,268 @@
+#include "runtime/system_files.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <list>
+#include <optional>
+#include <thread>
+
+#include "base/check.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration lock_timeout = 3s;
+constexpr size_t max_transfer_size = 1 * gibibyte;
+constexpr size_t zero_fill_size = 8 * mebibyte;
+
+class RingFile final : public File {
+ public:
+  RingFile(Reactor& reactor, std::shared_ptr<FileDescriptor> descriptor, std::string path,
+           uint64_t size)
+      : reactor_(reactor),
+        descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        size_(size) {}
+
+  // One callback may own the buffer of another request, so all requests end before any is dropped.
+  ~RingFile() override {
+    for (Request& request : requests_) {
+      request.operation.reset();
+    }
+  }
+
+  uint64_t get_size() const override { return size_; }
+
+  void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) override {
+    add_request({IORING_OP_READ, offset, buffer, 0}, std::move(done));
+  }
+
+  void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) override {
+    add_request({IORING_OP_WRITE, offset, data, mode == WriteMode::durable ? RWF_DSYNC : 0},
+                std::move(done));
+  }
+
+  void sync(Callback<Status> done) override {
+    add_request({IORING_OP_FSYNC, 0, {}, IORING_FSYNC_DATASYNC}, std::move(done));
+  }
+
+ private:
+  struct Transfer {
+    int opcode = 0;
+    uint64_t offset = 0;
+    ByteView remaining;
+    int flags = 0;  // rw_flags and fsync_flags share their field in the submission entry.
+  };
+
+  struct Request {
+    Transfer transfer;
+    Callback<Status> done;
+    std::optional<Operation> operation;
+  };
+  using Position = std::list<Request>::iterator;
+
+  void add_request(const Transfer& transfer, Callback<Status> done) {
+    const auto address = reinterpret_cast<uintptr_t>(transfer.remaining.data());
+    FENCEVOL_CHECK((transfer.offset | transfer.remaining.size() | address) % file_alignment == 0,
+                   "offset={} size={} address={:x}", transfer.offset, transfer.remaining.size(),
+                   address);
+    const auto request = requests_.emplace(requests_.end());
+    request->transfer = transfer;
+    request->done = std::move(done);
+    request->operation.emplace(reactor_.get_ring(), [this, request](int result, ByteView) {
+      handle_completion(request, result);
+    });
+    start_request(*request);
+  }
+
+  void start_request(Request& request) {
+    const Transfer& transfer = request.transfer;
+    io_uring_sqe* entry = request.operation->start();
+    io_uring_prep_rw(transfer.opcode, entry, descriptor_->get(), transfer.remaining.data(),
+                     std::min(transfer.remaining.size(), max_transfer_size), transfer.offset);
+    entry->rw_flags = transfer.flags;
+    reactor_.request_early_submission();
+  }
+
+  void handle_completion(Position request, int result) {
+    Transfer& transfer = request->transfer;
+    if (result > 0 && static_cast<size_t>(result) < transfer.remaining.size()) {
+      transfer.offset += result;
+      transfer.remaining = transfer.remaining.subspan(result);
+      start_request(*request);
+      return;
+    }
+    Status status;
+    if (result < 0 || (result == 0 && !transfer.remaining.empty())) {
+      status = make_transfer_error(transfer, result < 0 ? -result : ENODATA);
+    }
+    Callback<Status> done = std::move(request->done);
+    requests_.erase(request);
+    done(std::move(status));
+  }
+
+  Status make_transfer_error(const Transfer& transfer, int error_number) const {
+    if (transfer.opcode == IORING_OP_FSYNC) {
+      return make_system_error("cannot sync", path_, error_number);
+    }
+    return make_system_error(transfer.opcode == IORING_OP_READ ? "cannot read" : "cannot write",
+                             fmt::format("{} bytes at offset {} of {}", transfer.remaining.size(),
+                                         transfer.offset, path_),
+                             error_number);
+  }
+
+  Reactor& reactor_;
+  const std::shared_ptr<FileDescriptor> descriptor_;
+  const std::string path_;
+  const uint64_t size_;
+  std::list<Request> requests_;
+};
+
+// The file's first page holds the boot id, and the region follows it.
+class MappedRegion final : public VolatileRegion {
+ public:
+  static constexpr size_t header_size = 4096;
+
+  explicit MappedRegion(MutableByteView mapping) : mapping_(mapping) {}
+  ~MappedRegion() override { ::munmap(mapping_.data(), mapping_.size()); }
+
+  MutableByteView get_bytes() override { return mapping_.subspan(header_size); }
+
+ private:
+  MutableByteView mapping_;
+};
+
+Result<FileDescriptor> open_for_direct_io(const std::string& path, int flags) {
+  Result<FileDescriptor> file = open_descriptor(path, flags);
+  if (file) {
+    // A file system without direct I/O, such as tmpfs before Linux 6.6, uses the page cache.
+    ::fcntl(file->get(), F_SETFL, O_DIRECT);
+  }
+  return file;
+}
+
+Status fill_with_zeros(const FileDescriptor& file, const std::string& path, uint64_t size) {
+  if (size != 0 && ::fallocate(file.get(), 0, 0, static_cast<off_t>(size)) != 0 &&
+      errno != EOPNOTSUPP) {
+    const int error_number = errno;
+    return make_system_error(fmt::format("cannot allocate {} bytes for", size), path, error_number);
+  }
+  const AlignedBuffer buffer(std::min(size, zero_fill_size));
+  const MutableByteView zeros = buffer.get_bytes();
+  std::ranges::fill(zeros, 0);
+  for (uint64_t offset = 0; offset < size;) {
+    const ssize_t written_size =
+        ::pwrite(file.get(), zeros.data(), std::min(zeros.size(), size - offset),
+                 static_cast<off_t>(offset));
+    if (written_size < 0) {
+      return make_system_error("cannot write", path);
+    }
+    offset += written_size;
+  }
+  if (::fsync(file.get()) != 0) {
+    return make_system_error("cannot sync", path);
+  }
+  return {};
+}
+
+// Empties a region that an earlier boot left in a directory that is not memory-backed.
+Status reset_after_reboot(const FileDescriptor& file, const std::string& path) {
+  const Result<std::string> boot_id = read_text_file("/proc/sys/kernel/random/boot_id");
+  if (!boot_id) {
+    return forward_error(boot_id);
+  }
+  std::string stored_id(boot_id->size(), '\0');
+  if (::pread(file.get(), stored_id.data(), stored_id.size(), 0) < 0) {
+    return make_system_error("cannot read", path);
+  }
+  if (stored_id != *boot_id && (::ftruncate(file.get(), 0) != 0 ||
+                                ::pwrite(file.get(), boot_id->data(), boot_id->size(), 0) < 0)) {
+    return make_system_error("cannot write", path);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::string& path) {
+  Result<FileDescriptor> file = open_for_direct_io(path, O_RDWR);
+  if (!file) {
+    return forward_error(file);
+  }
+  struct stat attributes {};
+  const off_t size = ::lseek(file->get(), 0, SEEK_END);
+  if (size < 0 || ::fstat(file->get(), &attributes) != 0) {
+    return make_system_error("cannot get the size of", path);
+  }
+  const std::scoped_lock lock(mutex_);
+  std::weak_ptr<FileDescriptor>& entry = descriptors_[{attributes.st_dev, attributes.st_ino}];
+  std::shared_ptr<FileDescriptor> descriptor = entry.lock();
+  if (!descriptor) {
+    if (const Status status = lock_exclusively(*file, path); !status) {
+      return forward_error(status);
+    }
+    entry = descriptor = std::make_shared<FileDescriptor>(std::move(*file));
+  }
+  return std::make_unique<RingFile>(reactor, std::move(descriptor), path, size);
+}
+
+Status lock_exclusively(const FileDescriptor& file, const std::string& path) {
+  const TimePoint deadline = read_boot_clock() + lock_timeout;
+  while (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) {
+      return make_system_error("cannot lock", path);
+    }
+    if (read_boot_clock() >= deadline) {
+      return make_error(ErrorCode::busy, "{} is in use by another process", path);
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+  return {};
+}
+
+Status create_zeroed_file(const std::string& path, uint64_t size) {
+  FENCEVOL_CHECK(size % file_alignment == 0, "size={}", size);
+  if (::access(path.c_str(), F_OK) == 0) {
+    return make_system_error("cannot create", path, EEXIST);
+  }
+  const std::string directory = get_parent_directory(path);
+  const std::string partial_path = path + ".partial";
+  Status status =
+      create_directories(directory)
+          .and_then([&] { return open_for_direct_io(partial_path, O_WRONLY | O_CREAT | O_TRUNC); })
+          .and_then([&](const FileDescriptor& file) { return fill_with_zeros(file, path, size); });
+  if (status && ::link(partial_path.c_str(), path.c_str()) != 0) {
+    status = make_system_error("cannot create", path);
+  }
+  ::unlink(partial_path.c_str());
+  return status ? sync_directory(directory) : status;
+}
+
+Result<std::unique_ptr<VolatileRegion>> map_region_file(const std::string& path, size_t size) {
+  const Result<FileDescriptor> file = create_directories(get_parent_directory(path)).and_then([&] {
+    return open_descriptor(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  });
+  if (!file) {
+    return forward_error(file);
+  }
+  if (const Status status = reset_after_reboot(*file, path); !status) {
+    return forward_error(status);
+  }
+  // Without the allocation, a store into the mapping raises SIGBUS if the file system is full.
+  const size_t file_size = MappedRegion::header_size + size;
+  if (const int result = ::posix_fallocate(file->get(), 0, static_cast<off_t>(file_size))) {
+    return make_system_error("cannot allocate", path, result);
+  }
+  void* address = ::mmap(nullptr, file_size, PROT_READ | PROT_WRITE, MAP_SHARED, file->get(), 0);
+  if (address == MAP_FAILED) {
+    return make_system_error("cannot map", path);
+  }
+  return std::make_unique<MappedRegion>(MutableByteView(static_cast<uint8_t*>(address), file_size));
+}
+
+}  // namespace fencevol

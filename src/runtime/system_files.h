@@ -1,0 +1,33 @@
+// The production File and VolatileRegion.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "runtime/reactor.h"
+
+namespace fencevol {
+
+// Opens the files of one process. Thread-safe.
+//
+// All Files of one path share one descriptor, which holds an exclusive flock. A request in the
+// kernel keeps the descriptor, and so the lock, alive after its process is killed. A restarted node
+// therefore cannot read a file while a write of its predecessor is in flight.
+class FileTable {
+ public:
+  Result<std::unique_ptr<File>> open_file(Reactor& reactor, const std::string& path);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<dev_t, ino_t>, std::weak_ptr<FileDescriptor>> descriptors_;
+};
+
+// Takes an exclusive flock on `file`, waiting up to 3 s for a process that is exiting.
+Status lock_exclusively(const FileDescriptor& file, const std::string& path);
+
+// Writes the zeros, because a durable write into an unwritten extent needs a file system commit.
+Status create_zeroed_file(const std::string& path, uint64_t size);
+
+Result<std::unique_ptr<VolatileRegion>> map_region_file(const std::string& path, size_t size);
+
+}  // namespace fencevol

@@ -1,0 +1,260 @@
+#include "runtime/system_runtime.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <future>
+#include <random>
+#include <thread>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "runtime/acceptor.h"
+#include "runtime/network.h"
+#include "runtime/process.h"
+#include "runtime/socket_stream.h"
+#include "runtime/system_files.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t max_thread_name_size = 15;
+
+class SystemLoop final : public EventLoop {
+ public:
+  SystemLoop(Reactor& reactor, Network& network, FileTable& files)
+      : reactor_(reactor), network_(network), files_(files) {
+    std::random_device device;
+    std::seed_seq seed{device(), device(), device(), device()};
+    random_.seed(seed);
+  }
+
+  TimePoint get_time() const override { return read_boot_clock(); }
+  Duration get_wall_time() const override {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
+  uint64_t get_random() override { return random_(); }
+
+  std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
+    return std::make_unique<ReactorTimer>(reactor_, std::move(on_expiry));
+  }
+  void post(Callback<> callback) override { reactor_.post(std::move(callback)); }
+
+  std::unique_ptr<Stream> connect(const Endpoint& endpoint) override {
+    return network_.connect(reactor_, endpoint);
+  }
+  Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint,
+                                           AcceptHandler on_accept) override {
+    return network_.listen(reactor_, endpoint, std::move(on_accept));
+  }
+
+  std::unique_ptr<Stream> connect_local(const std::string& path) override {
+    auto stream = std::make_unique<SocketStream>(reactor_, path);
+    stream->connect_local();
+    return stream;
+  }
+  Result<std::unique_ptr<Listener>> listen_local(const std::string& path,
+                                                 AcceptHandler on_accept) override {
+    return create_local_listener(reactor_, path, std::move(on_accept));
+  }
+
+  Result<std::unique_ptr<File>> open_file(const std::string& path) override {
+    return files_.open_file(reactor_, path);
+  }
+
+ private:
+  Reactor& reactor_;
+  Network& network_;
+  FileTable& files_;
+  std::mt19937_64 random_;
+};
+
+// Returns the eventfd that the signal handler writes. It is never closed.
+int get_signal_event() {
+  static const int event = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  return event;
+}
+
+class UringRuntime final : public SystemRuntime {
+ public:
+  Status initialize(const RuntimeOptions& options) {
+    Result<std::unique_ptr<TlsContext>> tls =
+        options.key_file.empty() ? nullptr : TlsContext::load(options.key_file);
+    if (!tls) {
+      return forward_error(tls);
+    }
+    return Reactor::create(has_failed_).map([&](std::unique_ptr<Reactor> reactor) {
+      main_reactor_ = reactor.get();
+      network_ = std::make_unique<Network>(*reactor, options, std::move(*tls));
+      main_loop_ = &add_loop(std::move(reactor));
+    });
+  }
+
+  ~UringRuntime() override {
+    stop();
+    join_threads();
+    // Callbacks that never ran can own streams and listeners.
+    for (const auto& reactor : reactors_) {
+      reactor->discard_posted_callbacks();
+    }
+  }
+
+  EventLoop& get_main_loop() override { return *main_loop_; }
+
+  EventLoop& create_loop(const std::string& thread_name) override {
+    std::promise<EventLoop*> started;
+    std::future<EventLoop*> loop = started.get_future();
+    {
+      const std::scoped_lock lock(mutex_);
+      threads_.emplace_back([this, thread_name, started = std::move(started)]() mutable {
+        run_thread(thread_name, started);
+      });
+    }
+    return *loop.get();
+  }
+
+  Status create_file(const std::string& path, uint64_t size) override {
+    return create_zeroed_file(path, size);
+  }
+  Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
+                                                              size_t size) override {
+    return map_region_file(path, size);
+  }
+  bool is_process_alive(const ProcessIdentity& process) const override {
+    return is_process_running(process);
+  }
+
+  void exit_with_error(const Error& error) override {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (exit_status_) {
+        exit_status_ = tl::unexpected(error);
+      }
+    }
+    has_failed_ = true;
+    stop();
+  }
+
+  Status run() override {
+    while (!is_stopping_) {
+      main_reactor_->run_iteration();
+    }
+    join_threads();
+    return get_exit_status();
+  }
+
+  void stop() override {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    for (const auto& reactor : reactors_) {
+      reactor->post([] {});
+    }
+  }
+
+  void handle_termination_signals(Callback<> on_signal) override {
+    signal_poll_ = std::make_unique<Operation>(
+        main_reactor_->get_ring(), [this, on_signal = std::move(on_signal)](int, ByteView) mutable {
+          eventfd_t signal_count = 0;
+          ::eventfd_read(get_signal_event(), &signal_count);
+          signal_poll_->start_poll(get_signal_event(), POLLIN);
+          if (signal_count != 0) {
+            on_signal();
+          }
+        });
+    signal_poll_->start_poll(get_signal_event(), POLLIN);
+    for (const int signal_number : {SIGTERM, SIGINT}) {
+      std::signal(signal_number, [](int) { ::eventfd_write(get_signal_event(), 1); });
+    }
+  }
+
+  Status run_until(Function<bool()> is_done) override {
+    while (!is_stopping_) {
+      if (is_done()) {
+        return {};
+      }
+      main_reactor_->run_iteration();
+    }
+    join_threads();
+    return get_exit_status().and_then(
+        []() -> Status { return make_error(ErrorCode::unavailable, "interrupted"); });
+  }
+
+ private:
+  EventLoop& add_loop(std::unique_ptr<Reactor> reactor) {
+    const std::scoped_lock lock(mutex_);
+    loops_.push_back(std::make_unique<SystemLoop>(*reactor, *network_, files_));
+    reactors_.push_back(std::move(reactor));
+    return *loops_.back();
+  }
+
+  void run_thread(const std::string& thread_name, std::promise<EventLoop*>& started) {
+    ::pthread_setname_np(::pthread_self(), thread_name.substr(0, max_thread_name_size).c_str());
+    Result<std::unique_ptr<Reactor>> created = Reactor::create(has_failed_);
+    if (!created) {
+      // create_loop() has no loop to return.
+      log_error("cannot start thread {}: {}", thread_name, created.error().message);
+      std::_Exit(EXIT_FAILURE);
+    }
+    Reactor& reactor = **created;
+    started.set_value(&add_loop(std::move(*created)));
+    while (!is_stopping_) {
+      reactor.run_iteration();
+    }
+    // Only this thread can wait for the ring's requests.
+    reactor.get_ring().shut_down();
+  }
+
+  void join_threads() {
+    std::unique_lock lock(mutex_);
+    while (!threads_.empty()) {
+      std::thread thread = std::move(threads_.back());
+      threads_.pop_back();
+      lock.unlock();
+      thread.join();
+      lock.lock();
+    }
+  }
+
+  Status get_exit_status() {
+    const std::scoped_lock lock(mutex_);
+    return exit_status_;
+  }
+
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_failed_ = false;
+  std::mutex mutex_;
+  Status exit_status_;
+  std::vector<std::thread> threads_;
+  std::vector<std::unique_ptr<Reactor>> reactors_;
+  std::vector<std::unique_ptr<SystemLoop>> loops_;
+  Reactor* main_reactor_ = nullptr;
+  EventLoop* main_loop_ = nullptr;
+  FileTable files_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Operation> signal_poll_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SystemRuntime>> create_system_runtime(const RuntimeOptions& options) {
+  auto runtime = std::make_unique<UringRuntime>();
+  if (const Status status = runtime->initialize(options); !status) {
+    return forward_error(status);
+  }
+  return runtime;
+}
+
+void raise_resource_limits() {
+  for (const auto resource : {RLIMIT_NOFILE, RLIMIT_MEMLOCK}) {
+    rlimit limit{};
+    if (::getrlimit(resource, &limit) == 0) {
+      limit.rlim_cur = limit.rlim_max;
+      ::setrlimit(resource, &limit);
+    }
+  }
+}
+
+}  // namespace fencevol
