@@ -1,0 +1,171 @@
+#include <random>
+
+#include "shard_fixture.h"
+
+namespace fencevol {
+namespace {
+
+using Coherence = ShardFixture;
+
+TEST_F(Coherence, PrivateWritesAndReadsStayInTheCacheUntilAFlush) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  EXPECT_EQ(read_bytes(0, 0, block_size), Bytes(block_size, 1));
+  EXPECT_EQ(get_data_log().read_count, 0);
+  EXPECT_EQ(get_data_log().get_live_block_count(), 0);
+  wait_for_result(start_flush(0));
+  EXPECT_EQ(get_data_log().get_live_block_count(), 1);
+  EXPECT_TRUE(start_flush(0)->has_value());
+}
+
+TEST_F(Coherence, ALockIsNotReleasedBeforeItsDirtyBlocksCommit) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  get_data_log().hold_commits(true);
+  const auto write = start_write(1, 1, {2});
+  simulator.run_for(1s);
+  EXPECT_FALSE(write->has_value());
+  get_data_log().hold_commits(false);
+  ASSERT_TRUE(wait_for_result(write));
+  EXPECT_EQ(read_bytes(2, 0, 3), (Bytes{1, 2, 1}));
+}
+
+TEST_F(Coherence, AFlushWaitsForTheZeroThatSupersededItsBlocks) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  get_data_log().hold_commits(true);
+  start_operation([&](auto done) { hosts[0].volume->zero(extent, BlockMask::make_full(), done); });
+  const auto flush = start_flush(0);
+  simulator.run_for(1s);
+  EXPECT_FALSE(flush->has_value());
+  get_data_log().hold_commits(false);
+  wait_for_result(flush);
+}
+
+TEST_F(Coherence, HostsReadTheNewestDataThroughEvictionsModeChangesAndFailovers) {
+  start_cluster({.cache_size = 64 * kibibyte, .dirty_limit = 32 * kibibyte, .max_locks = 2});
+  constexpr uint32_t used_size = 6 * block_size;
+  std::vector<Bytes> expected(4, Bytes(used_size));
+  std::mt19937 random(simulator.get_random().draw_bits());
+  for (int step = 0; step < 20000; ++step) {
+    const size_t host = random() % host_count;
+    const ExtentAddress address{data_shard, random() % expected.size()};
+    const uint32_t offset = random() % used_size;
+    const uint32_t length = 1 + random() % std::min(used_size - offset, 3 * block_size);
+    const auto range = std::span(expected[address.extent]).subspan(offset, length);
+    const uint32_t choice = random() % 200;
+    if (choice == 0) {
+      restart_primary(data_shard, random() % 2 == 0);
+    } else if (choice < 5) {
+      simulator.run_for(600ms);
+    } else if (choice < 10) {
+      wait_for_result(start_operation(
+          [&](auto done) { hosts[host].volume->zero(address, BlockMask::make_full(), done); }));
+      std::ranges::fill(expected[address.extent], 0);
+    } else if (choice < 100) {
+      std::ranges::fill(range, static_cast<uint8_t>(step));
+      ASSERT_TRUE(write_bytes(host, offset, {range.begin(), range.end()}, address));
+    } else {
+      ASSERT_EQ(read_bytes(host, offset, length, address), Bytes(range.begin(), range.end()))
+          << "step " << step;
+    }
+  }
+}
+
+class Failover : public ShardFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(Failover, AnAtomicOperationTakesEffectOnceAndReturnsItsFirstResult) {
+  start_cluster();
+  ASSERT_EQ(wait_for_result(start_atomic(0, 0, AssignBit{0, true})), 0);
+  get_data_log().hold_commits(true);
+  const auto set_bit = start_atomic(0, 0, AssignBit{1, true});
+  const auto swap = start_atomic(1, 1, CompareAndWrite{{0}, {9}});
+  simulator.run_for(100ms);
+  restart_primary(data_shard, GetParam());
+  EXPECT_EQ(wait_for_result(set_bit), 0);
+  EXPECT_EQ(wait_for_result(swap), 1);
+  EXPECT_EQ(read_bytes(2, 0, 2), (Bytes{3, 9}));
+}
+
+TEST_P(Failover, UncommittedWritesAreResent) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  get_data_log().hold_commits(true);
+  const auto flush = start_flush(0);
+  simulator.run_for(100ms);
+  restart_primary(data_shard, GetParam());
+  wait_for_result(flush);
+  EXPECT_EQ(get_data_log().get_live_block_count(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(KeepsTail, Failover, testing::Bool());
+
+using Fencing = ShardFixture;
+
+TEST_F(Fencing, ThePrimaryRejectsAnOldEpochFromAHostThatIgnoresItsLease) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  set_host_state(0, HostState::fencing);
+  const auto stale_flush = start_flush(0);
+  const auto successor_write = start_write(1, 0, Bytes(block_size, 2));
+  simulator.run_for(1s);
+  EXPECT_EQ(get_data_log().report.fenced_hosts.size(), 1);
+  EXPECT_FALSE(successor_write->has_value());
+
+  set_host_state(0, HostState::fenced);
+  ASSERT_TRUE(wait_for_result(successor_write));
+  wait_for_result(start_flush(1));
+  simulator.run_for(30s);
+  EXPECT_FALSE(stale_flush->has_value());
+  EXPECT_EQ(read_bytes(2, 0, block_size), Bytes(block_size, 2));
+}
+
+TEST_F(Fencing, ANewPrimaryGrantsNothingUntilASilentHostIsFenced) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(1, 0, Bytes(block_size, 1)));
+  simulator.get_network().cut_both_links(simulator.get_machine("host-0"), target->get_machine());
+  restart_primary(data_shard, true);
+  wait_for_result(start_flush(1));
+  const auto write = start_write(2, 0, Bytes(block_size, 2), {data_shard, 5});
+  simulator.run_for(3s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_EQ(get_data_log().report.unresponsive_hosts,
+            (std::vector{HostIdentity{HostId{0}, HostEpoch{1}}}));
+  set_host_state(0, HostState::fenced);
+  EXPECT_TRUE(wait_for_result(write));
+}
+
+TEST_F(Fencing, AHostThatWaitsForACommitIsNotUnresponsive) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  get_data_log().hold_commits(true);
+  start_write(1, 0, Bytes(block_size, 2));
+  simulator.run_for(10s);
+  EXPECT_EQ(get_data_log().report.awaited_hosts.size(), 1);
+  EXPECT_TRUE(get_data_log().report.unresponsive_hosts.empty());
+}
+
+using Space = ShardFixture;
+
+TEST_F(Space, AFullStoreRefusesTheWriterButAllowsOverwritesAndZeroing) {
+  start_cluster();
+  get_data_log().capacity = 2 * blocks_per_extent;
+  uint64_t written_count = 0;
+  Status status;
+  for (; status; written_count += status ? 1 : 0) {
+    status = write_bytes(written_count % host_count, written_count % blocks_per_extent * block_size,
+                         Bytes(block_size, 1), {data_shard, written_count / blocks_per_extent});
+  }
+  EXPECT_EQ(status.error().code, ErrorCode::no_space);
+  EXPECT_EQ(written_count, get_data_log().capacity);
+  for (size_t host = 0; host < host_count; ++host) {
+    wait_for_result(start_flush(host));
+  }
+  EXPECT_TRUE(write_bytes(0, 0, Bytes(block_size, 2)));
+  wait_for_result(start_operation(
+      [&](auto done) { hosts[1].volume->zero(extent, BlockMask::make_full(), done); }));
+  EXPECT_TRUE(write_bytes(2, 0, Bytes(extent_size, 3), {data_shard, 9}));
+}
+
+}  // namespace
+}  // namespace fencevol

@@ -1,0 +1,240 @@
+// Real volumes and shard servers, on logs in memory and a view that the test controls.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "protocol/byte_range.h"
+#include "shard/shard_server.h"
+#include "simulator/simulator.h"
+#include "volume/volume.h"
+
+namespace fencevol {
+
+class HeldLease final : public Lease {
+ public:
+  bool is_held(TimePoint) const override { return true; }
+  Duration get_held_duration(TimePoint) const override { return 1h; }
+};
+
+// Commits each record 200 us after it is appended, unless commits are held.
+class MemoryLog final : public PrimaryLog {
+ public:
+  explicit MemoryLog(EventLoop& loop)
+      : commit_timer_(loop.create_timer([this] { commit_tail(); })),
+        quota_timer_(loop.create_timer([this] { service->on_quota_answer(); })) {}
+
+  const ShardState& get_state() const override { return state_; }
+  LogPosition get_committed_position() const override { return committed_state_.position; }
+
+  Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) override {
+    tail_.emplace_back(
+        RecordHeader{{epoch_, state_.position.lsn + 1}, std::move(requests), std::move(body)},
+        std::move(data));
+    state_.apply_record(tail_.back().first);
+    commit_timer_->start_unless_pending(200us);
+    return state_.position.lsn;
+  }
+
+  void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override {
+    ++read_count;
+    const BlockMask mapped = blocks.mask & get_mapped_blocks(blocks.extent);
+    Bytes data;
+    mapped.for_each_block([&](uint32_t offset) {
+      const Bytes& block = blocks_.at(blocks.get_block(offset));
+      data.insert(data.end(), block.begin(), block.end());
+    });
+    done(BlockData{mapped, data});
+  }
+
+  BlockMask get_mapped_blocks(ExtentIndex extent) const override {
+    BlockMask mapped;
+    for (auto next = blocks_.lower_bound(extent * blocks_per_extent);
+         next != blocks_.end() && next->first / blocks_per_extent == extent; ++next) {
+      mapped.set(next->first % blocks_per_extent);
+    }
+    return mapped;
+  }
+
+  uint64_t get_live_block_count() const override { return blocks_.size(); }
+  uint64_t get_quota() const override { return quota_; }
+  uint64_t get_unassigned_block_count() const override { return capacity - quota_; }
+  void set_desired_quota(uint64_t block_count) override {
+    quota_ = std::min(block_count, capacity);
+    quota_timer_->start(100us);
+  }
+  void set_fencing_report(FencingReport new_report) override { report = std::move(new_report); }
+
+  // Begins the next epoch with the uncommitted records either kept or lost.
+  void start_epoch(bool keeps_tail) {
+    service.reset();
+    quota_timer_->cancel();
+    if (!keeps_tail) {
+      tail_.clear();
+      state_ = committed_state_;
+    }
+    epoch_ = get_next(epoch_);
+    append({}, StartEpoch{}, {});
+    hold_commits(false);
+  }
+
+  void hold_commits(bool is_held) {
+    are_commits_held_ = is_held;
+    commit_tail();
+  }
+
+  std::unique_ptr<ShardService> service;
+  FencingReport report;
+  uint64_t capacity = 1 << 20;
+  uint64_t read_count = 0;
+
+ private:
+  void commit_tail() {
+    if (are_commits_held_) {
+      return;
+    }
+    for (const auto& [header, data] : std::exchange(tail_, {})) {
+      committed_state_.apply_record(header);
+      if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
+        for (size_t index = 0; index < write->blocks.size(); ++index) {
+          const ByteView block = ByteView(data).subspan(index * block_size, block_size);
+          blocks_[write->blocks[index]].assign(block.begin(), block.end());
+        }
+      } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
+        zero->blocks.mask.for_each_block(
+            [&](uint32_t offset) { blocks_.erase(zero->blocks.get_block(offset)); });
+      }
+    }
+    EXPECT_LE(blocks_.size(), capacity);
+    if (service) {
+      service->on_commit();
+    }
+  }
+
+  ShardEpoch epoch_{};
+  ShardState state_;
+  ShardState committed_state_;
+  std::deque<std::pair<RecordHeader, Bytes>> tail_;
+  std::map<BlockIndex, Bytes> blocks_;
+  uint64_t quota_ = 0;
+  bool are_commits_held_ = false;
+  std::unique_ptr<Timer> commit_timer_;
+  std::unique_ptr<Timer> quota_timer_;
+};
+
+class ShardFixture : public testing::Test {
+ public:
+  static constexpr size_t host_count = 3;
+  static constexpr ShardId data_shard{1};
+  static constexpr ExtentAddress extent{data_shard, 0};
+
+  struct Host {
+    std::unique_ptr<Volume> volume;
+    std::unique_ptr<WriteGroup> group;
+  };
+
+  ~ShardFixture() override {
+    for (Host& host : hosts) {
+      host.volume->close();
+    }
+  }
+
+  void start_cluster(const HostSettings& settings = {}) {
+    ClusterConfig& config = simulator.get_cluster_config();
+    config = make_cluster_config(1, 1, host_count);
+    view.cluster_id = config.cluster_id;
+    view.targets = {{"target-0", config.targets[0].address}};
+    view.shards.resize(2, {.primary_incarnation = Incarnation{1}});
+    for (NodeConfig& host : config.hosts) {
+      host.settings.host = settings;
+      view.hosts.push_back({host.name, host.address, HostState::active, HostEpoch{1}});
+    }
+    target = &simulator.start_process("target-0");
+    for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
+      logs.push_back(std::make_unique<MemoryLog>(target->get_context().loop));
+      restart_primary(ShardId{shard}, true);
+    }
+    for (uint32_t index = 0; index < host_count; ++index) {
+      auto volume =
+          create_volume(simulator.start_process(config.hosts[index].name).get_context(),
+                        {HostId{index}, HostEpoch{1}}, lease, std::make_shared<View>(view));
+      auto group = volume->create_write_group(nullptr);
+      hosts.push_back({std::move(volume), std::move(group)});
+    }
+  }
+
+  void restart_primary(ShardId shard, bool keeps_tail) {
+    MemoryLog& log = *logs[to_integer(shard)];
+    log.start_epoch(keeps_tail);
+    view.shards[to_integer(shard)].epoch = log.get_state().position.epoch;
+    log.service = create_shard_server(target->get_context(), shard, log, *lease,
+                                      std::make_shared<View>(view));
+    for (Host& host : hosts) {
+      host.volume->set_view(std::make_shared<View>(view));
+    }
+  }
+
+  // Tells only the primaries, so the host carries on as if it had ignored its lease.
+  void set_host_state(size_t index, HostState state) {
+    HostEntry& entry = view.hosts[index];
+    entry.state = state;
+    entry.epoch = state == HostState::fenced ? get_next(entry.epoch) : entry.epoch;
+    for (const auto& log : logs) {
+      log->service->on_view(std::make_shared<View>(view));
+    }
+  }
+
+  // Starts an operation and returns the variable that receives its result.
+  template <class Value = std::monostate, class Starter>
+  std::shared_ptr<std::optional<Value>> start_operation(Starter starter) {
+    auto result = std::make_shared<std::optional<Value>>();
+    starter([result](auto... values) { result->emplace(std::move(values)...); });
+    return result;
+  }
+
+  template <class Value>
+  Value wait_for_result(const std::shared_ptr<std::optional<Value>>& result) {
+    EXPECT_TRUE(simulator.run_until([&] { return result->has_value(); }));
+    return std::move(result->value());
+  }
+
+  auto start_write(size_t host, uint32_t offset, Bytes data, ExtentAddress address = extent) {
+    const ByteView bytes = buffers.emplace_back(std::move(data));
+    return start_operation<Status>([&](auto done) {
+      hosts[host].volume->write(*hosts[host].group, address, offset, bytes, done);
+    });
+  }
+
+  auto start_flush(size_t host) {
+    return start_operation([&](auto done) { hosts[host].volume->flush(*hosts[host].group, done); });
+  }
+
+  auto start_atomic(size_t host, uint32_t offset, AtomicOperation operation) {
+    return start_operation<Result<uint64_t>>(
+        [&](auto done) { hosts[host].volume->execute_atomic(extent, offset, operation, done); });
+  }
+
+  Status write_bytes(size_t host, uint32_t offset, Bytes data, ExtentAddress address = extent) {
+    return wait_for_result(start_write(host, offset, std::move(data), address));
+  }
+
+  Bytes read_bytes(size_t host, uint32_t offset, size_t length, ExtentAddress address = extent) {
+    Bytes data(length, 0xEE);
+    EXPECT_TRUE(wait_for_result(start_operation<Status>(
+        [&](auto done) { hosts[host].volume->read(address, offset, data, done); })));
+    return data;
+  }
+
+  MemoryLog& get_data_log() { return *logs[to_integer(data_shard)]; }
+
+  Simulator simulator;
+  View view;
+  std::shared_ptr<Lease> lease = std::make_shared<HeldLease>();
+  SimulatedProcess* target = nullptr;
+  std::vector<std::unique_ptr<MemoryLog>> logs;
+  std::deque<Bytes> buffers;
+  std::vector<Host> hosts;
+};
+
+}  // namespace fencevol
