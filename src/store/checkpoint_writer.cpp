@@ -39,6 +39,10 @@ void CheckpointWriter::resume_stream(const CheckpointRoot& root) {
   sweep_ = root.sweep;
   segments_.assign(root.segments.begin(), root.segments.end());
   first_segment_number_ = root.begin / context_.layout.segment_block_count;
+  // A process that writes only one checkpoint must advance a sweep too, or the stream only grows.
+  if (!sweep_.is_active) {
+    begin_sweep();
+  }
 }
 
 Task<> CheckpointWriter::start() {

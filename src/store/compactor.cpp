@@ -57,6 +57,9 @@ Task<> Compactor::run_passes() {
     }
     increment_counter<"store.compaction_pass">();
     VictimBlocks blocks = co_await find_live_blocks(victims);
+    if (blocks.empty()) {
+      co_await sleep_for(context_.loop, garbage_check_interval);  // Only reads refer to them.
+    }
     for (const SegmentIndex victim : victims) {
       while (!co_await evacuate_victim(blocks[victim]) && reclaim_segments(false) > 0) {
         increment_counter<"store.compaction_waits_for_space">();
@@ -165,6 +168,10 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
   std::ranges::sort(blocks, {}, get_location);
   blocks.erase(std::ranges::unique(blocks, {}, get_location).begin(), blocks.end());
 
+  if (blocks.empty()) {
+    co_return true;
+  }
+
   // I18: a victim is started only with room for all its blocks, so each segment that compaction
   // takes from the reserve returns at least one.
   std::vector<SegmentIndex> next_segment;
@@ -174,6 +181,8 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
       co_return false;
     }
   }
+  // The victim must not be reused while it is read, even if all its blocks die.
+  context_.segments.add_reference(get_location(blocks.front()));
   for (std::span<const LiveBlock> remaining = blocks; !remaining.empty();) {
     if (write_location_ == no_location) {
       context_.segments.set_state(next_segment.front(), SegmentState::open);
@@ -185,6 +194,7 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
       co_await sleep_for(context_.loop, pause);
     }
   }
+  context_.segments.remove_reference(get_location(blocks.front()));
   co_return true;
 }
 
@@ -204,10 +214,8 @@ Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
 
   for (size_t index = 0; index < blocks.size(); ++index) {
     const ByteView data = get_blocks(buffer_, buffer_indexes[index], 1);
-    // A damaged block keeps its checksum, so it remains corrupt until it is repaired. A victim
-    // whose blocks all died may have been reused during the read.
-    if (compute_crc32c(data) != blocks[index].reference.stored.checksum &&
-        blocks[index].shard->is_live(blocks[index].reference)) {
+    // A damaged block keeps its checksum, so it remains corrupt until it is repaired.
+    if (compute_crc32c(data) != blocks[index].reference.stored.checksum) {
       increment_counter<"store.corrupt_block_compacted">();
       ++context_.statistics.corrupt_block_count;
     }

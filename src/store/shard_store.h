@@ -46,7 +46,7 @@ class ShardStore {
   // Moves the records up to `lsn`, at most get_durable_lsn(), to the committed prefix.
   virtual void commit(Lsn lsn) = 0;
   // Removes the tail after `lsn`, at least the committed LSN; `done` runs once that is durable.
-  // Nothing is appended or committed until then.
+  // Nothing is appended until then. In a full store it can wait for commits of the remaining tail.
   virtual void truncate(Lsn lsn, Callback<> done) = 0;
 
   // Reads the versions that are committed at the call. `done` may run inside the call.
