@@ -43,7 +43,7 @@ SegmentIndex StoreLayout::get_first_segment() const {
 
 uint32_t StoreLayout::get_checkpoint_budget() const {
   // Each stream has a partly used segment at either end, and holds the states of its shards.
-  const uint64_t state_bytes = std::min(get_size() / 64, 64 * mebibyte);
+  const uint64_t state_bytes = std::min(get_size() / 32, 32 * mebibyte);
   const uint64_t bytes = get_block_count() * checkpoint_bytes_per_block + group_count * state_bytes;
   return count_blocks_for_bytes(bytes) / segment_block_count + 3 * group_count + 1;
 }
