@@ -1,0 +1,241 @@
+#include "disk/catalog.h"
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/counters.h"
+#include "disk/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint32_t page_transaction_size =
+    get_transaction_size(3, sizeof(CatalogRoot) + metadata_payload_size + sizeof(DiskHeader));
+
+std::vector<CatalogEntry>::iterator find_by_id(CatalogPage& page, uint64_t disk_id) {
+  const auto entry = std::find_if(page.entries.begin(), page.entries.end(),
+                                  [&](const CatalogEntry& other) { return other.id == disk_id; });
+  FENCEVOL_CHECK(entry != page.entries.end(), "disk {} left its page while locked", disk_id);
+  return entry;
+}
+
+Task<Status> append_entries(const CatalogPage& page, std::vector<CatalogEntry>& entries) {
+  entries.insert(entries.end(), page.entries.begin(), page.entries.end());
+  co_return {};
+}
+
+}  // namespace
+
+uint32_t Catalog::get_bucket(std::string_view name) {
+  const ByteView bytes(reinterpret_cast<const uint8_t*>(name.data()), name.size());
+  return compute_crc32c(bytes) % catalog_bucket_count;
+}
+
+Task<Result<Catalog::Location>> Catalog::locate_entry(std::string name,
+                                                      std::optional<uint64_t> disk_id) {
+  for (BlockIndex block = get_first_catalog_block(get_bucket(name));;
+       block += catalog_bucket_count) {
+    Result<CatalogPage> page = co_await store_.read_value<CatalogPage>(block);
+    if (!page) {
+      co_return forward_error(page);
+    }
+    for (CatalogEntry& entry : page->entries) {
+      if (disk_id ? entry.id == *disk_id : entry.name == name && !entry.is_deleted) {
+        co_return Location{block, std::move(entry)};
+      }
+    }
+    if (!page->has_next_page) {
+      co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+    }
+  }
+}
+
+Task<Result<CatalogEntry>> Catalog::find_entry(std::string name) {
+  const Result<Location> location = co_await locate_entry(std::move(name), std::nullopt);
+  co_return location.map([](const Location& found) { return found.entry; });
+}
+
+Task<Result<CatalogEntry>> Catalog::reload_entry(CatalogEntry entry) {
+  const Result<Location> location = co_await locate_entry(entry.name, entry.id);
+  co_return location.map([](const Location& found) { return found.entry; });
+}
+
+Task<Result<std::vector<CatalogEntry>>> Catalog::list_entries() {
+  std::vector<CatalogEntry> entries;
+  const Status status = co_await for_each_page(
+      [&entries](uint32_t, const CatalogPage& page) { return append_entries(page, entries); });
+  if (!status) {
+    co_return forward_error(status);
+  }
+  co_return entries;
+}
+
+Task<Status> Catalog::for_each_page(PageVisitor visit) {
+  co_return co_await for_each_index(catalog_bucket_count, scan_concurrency,
+                                    [&](uint64_t bucket) { return visit_bucket(bucket, visit); });
+}
+
+Task<Status> Catalog::visit_bucket(uint32_t bucket, PageVisitor& visit) {
+  for (BlockIndex block = get_first_catalog_block(bucket);; block += catalog_bucket_count) {
+    const auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::shared);
+    if (!page) {
+      co_return forward_error(page);
+    }
+    const Status status = co_await visit(bucket, page->value);
+    if (!status || !page->value.has_next_page) {
+      co_return status;
+    }
+  }
+}
+
+// The space remains available because only the holder of the creation lock adds entries.
+Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry) {
+  for (BlockIndex block = get_first_catalog_block(get_bucket(entry.name));;
+       block += catalog_bucket_count) {
+    Transaction transaction =
+        co_await store_.get_journal().start_transaction(page_transaction_size);
+    auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::exclusive);
+    if (!page) {
+      co_return forward_error(page);
+    }
+    if (get_encoded_size(page->value) + get_encoded_size(entry) <= metadata_payload_size) {
+      co_return block;
+    }
+    if (!std::exchange(page->value.has_next_page, true)) {
+      increment_counter<"disk.catalog_page_added">();
+      transaction.write_value(page->pin, page->value);
+      transaction.finish();
+    }
+  }
+}
+
+Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t size) {
+  CatalogEntry entry{.name = std::move(name), .size = size};
+  const Result<BlockIndex> block = co_await find_page_with_space(entry);
+  if (!block) {
+    co_return forward_error(block);
+  }
+  Transaction transaction = co_await store_.get_journal().start_transaction(page_transaction_size);
+  auto root = co_await store_.pin_value<CatalogRoot>(catalog_root_index, LockMode::exclusive);
+  if (!root) {
+    co_return forward_error(root);
+  }
+  const bool is_slot_reused = root->value.first_free_slot != 0;
+  const uint32_t slot = is_slot_reused ? root->value.first_free_slot : ++root->value.last_slot;
+  if (slot == disk_slot_count) {
+    co_return make_error(ErrorCode::no_space, "the volume has the maximum of {} disks", slot - 1);
+  }
+  auto page = co_await store_.pin_value<CatalogPage>(*block, LockMode::exclusive);
+  if (!page) {
+    co_return forward_error(page);
+  }
+  auto header = co_await store_.pin_value<DiskHeader>(get_header_block(slot), LockMode::exclusive);
+  if (!header) {
+    co_return forward_error(header);
+  }
+  if (header->value.is_in_use) {
+    co_return make_error(ErrorCode::corruption, "free slot {} belongs to disk {}", slot,
+                         header->value.id);
+  }
+  entry.id = is_slot_reused ? header->value.id + disk_slot_count : slot;
+  root->value.first_free_slot = header->value.next_free_slot;
+  page->value.entries.push_back(entry);
+  transaction.write_value(root->pin, root->value);
+  transaction.write_value(page->pin, page->value);
+  transaction.write_value(header->pin, DiskHeader{.id = entry.id, .is_in_use = true});
+  co_return transaction.finish();
+}
+
+Task<Status> Catalog::update_entry(CatalogEntry entry) {
+  const Result<Location> location = co_await locate_entry(entry.name, entry.id);
+  if (!location) {
+    co_return forward_error(location);
+  }
+  Transaction transaction = co_await store_.get_journal().start_transaction(page_transaction_size);
+  auto page = co_await store_.pin_value<CatalogPage>(location->block, LockMode::exclusive);
+  if (!page) {
+    co_return forward_error(page);
+  }
+  *find_by_id(page->value, entry.id) = entry;
+  transaction.write_value(page->pin, page->value);
+  const JournalPosition position = transaction.finish();
+  page->pin.unpin();
+  co_await store_.get_journal().commit(position);
+  co_return {};
+}
+
+Task<Status> Catalog::remove_entry(CatalogEntry entry) {
+  const Result<Location> location = co_await locate_entry(entry.name, entry.id);
+  if (!location) {
+    co_return forward_error(location);
+  }
+  const Result<JournalPosition> position = co_await erase_entry(location->block, entry.id);
+  if (!position) {
+    co_return forward_error(position);
+  }
+  co_await store_.get_journal().commit(*position);
+  co_return {};
+}
+
+Task<Result<JournalPosition>> Catalog::erase_entry(BlockIndex block, uint64_t disk_id) {
+  Transaction transaction = co_await store_.get_journal().start_transaction(page_transaction_size);
+  auto root = co_await store_.pin_value<CatalogRoot>(catalog_root_index, LockMode::exclusive);
+  if (!root) {
+    co_return forward_error(root);
+  }
+  auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::exclusive);
+  if (!page) {
+    co_return forward_error(page);
+  }
+  auto header = co_await pin_header(disk_id, LockMode::exclusive);
+  if (!header) {
+    co_return forward_error(header);
+  }
+  const DiskHeader free_header{.id = disk_id, .next_free_slot = root->value.first_free_slot};
+  root->value.first_free_slot = get_disk_slot(disk_id);
+  page->value.entries.erase(find_by_id(page->value, disk_id));
+  transaction.write_value(root->pin, root->value);
+  transaction.write_value(page->pin, page->value);
+  transaction.write_value(header->pin, free_header);
+  co_return transaction.finish();
+}
+
+Task<Result<Pinned<DiskHeader>>> Catalog::pin_header(uint64_t disk_id, LockMode mode) {
+  auto header = co_await store_.pin_value<DiskHeader>(get_header_block(disk_id), mode);
+  if (header && (header->value.id != disk_id || !header->value.is_in_use)) {
+    co_return make_error(ErrorCode::not_found, "disk with id {} does not exist", disk_id);
+  }
+  co_return header;
+}
+
+Task<Status> Catalog::record_open(uint64_t disk_id) {
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(get_transaction_size(1, sizeof(DiskHeader)));
+  auto pinned = co_await pin_header(disk_id, LockMode::exclusive);
+  if (!pinned) {
+    co_return forward_error(pinned);
+  }
+  DiskHeader& header = pinned->value;
+  const HostId host = store_.get_volume().get_identity().host;
+  if (std::exchange(header.last_opener, host) != host) {
+    header.last_foreign_open = header.open_count;
+  }
+  ++header.open_count;
+  transaction.write_value(pinned->pin, header);
+  const JournalPosition position = transaction.finish();
+  pinned->pin.unpin();
+  co_await store_.get_journal().commit(position);
+  co_return {};
+}
+
+Task<Result<OpenHistory>> Catalog::get_open_history(uint64_t disk_id) {
+  const auto pinned = co_await pin_header(disk_id, LockMode::shared);
+  if (!pinned) {
+    co_return forward_error(pinned);
+  }
+  const DiskHeader& header = pinned->value;
+  const bool is_last_opener = header.last_opener == store_.get_volume().get_identity().host;
+  co_return OpenHistory{header.open_count,
+                        is_last_opener ? header.last_foreign_open : header.open_count};
+}
+
+}  // namespace fencevol

@@ -1,0 +1,52 @@
+// The hash table of disks by name, and the disks' headers. Each change is one transaction.
+#pragma once
+
+#include "disk/disk_manager.h"
+#include "disk/metadata_store.h"
+
+namespace fencevol {
+
+class Catalog {
+ public:
+  // Called while `page` is pinned.
+  using PageVisitor = Function<Task<Status>(uint32_t bucket, const CatalogPage& page)>;
+
+  explicit Catalog(MetadataStore& store) : store_(store) {}
+
+  static uint32_t get_bucket(std::string_view name);
+
+  // Returns the entry that owns `name`, or ErrorCode::not_found.
+  Task<Result<CatalogEntry>> find_entry(std::string name);
+  // Returns the current state of `entry`, deleted or not, or ErrorCode::not_found.
+  Task<Result<CatalogEntry>> reload_entry(CatalogEntry entry);
+  // Includes deleted entries.
+  Task<Result<std::vector<CatalogEntry>>> list_entries();
+  Task<Status> for_each_page(PageVisitor visit);
+
+  // Requires the maintenance lock of disk 0, and that `name` is not taken. Does not commit.
+  Task<Result<JournalPosition>> insert_entry(std::string name, uint64_t size);
+  // These two require the disk's maintenance lock, and complete at commit.
+  Task<Status> update_entry(CatalogEntry entry);
+  Task<Status> remove_entry(CatalogEntry entry);
+
+  // Completes at commit.
+  Task<Status> record_open(uint64_t disk_id);
+  Task<Result<OpenHistory>> get_open_history(uint64_t disk_id);
+
+ private:
+  struct Location {
+    BlockIndex block = 0;
+    CatalogEntry entry;
+  };
+
+  // Searches by `disk_id` if it is given, otherwise for the owner of `name`.
+  Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
+  Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry);
+  Task<Status> visit_bucket(uint32_t bucket, PageVisitor& visit);
+  Task<Result<JournalPosition>> erase_entry(BlockIndex block, uint64_t disk_id);
+  Task<Result<Pinned<DiskHeader>>> pin_header(uint64_t disk_id, LockMode mode);
+
+  MetadataStore& store_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,139 @@
+#include "disk/client_handle.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+
+namespace fencevol {
+
+ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+                           std::unique_ptr<OpenDiskTable::Reference> reference,
+                           Function<bool()> is_client_closed)
+    : volume_(volume),
+      map_(map),
+      io_(io),
+      info_(std::move(info)),
+      reference_(std::move(reference)),
+      write_state_(reference_->get_write_state()) {
+  reference_->set_closed_predicate(
+      [this, is_client_closed = std::move(is_client_closed)]() mutable {
+        return is_closing_ || is_client_closed();
+      });
+}
+
+void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
+  PinnedExtent extent = try_pin_range(offset, output.size());
+  if (!extent.pin) {
+    run_task(io_.read(info_.id, offset, output), std::move(done));
+    return;
+  }
+  Request& request = start_request(std::move(extent.pin), std::move(done));
+  if (!extent.address) {
+    std::fill(output.begin(), output.end(), 0);
+    finish_request(request, {});
+    return;
+  }
+  volume_.read(*extent.address, offset % extent_size, output,
+               [this, &request](Status status) { finish_request(request, std::move(status)); });
+}
+
+void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
+  PinnedExtent extent = try_pin_range(offset, data.size());
+  if (!extent.address) {
+    extent.pin.unpin();
+    run_task(io_.write(write_state_, offset, data), std::move(done));
+    return;
+  }
+  Request& request = start_request(std::move(extent.pin), std::move(done));
+  volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
+                [this, &request](Status status) { finish_request(request, std::move(status)); });
+}
+
+void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
+  run_task(io_.zero(write_state_, offset, length, deallocate), std::move(done));
+}
+
+void ClientHandle::flush(Callback<Status> done) {
+  Request& request = start_request({}, std::move(done));
+  io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
+}
+
+void ClientHandle::get_allocation(uint64_t offset, uint64_t length,
+                                  Callback<Result<std::vector<AllocationRun>>> done) {
+  run_task(map_.get_allocation(info_.id, offset, length), std::move(done));
+}
+
+void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
+                                  Callback<Result<uint64_t>> done) {
+  run_task(io_.execute_atomic(write_state_, offset, std::move(operation)), std::move(done));
+}
+
+void ClientHandle::close(Callback<> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  is_closing_ = true;
+  on_closed_ = std::move(done);
+  if (operation_count_ == 0) {
+    finish_close();
+  }
+}
+
+PinnedExtent ClientHandle::try_pin_range(uint64_t offset, size_t length) const {
+  if (offset % extent_size + length > extent_size) {
+    return {};
+  }
+  return map_.try_pin_extent(info_.id, offset / extent_size);
+}
+
+ClientHandle::Request& ClientHandle::start_request(BlockPin map_pin, Callback<Status> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  ++operation_count_;
+  if (free_requests_.empty()) {
+    free_requests_.push_back(&requests_.emplace_back());
+  }
+  Request& request = *free_requests_.back();
+  free_requests_.pop_back();
+  request.map_pin = std::move(map_pin);
+  request.done = std::move(done);
+  return request;
+}
+
+void ClientHandle::finish_request(Request& request, Status status) {
+  request.map_pin.unpin();
+  free_requests_.push_back(&request);
+  complete_operation<void>(std::move(request.done), std::move(status));
+}
+
+template <class Value>
+void ClientHandle::run_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  ++operation_count_;
+  tasks_.spawn(std::move(task), [this, done = std::move(done)](Result<Value> result) mutable {
+    complete_operation<Value>(std::move(done), std::move(result));
+  });
+}
+
+// I1: the lease is checked after the operation, immediately before the client learns its result.
+template <class Value>
+void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value> result) {
+  if (!volume_.is_lease_held()) {
+    increment_counter<"disk.completion_waited_for_lease">();
+    volume_.wait_for_lease([this, done = std::move(done), result = std::move(result)]() mutable {
+      complete_operation<Value>(std::move(done), std::move(result));
+    });
+    return;
+  }
+  // `done` may close and destroy the handle, unless a close is waiting for this operation.
+  const bool is_close_waiting = --operation_count_ == 0 && is_closing_;
+  done(std::move(result));
+  if (is_close_waiting) {
+    finish_close();
+  }
+}
+
+void ClientHandle::finish_close() {
+  io_.flush(write_state_, [this] {
+    reference_->release();
+    volume_.wait_for_lease(std::move(on_closed_));
+  });
+}
+
+}  // namespace fencevol

@@ -1,0 +1,60 @@
+// The DiskHandle implementation. A read or write within one extent whose map block is cached runs
+// without a coroutine or an allocation; every other request goes to DiskIo.
+#pragma once
+
+#include <deque>
+
+#include "disk/open_disk_table.h"
+
+namespace fencevol {
+
+class ClientHandle final : public DiskHandle {
+ public:
+  ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+               std::unique_ptr<OpenDiskTable::Reference> reference,
+               Function<bool()> is_client_closed);
+
+  const DiskInfo& get_info() const override { return info_; }
+
+  void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
+  void write(uint64_t offset, ByteView data, Callback<Status> done) override;
+  void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) override;
+  void flush(Callback<Status> done) override;
+  void get_allocation(uint64_t offset, uint64_t length,
+                      Callback<Result<std::vector<AllocationRun>>> done) override;
+  void execute_atomic(uint64_t offset, AtomicOperation operation,
+                      Callback<Result<uint64_t>> done) override;
+  void close(Callback<> done) override;
+
+ private:
+  // Pooled, so that the volume's callback is two pointers, which a Callback stores inline.
+  struct Request {
+    BlockPin map_pin;
+    Callback<Status> done;
+  };
+
+  // Returns an empty pin unless the range lies in one extent whose map block is available.
+  PinnedExtent try_pin_range(uint64_t offset, size_t length) const;
+  Request& start_request(BlockPin map_pin, Callback<Status> done);
+  void finish_request(Request& request, Status status);
+  template <class Value>
+  void run_task(Task<Result<Value>> task, Callback<Result<Value>> done);
+  template <class Value>
+  void complete_operation(Callback<Result<Value>> done, Result<Value> result);
+  void finish_close();
+
+  Volume& volume_;
+  ExtentMap& map_;
+  DiskIo& io_;
+  DiskInfo info_;
+  std::unique_ptr<OpenDiskTable::Reference> reference_;
+  DiskWriteState& write_state_;
+  uint64_t operation_count_ = 0;
+  bool is_closing_ = false;
+  Callback<> on_closed_;
+  std::deque<Request> requests_;
+  std::vector<Request*> free_requests_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

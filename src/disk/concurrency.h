@@ -1,0 +1,36 @@
+#pragma once
+
+#include "runtime/task.h"
+
+namespace fencevol {
+
+// How many metadata blocks a scan requests at a time.
+inline constexpr size_t scan_concurrency = 32;
+
+// Runs `create_task(index)` for each index below `count`, at most `concurrency` at a time. Starts
+// no task after the first error, and returns that error once the running tasks have ended.
+Task<Status> for_each_index(uint64_t count, size_t concurrency,
+                            Function<Task<Status>(uint64_t)> create_task);
+
+// A copyable callback. The last of `count` calls to any of its copies calls `done`.
+class Countdown {
+ public:
+  Countdown(size_t count, Callback<> done)
+      : state_(std::make_shared<State>(State{count, std::move(done)})) {}
+
+  void operator()() const {
+    if (--state_->count == 0) {
+      std::exchange(state_->done, nullptr)();
+    }
+  }
+
+ private:
+  struct State {
+    size_t count = 0;
+    Callback<> done;
+  };
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,197 @@
+#include "disk/disk_maintenance.h"
+
+#include <set>
+
+#include "base/counters.h"
+#include "disk/concurrency.h"
+#include "disk/disk_name.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint64_t creation_lock_id = 0;
+
+uint64_t round_up(uint64_t value, uint64_t alignment) {
+  return divide_round_up(value, alignment) * alignment;
+}
+
+Status validate_names(const std::vector<std::string>& names) {
+  std::set<std::string_view> seen_names;
+  for (const std::string& name : names) {
+    if (Status status = validate_disk_name(name); !status) {
+      return status;
+    }
+    if (!seen_names.insert(name).second) {
+      return make_error(ErrorCode::invalid_argument, "disk name '{}' is repeated", name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status DiskMaintenance::validate_size(uint64_t size) const {
+  const uint64_t volume_size = uint64_t{store_.get_geometry().extent_count} * extent_size;
+  if (size == 0 || size > volume_size) {
+    return make_error(ErrorCode::invalid_argument,
+                      "disk size is {} bytes, expected 1 to {} (the volume size)", size,
+                      volume_size);
+  }
+  return {};
+}
+
+Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint64_t size) {
+  Status status = validate_size(size).and_then([&] { return validate_names(names); });
+  if (!status) {
+    co_return status;
+  }
+  AdvisoryLockGuard lock;
+  co_await acquire_lock(lock, creation_lock_id, true);
+  status = co_await for_each_index(names.size(), scan_concurrency, [&](uint64_t index) {
+    return check_name_is_free(names[index]);
+  });
+  if (!status) {
+    co_return status;
+  }
+  Result<JournalPosition> position = 0;
+  for (std::string& name : names) {
+    position = co_await catalog_.insert_entry(std::move(name), size);
+    if (!position) {
+      co_return forward_error(position);
+    }
+  }
+  co_await store_.get_journal().commit(*position);
+  co_return {};
+}
+
+Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
+  const Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+  if (entry) {
+    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists", name);
+  }
+  co_return entry.error().code == ErrorCode::not_found ? Status{} : forward_error(entry);
+}
+
+Task<Status> DiskMaintenance::delete_disk(std::string name) {
+  AdvisoryLockGuard lock;
+  const Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  co_return co_await truncate_disk(*entry, 0, true);
+}
+
+Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size) {
+  if (Status status = validate_size(size); !status) {
+    co_return status;
+  }
+  AdvisoryLockGuard lock;
+  Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  if (size < entry->size) {
+    co_return co_await truncate_disk(*entry, size, false);
+  }
+  // Shrinking leaves the rest of the last block as it is, since writing it needs store space.
+  const Status status =
+      co_await discard_range(entry->id, entry->size, round_up(entry->size, block_size));
+  if (!status) {
+    co_return status;
+  }
+  entry->size = size;
+  co_return co_await catalog_.update_entry(*entry);
+}
+
+Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
+  const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  Status result;
+  for (const CatalogEntry& listed : *entries) {
+    if (!listed.needs_cleanup()) {
+      continue;
+    }
+    AdvisoryLockGuard lock;
+    if (!co_await acquire_lock(lock, listed.id, false)) {
+      result = make_error(ErrorCode::busy, "another host is cleaning up disk '{}'", listed.name);
+      continue;
+    }
+    Result<CatalogEntry> entry = co_await catalog_.reload_entry(listed);
+    Status status = entry ? Status{} : forward_error(entry);
+    if (entry && entry->needs_cleanup()) {
+      increment_counter<"disk.interrupted_cleanup_finished">();
+      status = co_await finish_cleanup(*entry);
+    }
+    if (!status && status.error().code != ErrorCode::not_found) {
+      result = status;
+    }
+  }
+  co_return result;
+}
+
+Task<bool> DiskMaintenance::acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait) {
+  return lock.acquire(store_.get_volume(), {AdvisoryNamespace::disk_maintenance, disk_id},
+                      LockMode::exclusive, wait);
+}
+
+Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, std::string name) {
+  Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+  if (!entry) {
+    co_return entry;
+  }
+  co_await acquire_lock(lock, entry->id, true);
+  entry = co_await catalog_.reload_entry(*entry);
+  if (entry && entry->needs_cleanup()) {
+    increment_counter<"disk.interrupted_cleanup_finished">();
+    if (const Status status = co_await finish_cleanup(*entry); !status) {
+      co_return forward_error(status);
+    }
+  }
+  if (entry && entry->is_deleted) {
+    co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+  }
+  co_return entry;
+}
+
+Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted) {
+  // The probe closes the handles of clients that have just exited, and fences silent hosts.
+  co_await open_disks_.probe_disk(entry.id);
+  AdvisoryLockGuard open_lock;
+  if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(entry.id),
+                                  LockMode::exclusive, false)) {
+    co_return make_error(ErrorCode::busy, "disk '{}' is open", entry.name);
+  }
+  entry.cleanup_limit = std::exchange(entry.size, size);
+  entry.is_deleted = is_deleted;
+  if (Status status = co_await catalog_.update_entry(entry); !status) {
+    co_return status;
+  }
+  open_lock.release();
+  co_return co_await finish_cleanup(entry);
+}
+
+Task<Status> DiskMaintenance::finish_cleanup(CatalogEntry& entry) {
+  const Status status = co_await discard_range(entry.id, round_up(entry.size, block_size),
+                                               round_up(entry.cleanup_limit, extent_size));
+  if (!status) {
+    co_return status;
+  }
+  entry.cleanup_limit = 0;
+  Task<Status> task =
+      entry.is_deleted ? catalog_.remove_entry(entry) : catalog_.update_entry(entry);
+  co_return co_await task;
+}
+
+Task<Status> DiskMaintenance::discard_range(uint64_t disk_id, uint64_t begin, uint64_t end) {
+  if (begin >= end) {
+    co_return {};
+  }
+  DiskWriteState disk = io_.create_write_state(disk_id);
+  const Status status = co_await io_.zero(disk, begin, end - begin, true);
+  co_await await_callback([&](auto done) { io_.flush(disk, std::move(done)); });
+  co_return status;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,209 @@
+#include "disk/disk_manager.h"
+
+#include "base/log.h"
+#include "disk/client_handle.h"
+#include "disk/metadata_check.h"
+#include "disk/recovery_cleanup.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration background_interval = 1s;
+
+DiskInfo get_disk_info(const CatalogEntry& entry) {
+  return {entry.id, entry.name, entry.size};
+}
+
+class DiskManagerImpl final : public DiskManager {
+ public:
+  DiskManagerImpl(const NodeContext& context, Volume& volume)
+      : volume_(volume), store_(context, volume) {
+    tasks_.spawn(run_background_work());
+  }
+
+  void create_disks(std::vector<std::string> names, uint64_t size, Callback<Status> done) override {
+    start_request(maintenance_.create_disks(std::move(names), size), std::move(done));
+  }
+
+  void delete_disk(std::string name, Callback<Status> done) override {
+    start_request(maintenance_.delete_disk(std::move(name)), std::move(done));
+  }
+
+  void resize_disk(std::string name, uint64_t size, Callback<Status> done) override {
+    start_request(maintenance_.resize_disk(std::move(name), size), std::move(done));
+  }
+
+  void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override {
+    start_request(list_disks(), std::move(done));
+  }
+
+  void find_disk(std::string name, Callback<Result<DiskInfo>> done) override {
+    start_request(find_disk(std::move(name)), std::move(done));
+  }
+
+  void open_disk(std::string name, Function<bool()> is_client_closed,
+                 Callback<Result<std::unique_ptr<DiskHandle>>> done) override {
+    start_request(open_disk(std::move(name), std::move(is_client_closed)), std::move(done));
+  }
+
+  void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) override {
+    start_request(catalog_.get_open_history(disk_id), std::move(done));
+  }
+
+  void check_metadata(Callback<Result<DiskCheckReport>> done) override {
+    start_request(check_disk_metadata(store_, catalog_, reservations_), std::move(done));
+  }
+
+  uint64_t get_journal_transaction_count() const override {
+    return store_.get_journal().get_transaction_count();
+  }
+
+  void shut_down(Callback<> done) override {
+    is_shutting_down_ = true;
+    tasks_.spawn(shut_down(), [done = std::move(done)](std::monostate) mutable { done(); });
+  }
+
+ private:
+  template <class Value>
+  void start_request(Task<Result<Value>> task, Callback<Result<Value>> done) {
+    tasks_.spawn(run_request(std::move(task)), std::move(done));
+  }
+
+  template <class Value>
+  Task<Result<Value>> run_request(Task<Result<Value>> task) {
+    while (!open_status_) {
+      co_await state_changed_.wait();
+    }
+    Result<Value> result = make_error(ErrorCode::unavailable, "the host is shutting down");
+    if (!*open_status_) {
+      result = forward_error(*open_status_);
+    } else if (!is_shutting_down_) {
+      ++running_count_;
+      result = co_await task;
+      finish_running_task();
+    }
+    co_await wait_for_lease();
+    co_return result;
+  }
+
+  Task<> wait_for_lease() {
+    while (!volume_.is_lease_held()) {
+      co_await await_callback([this](auto done) { volume_.wait_for_lease(std::move(done)); });
+    }
+  }
+
+  void finish_running_task() {
+    if (--running_count_ == 0 && is_shutting_down_) {
+      state_changed_.notify_all();
+    }
+  }
+
+  Task<> run_background_work() {
+    const Status status = co_await store_.open();
+    if (status) {
+      allocator_.start();
+    } else {
+      log_error("cannot open the volume's metadata: {}", status.error().message);
+    }
+    open_status_ = status;
+    state_changed_.notify_all();
+    while (status) {
+      co_await sleep_for(store_.get_context().loop, background_interval);
+      if (is_shutting_down_) {
+        break;
+      }
+      ++running_count_;
+      allocator_.shrink_idle_pools();
+      co_await recovery_.run_cleanup();
+      finish_running_task();
+    }
+  }
+
+  Task<std::monostate> shut_down() {
+    while (!open_status_ || running_count_ != 0) {
+      co_await state_changed_.wait();
+    }
+    if (*open_status_) {
+      if (const Status status = co_await allocator_.stop(); !status) {
+        log_error("cannot return the host's reservations: {}", status.error().message);
+      }
+      co_await store_.get_journal().write_in_place();
+    }
+    co_await wait_for_lease();
+    co_return {};
+  }
+
+  Task<Result<std::vector<DiskInfo>>> list_disks() {
+    const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+    if (!entries) {
+      co_return forward_error(entries);
+    }
+    std::vector<DiskInfo> disks;
+    for (const CatalogEntry& entry : *entries) {
+      if (!entry.is_deleted) {
+        disks.push_back(get_disk_info(entry));
+      }
+    }
+    std::sort(disks.begin(), disks.end(),
+              [](const DiskInfo& left, const DiskInfo& right) { return left.name < right.name; });
+    co_return disks;
+  }
+
+  Task<Result<DiskInfo>> find_disk(std::string name) {
+    const Result<CatalogEntry> entry = co_await catalog_.find_entry(std::move(name));
+    co_return entry.map(get_disk_info);
+  }
+
+  // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
+  Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
+                                                      Function<bool()> is_client_closed) {
+    Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    auto reference = std::make_unique<OpenDiskTable::Reference>(open_disks_, entry->id);
+    co_await reference->wait_for_open_lock();
+    entry = co_await catalog_.reload_entry(*entry);
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    if (entry->is_deleted) {
+      co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+    }
+    allocator_.request_extents(map_.get_home_shard(entry->id, 0));
+    co_await open_disks_.probe_disk(entry->id);
+    if (const Status status = co_await catalog_.record_open(entry->id); !status) {
+      co_return forward_error(status);
+    }
+    if (is_shutting_down_) {
+      co_return make_error(ErrorCode::unavailable, "the host is shutting down");
+    }
+    co_return std::make_unique<ClientHandle>(volume_, map_, io_, get_disk_info(*entry),
+                                             std::move(reference), std::move(is_client_closed));
+  }
+
+  Volume& volume_;
+  MetadataStore store_;
+  Catalog catalog_{store_};
+  Reservations reservations_{store_};
+  ExtentAllocator allocator_{store_, reservations_};
+  ExtentMap map_{store_, allocator_};
+  DiskIo io_{store_, map_};
+  OpenDiskTable open_disks_{volume_, io_};
+  DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_};
+  RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
+
+  std::optional<Status> open_status_;
+  bool is_shutting_down_ = false;
+  uint64_t running_count_ = 0;  // Tasks that may still write metadata.
+  Condition state_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume) {
+  return std::make_unique<DiskManagerImpl>(context, volume);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/error.h"
+
+namespace fencevol {
+
+inline constexpr size_t max_disk_name_size = 255;
+
+// Accepts 1 to max_disk_name_size bytes of UTF-8 without control characters. Refuses a leading '-',
+// which command lines take for an option, and a leading '/', which NBD URIs drop.
+Status validate_disk_name(std::string_view name);
+
+}  // namespace fencevol

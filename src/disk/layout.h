@@ -1,0 +1,191 @@
+// The stored structures of the metadata shard and their addresses; docs/disks.md describes them.
+// Each structure is the encoded payload of one block, and all zeros is its empty state.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string>
+#include <vector>
+
+#include "transaction/journal_format.h"
+#include "transaction/metadata_block.h"
+
+namespace fencevol {
+
+// An index in the volume. Extent g is extent g / N of data shard 1 + g % N.
+using VolumeExtent = uint32_t;
+// An index among the N data shards: the ShardId minus one.
+using DataShardIndex = uint32_t;
+// The extents of one data shard that one bitmap block describes. Group i is in data shard i % N.
+using GroupIndex = uint32_t;
+
+inline constexpr uint64_t max_volume_extent_count = (uint64_t{1} << 30) - 1;
+inline constexpr uint32_t max_data_shard_count = 1024;
+inline constexpr uint32_t extents_per_group = 8192;
+inline constexpr uint32_t batches_per_shard = 2;
+inline constexpr uint32_t max_batch_size = 256;
+inline constexpr uint32_t catalog_bucket_count = 256;
+
+// A disk id is a slot, which deletion frees, below a generation count of that slot.
+inline constexpr uint64_t disk_slot_count = uint64_t{1} << 24;
+
+constexpr uint32_t get_disk_slot(uint64_t disk_id) {
+  return disk_id % disk_slot_count;
+}
+
+struct Superblock {
+  uint64_t magic = 0;
+  uint32_t format_version = 0;
+  ClusterId cluster_id{};
+  uint64_t required_features = 0;  // A host refuses a volume with a bit that it does not know.
+  uint64_t optional_features = 0;
+  uint32_t data_shard_count = 0;
+  uint32_t host_count = 0;  // Exceeds the id of every host that may have a reservation.
+};
+
+struct CatalogRoot {
+  bool is_valid() const { return last_slot < disk_slot_count && first_free_slot <= last_slot; }
+
+  uint32_t last_slot = 0;  // Slot 0 is not used.
+  uint32_t first_free_slot = 0;
+};
+
+struct CatalogEntry {
+  bool needs_cleanup() const { return is_deleted || cleanup_limit != 0; }
+
+  std::string name;
+  uint64_t id = 0;
+  uint64_t size = 0;
+  // If not zero, the extents from `size` to this offset are still to be freed.
+  uint64_t cleanup_limit = 0;
+  bool is_deleted = false;  // The entry no longer owns its name, and `size` is zero.
+};
+
+// One block of a hash bucket. An entry never moves to another page.
+struct CatalogPage {
+  bool is_valid() const {
+    return std::all_of(entries.begin(), entries.end(), [](const CatalogEntry& entry) {
+      return std::max(entry.size, entry.cleanup_limit) <= max_volume_extent_count * extent_size;
+    });
+  }
+
+  bool has_next_page = false;
+  std::vector<CatalogEntry> entries;
+};
+
+struct DiskHeader {
+  uint64_t id = 0;  // Of the slot's current or last disk.
+  bool is_in_use = false;
+  uint32_t next_free_slot = 0;
+  uint64_t open_count = 0;
+  HostId last_opener{};
+  uint64_t last_foreign_open = 0;  // As OpenHistory::last_foreign_open of `last_opener`.
+};
+
+// The bitmap of one group. A set bit is an extent that is reserved or mapped.
+struct GroupBitmap {
+  bool test(uint32_t bit) const { return ((words[bit / 64] >> bit % 64) & 1) != 0; }
+  void set(uint32_t bit) { words[bit / 64] |= uint64_t{1} << bit % 64; }
+  void free(uint32_t bit) {
+    words[bit / 64] &= ~(uint64_t{1} << bit % 64);
+    ++free_count;
+  }
+
+  uint64_t free_count = 0;  // Of all time. Tells a check whether its scan overlapped a free.
+  std::array<uint64_t, extents_per_group / 64> words{};
+};
+
+// Extents of one group that a host has reserved: the first `count` elements of `bits`.
+struct ReservationBatch {
+  bool is_valid() const {
+    return count <= bits.size() && group <= 2 * max_volume_extent_count / extents_per_group &&
+           std::all_of(bits.begin(), bits.begin() + count,
+                       [](uint16_t bit) { return bit < extents_per_group; });
+  }
+  std::span<const uint16_t> get_bits() const { return {bits.data(), count}; }
+
+  uint32_t count = 0;
+  HostEpoch epoch{};
+  GroupIndex group = 0;
+  std::array<uint16_t, max_batch_size> bits{};
+};
+
+// A map block is an array of entries: 0 for a hole, otherwise the VolumeExtent plus one. The two
+// highest bits are reserved for snapshots and clones.
+using MapEntry = uint32_t;
+inline constexpr uint32_t entries_per_map_block = metadata_payload_size / sizeof(MapEntry);
+
+inline MapEntry get_map_entry(ByteView map_block, uint64_t disk_extent) {
+  const size_t offset = disk_extent % entries_per_map_block * sizeof(MapEntry);
+  MapEntry entry = 0;
+  std::memcpy(&entry, &get_block_payload(map_block)[offset], sizeof(entry));
+  return entry;
+}
+
+inline constexpr BlockIndex superblock_index = 0;
+inline constexpr BlockIndex catalog_root_index = 1;
+inline constexpr BlockIndex reservation_region_begin = BlockIndex{1} << 25;
+inline constexpr BlockIndex catalog_region_begin = BlockIndex{1} << 26;
+inline constexpr BlockIndex header_region_begin = BlockIndex{1} << 27;
+inline constexpr BlockIndex bitmap_region_begin = BlockIndex{1} << 28;
+inline constexpr BlockIndex map_region_begin = BlockIndex{1} << 30;
+inline constexpr BlockIndex map_blocks_per_slot = BlockIndex{1} << 21;
+inline constexpr BlockIndex batch_blocks_per_host = max_data_shard_count * batches_per_shard;
+
+static_assert(journal_region_end <= reservation_region_begin);
+static_assert(reservation_region_begin + max_host_count * batch_blocks_per_host <=
+              catalog_region_begin);
+static_assert(map_blocks_per_slot * entries_per_map_block >= max_volume_extent_count);
+static_assert(map_region_begin + disk_slot_count * map_blocks_per_slot <= max_block_count);
+
+// `batch_index` is below batches_per_shard times the number of data shards.
+constexpr BlockIndex get_batch_block(HostId host, uint32_t batch_index) {
+  return reservation_region_begin + to_integer(host) * batch_blocks_per_host + batch_index;
+}
+
+// The bucket's next page is catalog_bucket_count blocks further.
+constexpr BlockIndex get_first_catalog_block(uint32_t bucket) {
+  return catalog_region_begin + bucket;
+}
+
+constexpr BlockIndex get_header_block(uint64_t disk_id) {
+  return header_region_begin + get_disk_slot(disk_id);
+}
+
+constexpr BlockIndex get_bitmap_block(GroupIndex group) {
+  return bitmap_region_begin + group;
+}
+
+constexpr BlockIndex get_map_block(uint64_t disk_id, uint64_t disk_extent) {
+  return map_region_begin + get_disk_slot(disk_id) * map_blocks_per_slot +
+         disk_extent / entries_per_map_block;
+}
+
+// The division of the volume into shards and groups. Growth only appends extents and groups.
+struct VolumeGeometry {
+  ExtentAddress get_address(VolumeExtent extent) const {
+    return {ShardId{1 + extent % shard_count}, extent / shard_count};
+  }
+  GroupIndex get_group(VolumeExtent extent) const {
+    return extent / shard_count / extents_per_group * shard_count + extent % shard_count;
+  }
+  uint32_t get_bit(VolumeExtent extent) const { return extent / shard_count % extents_per_group; }
+  VolumeExtent get_extent(GroupIndex group, uint32_t bit) const {
+    return (group / shard_count * extents_per_group + bit) * shard_count + group % shard_count;
+  }
+
+  uint32_t get_groups_per_shard() const {
+    return divide_round_up(extent_count, uint64_t{shard_count} * extents_per_group);
+  }
+  uint32_t get_group_count() const { return get_groups_per_shard() * shard_count; }
+  // Returns how many bits of `group` lie within the volume.
+  uint32_t get_group_size(GroupIndex group) const {
+    const uint32_t remaining_count = extent_count - std::min(extent_count, get_extent(group, 0));
+    return std::min<uint64_t>(divide_round_up(remaining_count, shard_count), extents_per_group);
+  }
+
+  uint32_t shard_count = 0;  // Data shards.
+  uint32_t extent_count = 0;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,89 @@
+// Typed access to the blocks of the metadata shard.
+//
+// I11: a task takes advisory locks, then journal space, then pins in this order: superblock,
+// catalog root, catalog page, header, map, reservation batch, bitmaps ascending; then data locks.
+#pragma once
+
+#include "disk/layout.h"
+#include "transaction/journal.h"
+
+namespace fencevol {
+
+template <class Value>
+struct Pinned {
+  BlockPin pin;
+  Value value;
+};
+
+// An advisory lock that is released, or whose request is cancelled, at destruction.
+class AdvisoryLockGuard {
+ public:
+  AdvisoryLockGuard() = default;
+  AdvisoryLockGuard(const AdvisoryLockGuard&) = delete;
+  AdvisoryLockGuard& operator=(const AdvisoryLockGuard&) = delete;
+  ~AdvisoryLockGuard() { release(); }
+
+  // Returns false only if `wait` is false and the lock is taken.
+  Task<bool> acquire(Volume& volume, AdvisoryResource resource, LockMode mode, bool wait);
+  void release();
+
+ private:
+  Volume* volume_ = nullptr;
+  AdvisoryLockId id_{};
+};
+
+class MetadataStore {
+ public:
+  MetadataStore(const NodeContext& context, Volume& volume)
+      : context_(context), volume_(volume), journal_(context, volume) {}
+
+  // Opens the journal, verifies or initializes the superblock, and registers this host in it.
+  Task<Status> open();
+
+  const NodeContext& get_context() const { return context_; }
+  Volume& get_volume() const { return volume_; }
+  Journal& get_journal() { return journal_; }
+  const Journal& get_journal() const { return journal_; }
+  VolumeGeometry get_geometry() const;
+
+  template <class Value>
+  Task<Result<Pinned<Value>>> pin_value(BlockIndex block, LockMode mode) {
+    Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    Pinned<Value> pinned{std::move(*pin)};
+    bool is_valid = Decoder(get_block_payload(pinned.pin.get_bytes())).read(pinned.value);
+    if constexpr (requires { pinned.value.is_valid(); }) {
+      is_valid = is_valid && pinned.value.is_valid();
+    }
+    if (!is_valid) {
+      co_return make_error(ErrorCode::corruption, "metadata block {} is malformed", block);
+    }
+    co_return pinned;
+  }
+
+  // Returns a copy, which may be out of date as soon as the caller suspends.
+  template <class Value>
+  Task<Result<Value>> read_value(BlockIndex block) {
+    Result<Pinned<Value>> pinned = co_await pin_value<Value>(block, LockMode::shared);
+    if (!pinned) {
+      co_return forward_error(pinned);
+    }
+    co_return std::move(pinned->value);
+  }
+
+  // Completes when the extents read as zeros and take no store space, durably.
+  Task<> zero_extents(std::vector<VolumeExtent> extents);
+  Task<Status> zero_blocks(ExtentAddress extent, BlockMask blocks);
+
+ private:
+  Task<Status> open_superblock();
+  Status validate_superblock(const Superblock& superblock) const;
+
+  NodeContext context_;
+  Volume& volume_;
+  Journal journal_;
+};
+
+}  // namespace fencevol

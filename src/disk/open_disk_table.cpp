@@ -1,0 +1,82 @@
+#include "disk/open_disk_table.h"
+
+#include "base/counters.h"
+#include "disk/concurrency.h"
+
+namespace fencevol {
+
+OpenDiskTable::Reference::Reference(OpenDiskTable& table, uint64_t disk_id)
+    : table_(table),
+      disk_(&table.disks_[disk_id]),
+      client_(disk_->clients.emplace(disk_->clients.end())) {
+  if (disk_->clients.size() == 1) {
+    disk_->write_state = table.io_.create_write_state(disk_id);
+  }
+}
+
+Task<> OpenDiskTable::Reference::wait_for_open_lock() {
+  if (disk_->is_locked) {
+    co_return;
+  }
+  if (disk_->clients.size() > 1) {
+    co_await disk_->locked.wait();
+    co_return;
+  }
+  co_await disk_->open_lock.acquire(table_.volume_, get_open_resource(disk_->write_state.disk_id),
+                                    LockMode::shared, true);
+  disk_->is_locked = true;
+  disk_->locked.notify_all();
+}
+
+// The lock's release is sent before the probe answers, so a try-lock after a probe finds it gone.
+void OpenDiskTable::Reference::release() {
+  std::vector<Callback<>> waiters = std::move(client_->release_waiters);
+  remove_client();
+  for (Callback<>& waiter : waiters) {
+    waiter();
+  }
+}
+
+void OpenDiskTable::Reference::remove_client() {
+  if (OpenDisk* disk = std::exchange(disk_, nullptr)) {
+    disk->clients.erase(client_);
+    if (disk->clients.empty()) {
+      table_.disks_.erase(uint64_t{disk->write_state.disk_id});
+    }
+  }
+}
+
+OpenDiskTable::OpenDiskTable(Volume& volume, DiskIo& io) : volume_(volume), io_(io) {
+  volume_.set_probe_handler([this](const AdvisoryResource& resource, Callback<> answer) {
+    if (resource.lock_namespace == AdvisoryNamespace::open_disk) {
+      wait_for_closed_clients(resource.disk_id, std::move(answer));
+    } else {
+      answer();
+    }
+  });
+}
+
+Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {
+  co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
+  co_await await_callback(
+      [&](auto done) { volume_.probe_holders(get_open_resource(disk_id), std::move(done)); });
+}
+
+void OpenDiskTable::wait_for_closed_clients(uint64_t disk_id, Callback<> done) {
+  std::vector<Client*> closed_clients;
+  if (const auto disk = disks_.find(disk_id); disk != disks_.end()) {
+    for (Client& client : disk->second.clients) {
+      if (client.is_closed && client.is_closed()) {
+        increment_counter<"disk.probe_waited_for_client">();
+        closed_clients.push_back(&client);
+      }
+    }
+  }
+  const Countdown countdown(closed_clients.size() + 1, std::move(done));
+  for (Client* client : closed_clients) {
+    client->release_waiters.emplace_back(countdown);
+  }
+  countdown();
+}
+
+}  // namespace fencevol

@@ -1,0 +1,213 @@
+#include "disk/reservations.h"
+
+#include <bit>
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "disk/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint32_t batch_transaction_size =
+    get_transaction_size(2, sizeof(ReservationBatch) + sizeof(GroupBitmap));
+
+// Returns the first clear bit below `group_size`, searching from the word of `start`.
+std::optional<uint32_t> find_free_bit(const GroupBitmap& bitmap, uint32_t start,
+                                      uint32_t group_size) {
+  for (uint32_t word = start / 64; word < bitmap.words.size(); ++word) {
+    if (~bitmap.words[word] != 0) {
+      const uint32_t bit = word * 64 + std::countr_one(bitmap.words[word]);
+      return bit < group_size ? std::optional(bit) : std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<VolumeExtent> list_extents(const ReservationBatch& batch, VolumeGeometry geometry) {
+  std::vector<VolumeExtent> extents;
+  extents.reserve(batch.count);
+  for (const uint16_t bit : batch.get_bits()) {
+    extents.push_back(geometry.get_extent(batch.group, bit));
+  }
+  return extents;
+}
+
+}  // namespace
+
+Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex start) {
+  const VolumeGeometry geometry = store_.get_geometry();
+  for (uint32_t step = 0; step < geometry.get_groups_per_shard(); ++step) {
+    const GroupIndex group = (start + step * geometry.shard_count) % geometry.get_group_count();
+    const auto bitmap = co_await store_.read_value<GroupBitmap>(get_bitmap_block(group));
+    if (!bitmap) {
+      co_return forward_error(bitmap);
+    }
+    if (find_free_bit(*bitmap, 0, geometry.get_group_size(group))) {
+      co_return group;
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<uint32_t>> Reservations::fill_batch(uint32_t batch_index, GroupIndex group,
+                                                uint32_t size) {
+  const HostIdentity identity = store_.get_volume().get_identity();
+  Transaction transaction = co_await store_.get_journal().start_transaction(batch_transaction_size);
+  auto pinned = co_await store_.pin_value<ReservationBatch>(
+      get_batch_block(identity.host, batch_index), LockMode::exclusive);
+  if (!pinned) {
+    co_return forward_error(pinned);
+  }
+  auto bitmap =
+      co_await store_.pin_value<GroupBitmap>(get_bitmap_block(group), LockMode::exclusive);
+  if (!bitmap) {
+    co_return forward_error(bitmap);
+  }
+  ReservationBatch& batch = pinned->value;
+  FENCEVOL_CHECK(batch.count == 0 && size <= max_batch_size, "count {}, size {}", batch.count,
+                 size);
+  const VolumeGeometry geometry = store_.get_geometry();
+  for (std::optional<uint32_t> bit = 0;
+       batch.count < size &&
+       (bit = find_free_bit(bitmap->value, *bit, geometry.get_group_size(group)));) {
+    bitmap->value.set(*bit);
+    batch.bits[batch.count++] = *bit;
+  }
+  if (batch.count == 0) {
+    co_return 0;
+  }
+  batch.epoch = identity.epoch;
+  batch.group = group;
+  transaction.write_value(pinned->pin, batch);
+  transaction.write_value(bitmap->pin, bitmap->value);
+  const JournalPosition position = transaction.finish();
+  bitmap->pin.unpin();
+
+  // I21: this also commits the free, if it was this host's.
+  co_await store_.get_journal().commit(position);
+  co_await store_.zero_extents(list_extents(batch, geometry));
+  co_return batch.count;
+}
+
+Task<Status> Reservations::return_batch(BatchAddress address, HostEpoch epoch_limit) {
+  const BlockIndex block = get_batch_block(address.host, address.index);
+  const auto is_returnable = [epoch_limit](const ReservationBatch& batch) {
+    return batch.count != 0 && batch.epoch < epoch_limit;
+  };
+  if (const auto batch = co_await store_.read_value<ReservationBatch>(block);
+      !batch || !is_returnable(*batch)) {
+    co_return batch ? Status{} : forward_error(batch);
+  }
+  Transaction transaction = co_await store_.get_journal().start_transaction(batch_transaction_size);
+  auto pinned = co_await store_.pin_value<ReservationBatch>(block, LockMode::exclusive);
+  if (!pinned || !is_returnable(pinned->value)) {
+    co_return pinned ? Status{} : forward_error(pinned);
+  }
+  ReservationBatch& batch = pinned->value;
+  if (HostIdentity{address.host, batch.epoch} != store_.get_volume().get_identity()) {
+    // A fenced owner may have committed data whose mapping it lost; release that store space.
+    increment_counter<"disk.foreign_batch_returned">();
+    co_await store_.zero_extents(list_extents(batch, store_.get_geometry()));
+  }
+  auto bitmap =
+      co_await store_.pin_value<GroupBitmap>(get_bitmap_block(batch.group), LockMode::exclusive);
+  if (!bitmap) {
+    co_return forward_error(bitmap);
+  }
+  for (const uint16_t bit : batch.get_bits()) {
+    bitmap->value.free(bit);
+  }
+  batch.count = 0;
+  transaction.write_value(pinned->pin, batch);
+  transaction.write_value(bitmap->pin, bitmap->value);
+  transaction.finish();
+  co_return {};
+}
+
+Task<Status> Reservations::return_host_batches(HostId host, HostEpoch epoch_limit) {
+  return for_each_index(get_batches_per_host(), scan_concurrency, [=, this](uint64_t index) {
+    return return_batch({host, static_cast<uint32_t>(index)}, epoch_limit);
+  });
+}
+
+Task<Status> Reservations::for_each_batch(BatchVisitor visit) {
+  // The view may not show the newest hosts yet.
+  const auto superblock = co_await store_.read_value<Superblock>(superblock_index);
+  if (!superblock) {
+    co_return forward_error(superblock);
+  }
+  const uint32_t batch_count = get_batches_per_host();
+  co_return co_await for_each_index(
+      uint64_t{superblock->host_count} * batch_count, scan_concurrency, [&](uint64_t index) {
+        return visit_batch(
+            {static_cast<HostId>(index / batch_count), static_cast<uint32_t>(index % batch_count)},
+            visit);
+      });
+}
+
+Task<Status> Reservations::visit_batch(BatchAddress address, BatchVisitor& visit) {
+  const auto batch =
+      co_await store_.read_value<ReservationBatch>(get_batch_block(address.host, address.index));
+  if (!batch) {
+    co_return forward_error(batch);
+  }
+  if (batch->count != 0) {
+    visit(address, *batch);
+  }
+  co_return {};
+}
+
+// An extent enters a batch only together with a change of its bitmap block. So if no bitmap block
+// changed during the scan, the batches that were read as empty are still empty.
+Task<Result<FreeSpaceScan>> Reservations::scan_free_space() {
+  FreeSpaceScan scan{std::vector<bool>(store_.get_geometry().shard_count)};
+  const Result<uint64_t> version_sum = co_await scan_bitmaps(scan);
+  if (!version_sum) {
+    co_return forward_error(version_sum);
+  }
+  if (std::count(scan.shard_has_free_extent.begin(), scan.shard_has_free_extent.end(), true) != 0) {
+    co_return scan;
+  }
+  const Status status = co_await for_each_batch(
+      [&scan](BatchAddress address, const ReservationBatch&) { scan.batches.push_back(address); });
+  if (!status) {
+    co_return forward_error(status);
+  }
+  if (scan.batches.empty()) {
+    const Result<uint64_t> later_version_sum = co_await scan_bitmaps(scan);
+    if (!later_version_sum) {
+      co_return forward_error(later_version_sum);
+    }
+    scan.is_volume_full = *later_version_sum == *version_sum;
+  }
+  co_return scan;
+}
+
+Task<Result<uint64_t>> Reservations::scan_bitmaps(FreeSpaceScan& scan) {
+  uint64_t version_sum = 0;
+  const Status status = co_await for_each_index(
+      store_.get_geometry().get_group_count(), scan_concurrency,
+      [&](uint64_t group) { return scan_bitmap(group, scan, version_sum); });
+  if (!status) {
+    co_return forward_error(status);
+  }
+  co_return version_sum;
+}
+
+Task<Status> Reservations::scan_bitmap(GroupIndex group, FreeSpaceScan& scan,
+                                       uint64_t& version_sum) {
+  const auto bitmap =
+      co_await store_.pin_value<GroupBitmap>(get_bitmap_block(group), LockMode::shared);
+  if (!bitmap) {
+    co_return forward_error(bitmap);
+  }
+  const VolumeGeometry geometry = store_.get_geometry();
+  if (find_free_bit(bitmap->value, 0, geometry.get_group_size(group))) {
+    scan.shard_has_free_extent[group % geometry.shard_count] = true;
+  }
+  version_sum += get_block_version(bitmap->pin.get_bytes());
+  co_return {};
+}
+
+}  // namespace fencevol

@@ -1,0 +1,56 @@
+// The transactions that move extents between the bitmap and the hosts' reservation batches.
+//
+// A batch stays pinned from its reservation until its extents are zeroed. Hence any host may return
+// any batch at any time, and a batch of the current epoch that its owner can pin is ready for use.
+#pragma once
+
+#include "disk/metadata_store.h"
+
+namespace fencevol {
+
+struct BatchAddress {
+  HostId host{};
+  uint32_t index = 0;
+};
+
+struct FreeSpaceScan {
+  std::vector<bool> shard_has_free_extent;
+  // The nonempty batches; they are read only if no shard has a free extent.
+  std::vector<BatchAddress> batches;
+  // At one instant during the scan, every extent of the volume was mapped.
+  bool is_volume_full = false;
+};
+
+class Reservations {
+ public:
+  using BatchVisitor = Callback<BatchAddress, const ReservationBatch&>;
+
+  explicit Reservations(MetadataStore& store) : store_(store) {}
+
+  // Returns the first group of the shard of `start`, from `start` cyclically, with a free extent.
+  Task<Result<std::optional<GroupIndex>>> find_free_group(GroupIndex start);
+  // Reserves and zeroes up to `size` extents of `group` in this host's empty batch `batch_index`.
+  // Returns their number.
+  Task<Result<uint32_t>> fill_batch(uint32_t batch_index, GroupIndex group, uint32_t size);
+  // Frees the batch's extents if they were reserved in an epoch below `epoch_limit`.
+  Task<Status> return_batch(BatchAddress address, HostEpoch epoch_limit = HostEpoch{UINT64_MAX});
+  Task<Status> return_host_batches(HostId host, HostEpoch epoch_limit = HostEpoch{UINT64_MAX});
+
+  // Calls `visit` for each nonempty batch of every host.
+  Task<Status> for_each_batch(BatchVisitor visit);
+  Task<Result<FreeSpaceScan>> scan_free_space();
+
+  uint32_t get_batches_per_host() const {
+    return store_.get_geometry().shard_count * batches_per_shard;
+  }
+
+ private:
+  Task<Status> visit_batch(BatchAddress address, BatchVisitor& visit);
+  // Returns the sum of the versions of all bitmap blocks.
+  Task<Result<uint64_t>> scan_bitmaps(FreeSpaceScan& scan);
+  Task<Status> scan_bitmap(GroupIndex group, FreeSpaceScan& scan, uint64_t& version_sum);
+
+  MetadataStore& store_;
+};
+
+}  // namespace fencevol
