@@ -48,6 +48,9 @@ void CheckpointWriter::resume_stream(const CheckpointRoot& root) {
 Task<> CheckpointWriter::start() {
   is_started_ = true;
   tasks_.spawn(write_chunks());
+  while (is_sweep_due()) {
+    advance_sweep();
+  }
   begin_checkpoint();
   co_await is_finished_.wait();
 }

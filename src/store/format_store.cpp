@@ -55,6 +55,9 @@ Status check_may_overwrite(const Result<Superblock>& existing, const std::string
                       owner.target, to_integer(owner.cluster_id));
   }
   const ErrorCode code = existing.error().code;
+  if (code == ErrorCode::io_error) {
+    return forward_error(existing);
+  }
   if (code == ErrorCode::not_found ||
       (code == ErrorCode::corruption && mode == FormatMode::reinitialize)) {
     return {};

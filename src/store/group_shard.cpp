@@ -75,8 +75,7 @@ void GroupShard::commit(Lsn lsn) {
   if (lsn <= get_committed_state().position.lsn) {
     return;
   }
-  FENCEVOL_CHECK(lsn <= durable_lsn_, "shard={} lsn={} durable={}",
-                 get_shard(), lsn, durable_lsn_);
+  FENCEVOL_CHECK(lsn <= durable_lsn_, "shard={} lsn={} durable={}", get_shard(), lsn, durable_lsn_);
   contents_.commit(lsn);
   cover_live_blocks();
   log_.on_commit();

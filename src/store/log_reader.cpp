@@ -191,7 +191,8 @@ class LogReader {
 
 }  // namespace
 
-Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblock& superblock) {
+Task<Result<std::vector<LogSegments>>> find_log_segments(StoreFile& file,
+                                                         const Superblock& superblock) {
   constexpr uint32_t segments_per_read = 128;
   const StoreLayout& layout = superblock.layout;
   std::vector<LogSegments> groups(layout.group_count);
@@ -205,8 +206,12 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
       plan.add_block(layout.get_start(first + index / header_copy_count) +
                      index % header_copy_count);
     }
+    const uint64_t unreadable_count = file.get_unreadable_block_count();
     buffer = co_await await_callback<AlignedBuffer>(
         [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
+    if (file.get_unreadable_block_count() - unreadable_count >= header_copy_count) {
+      co_return file.make_read_error();
+    }
     for (uint32_t index = 0; index < block_count; ++index) {
       const auto header = decode_batch_header(get_blocks(buffer, index, 1), superblock.nonce);
       if (header && header->group < layout.group_count) {
@@ -220,7 +225,12 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
 Task<Result<uint64_t>> replay_log(GroupContext& context, GroupContents& contents, LogCursor cursor,
                                   LogSegments log_segments) {
   LogReader reader(context, contents, std::move(log_segments));
-  co_return co_await reader.replay(cursor);
+  const uint64_t unreadable_count = context.file->get_unreadable_block_count();
+  const Result<uint64_t> sequence = co_await reader.replay(cursor);
+  if (context.file->get_unreadable_block_count() > unreadable_count) {
+    co_return context.file->make_read_error();
+  }
+  co_return sequence;
 }
 
 }  // namespace fencevol

@@ -13,7 +13,8 @@ namespace fencevol {
 using LogSegments = std::map<uint64_t, SegmentIndex>;
 
 // Reads the start of every segment, and returns the log segments of each group.
-Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblock& superblock);
+Task<Result<std::vector<LogSegments>>> find_log_segments(StoreFile& file,
+                                                         const Superblock& superblock);
 
 // Applies the batches from `cursor` on to `contents`, closes their segments, and returns the
 // sequence number after the last one. An incomplete last batch is torn, and ignored. Fails with

@@ -130,8 +130,12 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   }
   FENCEVOL_CHECK(group_loops.size() == owner.get_group_count(), "loops={} groups={}",
                  group_loops.size(), owner.get_group_count());
+  auto log_segments = co_await find_log_segments(**file, *superblock);
+  if (!log_segments) {
+    co_return forward_error(log_segments);
+  }
   auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(group_loops));
-  const Status status = co_await store->open(co_await find_log_segments(**file, *superblock));
+  const Status status = co_await store->open(std::move(*log_segments));
   if (!status) {
     co_return make_error(status.error().code, "cannot recover store {}: {}", path,
                          status.error().message);

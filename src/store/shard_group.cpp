@@ -53,7 +53,8 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments) {
   context_.file = std::move(*file);
   const Result<CheckpointRoot> root = co_await load_checkpoint(context_, contents_);
   if (!root) {
-    co_return forward_error(root);
+    co_return context_.file->get_unreadable_block_count() > 0 ? context_.file->make_read_error()
+                                                              : forward_error(root);
   }
   // What the checkpoint refers to is needed until the next one, even if the log supersedes it.
   close_referenced_segments();

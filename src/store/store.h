@@ -71,8 +71,9 @@ Task<Result<StoreParameters>> read_store_parameters(NodeContext context);
 // Recovers each group on its loop; `group_loops` has get_group_count() elements, and may include
 // context.loop. Fails like read_store_parameters(); with ErrorCode::invalid_argument if the store
 // belongs to another cluster or target; and with ErrorCode::corruption if durable records or the
-// checkpoint are damaged. After a failure the loops can be used for another attempt. The task is
-// cancelled only under the condition for destroying a Store.
+// checkpoint are damaged; an unreadable block is ErrorCode::io_error instead. After a failure the
+// loops can be used for another attempt. The task is cancelled only under the condition for
+// destroying a Store.
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
                                                 std::vector<EventLoop*> group_loops);
 

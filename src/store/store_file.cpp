@@ -50,6 +50,8 @@ void StoreFile::read_range(Location location, MutableByteView output,
       read_range(location + half_count, output.subspan(half_count * block_size), read);
     } else if (!status) {
       increment_counter<"store.unreadable_block">();
+      ++unreadable_block_count_;
+      last_read_error_ = fmt::format("block {}: {}", location, status.error().message);
       std::ranges::fill(output, 0);
     }
     if (--read->request_count == 0) {
@@ -64,6 +66,11 @@ Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_cou
     read(ReadPlan({location, block_count}), AlignedBuffer(size_t{block_count} * block_size),
          std::move(done));
   });
+}
+
+tl::unexpected<Error> StoreFile::make_read_error() const {
+  return make_error(ErrorCode::io_error, "cannot read {} blocks of store {}; {}",
+                    unreadable_block_count_, context_.node.store_path, last_read_error_);
 }
 
 void StoreFile::write(Location location, ByteView data, Callback<> done) {

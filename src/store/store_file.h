@@ -48,6 +48,9 @@ class StoreFile {
   // as zeros, so that the caller's checksum treats it like any other damaged block.
   void read(const ReadPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done);
   Task<AlignedBuffer> read_blocks(Location location, uint32_t block_count);
+  // Recovery must not conclude from an unreadable block that something is absent or corrupt.
+  uint64_t get_unreadable_block_count() const { return unreadable_block_count_; }
+  tl::unexpected<Error> make_read_error() const;
 
   // Writes durably. A failure ends the process, and `done` is not called. `data` stays valid until
   // then, or until this object is destroyed.
@@ -65,6 +68,8 @@ class StoreFile {
 
   NodeContext context_;
   std::unique_ptr<File> file_;
+  uint64_t unreadable_block_count_ = 0;
+  std::string last_read_error_;
 };
 
 }  // namespace fencevol

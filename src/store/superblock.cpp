@@ -59,6 +59,9 @@ Task<Result<Superblock>> read_superblock(StoreFile& file, std::string path) {
     }
     co_return *superblock;
   }
+  if (file.get_unreadable_block_count() > 0) {
+    co_return file.make_read_error();
+  }
   if (std::ranges::all_of(prefix.get_bytes(), [](uint8_t byte) { return byte == 0; })) {
     co_return make_error(ErrorCode::not_found, "store {} is not formatted", path);
   }
