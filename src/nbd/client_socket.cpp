@@ -52,6 +52,11 @@ bool ClientSocket::has_queued_output() const {
   return stream_ && stream_->get_queued_bytes() > 0;
 }
 
+bool ClientSocket::has_output_backlog() const {
+  return output_usage_ >= limits_.output_backlog &&
+         stream_->get_queued_bytes() >= limits_.output_backlog;
+}
+
 void ClientSocket::release_sent_output() {
   const size_t queued_bytes = stream_ ? std::min(stream_->get_queued_bytes(), output_usage_) : 0;
   release_memory(std::exchange(output_usage_, queued_bytes) - queued_bytes);

@@ -33,6 +33,7 @@ class ClientSocket {
   // Appends the concatenation of `parts` to the output, and charges for it until it is sent.
   void send_bytes(std::initializer_list<ByteView> parts);
   bool has_queued_output() const;
+  bool has_output_backlog() const;
   void release_sent_output();
 
   // True if the connection holds no memory, whatever `size` is.

@@ -16,6 +16,9 @@ struct Limits {
   size_t guaranteed_memory = 32 * kibibyte;
   size_t connection_memory = 8 * mebibyte;
   size_t host_memory = 32 * mebibyte;
+  // No read starts while this much output is unsent. More would only lengthen the queue, and its
+  // buffers would cost page faults (journal/nbd-memory.md).
+  size_t output_backlog = mebibyte;
 
   // How long a client may take to read one option's reply and send its next option.
   Duration handshake_timeout = 30s;

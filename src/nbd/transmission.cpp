@@ -129,6 +129,9 @@ bool Transmission::continue_request(ByteView& input) {
 
 bool Transmission::start_operation() {
   const RequestIterator request = *current_request_;
+  if (request->command == command_read && socket_.has_output_backlog()) {
+    return block_input();
+  }
   uint32_t length = request->length;
   size_t memory = operation_overhead + length / extent_size * extent_overhead;
   if (has_buffer(request->command)) {

@@ -25,8 +25,10 @@ TEST_F(LimitsTest, ClientThatDoesNotReadIsBoundedAndServedLater) {
   for (uint64_t& cookie : cookies) {
     cookie = client.send_read(0, max_payload_size);
   }
+  get_manager().hold_operations();
+  EXPECT_GT(measure_peak_memory(), limits.connection_memory / 2);
+  get_manager().release_operations();
   const size_t peak = measure_peak_memory();
-  EXPECT_GT(peak, limits.connection_memory / 2);
   EXPECT_LE(peak, limits.connection_memory);
   client.get_stream().resume_input();
   for (const uint64_t cookie : cookies) {
