@@ -1,0 +1,132 @@
+"""I6 and P7 with real QEMU processes, which reconnect by themselves."""
+
+import signal
+
+import nbd
+import pytest
+
+from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from harness import DEFAULT_TIMEOUT, wait_until
+
+
+def assert_refused_after_reconnect(client, host):
+    """Requests must fail both before and after the host has refused the client's reconnect."""
+
+    def has_been_refused():
+        assert not client.run_request("write -f -P 9 0 4k")
+        return f"process {client.process.pid} is stale" in host.read_log()
+
+    wait_until(has_been_refused, "QEMU has reconnected")
+    assert not client.run_request("read 0 4k")
+
+
+def fence_host(cluster, host):
+    """Returns when the host has rejoined."""
+    epoch = cluster.get_node_status(host)["epoch"]
+    cluster.run_cli("host", "fence", host.name)
+    assert cluster.get_node_status(host)["epoch"] > epoch
+    cluster.wait_for_state(host, "active")
+
+
+def test_qemu_is_stale_after_a_host_crash(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    with QemuClient(host, disk, reconnect_delay=1) as client:
+        assert client.run_request("write -f -P 1 0 4k")
+        assert client.run_request("write -P 2 4k 4k")
+        host.restart_process(signal.SIGKILL)
+        assert_refused_after_reconnect(client, host)
+        run_qemu_io(host, disk, "read -P 1 0 4k", "write -P 3 0 4k")
+        assert not client.run_request("read 0 4k")
+    cluster.run_cli("check")
+
+
+def test_qemu_is_stale_after_fencing_and_a_later_clean_restart(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    with QemuClient(host, disk, reconnect_delay=1) as client:
+        assert client.run_request("write -f -P 1 0 4k")
+        fence_host(cluster, host)
+        assert not client.run_request("read 0 4k")
+        run_qemu_io(host, disk, "read -P 1 0 4k")
+        host.restart_process()
+        assert_refused_after_reconnect(client, host)
+    run_qemu_io(cluster.hosts[1], disk, "read -P 1 0 4k")
+
+
+def test_paused_host_applies_nothing_after_the_vm_restarted_elsewhere(cluster):
+    (old_host, new_host), disk = cluster.hosts, cluster.create_disk()
+    with QemuClient(old_host, disk, reconnect_delay=1) as client:
+        assert client.run_request("write -P 1 0 1M")
+        old_host.pause_process()
+        run_qemu_io(new_host, disk, "write -P 2 0 1M")
+        assert cluster.get_node_status(old_host)["state"] == "fenced"
+        old_host.resume_process()
+        assert not client.run_request("read 0 4k")
+        assert not client.run_request("write -f -P 3 0 4k")
+        run_qemu_io(old_host, disk, "read -P 2 0 1M")
+
+
+def test_staleness_is_limited_to_the_disks_that_were_open(cluster):
+    host, open_name, closed_name = cluster.hosts[0], cluster.create_disk(), cluster.create_disk()
+    with open_disk(host, closed_name) as handle:
+        handle.pwrite(b"closed", 0)
+    with open_disk(host, open_name) as handle:
+        handle.pwrite(b"open", 0)
+        fence_host(cluster, host)
+        with pytest.raises(nbd.Error) as error:
+            handle.flush()
+        assert error.value.errno == "EIO"
+    with pytest.raises(nbd.Error, match="policy"):
+        connect_handle(host, open_name)
+    with open_disk(host, closed_name) as handle:
+        assert handle.pread(6, 0) == b"closed"
+
+
+def test_qemu_continues_after_clean_restarts(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    with QemuClient(host, disk, reconnect_delay=DEFAULT_TIMEOUT) as client:
+        for pattern in (1, 2):
+            assert client.run_request(f"write -P {pattern} 0 2M")
+            host.stop_process()
+            assert cluster.get_node_status(host)["state"] == "stopped"
+            host.start_process()
+            assert client.run_request(f"read -P {pattern} 0 2M")
+
+
+def test_shared_disk_survives_a_rolling_restart(cluster):
+    disk = cluster.create_disk()
+    with (
+        QemuClient(cluster.hosts[0], disk, reconnect_delay=DEFAULT_TIMEOUT) as first,
+        QemuClient(cluster.hosts[1], disk, reconnect_delay=DEFAULT_TIMEOUT) as second,
+    ):
+        for index, (restarted, other) in enumerate([(first, second), (second, first)]):
+            cluster.hosts[index].stop_process()
+            assert other.run_request(f"write -P {index + 1} 0 4k")
+            cluster.hosts[index].start_process()
+            assert restarted.run_request(f"read -P {index + 1} 0 4k")
+
+
+@pytest.mark.parametrize("opens_while_stopped", [True, False])
+def test_qemu_is_stale_if_another_host_opened_the_disk_before_its_reconnect(
+    cluster, opens_while_stopped
+):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    with QemuClient(host, disk, reconnect_delay=1) as client:
+        assert client.run_request("write -P 1 0 4k")
+        host.stop_process()
+        if not opens_while_stopped:
+            host.start_process()
+        run_qemu_io(other_host, disk, "read -P 1 0 4k", "write -P 2 0 4k")
+        if opens_while_stopped:
+            host.start_process()
+        assert_refused_after_reconnect(client, host)
+    run_qemu_io(host, disk, "read -P 2 0 4k")
+
+
+def test_client_stays_stale_across_cluster_down_and_up(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    with open_disk(host, disk):
+        fence_host(cluster, host)
+    cluster.stop_cluster()
+    cluster.reopen_cluster()
+    with pytest.raises(nbd.Error, match="policy"):
+        connect_handle(host, disk)
