@@ -24,6 +24,7 @@ struct HostSettings {
 struct TargetSettings {
   uint64_t store_size = 12 * gibibyte;
   bool direct_mode = true;
+  Duration scrub_interval = 1h;  // The pause before each pass of the background scrub.
 };
 
 // The tunable values of one node: the cluster-wide values with the node's own overrides applied.

@@ -36,6 +36,8 @@ struct ShardEntry {
   std::vector<TargetId> in_sync;   // Includes `primary`.
   // A position that is known to be committed. A disk that ends before it is stale (I16).
   LogPosition committed_floor;
+  // The epoch that the last operator override started; zero if there was none.
+  ShardEpoch override_epoch{};
 };
 
 struct View {

@@ -2,12 +2,14 @@
 // admin_channel. The response is the alternative with the same index as the request.
 #pragma once
 
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "replication/replica_reports.h"
 #include "runtime/event_log.h"
+#include "store/store.h"
 
 namespace fencevol {
 
@@ -34,6 +36,7 @@ struct TargetStatisticsRequest {};
 struct TargetStatisticsResponse {
   std::vector<ReplicaStatistics> shards;
   std::map<std::string, uint64_t> counters;  // See base/counters.h.
+  StoreStatistics store;
 };
 
 using TargetAdminRequest = std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest,

@@ -1,0 +1,68 @@
+#include "base/counters.h"
+#include "node/node.h"
+#include "node/target_admin.h"
+#include "replication/replica_set.h"
+#include "shard/shard_server.h"
+
+namespace fencevol {
+namespace {
+
+class TargetNode final : public Node {
+ public:
+  explicit TargetNode(const NodeContext& context)
+      : context_(context),
+        replicas_(context, create_shard_server),
+        admin_server_([this](TargetAdminRequest request) {
+          return std::visit([this](auto typed) { return answer_request(typed); }, request);
+        }) {
+    if (const Status status =
+            admin_server_.listen(context.loop, {context.node.address, admin_channel});
+        !status) {
+      context.runtime.exit_with_error(status.error());
+    }
+  }
+
+  void shut_down(Callback<> done) override { replicas_.shut_down(std::move(done)); }
+
+ private:
+  using Answer = Task<Result<TargetAdminResponse>>;
+
+  Answer answer_request(CompareReplicasRequest) {
+    co_return (co_await replicas_.compare_replicas()).map([](auto shards) {
+      return CompareReplicasResponse{std::move(shards)};
+    });
+  }
+
+  Answer answer_request(ScrubRequest) {
+    co_return (co_await replicas_.scrub_replicas()).map([](auto shards) {
+      return ScrubResponse{std::move(shards)};
+    });
+  }
+
+  Answer answer_request(TargetEventsRequest) {
+    co_return TargetEventsResponse{context_.events.get_events()};
+  }
+
+  Answer answer_request(TargetStatisticsRequest) {
+    co_return (co_await replicas_.collect_statistics()).map([this](auto shards) {
+      return TargetStatisticsResponse{std::move(shards), get_counters(),
+                                      *replicas_.get_store_statistics()};
+    });
+  }
+
+  NodeContext context_;
+  ReplicaSet replicas_;
+  RpcServer<TargetAdminRequest, TargetAdminResponse> admin_server_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> start_target_node(const NodeContext& context) {
+  return std::make_unique<TargetNode>(context);
+}
+
+Task<Status> format_target_node(NodeContext context) {
+  return format_replicas(context);
+}
+
+}  // namespace fencevol

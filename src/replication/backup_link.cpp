@@ -1,0 +1,335 @@
+#include "replication/backup_link.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "replication/log_history.h"
+#include "replication/peer_channel.h"
+
+namespace fencevol {
+namespace {
+
+// The lost connection and one immediate reconnect.
+constexpr int unreachable_failure_count = 2;
+
+}  // namespace
+
+BackupLink::BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
+                       TargetId peer, Callback<> on_acknowledgement)
+    : core_(core),
+      repairer_(repairer),
+      shipping_(shipping),
+      peer_(peer),
+      on_acknowledgement_(std::move(on_acknowledgement)),
+      is_required_(is_in_sync(core.get_entry(), peer)),
+      last_contact_(core.get_time()),
+      last_progress_(last_contact_),
+      stable_since_(last_contact_) {
+  open_connection();
+}
+
+Lsn BackupLink::get_commit_limit() const {
+  if (is_required_) {
+    return acknowledged_lsn_;
+  }
+  return resync_ && resync_->is_backlog_full() ? 0 : UINT64_MAX;
+}
+
+std::optional<ExclusionReason> BackupLink::get_failure() const {
+  if (is_log_incompatible_) {
+    return ExclusionReason::peer_behind;
+  }
+  if (failure_count_ >= unreachable_failure_count) {
+    return ExclusionReason::peer_unreachable;
+  }
+  if (core_.timeouts.is_peer_silent(last_contact_) ||
+      core_.timeouts.is_peer_stalled(last_progress_)) {
+    return ExclusionReason::peer_silent;
+  }
+  return std::nullopt;
+}
+
+std::optional<TimePoint> BackupLink::get_stable_since() const {
+  if (state_ != State::streaming || is_peer_stopping_ || get_failure() ||
+      !is_in_sync(core_.get_entry(), peer_)) {
+    return std::nullopt;
+  }
+  return stable_since_;
+}
+
+std::optional<ShardChange> BackupLink::get_change() const {
+  if (!is_required_) {
+    return std::nullopt;
+  }
+  if (const std::optional<ExclusionReason> reason = get_failure()) {
+    return core_.make_exclusion(peer_, *reason);
+  }
+  if (!is_in_sync(core_.get_entry(), peer_) && acknowledged_lsn_ >= get_committed_lsn()) {
+    return ShardChange{.kind = ShardChangeKind::add_peer,
+                       .revision = core_.get_entry().revision,
+                       .peer = peer_,
+                       .peer_incarnation = peer_incarnation_};
+  }
+  return std::nullopt;
+}
+
+void BackupLink::open_connection() {
+  state_ = State::greeting;
+  connect_time_ = core_.get_time();
+  connection_ = std::make_unique<Connection<Result<PeerReply>, PeerRequest>>(
+      core_.context.loop.connect(get_peer_endpoint(*core_.view, core_.shard, peer_)),
+      [this](Result<PeerReply>& reply) {
+        if (reply) {
+          on_reply(*reply);
+        } else {
+          on_connection_failure(reply.error());
+        }
+      },
+      [this](const Error& error) { on_connection_failure(error); });
+  connection_->send(Hello{core_.make_sender()});
+}
+
+void BackupLink::close_connection(const Error& error) {
+  if (state_ == State::copying || state_ == State::streaming) {
+    log_info("shard {}: session with {} ended: {}", core_.shard, core_.get_target_name(peer_),
+             error.message);
+  }
+  if (resync_) {
+    increment_counter<"replication.resync_interrupted">();
+    next_resync_time_ = core_.get_time() + core_.timeouts.get_timeout();
+  }
+  state_ = State::disconnected;
+  connection_.reset();
+  resync_.reset();
+  core_.schedule_update();
+  for (auto& handler : std::exchange(digest_handlers_, {})) {
+    handler(tl::unexpected(error));
+  }
+}
+
+void BackupLink::on_connection_failure(const Error& error) {
+  close_connection(error);
+  failure_count_ = std::min(failure_count_ + 1, unreachable_failure_count);
+  if (is_required_ && failure_count_ < unreachable_failure_count) {
+    open_connection();
+  }
+}
+
+void BackupLink::on_reply(const PeerReply& reply) {
+  last_contact_ = core_.get_time();
+  const auto* acknowledgement = std::get_if<Acknowledgement>(&reply);
+  const auto* status = std::get_if<ReplicaStatus>(&reply);
+  const auto* digest = std::get_if<ReplicaDigest>(&reply);
+  if (acknowledgement && state_ != State::greeting &&
+      acknowledgement->durable_lsn <= core_.store.get_appended_state().position.lsn) {
+    on_acknowledgement(*acknowledgement);
+  } else if (status && state_ == State::greeting) {
+    on_status(*status);
+  } else if (digest && !digest_handlers_.empty()) {
+    Callback<Result<ReplicaDigest>> handler = std::move(digest_handlers_.front());
+    digest_handlers_.pop_front();
+    handler(*digest);
+  } else {
+    on_connection_failure(
+        {ErrorCode::protocol_violation, fmt::format("unexpected reply of type {} in link state {}",
+                                                    reply.index(), to_integer(state_))});
+  }
+}
+
+bool BackupLink::can_resume(const ReplicaStatus& status) const {
+  const ShardState& state = core_.store.get_appended_state();
+  return status.disk != DiskState::absent && contains_position(state, status.position) &&
+         status.position.lsn + shipping_.records.size() >= state.position.lsn &&
+         status.durable_lsn <= status.position.lsn && status.durable_lsn >= get_committed_lsn();
+}
+
+void BackupLink::on_status(const ReplicaStatus& status) {
+  peer_incarnation_ = status.incarnation;
+  core_.schedule_update();
+  if (!is_required_) {
+    // Until the log is committed, the peer's committed prefix may be longer than this one.
+    if (status.disk == DiskState::absent || !shipping_.is_log_committed) {
+      close_connection({ErrorCode::unavailable, "the resync cannot start yet"});
+    } else {
+      begin_resync(status);
+    }
+    return;
+  }
+  is_log_incompatible_ = !can_resume(status);
+  if (is_log_incompatible_) {
+    increment_counter<"replication.backup_log_incompatible">();
+    // A peer that lost records must not count with its earlier acknowledgements.
+    acknowledged_lsn_ = 0;
+    close_connection({ErrorCode::stale, "the peer's log cannot be continued"});
+    return;
+  }
+  if (acknowledged_lsn_ != 0) {
+    increment_counter<"replication.link_resumed">();
+  }
+  // A status acknowledges nothing: the peer's marker may not cover it.
+  acknowledged_lsn_ = std::min(acknowledged_lsn_, status.durable_lsn);
+  connection_->send(ResumeStreaming{});
+  start_streaming(status.position.lsn);
+}
+
+void BackupLink::begin_resync(const ReplicaStatus& status) {
+  const Lsn common_lsn =
+      find_common_lsn(core_.store.get_committed_state(), status.epoch_starts, status.position);
+  Lsn base_lsn = std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));
+  // An override may have discarded records whose blocks an earlier resync copied to the peer.
+  if (base_lsn < status.committed_lsn || base_lsn < core_.store.get_oldest_tracked_lsn() ||
+      status.position.epoch < core_.get_entry().override_epoch) {
+    increment_counter<"replication.resync_base_unusable">();
+    base_lsn = 0;
+  }
+  core_.record_event("resync", peer_,
+                     fmt::format("from LSN {} to {}; its log ends at {}", base_lsn,
+                                 get_committed_lsn(), format_position(status.position)));
+  state_ = State::copying;
+  acknowledged_lsn_ = 0;
+  acknowledged_progress_ = {};
+  quota_answer_ = {};
+  last_progress_ = last_contact_;
+  connection_->send(BeginResync{base_lsn});
+  resync_ = std::make_unique<ResyncSource>(
+      core_, repairer_, base_lsn,
+      [this](const PeerRequest& request) { connection_->send(request); });
+  send_keepalive();
+}
+
+void BackupLink::finish_copy_if_complete() {
+  if (state_ != State::copying || !resync_->is_complete()) {
+    return;
+  }
+  if (resync_->has_lost_base()) {
+    increment_counter<"replication.resync_base_lost">();
+    close_connection({ErrorCode::stale, "discards after the resync base are no longer tracked"});
+    return;
+  }
+  // I18: the joiner must be able to honour the credit that hosts already hold.
+  if (quota_answer_.block_count < shipping_.quota.block_count) {
+    return;
+  }
+  connection_->send(InstallState{core_.store.get_committed_state()});
+  start_streaming(get_committed_lsn());
+}
+
+void BackupLink::start_streaming(Lsn peer_lsn) {
+  state_ = State::streaming;
+  stable_since_ = core_.get_time();
+  send_keepalive();
+  for (const UncommittedRecord& record : shipping_.records) {
+    if (std::get<AppendRecord>(record.message).header.position.lsn > peer_lsn) {
+      ship_record(record);
+    }
+  }
+}
+
+void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
+  if (failure_count_ != 0 || acknowledgement.is_stopping != is_peer_stopping_ ||
+      !is_in_sync(core_.get_entry(), peer_)) {
+    core_.schedule_update();
+  }
+  failure_count_ = 0;
+  is_peer_stopping_ = acknowledgement.is_stopping;
+  unassigned_block_count_ = acknowledgement.unassigned_block_count;
+  quota_answer_.sequence = std::max(quota_answer_.sequence, acknowledgement.quota.sequence);
+  if (acknowledgement.quota.sequence >= lowering_sequence_) {
+    quota_answer_.block_count = acknowledgement.quota.block_count;
+  }
+  if (resync_ && acknowledgement.progress != acknowledged_progress_) {
+    acknowledged_progress_ = acknowledgement.progress;
+    last_progress_ = last_contact_;
+    resync_->on_progress(acknowledgement.progress);
+  }
+  if (state_ == State::streaming && acknowledgement.durable_lsn > acknowledged_lsn_) {
+    acknowledged_lsn_ = acknowledgement.durable_lsn;
+    last_progress_ = last_contact_;
+    if (resync_) {
+      // I15: commits wait for the joiner from here on, before it is proposed.
+      increment_counter<"replication.resync_completed">();
+      core_.record_event("resynced", peer_, fmt::format("{} bytes", resync_->get_sent_bytes()));
+      resync_.reset();
+      is_required_ = true;
+    }
+  }
+  on_acknowledgement_();
+}
+
+void BackupLink::ship_record(const UncommittedRecord& record) {
+  if (state_ != State::streaming) {
+    return;
+  }
+  connection_->send(record.message);
+  if (resync_) {
+    resync_->count_streamed_record(record.data);
+  }
+}
+
+void BackupLink::on_record_committed(const AppendRecord& record) {
+  if (state_ == State::copying) {
+    resync_->forward_record(record.header, record.data);
+  }
+}
+
+void BackupLink::send_quota_request() {
+  if (shipping_.quota.block_count < requested_quota_) {
+    lowering_sequence_ = shipping_.quota.sequence;
+    quota_answer_.block_count = std::min(quota_answer_.block_count, shipping_.quota.block_count);
+  }
+  requested_quota_ = shipping_.quota.block_count;
+  send_keepalive();
+}
+
+void BackupLink::send_keepalive() {
+  if (state_ == State::copying || state_ == State::streaming) {
+    connection_->send(
+        Keepalive{.committed_lsn = get_committed_lsn(),
+                  .change_floor = shipping_.change_floor,
+                  .quota = shipping_.quota,
+                  .disk_stall = core_.store.get_write_stall(),
+                  .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0});
+  }
+}
+
+void BackupLink::on_revision_change() {
+  const bool is_peer_in_sync = is_in_sync(core_.get_entry(), peer_);
+  // The new revision voids every earlier add_peer request, so the peer need not be awaited.
+  if (is_required_ && !is_peer_in_sync) {
+    core_.record_event("exclusion", peer_, "the primary continues without it");
+    close_connection({ErrorCode::stale, "the peer is not in sync"});
+    is_log_incompatible_ = false;
+  }
+  is_required_ = is_peer_in_sync;
+  stable_since_ = core_.get_time();
+}
+
+void BackupLink::on_tick() {
+  const TimePoint now = core_.get_time();
+  if (get_commit_limit() >= core_.store.get_durable_lsn()) {
+    last_progress_ = now;
+  }
+  if (state_ != State::disconnected &&
+      core_.timeouts.has_elapsed(std::max(last_contact_, connect_time_))) {
+    increment_counter<"replication.link_silent">();
+    close_connection({ErrorCode::timeout, "no message within target_timeout"});
+  } else if (resync_ && core_.timeouts.has_elapsed(last_progress_)) {
+    increment_counter<"replication.resync_stalled">();
+    close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
+  }
+  if (state_ != State::disconnected) {
+    send_keepalive();
+  } else if (is_required_ || now >= next_resync_time_) {
+    open_connection();
+  }
+}
+
+void BackupLink::request_digest(Callback<Result<ReplicaDigest>> done) {
+  if (state_ != State::streaming || !is_required_ || acknowledged_lsn_ < get_committed_lsn()) {
+    done(make_error(ErrorCode::unavailable, "{} is not connected", core_.get_target_name(peer_)));
+    return;
+  }
+  connection_->send(CompareDigest{get_committed_lsn()});
+  digest_handlers_.push_back(std::move(done));
+}
+
+}  // namespace fencevol

@@ -1,0 +1,313 @@
+#include "replication/backup_session.h"
+
+#include "base/counters.h"
+#include "replication/log_history.h"
+
+namespace fencevol {
+namespace {
+
+constexpr ExtentIndex max_extent_count = max_block_count / blocks_per_extent;
+
+bool is_well_formed(const AppendRecord& record) {
+  const auto has_valid_slot = [](const AppliedRequest& request) {
+    return request.id.slot < request_slot_count;
+  };
+  if (!std::ranges::all_of(record.header.requests, has_valid_slot)) {
+    return false;
+  }
+  if (const auto* write = std::get_if<WriteBlocks>(&record.header.body)) {
+    return !write->blocks.empty() && write->blocks.size() <= max_record_block_count &&
+           record.data.size() == write->blocks.size() * block_size &&
+           std::ranges::max(write->blocks) < max_block_count;
+  }
+  const auto* zero = std::get_if<ZeroBlocks>(&record.header.body);
+  return record.data.empty() && (zero == nullptr || zero->blocks.extent < max_extent_count);
+}
+
+bool is_well_formed(const CopyBlocks& copy) {
+  return copy.blocks.extent < max_extent_count &&
+         copy.blocks.mask.contains(copy.contents.mapped | copy.lost) &&
+         !copy.contents.mapped.intersects(copy.lost) &&
+         copy.contents.data.size() == size_t{copy.contents.mapped.count_blocks()} * block_size;
+}
+
+}  // namespace
+
+BackupSession::BackupSession(ReplicaCore& core, PeerServer& server, PeerConnectionId connection_id)
+    : core_(core), store_(core.store), server_(server), connection_id_(connection_id) {
+  server_.retain_connection(connection_id_);
+  server_.send_reply(connection_id_, core_.make_status());
+}
+
+BackupSession::~BackupSession() {
+  server_.close_connection(connection_id_);
+}
+
+bool BackupSession::is_primary_stalled() const {
+  return primary_stall_start_ && core_.timeouts.is_peer_stalled(*primary_stall_start_);
+}
+
+void BackupSession::on_request(const PeerRequest& request) {
+  if (error_) {
+    return;
+  }
+  if (const auto* keepalive = std::get_if<Keepalive>(&request)) {
+    on_keepalive(*keepalive);
+  } else if (is_suspended_) {
+    queued_requests_.push_back(encode(request));
+  } else {
+    apply_request(request);
+  }
+}
+
+void BackupSession::apply_request(const PeerRequest& request) {
+  const auto* record = std::get_if<AppendRecord>(&request);
+  const auto* resync = std::get_if<BeginResync>(&request);
+  const auto* copy = std::get_if<CopyBlocks>(&request);
+  const auto* install = std::get_if<InstallState>(&request);
+  const auto* compare = std::get_if<CompareDigest>(&request);
+  Status status;
+  if (record && (state_ == State::streaming || state_ == State::installing)) {
+    status = append_record(*record);
+  } else if (std::holds_alternative<ResumeStreaming>(request) && state_ == State::greeted) {
+    status = resume_streaming();
+  } else if (resync && state_ == State::greeted) {
+    status = begin_resync(resync->base_lsn);
+  } else if (copy && state_ == State::copying) {
+    status = copy_blocks(*copy);
+  } else if (install && state_ == State::copying) {
+    status = install_state(install->state);
+  } else if (compare && state_ == State::streaming) {
+    status = compare_digest(compare->committed_lsn);
+  } else {
+    status = make_error(ErrorCode::protocol_violation,
+                        "unexpected request of type {} in session state {}", request.index(),
+                        to_integer(state_));
+  }
+  if (!status) {
+    error_ = status.error();
+    core_.schedule_update();
+  }
+}
+
+Status BackupSession::resume_streaming() {
+  if (core_.proof.get_state() != DiskState::proven) {
+    increment_counter<"replication.proven_by_primary">();
+  }
+  core_.proof.mark_proven();
+  state_ = State::streaming;
+  core_.schedule_update();
+  return {};
+}
+
+Status BackupSession::begin_resync(Lsn base_lsn) {
+  // An in-sync target never truncates: the order may come from an old copy of the primary's disk.
+  if (core_.is_self_in_sync()) {
+    return make_error(ErrorCode::stale, "resync was ordered while in sync at revision {}",
+                      core_.get_entry().revision);
+  }
+  const Lsn committed_lsn = store_.get_committed_state().position.lsn;
+  const Lsn last_lsn = store_.get_appended_state().position.lsn;
+  if (base_lsn != 0 &&
+      (base_lsn < committed_lsn || base_lsn > std::max(committed_lsn, store_.get_durable_lsn()))) {
+    return make_error(ErrorCode::protocol_violation,
+                      "resync base {} is outside the durable tail after {}", base_lsn,
+                      committed_lsn);
+  }
+  state_ = State::copying;
+  core_.proof.mark_unproven();
+  core_.resync_copied_bytes = 0;
+  core_.schedule_update();
+  if (base_lsn > committed_lsn) {
+    store_.commit(base_lsn);
+  }
+  const Lsn kept_lsn = std::max(base_lsn, committed_lsn);
+  if (kept_lsn < last_lsn) {
+    increment_counter<"replication.tail_truncated">();
+    core_.record_event(
+        "truncation", core_.get_self(),
+        fmt::format("dropping {} records after LSN {}", last_lsn - kept_lsn, kept_lsn));
+  }
+  core_.is_truncating = true;
+  is_suspended_ = true;
+  store_.truncate(kept_lsn, [this, &core = core_, base_lsn, lifetime = lifetime_.get_observer()] {
+    core.is_truncating = false;
+    core.schedule_update();
+    if (lifetime.expired()) {
+      return;
+    }
+    if (base_lsn == 0) {
+      increment_counter<"replication.replica_cleared">();
+      store_.clear();
+    }
+    resume_requests();
+  });
+  return {};
+}
+
+// I18: until they are durable, the store counts installed blocks as new even if they replace
+// others.
+bool BackupSession::reserve_space(const CopyBlocks& copy) {
+  BlockMask new_blocks = copy.contents.mapped | copy.lost;
+  if (is_retrying_copy_) {
+    new_blocks -= store_.get_mapped_blocks(copy.blocks.extent);
+  }
+  const uint64_t block_count = store_.get_live_block_count() + new_blocks.count_blocks();
+  return new_blocks.is_empty() ||
+         store_.request_quota(std::max(block_count, quota_request_.block_count)) >= block_count;
+}
+
+Status BackupSession::copy_blocks(const CopyBlocks& copy) {
+  if (!is_well_formed(copy)) {
+    return make_error(ErrorCode::protocol_violation, "malformed copy of extent {}",
+                      copy.blocks.extent);
+  }
+  if (!reserve_space(copy)) {
+    if (std::exchange(is_retrying_copy_, true)) {
+      // Blocks whose discards the cursor has not reached yet occupy the space.
+      increment_counter<"replication.resync_out_of_space">();
+      const uint64_t block_count = store_.get_live_block_count();
+      store_.clear();
+      store_.request_quota(0);
+      return make_error(ErrorCode::no_space, "the store is full after {} blocks of the resync",
+                        block_count);
+    }
+    increment_counter<"replication.resync_waited_for_space">();
+    queued_requests_.push_front(encode(PeerRequest{copy}));
+    suspend_requests_until_durable();
+    return {};
+  }
+  is_retrying_copy_ = false;
+  store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
+  core_.resync_copied_bytes += copy.contents.data.size();
+  installed_progress_ = copy.progress;
+  report_progress_when_durable();
+  return {};
+}
+
+void BackupSession::report_progress_when_durable() {
+  if (is_awaiting_durability_ || installed_progress_ == durable_progress_) {
+    return;
+  }
+  is_awaiting_durability_ = true;
+  store_.wait_until_durable(
+      [this, progress = installed_progress_, lifetime = lifetime_.get_observer()] {
+        if (!lifetime.expired()) {
+          is_awaiting_durability_ = false;
+          durable_progress_ = progress;
+          send_acknowledgement();
+          report_progress_when_durable();
+        }
+      });
+}
+
+Status BackupSession::install_state(const ShardState& state) {
+  if (state.position.epoch != core_.get_entry().epoch || state.epoch_starts.empty() ||
+      state.epoch_starts.back().epoch != state.position.epoch) {
+    return make_error(ErrorCode::protocol_violation, "state at {} does not end in shard epoch {}",
+                      format_position(state.position), core_.get_entry().epoch);
+  }
+  state_ = State::installing;
+  store_.install_state(state);
+  store_.wait_until_durable([this, lifetime = lifetime_.get_observer()] {
+    if (!lifetime.expired()) {
+      state_ = State::streaming;
+      core_.proof.mark_proven();
+      core_.schedule_update();
+      on_durable();
+    }
+  });
+  return {};
+}
+
+Status BackupSession::append_record(const AppendRecord& record) {
+  const LogPosition last = store_.get_appended_state().position;
+  const LogPosition expected{core_.get_entry().epoch, last.lsn + 1};
+  if (record.header.position != expected || !is_well_formed(record)) {
+    return make_error(ErrorCode::protocol_violation, "record {} is malformed or is not {}",
+                      format_position(record.header.position), format_position(expected));
+  }
+  store_.append(record.header, record.data);
+  ++core_.statistics.appended_record_count;
+  core_.statistics.appended_bytes += record.data.size();
+  advance_commit(record.committed_lsn);
+  return {};
+}
+
+Status BackupSession::compare_digest(Lsn committed_lsn) {
+  advance_commit(committed_lsn);
+  server_.send_reply(connection_id_, core_.compute_digest());
+  return {};
+}
+
+void BackupSession::on_keepalive(const Keepalive& keepalive) {
+  advance_commit(keepalive.committed_lsn);
+  if (state_ == State::streaming && keepalive.change_floor != 0) {
+    store_.set_change_floor(
+        std::min(keepalive.change_floor, store_.get_committed_state().position.lsn));
+  }
+  quota_request_ = keepalive.quota;
+  core_.reserved_quota = quota_request_.block_count;
+  // The store's quota can exceed the request only until pending discards commit.
+  quota_answer_ = {
+      quota_request_.sequence,
+      std::min(quota_request_.block_count, store_.request_quota(quota_request_.block_count))};
+  resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
+  primary_stall_start_.reset();
+  if (keepalive.disk_stall >= core_.timeouts.get_timeout()) {
+    primary_stall_start_ = core_.get_time() - keepalive.disk_stall;
+  }
+  send_acknowledgement();
+}
+
+void BackupSession::on_durable() {
+  if (state_ == State::streaming && !error_) {
+    send_acknowledgement();
+    advance_commit(commit_mark_);
+  }
+}
+
+void BackupSession::advance_commit(Lsn committed_lsn) {
+  commit_mark_ = std::max(commit_mark_, committed_lsn);
+  if (state_ != State::streaming) {
+    return;
+  }
+  const Lsn lsn = std::min(commit_mark_, store_.get_durable_lsn());
+  if (lsn > store_.get_committed_state().position.lsn) {
+    store_.commit(lsn);
+  }
+}
+
+void BackupSession::send_acknowledgement() {
+  Lsn durable_lsn = 0;
+  if (state_ == State::streaming) {
+    durable_lsn = store_.get_durable_lsn();
+    core_.proof.record_durable_lsn(durable_lsn);
+  }
+  server_.send_reply(connection_id_,
+                     Acknowledgement{.durable_lsn = durable_lsn,
+                                     .progress = durable_progress_,
+                                     .quota = quota_answer_,
+                                     .unassigned_block_count = store_.get_unassigned_block_count(),
+                                     .is_stopping = core_.is_stopping});
+}
+
+void BackupSession::suspend_requests_until_durable() {
+  is_suspended_ = true;
+  store_.wait_until_durable([this, lifetime = lifetime_.get_observer()] {
+    if (!lifetime.expired()) {
+      resume_requests();
+    }
+  });
+}
+
+void BackupSession::resume_requests() {
+  is_suspended_ = false;
+  while (!is_suspended_ && !error_ && !queued_requests_.empty()) {
+    const Bytes encoded = std::move(queued_requests_.front());
+    queued_requests_.pop_front();
+    apply_request(*decode<PeerRequest>(encoded));
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,57 @@
+#include "replication/disk_proof.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "replication/log_history.h"
+
+namespace fencevol {
+
+DiskProof::DiskProof(const ShardStore& store, PositionMarker marker)
+    : store_(store), marker_(std::move(marker)) {
+  const std::optional<LogPosition> position = marker_.read_position();
+  if (!position) {
+    return;
+  }
+  initial_marker_ = *position;
+  if (contains_position(store_.get_appended_state(), *position)) {
+    increment_counter<"replication.proven_by_marker">();
+    mark_proven();
+    is_proven_by_marker_ = true;
+  } else {
+    increment_counter<"replication.stale_by_marker">();
+    state_ = DiskState::stale;
+  }
+}
+
+void DiskProof::mark_proven() {
+  if (state_ == DiskState::proven) {
+    return;
+  }
+  state_ = DiskState::proven;
+  const ShardState& state = store_.get_appended_state();
+  recorded_lsn_ = std::min(store_.get_durable_lsn(), state.position.lsn);
+  marker_.write_position(get_position_at(state, recorded_lsn_));
+}
+
+void DiskProof::mark_unproven() {
+  marker_.erase_position();
+  state_ = DiskState::unproven;
+  is_proven_by_marker_ = false;
+}
+
+void DiskProof::revoke_peer_proof() {
+  if (state_ == DiskState::proven && !is_proven_by_marker_) {
+    increment_counter<"replication.peer_proof_revoked">();
+    mark_unproven();
+  }
+}
+
+void DiskProof::record_durable_lsn(Lsn lsn) {
+  FENCEVOL_CHECK(state_ == DiskState::proven, "state={}", state_);
+  if (lsn > recorded_lsn_) {
+    recorded_lsn_ = lsn;
+    marker_.write_position(get_position_at(store_.get_appended_state(), lsn));
+  }
+}
+
+}  // namespace fencevol

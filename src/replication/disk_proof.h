@@ -1,0 +1,39 @@
+// Whether this target's copy of a shard is known to be current (I16).
+#pragma once
+
+#include "replication/messages.h"
+#include "replication/position_marker.h"
+#include "store/shard_store.h"
+
+namespace fencevol {
+
+// Only a proven process writes the marker, so restarting again never improves a disk's state.
+class DiskProof {
+ public:
+  // Compares the recovered log with the marker.
+  DiskProof(const ShardStore& store, PositionMarker marker);
+
+  DiskState get_state() const { return state_; }
+  // The position that the marker held when the process started.
+  LogPosition get_initial_marker() const { return initial_marker_; }
+
+  // The durable log has been found to contain every committed record.
+  void mark_proven();
+  // The copy is about to be replaced by a resync.
+  void mark_unproven();
+  // Withdraws a proof that rests on a peer instead of on the marker.
+  void revoke_peer_proof();
+
+  // Call before the records up to `lsn` are acknowledged or committed.
+  void record_durable_lsn(Lsn lsn);
+
+ private:
+  const ShardStore& store_;
+  PositionMarker marker_;
+  LogPosition initial_marker_;
+  DiskState state_ = DiskState::unproven;
+  bool is_proven_by_marker_ = false;
+  Lsn recorded_lsn_ = 0;
+};
+
+}  // namespace fencevol

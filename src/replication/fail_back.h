@@ -1,0 +1,54 @@
+// When a primary returns a shard to its preferred target.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/time.h"
+
+namespace fencevol {
+
+// Spaces the fail-backs of one target, so that hosts reclaim one shard at a time. Thread-safe.
+class FailBackGate {
+ public:
+  static constexpr Duration spacing = 500ms;
+
+  bool try_enter(TimePoint now) {
+    TimePoint next_time = next_time_.load();
+    return now >= next_time && next_time_.compare_exchange_strong(next_time, now + spacing);
+  }
+
+ private:
+  std::atomic<TimePoint> next_time_{};
+};
+
+// One shard's backoff. Every attempt doubles the time for which the preferred target must have been
+// stable, so a flapping target or a refusal by the monitors costs the hosts few pauses.
+class FailBackSchedule {
+ public:
+  static constexpr Duration min_delay = 1s;
+  static constexpr Duration max_delay = 16s;
+  static constexpr Duration reset_interval = 60s;
+
+  explicit FailBackSchedule(FailBackGate& gate) : gate_(gate) {}
+
+  // Returns true, and counts an attempt, if one may start now.
+  bool try_start(TimePoint now, TimePoint stable_since) {
+    if (now - last_attempt_ >= reset_interval) {
+      delay_ = min_delay;
+    }
+    if (now - std::max(stable_since, last_attempt_) < delay_ || !gate_.try_enter(now)) {
+      return false;
+    }
+    last_attempt_ = now;
+    delay_ = std::min(2 * delay_, max_delay);
+    return true;
+  }
+
+ private:
+  FailBackGate& gate_;
+  TimePoint last_attempt_;
+  Duration delay_ = min_delay;
+};
+
+}  // namespace fencevol

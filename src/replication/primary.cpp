@@ -1,0 +1,362 @@
+#include "replication/primary.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "replication/log_history.h"
+
+namespace fencevol {
+
+Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& fail_back,
+                 ShardServiceFactory& create_service)
+    : core_(core),
+      store_(core.store),
+      repairer_(repairer),
+      fail_back_(fail_back),
+      create_service_(create_service),
+      epoch_(core.get_entry().epoch),
+      revision_(core.get_entry().revision) {
+  for (const TargetId peer : core_.get_entry().replicas) {
+    if (peer != core_.get_self()) {
+      links_.push_back(std::make_unique<BackupLink>(core_, repairer_, shipping_, peer, [this] {
+        advance_commit();
+        deliver_quota_answer();
+      }));
+    }
+  }
+  reserve_quota(core_.reserved_quota);
+  start_lsn_ = append({}, StartEpoch{}, {});
+  // A full store makes StartEpoch durable only after the recovered tail is committed.
+  advance_commit();
+}
+
+Primary::~Primary() {
+  service_lifetime_.reset();
+  service_.reset();
+}
+
+Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) {
+  FENCEVOL_CHECK(!is_paused_, "shard={}", core_.shard);
+  const Lsn lsn = store_.get_appended_state().position.lsn + 1;
+  UncommittedRecord& record = shipping_.records.emplace_back();
+  record.data = std::move(data);
+  const AppendRecord& message = record.message.emplace<AppendRecord>(
+      AppendRecord{{{epoch_, lsn}, std::move(requests), std::move(body)},
+                   record.data,
+                   get_committed_position().lsn});
+  store_.append(message.header, message.data);
+  for (const auto& link : links_) {
+    link->ship_record(record);
+  }
+  uncommitted_bytes_ += message.data.size();
+  ++core_.statistics.appended_record_count;
+  core_.statistics.appended_bytes += message.data.size();
+  return lsn;
+}
+
+void Primary::advance_commit() {
+  // I12: durable here and on every target that is or may be in sync.
+  Lsn lsn = store_.get_durable_lsn();
+  for (const auto& link : links_) {
+    lsn = std::min(lsn, link->get_commit_limit());
+  }
+  if (lsn <= get_committed_position().lsn) {
+    return;
+  }
+  core_.proof.record_durable_lsn(lsn);
+  store_.commit(lsn);
+  commit_stall_start_.reset();
+  while (!shipping_.records.empty()) {
+    const AppendRecord& record = shipping_.records.front().get_append();
+    if (record.header.position.lsn > lsn) {
+      break;
+    }
+    for (const auto& link : links_) {
+      link->on_record_committed(record);
+    }
+    uncommitted_bytes_ -= record.data.size();
+    shipping_.records.pop_front();
+  }
+  shipping_.is_log_committed = lsn >= start_lsn_;
+  if (!service_ || is_paused_) {
+    core_.schedule_update();
+  }
+  if (service_) {
+    service_->on_commit();
+  }
+}
+
+void Primary::read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) {
+  repairer_.read_blocks(blocks, [this, extent = blocks.extent, done = std::move(done),
+                                 lifetime = service_lifetime_->get_observer()](
+                                    const StoreReadResult& result) mutable {
+    if (lifetime.expired()) {
+      return;
+    }
+    if (result.corrupt.is_empty()) {
+      core_.statistics.read_bytes += result.blocks.data.size();
+      done(result.blocks);
+    } else {
+      done(make_error(ErrorCode::corruption,
+                      "{} blocks in extent {} of shard {} have no readable copy",
+                      result.corrupt.count_blocks(), extent, core_.shard));
+    }
+  });
+}
+
+uint64_t Primary::get_quota() const {
+  uint64_t quota = shipping_.quota.block_count;
+  for (const auto& link : links_) {
+    if (link->shares_quota()) {
+      quota = std::min(quota, link->get_quota_answer().block_count);
+    }
+  }
+  return quota;
+}
+
+uint64_t Primary::get_unassigned_block_count() const {
+  uint64_t block_count = store_.get_unassigned_block_count();
+  for (const auto& link : links_) {
+    if (link->shares_quota()) {
+      block_count = std::min(block_count, link->get_unassigned_block_count());
+    }
+  }
+  return block_count;
+}
+
+void Primary::set_desired_quota(uint64_t block_count) {
+  const uint64_t previous_quota = get_quota();
+  reserve_quota(block_count);
+  // One outstanding wait serves every request that precedes the next answer.
+  if (awaited_quota_sequences_.size() == 2) {
+    awaited_quota_sequences_.pop_back();
+  }
+  awaited_quota_sequences_.push_back(shipping_.quota.sequence);
+  const bool awaits_peer =
+      std::ranges::any_of(links_, [](const auto& link) { return link->shares_quota(); });
+  if (!awaits_peer || block_count <= previous_quota) {
+    core_.schedule_update();
+  }
+}
+
+// Peers are asked for what the local store granted, so that the stores divide their space alike.
+void Primary::reserve_quota(uint64_t block_count) {
+  core_.reserved_quota = store_.request_quota(block_count);
+  shipping_.quota = {shipping_.quota.sequence + 1, core_.reserved_quota};
+  for (const auto& link : links_) {
+    link->send_quota_request();
+  }
+}
+
+void Primary::deliver_quota_answer() {
+  if (awaited_quota_sequences_.empty() || !service_) {
+    return;
+  }
+  uint64_t answered_sequence = shipping_.quota.sequence;
+  for (const auto& link : links_) {
+    if (link->shares_quota()) {
+      answered_sequence = std::min(answered_sequence, link->get_quota_answer().sequence);
+    }
+  }
+  if (std::erase_if(awaited_quota_sequences_,
+                    [&](uint64_t sequence) { return sequence <= answered_sequence; }) == 0) {
+    return;
+  }
+  if (answered_sequence == shipping_.quota.sequence && get_quota() < shipping_.quota.block_count) {
+    increment_counter<"replication.quota_limited_by_peer">();
+    reserve_quota(get_quota());
+  }
+  service_->on_quota_answer();
+}
+
+void Primary::set_fencing_report(FencingReport report) {
+  if (report != fencing_report_) {
+    fencing_report_ = std::move(report);
+    core_.schedule_update();
+  }
+}
+
+void Primary::on_view() {
+  if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
+    revision_ = revision;
+    for (const auto& link : links_) {
+      link->on_revision_change();
+    }
+    end_hand_over();
+  }
+  if (service_) {
+    service_->on_view(core_.view);
+  }
+}
+
+void Primary::on_tick() {
+  if (shipping_.records.empty()) {
+    commit_stall_start_.reset();
+  } else if (!commit_stall_start_) {
+    commit_stall_start_ = core_.get_time();
+  }
+  advance_change_floor();
+  for (const auto& link : links_) {
+    link->on_tick();
+  }
+}
+
+void Primary::advance_change_floor() {
+  const ShardEntry& entry = core_.get_entry();
+  if (shipping_.is_log_committed && entry.in_sync.size() == entry.replicas.size()) {
+    shipping_.change_floor = get_committed_position().lsn;
+    store_.set_change_floor(shipping_.change_floor);
+  }
+}
+
+void Primary::update_state() {
+  advance_commit();
+  if (!service_ && shipping_.is_log_committed) {
+    start_service();
+  }
+  for (const auto& link : links_) {
+    link->finish_copy_if_complete();
+  }
+  if (service_) {
+    deliver_quota_answer();
+    start_hand_over_if_due();
+    update_pause();
+    continue_hand_over();
+  }
+}
+
+void Primary::start_service() {
+  core_.record_event(
+      "failover", core_.get_self(),
+      fmt::format("serving as primary from {} with {} targets in sync",
+                  format_position(get_committed_position()), core_.get_entry().in_sync.size()));
+  service_ = create_service_(core_.shard, *this, core_.member.get_lease(), core_.view);
+}
+
+void Primary::start_hand_over_if_due() {
+  const TimePoint now = core_.get_time();
+  const TargetId preferred = core_.get_entry().replicas.front();
+  if (hand_over_ || has_tried_final_hand_over_ ||
+      (!core_.is_stopping && preferred == core_.get_self())) {
+    return;
+  }
+  const Duration lease_duration = core_.member.get_lease().get_held_duration(now);
+  for (const auto& link : links_) {
+    const std::optional<TimePoint> stable_since = link->get_stable_since();
+    if (!stable_since || lease_duration == Duration::zero()) {
+      continue;
+    }
+    if (core_.is_stopping ||
+        (link->get_peer() == preferred &&
+         fail_back_.try_start(now, std::max(*stable_since, now - lease_duration)))) {
+      hand_over_ = {link.get(), now};
+      has_tried_final_hand_over_ = core_.is_stopping;
+      return;
+    }
+  }
+}
+
+void Primary::continue_hand_over() {
+  if (!hand_over_) {
+    return;
+  }
+  // Resuming is safe even if the request is granted later: the peer acknowledges nothing after it
+  // adopts the new epoch, and has everything that committed before.
+  if (!hand_over_->link->get_stable_since() ||
+      (!hand_over_->is_requested && core_.timeouts.has_elapsed(hand_over_->start_time))) {
+    increment_counter<"replication.hand_over_abandoned">();
+    end_hand_over();
+  } else if (!hand_over_->is_requested && shipping_.records.empty()) {
+    increment_counter<"replication.hand_over_requested">();
+    hand_over_->is_requested = true;
+  }
+}
+
+void Primary::end_hand_over() {
+  hand_over_.reset();
+  update_pause();
+}
+
+void Primary::update_pause() {
+  const bool is_paused = hand_over_ || core_.is_stopping;
+  if (service_ && is_paused != is_paused_) {
+    is_paused_ = is_paused;
+    service_->set_paused(is_paused);
+  }
+}
+
+bool Primary::is_ready_to_stop() const {
+  const auto is_failed = [](const auto& link) {
+    const std::optional<ShardChange> change = link->get_change();
+    return change && change->kind == ShardChangeKind::exclude_peer;
+  };
+  return !hand_over_ &&
+         ((is_paused_ && shipping_.records.empty()) || std::ranges::any_of(links_, is_failed));
+}
+
+std::optional<ShardChange> Primary::get_change() const {
+  if (hand_over_ && hand_over_->is_requested) {
+    return ShardChange{.kind = ShardChangeKind::hand_over,
+                       .revision = revision_,
+                       .peer = hand_over_->link->get_peer(),
+                       .peer_incarnation = hand_over_->link->get_peer_incarnation()};
+  }
+  for (const auto& link : links_) {
+    if (std::optional<ShardChange> change = link->get_change()) {
+      return change;
+    }
+  }
+  return std::nullopt;
+}
+
+void Primary::fill_report(ShardReport& report) const {
+  report.role = service_ ? ReplicaRole::primary : ReplicaRole::waiting;
+  report.change = get_change();
+  report.fencing = fencing_report_;
+  report.uncommitted_bytes = uncommitted_bytes_;
+  if (commit_stall_start_) {
+    report.commit_stall = core_.get_time() - *commit_stall_start_;
+  }
+  if (report.change && report.change->kind == ShardChangeKind::exclude_peer) {
+    report.waiting_reason = fmt::format("waiting for the monitors to exclude {}",
+                                        core_.get_target_name(report.change->peer));
+  } else if (!service_) {
+    report.waiting_reason = fmt::format("committing the log of shard epoch {}", epoch_);
+  }
+}
+
+void Primary::compare_replicas(Callback<ReplicaComparison> done) {
+  const ReplicaDigest expected = core_.compute_digest();
+  struct Comparison {
+    ReplicaComparison result;
+    Callback<ReplicaComparison> done;
+    size_t pending_count = 0;
+  };
+  const auto comparison = std::make_shared<Comparison>(
+      Comparison{{core_.shard, ComparisonOutcome::equal, expected.position}, std::move(done)});
+  comparison->pending_count = links_.size() + 1;
+  const auto finish_one = [comparison] {
+    if (--comparison->pending_count == 0) {
+      comparison->done(std::move(comparison->result));
+    }
+  };
+  for (const auto& link : links_) {
+    link->request_digest([=, name = core_.get_target_name(link->get_peer())](
+                             const Result<ReplicaDigest>& digest) {
+      ReplicaComparison& result = comparison->result;
+      if (digest && *digest != expected) {
+        result.outcome = ComparisonOutcome::different;
+        result.detail = fmt::format(
+            "{} has block digest {:x} and state checksum {:x} at {}; the primary has {:x} and {:x}",
+            name, digest->block_digest, digest->state_checksum, format_position(digest->position),
+            expected.block_digest, expected.state_checksum);
+      } else if (!digest && result.outcome == ComparisonOutcome::equal) {
+        result.outcome = ComparisonOutcome::unavailable;
+        result.detail = digest.error().message;
+      }
+      finish_one();
+    });
+  }
+  finish_one();
+}
+
+}  // namespace fencevol

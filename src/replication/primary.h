@@ -1,0 +1,85 @@
+// The primary of one shard epoch: orders records, commits them, and runs the shard's service.
+#pragma once
+
+#include "replication/backup_link.h"
+#include "replication/fail_back.h"
+#include "replication/primary_log.h"
+
+namespace fencevol {
+
+class Primary final : public PrimaryLog {
+ public:
+  // Appends the StartEpoch record. The service is created once that is committed (I14).
+  Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& fail_back,
+          ShardServiceFactory& create_service);
+  ~Primary() override;
+
+  // core.view has changed, within the shard epoch.
+  void on_view();
+  void on_durable() { advance_commit(); }
+  void on_tick();
+  // Takes the steps that ReplicaCore::schedule_update() was called for.
+  void update_state();
+  void fill_report(ShardReport& report) const;
+  // While stopping: nothing is left to drain or to hand over.
+  bool is_ready_to_stop() const;
+  void compare_replicas(Callback<ReplicaComparison> done);
+
+  const ShardState& get_state() const override { return store_.get_appended_state(); }
+  LogPosition get_committed_position() const override {
+    return store_.get_committed_state().position;
+  }
+  Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) override;
+  void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override;
+  BlockMask get_mapped_blocks(ExtentIndex extent) const override {
+    return store_.get_mapped_blocks(extent);
+  }
+  uint64_t get_live_block_count() const override { return store_.get_live_block_count(); }
+  uint64_t get_quota() const override;
+  uint64_t get_unassigned_block_count() const override;
+  void set_desired_quota(uint64_t block_count) override;
+  void set_fencing_report(FencingReport report) override;
+
+ private:
+  // The service is paused from the start of a hand-over until a view answers it.
+  struct HandOver {
+    BackupLink* link = nullptr;
+    TimePoint start_time;
+    bool is_requested = false;
+  };
+
+  void advance_commit();
+  void start_service();
+  void reserve_quota(uint64_t block_count);
+  void deliver_quota_answer();
+  void advance_change_floor();
+  void start_hand_over_if_due();
+  void continue_hand_over();
+  void end_hand_over();
+  void update_pause();
+  std::optional<ShardChange> get_change() const;
+
+  ReplicaCore& core_;
+  ShardStore& store_;
+  BlockRepairer& repairer_;
+  FailBackSchedule& fail_back_;
+  ShardServiceFactory& create_service_;
+  const ShardEpoch epoch_;
+  uint64_t revision_;
+  Lsn start_lsn_ = 0;
+
+  ShippingState shipping_;
+  uint64_t uncommitted_bytes_ = 0;
+  std::optional<TimePoint> commit_stall_start_;  // Sampled at ticks.
+  std::deque<uint64_t> awaited_quota_sequences_;
+  std::vector<std::unique_ptr<BackupLink>> links_;
+
+  std::optional<HandOver> hand_over_;
+  bool has_tried_final_hand_over_ = false;
+  bool is_paused_ = false;
+  FencingReport fencing_report_;
+  std::optional<Lifetime> service_lifetime_{std::in_place};
+  std::unique_ptr<ShardService> service_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,281 @@
+#include "replication/replica.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "replication/log_history.h"
+
+namespace fencevol {
+
+Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
+                 PositionMarker marker, TargetMember& member, FailBackGate& fail_back_gate,
+                 ShardServiceFactory create_service)
+    : core_{.context = context,
+            .shard = shard,
+            .store = store,
+            .member = member,
+            .proof = DiskProof(store, std::move(marker)),
+            .timeouts = PeerTimeouts(context, member.get_lease()),
+            .update_timer = context.loop.create_timer([this] { update_state(); })},
+      create_service_(std::move(create_service)),
+      repairer_(core_),
+      scrubber_(core_, repairer_),
+      fail_back_(fail_back_gate),
+      server_([this](PeerConnectionId id, PeerRequest& request) { on_request(id, request); },
+              [this](PeerConnectionId id) {
+                if (session_ && session_->get_connection_id() == id) {
+                  end_session();
+                }
+              }),
+      tick_timer_(context.loop.create_timer([this] { on_tick(); })),
+      min_epoch_(std::max(store.get_appended_state().position.epoch,
+                          core_.proof.get_initial_marker().epoch)),
+      last_primary_contact_(core_.get_time()) {
+  store.set_durable_handler([this] {
+    if (primary_) {
+      primary_->on_durable();
+    } else if (session_) {
+      session_->on_durable();
+    }
+  });
+  tick_timer_->start({});
+}
+
+Status Replica::start_listening() {
+  return server_.listen(core_.context.loop,
+                        {core_.context.node.address, get_replication_channel(core_.shard)});
+}
+
+void Replica::adopt_view(ViewPointer view) {
+  const ShardEntry& entry = view->get_shard(core_.shard);
+  if ((core_.view && view->version <= core_.view->version) || entry.epoch < min_epoch_) {
+    return;
+  }
+  const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
+  const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
+  if (previous == nullptr || previous->epoch != entry.epoch ||
+      previous->primary_incarnation != entry.primary_incarnation) {
+    primary_.reset();
+    end_session();
+    last_primary_contact_ = core_.get_time();
+    // I16: an earlier process of this target was promoted, and may have committed alone. A peer
+    // that vouched for the disk under the previous view did not know that.
+    if (entry.primary == core_.get_self() &&
+        entry.primary_incarnation != core_.member.get_incarnation()) {
+      core_.proof.revoke_peer_proof();
+    }
+  } else if (primary_) {
+    primary_->on_view();
+  }
+  update_role();
+  core_.schedule_update();
+}
+
+void Replica::update_role() {
+  if (session_ && session_->get_error()) {
+    const std::string& message = session_->get_error()->message;
+    if (message != last_session_error_) {
+      log_warning("shard {}: ending the session with the primary: {}", core_.shard, message);
+    }
+    last_session_error_ = message;
+    end_session();
+  }
+  if (!core_.view) {
+    return;
+  }
+  const ShardEntry& entry = core_.get_entry();
+  const bool is_named = entry.primary == core_.get_self() &&
+                        entry.primary_incarnation == core_.member.get_incarnation();
+  if (is_named && !primary_ && !core_.is_truncating) {
+    // The monitors name only a proven target, unless they checked its position or were overridden.
+    core_.proof.mark_proven();
+    primary_ = std::make_unique<Primary>(core_, repairer_, fail_back_, create_service_);
+  }
+  if (is_named || !core_.is_self_in_sync() || (session_ && session_->is_streaming())) {
+    recovery_.reset();
+  } else if (!recovery_ || recovery_->get_revision() != entry.revision) {
+    recovery_ = std::make_unique<Recovery>(core_, had_session_);
+  }
+}
+
+void Replica::end_session() {
+  if (session_) {
+    had_session_ = had_session_ || session_->is_streaming();
+    session_.reset();
+    core_.schedule_update();
+  }
+}
+
+void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
+  if (session_ && session_->get_connection_id() == id) {
+    if (std::holds_alternative<AppendRecord>(request)) {
+      has_primary_contact_ = true;
+    } else {
+      last_primary_contact_ = core_.get_time();
+    }
+    session_->on_request(request);
+    return;
+  }
+  Status status;
+  if (auto* hello = std::get_if<Hello>(&request)) {
+    status = on_hello(id, hello->sender);
+  } else if (auto* probe = std::get_if<Probe>(&request)) {
+    status = on_probe(id, probe->sender);
+  } else if (const auto* fetch = std::get_if<FetchBlocks>(&request)) {
+    send_blocks(id, fetch->blocks);
+  } else {
+    server_.close_connection(id);
+  }
+  if (!status) {
+    server_.send_reply(id, forward_error(status));
+  }
+}
+
+Status Replica::adopt_sender_view(Sender& sender) {
+  if (Status status = validate_sender(sender, core_.context.cluster.cluster_id, core_.shard);
+      !status) {
+    return status;
+  }
+  adopt_view(std::make_shared<const View>(std::move(sender.view)));
+  if (!core_.view) {
+    return make_error(ErrorCode::stale, "the view is older than shard epoch {}", min_epoch_);
+  }
+  return {};
+}
+
+Status Replica::on_hello(PeerConnectionId id, Sender& sender) {
+  const ShardEpoch epoch = to_integer(core_.shard) < sender.view.shards.size()
+                               ? sender.view.get_shard(core_.shard).epoch
+                               : ShardEpoch{};
+  if (Status status = adopt_sender_view(sender); !status) {
+    return status;
+  }
+  const ShardEntry& entry = core_.get_entry();
+  if (epoch != entry.epoch || sender.target != entry.primary || sender.target == core_.get_self() ||
+      sender.incarnation != entry.primary_incarnation) {
+    increment_counter<"replication.stale_primary_rejected">();
+    return make_error(ErrorCode::stale,
+                      "target {} of shard epoch {} is not the primary of epoch {}", sender.target,
+                      epoch, entry.epoch);
+  }
+  if (core_.is_truncating) {
+    return make_error(ErrorCode::busy, "the log is being truncated");
+  }
+  end_session();
+  last_primary_contact_ = core_.get_time();
+  session_ = std::make_unique<BackupSession>(core_, server_, id);
+  return {};
+}
+
+Status Replica::on_probe(PeerConnectionId id, Sender& sender) {
+  if (Status status = adopt_sender_view(sender); !status) {
+    return status;
+  }
+  // The primary has restarted; after a power loss its old connection stays open.
+  const ShardEntry& entry = core_.get_entry();
+  if (sender.target == entry.primary && sender.incarnation != entry.primary_incarnation) {
+    end_session();
+  }
+  server_.send_reply(id, core_.make_status());
+  return {};
+}
+
+void Replica::send_blocks(PeerConnectionId id, const BlockSet& blocks) {
+  core_.store.read(blocks, [this, id](const StoreReadResult& result) {
+    const ByteView data = result.blocks.data;
+    server_.send_reply(id, FetchedBlocks{result.blocks.mapped, {data.begin(), data.end()}});
+  });
+}
+
+void Replica::on_tick() {
+  tick_timer_->start(core_.timeouts.get_tick_interval());
+  core_.timeouts.record_tick(core_.store.get_write_stall());
+  if (std::exchange(has_primary_contact_, false)) {
+    last_primary_contact_ = core_.get_time();
+  }
+  if (primary_) {
+    primary_->on_tick();
+  }
+  update_state();
+}
+
+void Replica::update_state() {
+  update_role();
+  if (primary_) {
+    primary_->update_state();
+  }
+  publish_report();
+  if (on_stopped_ && (!primary_ || primary_->is_ready_to_stop())) {
+    core_.store.wait_until_durable(std::exchange(on_stopped_, nullptr));
+  }
+}
+
+void Replica::fill_backup_report(ShardReport& report) {
+  const TargetId primary = core_.get_entry().primary;
+  if (!core_.is_self_in_sync()) {
+    report.role = session_ ? ReplicaRole::resyncing : ReplicaRole::waiting;
+    if (session_) {
+      report.resync_remaining_bytes = session_->get_resync_remaining_bytes();
+    } else {
+      report.waiting_reason =
+          fmt::format("not in sync, so it is never promoted; waiting to catch up from {}{}{}",
+                      core_.get_target_name(primary),
+                      last_session_error_.empty() ? "" : "; last error: ", last_session_error_);
+    }
+  } else if (recovery_) {
+    recovery_->decide(last_primary_contact_, report);
+  } else if (session_) {
+    report.role = ReplicaRole::backup;
+    last_session_error_.clear();
+    if (session_->is_primary_stalled() ||
+        (!has_primary_contact_ && core_.timeouts.is_peer_silent(last_primary_contact_))) {
+      report.change = core_.make_exclusion(primary, ExclusionReason::peer_silent);
+    }
+  } else {
+    report.waiting_reason = "truncating the log";
+  }
+}
+
+void Replica::publish_report() {
+  const ShardState& state = core_.store.get_appended_state();
+  ShardReport report{.shard = core_.shard,
+                     .revision = core_.view ? core_.get_entry().revision : 0,
+                     .last_position = get_position_at(
+                         state, std::min(core_.store.get_durable_lsn(), state.position.lsn)),
+                     .committed_position = core_.store.get_committed_state().position,
+                     .disk_stall = core_.store.get_write_stall(),
+                     .live_bytes = core_.store.get_live_block_count() * block_size,
+                     .resync_copied_bytes = core_.resync_copied_bytes};
+  if (primary_) {
+    primary_->fill_report(report);
+  } else if (core_.view) {
+    fill_backup_report(report);
+  } else {
+    report.waiting_reason =
+        fmt::format("waiting for a view of shard epoch {} or later from the monitors", min_epoch_);
+  }
+  // When all targets stop together, they all stay in sync.
+  if (core_.is_stopping && report.change && report.change->kind != ShardChangeKind::hand_over) {
+    report.change.reset();
+  }
+  core_.statistics.report = report;
+  core_.member.set_shard_report(std::move(report));
+}
+
+void Replica::shut_down(Callback<> done) {
+  core_.is_stopping = true;
+  on_stopped_ = std::move(done);
+  if (session_) {
+    session_->on_durable();  // Tells the primary not to hand over.
+  }
+  core_.schedule_update();
+}
+
+void Replica::compare_replicas(Callback<std::optional<ReplicaComparison>> done) {
+  if (primary_ && core_.statistics.report.role == ReplicaRole::primary) {
+    primary_->compare_replicas(std::move(done));
+  } else {
+    done(std::nullopt);
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,74 @@
+// One target's replica of one shard. It follows the view through three roles:
+//
+//   Primary        the view names this process
+//   BackupSession  the primary of the view's epoch is connected, to stream records or to resync
+//   Recovery       in sync with no such session: after a restart, or after the primary failed
+//
+// Used on the loop of the shard's group only.
+#pragma once
+
+#include "replication/backup_session.h"
+#include "replication/primary.h"
+#include "replication/recovery.h"
+#include "replication/scrubber.h"
+
+namespace fencevol {
+
+class Replica {
+ public:
+  // The arguments that are references outlive the replica.
+  Replica(const NodeContext& context, ShardId shard, ShardStore& store, PositionMarker marker,
+          TargetMember& member, FailBackGate& fail_back_gate, ShardServiceFactory create_service);
+
+  // Starts to accept the connections of peers.
+  Status start_listening();
+  // Ignores a view that is not newer than the adopted one.
+  void adopt_view(ViewPointer view);
+  // Drains the shard and hands it over if a peer can take it. `done` may be delayed indefinitely by
+  // a stalled disk or by unreachable monitors; stopping without it is as safe as a crash.
+  void shut_down(Callback<> done);
+
+  // Passes nothing to `done` unless this target serves the shard.
+  void compare_replicas(Callback<std::optional<ReplicaComparison>> done);
+  void scrub_now(Callback<ScrubReport> done) {
+    tasks_.spawn(scrubber_.scrub_now(), std::move(done));
+  }
+  const ReplicaStatistics& get_statistics() const { return core_.statistics; }
+
+ private:
+  void on_request(PeerConnectionId id, PeerRequest& request);
+  Status on_hello(PeerConnectionId id, Sender& sender);
+  Status on_probe(PeerConnectionId id, Sender& sender);
+  Status adopt_sender_view(Sender& sender);
+  void send_blocks(PeerConnectionId id, const BlockSet& blocks);
+  void end_session();
+
+  void on_tick();
+  void update_state();
+  void update_role();
+  void fill_backup_report(ShardReport& report);
+  void publish_report();
+
+  ReplicaCore core_;
+  ShardServiceFactory create_service_;
+  BlockRepairer repairer_;
+  Scrubber scrubber_;
+  FailBackSchedule fail_back_;
+  PeerServer server_;
+  std::unique_ptr<Timer> tick_timer_;
+
+  // Views of earlier epochs were obsolete before this process started.
+  ShardEpoch min_epoch_;
+  TimePoint last_primary_contact_;
+  bool has_primary_contact_ = false;  // Since the last tick; spares the data path a clock read.
+  bool had_session_ = false;
+  std::string last_session_error_;
+  Callback<> on_stopped_;
+
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<BackupSession> session_;
+  std::unique_ptr<Recovery> recovery_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,62 @@
+// All replicas of one target: opens the store, and runs each shard's replica on its group's loop.
+#pragma once
+
+#include <functional>
+
+#include "replication/replica.h"
+#include "store/store.h"
+
+namespace fencevol {
+
+// Called on the loop of the shard's group, which is context.loop.
+using ShardServiceConstructor = std::function<std::unique_ptr<ShardService>(
+    const NodeContext& context, ShardId shard, PrimaryLog& log, const Lease& lease,
+    ViewPointer view)>;
+
+// Writes the empty store of a target of a new cluster (I3).
+Task<Status> format_replicas(NodeContext context);
+
+// Used on context.loop, and destroyed after all loops have stopped. A failure to start ends the
+// process.
+class ReplicaSet {
+ public:
+  ReplicaSet(const NodeContext& context, ShardServiceConstructor create_service);
+
+  // Hands the shards over or drains them. Calls `done` after a bounded time in any case.
+  void shut_down(Callback<> done);
+
+  // These fail with ErrorCode::unavailable until the store is open.
+  Task<Result<std::vector<ReplicaComparison>>> compare_replicas();
+  Task<Result<std::vector<ScrubReport>>> scrub_replicas();
+  Task<Result<std::vector<ReplicaStatistics>>> collect_statistics();
+  // Empty until the store is open.
+  std::optional<StoreStatistics> get_store_statistics() const;
+
+ private:
+  Task<Status> start_replicas();
+  Task<Status> open_existing_store();
+  Task<Status> replace_store(Error cause);
+  Status start_replica(ShardId shard, EventLoop& loop);
+  Status adopt_view(ShardId shard, ViewPointer view);
+  EventLoop& get_loop(ShardId shard) const;
+
+  // Runs `operation(replica, done)` for every shard on that shard's loop.
+  template <class Value, class Operation>
+  Task<Result<std::vector<Value>>> call_replicas(Operation operation);
+
+  NodeContext context_;
+  ShardServiceConstructor create_service_;
+  std::unique_ptr<TargetMember> member_;
+  ViewPointer first_view_;
+  Condition start_condition_;
+  StoreParameters parameters_;
+  std::vector<EventLoop*> group_loops_;
+  std::unique_ptr<Store> store_;
+  FailBackGate fail_back_gate_;
+  std::vector<std::unique_ptr<Replica>> replicas_;  // Each element belongs to its shard's loop.
+  Callback<> on_stopped_;
+  std::unique_ptr<Timer> stop_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

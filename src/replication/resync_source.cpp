@@ -1,0 +1,187 @@
+#include "replication/resync_source.h"
+
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// Copied data shares the joiner's log writes and the source's disk with the foreground, so these
+// three limits bound the latency that a resync adds.
+constexpr uint64_t copy_window = 512 * kibibyte;
+constexpr uint32_t max_read_block_count = 64;
+constexpr size_t max_pending_read_count = 16;
+
+constexpr uint64_t max_backlog = 64 * mebibyte;
+constexpr uint64_t message_overhead = 128;
+constexpr int max_steps_per_iteration = 256;
+// Unlike a zero delay, it lets the loop poll for I/O.
+constexpr Duration yield_delay = 1us;
+
+// Removes the lowest blocks, at most `block_count`, from `mask` and returns them.
+BlockMask take_blocks(BlockMask& mask, uint32_t block_count) {
+  BlockMask taken;
+  mask.for_each_block([&](uint32_t offset) {
+    if (block_count != 0) {
+      --block_count;
+      taken.set(offset);
+    }
+  });
+  mask -= taken;
+  return taken;
+}
+
+Bytes select_blocks(const BlockData& contents, const BlockMask& selection) {
+  Bytes selected;
+  ByteView data = contents.data;
+  contents.mapped.for_each_block([&](uint32_t offset) {
+    if (selection.test(offset)) {
+      selected.insert(selected.end(), data.begin(), data.begin() + block_size);
+    }
+    data = data.subspan(block_size);
+  });
+  return selected;
+}
+
+}  // namespace
+
+ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, Lsn base_lsn,
+                           Callback<const PeerRequest&> send_request)
+    : core_(core),
+      repairer_(repairer),
+      base_lsn_(base_lsn),
+      send_request_(std::move(send_request)),
+      copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
+  copy_timer_->start({});
+}
+
+bool ResyncSource::is_complete() const {
+  return !next_scan_start_ && scanned_extents_.empty() && unread_blocks_.mask.is_empty() &&
+         reads_.empty();
+}
+
+bool ResyncSource::has_lost_base() const {
+  return base_lsn_ != 0 && base_lsn_ < core_.store.get_oldest_tracked_lsn();
+}
+
+bool ResyncSource::is_backlog_full() const {
+  return sent_.forwarded_bytes > durable_.forwarded_bytes + max_backlog;
+}
+
+uint64_t ResyncSource::get_remaining_bytes() const {
+  const uint64_t live_bytes = core_.store.get_live_block_count() * block_size;
+  return is_complete() ? 0 : live_bytes - std::min(live_bytes, sent_.copied_bytes);
+}
+
+void ResyncSource::on_progress(CopyProgress durable) {
+  durable_ = durable;
+  copy_timer_->start_unless_pending({});
+}
+
+bool ResyncSource::is_window_open() const {
+  return reads_.size() < max_pending_read_count &&
+         sent_.copied_bytes + reading_bytes_ < durable_.copied_bytes + copy_window;
+}
+
+void ResyncSource::continue_copy() {
+  for (int step = 0; step < max_steps_per_iteration; ++step) {
+    if (!is_window_open()) {
+      return;
+    }
+    if (!unread_blocks_.mask.is_empty()) {
+      start_read({unread_blocks_.extent, take_blocks(unread_blocks_.mask, max_read_block_count)});
+    } else if (!scanned_extents_.empty()) {
+      const ExtentIndex extent = scanned_extents_.front();
+      scanned_extents_.pop_front();
+      const BlockMask changed = core_.store.get_changed_blocks(extent, base_lsn_);
+      unread_blocks_ = {extent, changed & core_.store.get_mapped_blocks(extent)};
+      if (base_lsn_ != 0 && changed != unread_blocks_.mask) {
+        send_blocks({.blocks = {extent, changed - unread_blocks_.mask},
+                     .source_lsn = core_.store.get_committed_state().position.lsn},
+                    sent_.copied_bytes);
+      }
+    } else if (next_scan_start_) {
+      const ChangedExtents part = core_.store.scan_changed_extents(base_lsn_, *next_scan_start_);
+      scanned_extents_.assign(part.extents.begin(), part.extents.end());
+      next_scan_start_ = part.next;
+      break;
+    } else {
+      core_.schedule_update();
+      return;
+    }
+  }
+  copy_timer_->start(yield_delay);
+}
+
+void ResyncSource::start_read(const BlockSet& blocks) {
+  const uint64_t size = uint64_t{blocks.mask.count_blocks()} * block_size;
+  reading_bytes_ += size;
+  const auto read = reads_.insert(reads_.end(), {blocks, size});
+  repairer_.read_blocks(
+      blocks, [this, read, lifetime = lifetime_.get_observer()](const StoreReadResult& result) {
+        if (!lifetime.expired()) {
+          finish_read(read, result);
+        }
+      });
+}
+
+void ResyncSource::finish_read(std::list<PendingRead>::iterator read,
+                               const StoreReadResult& result) {
+  const BlockSet blocks = read->blocks;
+  reading_bytes_ -= read->size;
+  reads_.erase(read);
+  copy_timer_->start_unless_pending({});
+
+  BlockData contents = result.blocks;
+  Bytes selected;
+  if (!blocks.mask.contains(contents.mapped)) {
+    increment_counter<"replication.resync_read_superseded">();
+    selected = select_blocks(contents, blocks.mask);
+    contents = {contents.mapped & blocks.mask, selected};
+  }
+  if (!blocks.mask.is_empty()) {
+    send_blocks({.blocks = blocks,
+                 .contents = contents,
+                 .lost = result.corrupt & blocks.mask,
+                 .source_lsn = core_.store.get_committed_state().position.lsn},
+                sent_.copied_bytes);
+  }
+}
+
+void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
+  const Lsn lsn = header.position.lsn;
+  if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
+    for (const BlockIndex block : write->blocks) {
+      const BlockSet blocks = BlockSet::make_single(block);
+      forward_blocks(blocks, {blocks.mask, data.first(block_size)}, lsn);
+      data = data.subspan(block_size);
+    }
+  } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
+    forward_blocks(zero->blocks, {}, lsn);
+  }
+}
+
+void ResyncSource::forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn) {
+  if (next_scan_start_ && blocks.extent >= *next_scan_start_) {
+    return;
+  }
+  increment_counter<"replication.resync_forwarded">();
+  for (PendingRead& read : reads_) {
+    if (read.blocks.extent == blocks.extent) {
+      read.blocks.mask -= blocks.mask;
+    }
+  }
+  send_blocks({.blocks = blocks, .contents = contents, .source_lsn = lsn}, sent_.forwarded_bytes);
+}
+
+void ResyncSource::count_streamed_record(ByteView data) {
+  sent_.forwarded_bytes += data.size() + message_overhead;
+}
+
+void ResyncSource::send_blocks(CopyBlocks message, uint64_t& byte_count) {
+  byte_count += message.contents.data.size() + message_overhead;
+  core_.statistics.resync_sent_bytes += message.contents.data.size();
+  message.progress = sent_;
+  send_request_(message);
+}
+
+}  // namespace fencevol

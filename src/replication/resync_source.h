@@ -1,0 +1,65 @@
+// The copy phase of a resync, on the primary (I15).
+//
+// A cursor passes once over the extents that changed after the base. Records that commit meanwhile
+// are forwarded if the cursor has passed their extent, so the copy ends under any load. Only
+// committed data is sent, so the next resync from the same base covers an interrupted one.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "replication/block_repairer.h"
+
+namespace fencevol {
+
+class ResyncSource {
+ public:
+  ResyncSource(ReplicaCore& core, BlockRepairer& repairer, Lsn base_lsn,
+               Callback<const PeerRequest&> send_request);
+
+  // Call in log order, once the store has committed the record.
+  void forward_record(const RecordHeader& header, ByteView data);
+  // Counts a record that is sent after the copy toward the backlog.
+  void count_streamed_record(ByteView data);
+  void on_progress(CopyProgress durable);
+
+  // Everything that is committed has been sent.
+  bool is_complete() const;
+  // The store has forgotten discards after the base, so the copy may be incomplete.
+  bool has_lost_base() const;
+  // The joiner is so far behind the foreground that commits must wait for it.
+  bool is_backlog_full() const;
+  uint64_t get_sent_bytes() const { return sent_.copied_bytes + sent_.forwarded_bytes; }
+  // An estimate that counts every live block as changed.
+  uint64_t get_remaining_bytes() const;
+
+ private:
+  // A record that commits during the read is forwarded first, so its blocks leave the mask.
+  struct PendingRead {
+    BlockSet blocks;
+    uint64_t size = 0;
+  };
+
+  void continue_copy();
+  bool is_window_open() const;
+  void start_read(const BlockSet& blocks);
+  void finish_read(std::list<PendingRead>::iterator read, const StoreReadResult& result);
+  void forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn);
+  void send_blocks(CopyBlocks message, uint64_t& byte_count);
+
+  ReplicaCore& core_;
+  BlockRepairer& repairer_;
+  const Lsn base_lsn_;
+  Callback<const PeerRequest&> send_request_;
+  std::optional<ExtentIndex> next_scan_start_ = 0;
+  std::deque<ExtentIndex> scanned_extents_;
+  BlockSet unread_blocks_;  // Of the extent that was last taken from scanned_extents_.
+  std::list<PendingRead> reads_;
+  uint64_t reading_bytes_ = 0;
+  CopyProgress sent_;
+  CopyProgress durable_;
+  std::unique_ptr<Timer> copy_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace fencevol

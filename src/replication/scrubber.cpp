@@ -1,0 +1,78 @@
+#include "replication/scrubber.h"
+
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// The pause after each extent of a background pass: at most 100 reads or 9 MiB per second.
+constexpr Duration pause_per_extent = 10ms;
+constexpr Duration pause_per_block = 400us;
+constexpr size_t immediate_concurrency = 16;
+
+}  // namespace
+
+Scrubber::Scrubber(ReplicaCore& core, BlockRepairer& repairer) : core_(core), repairer_(repairer) {
+  tasks_.spawn(run_background_passes());
+}
+
+Task<ScrubReport> Scrubber::scrub_now() {
+  return run_pass(Pace::immediate);
+}
+
+Task<> Scrubber::run_background_passes() {
+  while (true) {
+    co_await sleep_for(core_.context.loop, core_.context.node.settings.target.scrub_interval);
+    if ((co_await run_pass(Pace::background)).is_complete) {
+      increment_counter<"replication.background_scrub_completed">();
+    }
+  }
+}
+
+Task<ScrubReport> Scrubber::run_pass(Pace pace) {
+  ScrubReport report{.shard = core_.shard};
+  for (std::optional<ExtentIndex> start = 0; start;) {
+    if (!core_.is_self_in_sync()) {
+      co_return report;
+    }
+    const ChangedExtents part = core_.store.scan_changed_extents(0, *start);
+    std::vector<Task<Status>> tasks;
+    tasks.reserve(part.extents.size());
+    for (const ExtentIndex extent : part.extents) {
+      tasks.push_back(scrub_extent(extent, pace, report));
+    }
+    const size_t concurrency = pace == Pace::immediate ? immediate_concurrency : 1;
+    if (!co_await run_concurrently(std::move(tasks), concurrency)) {
+      co_return report;
+    }
+    start = part.next;
+    co_await sleep_for(core_.context.loop, 1us);
+  }
+  report.is_complete = true;
+  co_return report;
+}
+
+Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& report) {
+  if (!core_.is_self_in_sync()) {
+    co_return make_error(ErrorCode::unavailable, "shard {} is not in sync", core_.shard);
+  }
+  const BlockMask mapped = core_.store.get_mapped_blocks(extent);
+  if (mapped.is_empty()) {
+    co_return {};
+  }
+  const BlockMask corrupt = co_await repairer_.find_corrupt_blocks({extent, mapped});
+  report.verified_block_count += mapped.count_blocks();
+  if (!corrupt.is_empty()) {
+    increment_counter<"replication.scrub_found_corruption">();
+    const BlockMask unrepaired = co_await repairer_.repair_blocks({extent, corrupt});
+    report.repaired_block_count += (corrupt - unrepaired).count_blocks();
+    report.unrepaired_block_count += unrepaired.count_blocks();
+  }
+  if (pace == Pace::background) {
+    co_await sleep_for(core_.context.loop,
+                       pause_per_extent + pause_per_block * mapped.count_blocks());
+  }
+  co_return {};
+}
+
+}  // namespace fencevol
