@@ -277,6 +277,7 @@ TEST(StoreRestartTest, RestartsDoNotExhaustTheStore) {
   ASSERT_TRUE(harness.format());
   for (Version version = 1; version <= 2 * min_store_size / block_size; ++version) {
     ASSERT_TRUE(harness.open()) << "restart=" << version;
+    harness.get_shard(1).commit(version - 1);
     harness.commit_record(1, WriteBlocks{{1}}, {&version, 1});
   }
 }
