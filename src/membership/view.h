@@ -5,9 +5,13 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/time.h"
 #include "protocol/record.h"
 
 namespace fencevol {
+
+inline constexpr uint32_t max_host_count = 4096;  // The metadata layout has room for this many.
+inline constexpr size_t max_name_size = 200;      // Of a node's name, and of its address.
 
 enum class HostState : uint8_t { active, fencing, fenced, stopped };
 
@@ -19,6 +23,7 @@ struct HostEntry {
   // the incremented value.
   HostEpoch epoch{};
   Incarnation incarnation{};  // The process that is, or last was, active.
+  bool operator==(const HostEntry&) const = default;
 };
 
 struct TargetEntry {
@@ -28,7 +33,7 @@ struct TargetEntry {
 
 struct ShardEntry {
   ShardEpoch epoch{};     // Incremented by every change or restart of the primary (I14).
-  uint64_t revision = 0;  // Incremented by every granted ShardChange.
+  uint64_t revision = 0;  // Incremented by every change except of committed_floor.
   TargetId primary{};
   // The only process that may serve in `epoch`; zero while there is none.
   Incarnation primary_incarnation{};
@@ -54,6 +59,9 @@ struct View {
   std::vector<HostEntry> hosts;
   std::vector<TargetEntry> targets;
   std::vector<ShardEntry> shards;  // The metadata shard, then the data shards.
+  // No monitor grants a longer lease. It never decreases, so it also bounds the leases that a
+  // monitor granted before it restarted with another configuration (I2).
+  Duration max_lease_timeout{};
 };
 
 struct HostIdentity {

@@ -68,6 +68,9 @@ struct ClusterStatus {
   std::vector<std::string> warnings;
 };
 
+// The leader answers ErrorCode::timeout if a requested change takes longer. The change continues.
+inline constexpr Duration monitor_request_timeout = 1s;
+
 // Response: ClusterStatus.
 struct GetClusterStatus {};
 

@@ -16,7 +16,6 @@ namespace fencevol {
 // A byte offset in the stream.
 using JournalPosition = uint64_t;
 
-inline constexpr uint32_t max_host_count = 4096;
 inline constexpr uint32_t max_ring_block_count = 2 * blocks_per_extent;
 inline constexpr BlockIndex journal_region_begin = BlockIndex{1} << 24;
 inline constexpr BlockIndex journal_region_end =

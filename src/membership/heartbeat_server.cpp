@@ -1,0 +1,143 @@
+#include "membership/heartbeat_server.h"
+
+#include "base/counters.h"
+#include "protocol/channels.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration session_idle_timeout = 20s;
+// Nothing is added to a longer output queue. Every message is repeated when it is needed.
+constexpr size_t max_queued_bytes = 64 * kibibyte;
+
+}  // namespace
+
+Status HeartbeatServer::listen() {
+  return context_.loop
+      .listen({context_.node.address, heartbeat_channel},
+              [this](std::unique_ptr<Stream> stream) { accept_stream(std::move(stream)); })
+      .map([this](auto listener) { listener_ = std::move(listener); });
+}
+
+void HeartbeatServer::accept_stream(std::unique_ptr<Stream> stream) {
+  if (sessions_.size() >= MemberRegistry::max_record_count) {
+    return;
+  }
+  const uint64_t id = next_session_id_++;
+  sessions_[id] = {
+      std::make_unique<Connection<MemberMessage, MonitorMessage>>(
+          std::move(stream), [this, id](MemberMessage& message) { handle_message(id, message); },
+          [this, id](const Error&) { close_session(id, true); }),
+      context_.loop.get_time()};
+}
+
+void HeartbeatServer::handle_message(uint64_t session_id, MemberMessage& message) {
+  Session& session = sessions_.at(session_id);
+  if (View* view = std::get_if<View>(&message)) {
+    if (view->cluster_id == identity_.cluster_id && view->hosts.size() <= max_host_count) {
+      observer_.on_offered_view(std::move(*view));
+    }
+    return;
+  }
+  const Heartbeat& heartbeat = std::get<Heartbeat>(message);
+  const bool is_congested = session.connection->get_stream().get_queued_bytes() > max_queued_bytes;
+  if (const Status status = register_heartbeat(session, heartbeat); !status) {
+    increment_counter<"membership.heartbeat_rejected">();
+    if (!is_congested) {
+      session.connection->send(HeartbeatRejection{status.error().message});
+    }
+    return;
+  }
+  const HeartbeatAcknowledgement acknowledgement = observer_.on_heartbeat(heartbeat);
+  if (!is_congested) {
+    session.connection->send(acknowledgement);
+  }
+  session.view_version = std::max(session.view_version, heartbeat.view_version);
+  send_view_update(session);
+}
+
+Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) const {
+  if (heartbeat.incarnation == Incarnation{} || heartbeat.sequence == 0) {
+    return make_error(ErrorCode::invalid_argument, "heartbeat has incarnation {} and sequence {}",
+                      heartbeat.incarnation, heartbeat.sequence);
+  }
+  if (const HostHeartbeat* host = heartbeat.find_host()) {
+    if (host->name.empty() || host->name.size() > max_name_size ||
+        host->address.size() > max_name_size) {
+      return make_error(ErrorCode::invalid_argument,
+                        "host name has {} bytes and address has {}; expected 1 to {}",
+                        host->name.size(), host->address.size(), max_name_size);
+    }
+  } else if (to_integer(heartbeat.find_target()->target) >= context_.cluster.targets.size()) {
+    return make_error(ErrorCode::invalid_argument, "target index is {}; the cluster has {} targets",
+                      heartbeat.find_target()->target, context_.cluster.targets.size());
+  }
+  return {};
+}
+
+Status HeartbeatServer::register_heartbeat(Session& session, const Heartbeat& heartbeat) {
+  if (const MonitorIdentity& expected = heartbeat.receiver; expected != identity_) {
+    return make_error(ErrorCode::invalid_argument,
+                      "this is monitor {} of {} in cluster {:x}; the sender's configuration "
+                      "expects monitor {} of {} in cluster {:x}",
+                      identity_.monitor, identity_.monitor_count, to_integer(identity_.cluster_id),
+                      expected.monitor, expected.monitor_count, to_integer(expected.cluster_id));
+  }
+  if (Status status = validate_heartbeat(heartbeat); !status) {
+    return status;
+  }
+  const bool is_first = session.incarnation == Incarnation{};
+  if (!is_first && session.incarnation != heartbeat.incarnation) {
+    return make_error(ErrorCode::protocol_violation, "incarnation changed from {} to {}",
+                      session.incarnation, heartbeat.incarnation);
+  }
+  session.receive_time = context_.loop.get_time();
+  if (!registry_.record_heartbeat(heartbeat, true, session.receive_time)) {
+    return make_error(ErrorCode::busy, "the monitor tracks the maximum of {} processes",
+                      MemberRegistry::max_record_count);
+  }
+  if (is_first) {
+    session.incarnation = heartbeat.incarnation;
+    registry_.add_connection(session.incarnation);
+  }
+  return {};
+}
+
+void HeartbeatServer::publish_view(ViewPointer view) {
+  history_.add_view(std::move(view));
+  for (auto& [id, session] : sessions_) {
+    send_view_update(session);
+  }
+}
+
+void HeartbeatServer::send_view_update(Session& session) {
+  const ViewPointer& view = history_.get_view();
+  if (view && view->version > session.view_version && session.incarnation != Incarnation{} &&
+      session.connection->get_stream().get_queued_bytes() <= max_queued_bytes) {
+    session.connection->send(history_.make_update(session.view_version));
+    session.view_version = view->version;
+  }
+}
+
+void HeartbeatServer::close_session(uint64_t session_id, bool is_closed_by_member) {
+  const Incarnation incarnation = sessions_.at(session_id).incarnation;
+  sessions_.erase(session_id);
+  if (incarnation != Incarnation{}) {
+    registry_.remove_connection(incarnation, is_closed_by_member);
+    if (registry_.find_record(incarnation)->heartbeat.find_target() != nullptr) {
+      observer_.on_target_disconnect();
+    }
+  }
+}
+
+void HeartbeatServer::close_idle_sessions() {
+  const TimePoint now = context_.loop.get_time();
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto& [id, session] = *next++;
+    if (now - session.receive_time > session_idle_timeout) {
+      close_session(id, false);
+    }
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,245 @@
+// The policy's rules for hosts: join, leave, `fencing` and `fenced`.
+#include <algorithm>
+#include <map>
+#include <string_view>
+
+#include "base/counters.h"
+#include "membership/policy_round.h"
+
+namespace fencevol {
+namespace {
+
+class HostRules {
+ public:
+  explicit HostRules(PolicyRound& round)
+      : round_(round),
+        view_(round.view),
+        evidence_(round.evidence),
+        settings_(round.settings),
+        mentions_(view_.hosts.size()) {}
+
+  void apply() {
+    update_outage_timers();
+    collect_mentions();
+    for (size_t index = 0; index < view_.hosts.size(); ++index) {
+      if (view_.hosts[index].state == HostState::active) {
+        longest_lease_ = std::max(longest_lease_, evidence_.hosts[index].get_lease_held_duration());
+      }
+    }
+    for (const Heartbeat* joiner : evidence_.joiners) {
+      joiners_.emplace(joiner->find_host()->name, joiner);
+    }
+    for (uint32_t index = 0; index < view_.hosts.size(); ++index) {
+      apply_to_host(index);
+    }
+    add_new_hosts();
+  }
+
+ private:
+  // What the serving primaries say about one host.
+  struct Mentions {
+    size_t fenced_shard_count = 0;
+    std::optional<ShardId> awaiting_shard;
+    std::optional<ShardId> unresponsive_shard;
+  };
+
+  // A shard that waits for a host's reclaim has the role `primary`, so that is no outage.
+  bool is_shard_healthy(ShardId shard) const {
+    return is_shard_serving(view_, evidence_, shard) &&
+           find_serving_report(view_, evidence_, shard)->commit_stall < get_short_outage() &&
+           !is_unreachable_for_most_hosts(round_, shard);
+  }
+
+  Duration get_short_outage() const { return settings_.fence_timeout / 4; }
+
+  // An ordinary failover is shorter than fence_timeout. It excuses a host that made no progress,
+  // but not one that is silent: the new primary waits for that host's reclaim.
+  void update_outage_timers() {
+    for (uint32_t index = 0; index < view_.shards.size(); ++index) {
+      is_service_up_ = is_service_up_ && is_shard_healthy(ShardId{index});
+    }
+    const Duration outage = round_.timers.outage.update(!is_service_up_, evidence_.now);
+    if (outage >= get_short_outage()) {
+      round_.timers.short_outage_time = evidence_.now;
+    }
+    if (outage >= settings_.fence_timeout) {
+      round_.timers.long_outage_time = evidence_.now;
+    }
+  }
+
+  void collect_mentions() {
+    for (uint32_t index = 0; index < view_.shards.size(); ++index) {
+      const ShardId shard{index};
+      const ShardReport* report = find_serving_report(view_, evidence_, shard);
+      if (report == nullptr) {
+        continue;
+      }
+      visit_hosts(report->fencing.fenced_hosts, [index](Mentions& mentions) {
+        // Counts the leading shards only, so a repeated element cannot stand in for another shard.
+        mentions.fenced_shard_count += mentions.fenced_shard_count == index ? 1 : 0;
+      });
+      visit_hosts(report->fencing.awaited_hosts,
+                  [shard](Mentions& mentions) { mentions.awaiting_shard = shard; });
+      visit_hosts(report->fencing.unresponsive_hosts,
+                  [shard](Mentions& mentions) { mentions.unresponsive_shard = shard; });
+    }
+  }
+
+  template <class Visitor>
+  void visit_hosts(const std::vector<HostIdentity>& identities, Visitor visit) {
+    for (const HostIdentity& identity : identities) {
+      const HostEntry* entry = view_.find_host(identity.host);
+      if (entry != nullptr && entry->epoch == identity.epoch) {
+        visit(mentions_[to_integer(identity.host)]);
+      }
+    }
+  }
+
+  void apply_to_host(uint32_t index) {
+    const HostEntry& entry = view_.hosts[index];
+    const Heartbeat* successor = take_successor(entry);
+    switch (entry.state) {
+      case HostState::active:
+        if (is_leave_requested(index)) {
+          end_epoch(index, HostState::stopped, "stopped", "clean leave");
+        } else if (std::optional<std::string> reason = find_fence_reason(index, successor)) {
+          round_.draft.edit_view().hosts[index].state = HostState::fencing;
+          round_.draft.add_event("fencing", entry.name,
+                                 fmt::format("epoch {}: {}", entry.epoch, *reason));
+        }
+        break;
+      case HostState::fencing:
+        finish_fencing(index);
+        break;
+      case HostState::fenced:
+      case HostState::stopped:
+        if (successor != nullptr) {
+          start_epoch(round_.draft.edit_view().hosts[index], *successor);
+        }
+        break;
+    }
+  }
+
+  // Removes the joiners with the entry's name, and returns the one for its next epoch, if any.
+  const Heartbeat* take_successor(const HostEntry& entry) {
+    const auto [begin, end] = joiners_.equal_range(entry.name);
+    const Heartbeat* successor = nullptr;
+    for (auto joiner = begin; joiner != end; ++joiner) {
+      const Heartbeat& heartbeat = *joiner->second;
+      // The entry's own process rejoins only once it knows that its previous epoch has ended.
+      if (heartbeat.incarnation != entry.incarnation ||
+          (entry.state != HostState::active &&
+           get_next(heartbeat.find_host()->ended_epoch) == entry.epoch)) {
+        successor = &heartbeat;
+      }
+    }
+    joiners_.erase(begin, end);
+    return successor;
+  }
+
+  bool is_leave_requested(uint32_t index) const {
+    const HostHeartbeat* heartbeat = evidence_.hosts[index].find_heartbeat();
+    return heartbeat != nullptr && heartbeat->is_leaving &&
+           heartbeat->identity == HostIdentity{HostId{index}, view_.hosts[index].epoch};
+  }
+
+  std::optional<std::string> find_fence_reason(uint32_t index, const Heartbeat* successor) const {
+    const HostEvidence& host = evidence_.hosts[index];
+    if (host.is_fence_requested) {
+      increment_counter<"membership.fence_requested">();
+      return "requested by the operator";
+    }
+    // A process that is still heard keeps its name, so two live ones do not fence each other.
+    if (successor != nullptr &&
+        (host.presence.is_disconnected || host.presence.silence >= settings_.lease_timeout)) {
+      increment_counter<"membership.fence_restarted">();
+      return "a new process has started";
+    }
+    return is_service_up_ ? find_timeout_reason(host, mentions_[index]) : std::nullopt;
+  }
+
+  // A timer runs only while the shards serve and some host holds a lease without interruption.
+  // That host is the proof that the monitors and the network were up for all that time.
+  std::optional<std::string> find_timeout_reason(const HostEvidence& host,
+                                                 const Mentions& mentions) const {
+    const auto get_service_duration = [this](TimePoint outage_time) {
+      return std::min(evidence_.now - outage_time, longest_lease_);
+    };
+    const Duration silence =
+        std::min(host.presence.silence, get_service_duration(round_.timers.long_outage_time));
+    if (mentions.awaiting_shard && silence >= settings_.fence_timeout) {
+      increment_counter<"membership.fence_awaited">();
+      return fmt::format("silent for {} ms while shard {} waits for it",
+                         host.presence.silence / 1ms, *mentions.awaiting_shard);
+    }
+    if (silence >= settings_.idle_fence_timeout) {
+      increment_counter<"membership.fence_idle">();
+      return fmt::format("silent for {} ms", host.presence.silence / 1ms);
+    }
+    const bool has_just_returned =
+        host.has_lease() && host.get_lease_held_duration() < settings_.fence_timeout;
+    if (mentions.unresponsive_shard && !has_just_returned &&
+        get_service_duration(round_.timers.short_outage_time) >= settings_.fence_timeout) {
+      increment_counter<"membership.fence_unresponsive">();
+      return fmt::format("no progress on what shard {} waits for", *mentions.unresponsive_shard);
+    }
+    return std::nullopt;
+  }
+
+  void finish_fencing(uint32_t index) {
+    if (mentions_[index].fenced_shard_count < view_.shards.size()) {
+      return;
+    }
+    const HostEvidence& host = evidence_.hosts[index];
+    const HostHeartbeat* heartbeat = host.find_heartbeat();
+    if (heartbeat != nullptr && heartbeat->ended_epoch >= view_.hosts[index].epoch) {
+      increment_counter<"membership.fenced_by_confirmation">();
+      end_epoch(index, HostState::fenced, "fenced", "the host confirmed");
+    } else if (host.is_lease_over) {
+      increment_counter<"membership.fenced_by_lease_expiry">();
+      end_epoch(index, HostState::fenced, "fenced", "its lease is over");
+    }
+  }
+
+  void end_epoch(uint32_t index, HostState state, std::string kind, std::string_view reason) {
+    HostEntry& entry = round_.draft.edit_view().hosts[index];
+    round_.draft.add_event(std::move(kind), entry.name,
+                           fmt::format("epoch {} ended: {}", entry.epoch, reason));
+    entry.state = state;
+    entry.epoch = get_next(entry.epoch);
+  }
+
+  void start_epoch(HostEntry& entry, const Heartbeat& heartbeat) {
+    entry.state = HostState::active;
+    entry.address = heartbeat.find_host()->address;
+    entry.incarnation = heartbeat.incarnation;
+    round_.draft.add_event("joined", entry.name, fmt::format("epoch {}", entry.epoch));
+  }
+
+  void add_new_hosts() {
+    size_t host_count = view_.hosts.size();
+    for (auto joiner = joiners_.begin(); joiner != joiners_.end() && host_count < max_host_count;
+         joiner = joiners_.upper_bound(joiner->first), ++host_count) {
+      start_epoch(round_.draft.edit_view().hosts.emplace_back(
+                      HostEntry{.name = std::string(joiner->first), .epoch = HostEpoch{1}}),
+                  *joiner->second);
+    }
+  }
+
+  PolicyRound& round_;
+  const View& view_;
+  const Evidence& evidence_;
+  const Settings& settings_;
+  std::vector<Mentions> mentions_;  // Indexed by HostId.
+  std::multimap<std::string_view, const Heartbeat*> joiners_;
+  bool is_service_up_ = true;
+  Duration longest_lease_{};
+};
+
+}  // namespace
+
+void apply_host_rules(PolicyRound& round) {
+  HostRules(round).apply();
+}
+
+}  // namespace fencevol

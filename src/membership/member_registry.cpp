@@ -1,0 +1,116 @@
+#include "membership/member_registry.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration pause_threshold = 300ms;
+constexpr Duration record_lifetime = 30s;
+
+}  // namespace
+
+MemberRegistry::MemberRegistry(const Settings& settings, size_t target_count, TimePoint now)
+    : heartbeat_interval_(settings.heartbeat_interval),
+      target_incarnations_(target_count),
+      last_run_time_(now),
+      listening_since_(now) {}
+
+void MemberRegistry::advance_time(TimePoint now) {
+  if (now - std::exchange(last_run_time_, now) > pause_threshold) {
+    increment_counter<"membership.monitor_paused">();
+    listening_since_ = now;
+  }
+}
+
+bool MemberRegistry::record_heartbeat(const Heartbeat& heartbeat, bool is_direct, TimePoint now) {
+  const bool is_new = !records_.contains(heartbeat.incarnation);
+  if (is_new && records_.size() >= max_record_count) {
+    return false;
+  }
+  MemberRecord& record = records_[heartbeat.incarnation];
+  if (is_direct) {
+    record.direct_time = now;
+  }
+  if (heartbeat.sequence > record.heartbeat.sequence) {
+    record.heartbeat = heartbeat;
+    record.report_time = now;
+  }
+  if (const TargetHeartbeat* target = heartbeat.find_target()) {
+    // A delayed heartbeat of a replaced process does not displace its running successor.
+    Incarnation& incarnation = target_incarnations_.at(to_integer(target->target));
+    const MemberRecord* current = find_record(incarnation);
+    if (is_new || current == nullptr || !is_recent(*current, now)) {
+      incarnation = heartbeat.incarnation;
+    }
+  }
+  return true;
+}
+
+void MemberRegistry::add_connection(Incarnation incarnation) {
+  MemberRecord& record = records_.at(incarnation);
+  ++record.connection_count;
+  record.is_disconnected = false;
+}
+
+void MemberRegistry::remove_connection(Incarnation incarnation, bool is_closed_by_member) {
+  MemberRecord& record = records_.at(incarnation);
+  record.is_disconnected = --record.connection_count == 0 && is_closed_by_member;
+}
+
+void MemberRegistry::remove_old_records(const View& view, TimePoint now) {
+  std::set<Incarnation> named(target_incarnations_.begin(), target_incarnations_.end());
+  for (const HostEntry& host : view.hosts) {
+    named.insert(host.incarnation);
+  }
+  std::erase_if(records_, [&](const auto& entry) {
+    const auto& [incarnation, record] = entry;
+    return record.connection_count == 0 && now - record.report_time > record_lifetime &&
+           !named.contains(incarnation);
+  });
+}
+
+const MemberRecord* MemberRegistry::find_record(Incarnation incarnation) const {
+  const auto found = records_.find(incarnation);
+  return found != records_.end() ? &found->second : nullptr;
+}
+
+Incarnation MemberRegistry::get_incarnation(TargetId target) const {
+  return to_integer(target) < target_incarnations_.size() ? target_incarnations_[to_integer(target)]
+                                                          : Incarnation{};
+}
+
+bool MemberRegistry::is_recent(const MemberRecord& record, TimePoint now) const {
+  // A member that has closed its connection counts again once it is heard through another monitor.
+  const bool has_exited = record.is_disconnected && record.report_time <= record.direct_time;
+  return !has_exited && now - record.report_time < 4 * heartbeat_interval_;
+}
+
+Presence MemberRegistry::get_presence(Incarnation incarnation, TimePoint now) const {
+  const MemberRecord* record = find_record(incarnation);
+  if (record == nullptr) {
+    return {.silence = now - listening_since_};
+  }
+  return {now - std::max(record->direct_time, listening_since_), record->is_disconnected};
+}
+
+Observation MemberRegistry::make_observation(const View& view, TimePoint now) const {
+  Observation observation;
+  for (const HostEntry& host : view.hosts) {
+    if (host.state == HostState::active) {
+      const Presence presence = get_presence(host.incarnation, now);
+      if (presence.is_disconnected || presence.silence > 2 * heartbeat_interval_) {
+        observation.absent_hosts.emplace(host.incarnation, presence);
+      }
+    }
+  }
+  for (const Incarnation incarnation : target_incarnations_) {
+    observation.targets.push_back({incarnation, get_presence(incarnation, now)});
+  }
+  return observation;
+}
+
+}  // namespace fencevol

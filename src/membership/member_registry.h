@@ -1,0 +1,73 @@
+// What one monitor has heard from hosts and targets.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "membership/heartbeat.h"
+
+namespace fencevol {
+
+struct Presence {
+  Duration silence{};            // Time without a heartbeat while the monitor was listening.
+  bool is_disconnected = false;  // The process closed its connection and has opened no other.
+};
+
+struct TargetPresence {
+  Incarnation incarnation{};
+  Presence presence;
+};
+
+// One monitor's part of the evidence, which it sends to the others.
+struct Observation {
+  std::map<Incarnation, Presence> absent_hosts;  // Active hosts that have missed a heartbeat.
+  std::vector<TargetPresence> targets;           // Indexed by TargetId.
+  // The `fencing` hosts of its durable view whose last grant by this monitor is over (I2).
+  std::vector<HostIdentity> expired_leases;
+};
+
+struct MemberRecord {
+  Heartbeat heartbeat;    // The newest, direct or relayed.
+  TimePoint report_time;  // When `heartbeat` arrived.
+  TimePoint direct_time;  // When the last direct heartbeat arrived.
+  uint32_t connection_count = 0;
+  bool is_disconnected = false;
+};
+
+class MemberRegistry {
+ public:
+  static constexpr size_t max_record_count = 4 * size_t{max_host_count};
+
+  MemberRegistry(const Settings& settings, size_t target_count, TimePoint now);
+
+  // Call before any query, and at least every 100 ms. After a longer gap the monitor itself was
+  // paused, and silence is counted anew.
+  void advance_time(TimePoint now);
+
+  // Returns false if the registry is full.
+  bool record_heartbeat(const Heartbeat& heartbeat, bool is_direct, TimePoint now);
+  // Both require a record of `incarnation`.
+  void add_connection(Incarnation incarnation);
+  void remove_connection(Incarnation incarnation, bool is_closed_by_member);
+  // Forgets processes that are long gone and that `view` does not name.
+  void remove_old_records(const View& view, TimePoint now);
+
+  const std::map<Incarnation, MemberRecord>& get_records() const { return records_; }
+  const MemberRecord* find_record(Incarnation incarnation) const;
+  // Returns the newest process of `target`; zero if none has been heard.
+  Incarnation get_incarnation(TargetId target) const;
+  bool is_recent(const MemberRecord& record, TimePoint now) const;
+  // Leaves Observation::expired_leases empty.
+  Observation make_observation(const View& view, TimePoint now) const;
+
+ private:
+  Presence get_presence(Incarnation incarnation, TimePoint now) const;
+
+  const Duration heartbeat_interval_;
+  std::map<Incarnation, MemberRecord> records_;
+  std::vector<Incarnation> target_incarnations_;
+  TimePoint last_run_time_;
+  TimePoint listening_since_;
+};
+
+}  // namespace fencevol

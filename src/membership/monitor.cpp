@@ -1,0 +1,351 @@
+#include "membership/monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration min_tick_interval = 40ms;
+constexpr Duration tick_jitter = 20ms;
+constexpr uint64_t cleanup_tick_count = 100;
+// An ordinary recovery is over by then, and needs no views from members.
+constexpr Duration view_request_delay = 1s;
+
+Result<MonitorIdentity> find_identity(const NodeContext& context) {
+  const std::vector<NodeConfig>& monitors = context.cluster.monitors;
+  if (monitors.size() != 1 && monitors.size() != 3 && monitors.size() != 5) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cluster has {} monitors; expected 1, 3 or 5", monitors.size());
+  }
+  const auto found = std::ranges::find(monitors, context.node.name, &NodeConfig::name);
+  if (found == monitors.end()) {
+    return make_error(ErrorCode::invalid_argument, "{} is not a monitor", context.node.name);
+  }
+  return MonitorIdentity{context.cluster.cluster_id,
+                         static_cast<MonitorId>(found - monitors.begin()),
+                         static_cast<uint32_t>(monitors.size())};
+}
+
+}  // namespace
+
+Task<Status> Monitor::format(NodeContext context) {
+  if (const Result<MonitorIdentity> identity = find_identity(context); !identity) {
+    co_return forward_error(identity);
+  }
+  if (context.cluster.targets.empty()) {
+    co_return make_error(ErrorCode::invalid_argument, "the cluster has no targets");
+  }
+  // Every monitor writes the same first view, so it must not depend on its own settings.
+  const Duration lease_timeout = context.cluster.monitors.front().settings.lease_timeout;
+  StateFile file(context);
+  co_return co_await file.format(
+      {.view = std::make_shared<const View>(make_initial_view(context.cluster, lease_timeout))});
+}
+
+Task<Result<std::unique_ptr<Monitor>>> Monitor::start(NodeContext context) {
+  const Result<MonitorIdentity> identity = find_identity(context);
+  if (!identity) {
+    co_return forward_error(identity);
+  }
+  auto file = std::make_unique<StateFile>(context);
+  Result<LoadedState> loaded = co_await file->load();
+  if (!loaded) {
+    co_return forward_error(loaded);
+  }
+  std::unique_ptr<Monitor> monitor(
+      new Monitor(context, *identity, std::move(file), std::move(*loaded)));
+  const Status status =
+      monitor->server_.listen().and_then([&] { return monitor->links_.listen(); });
+  if (!status) {
+    co_return forward_error(status);
+  }
+  if (!monitor->consensus_.is_current()) {
+    log_warning("waiting: {}", monitor->describe_wait());
+  }
+  monitor->run_tick();
+  co_return monitor;
+}
+
+Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
+                 std::unique_ptr<StateFile> file, LoadedState loaded)
+    : context_(context),
+      identity_(identity),
+      file_(std::move(file)),
+      disk_description_(std::move(loaded.description)),
+      start_time_(context.loop.get_time()),
+      consensus_(identity.monitor, identity.monitor_count, loaded.condition,
+                 std::move(loaded.state), start_time_),
+      grantor_(context.node.settings.lease_timeout, start_time_),
+      registry_(context.node.settings, context.cluster.targets.size(), start_time_),
+      server_(context, identity, registry_, *this),
+      links_(context, identity, *this),
+      peers_(identity.monitor_count),
+      tick_timer_(context.loop.create_timer([this] { run_tick(); })),
+      step_timer_(context.loop.create_timer([this] { run_step(); })) {}
+
+const View& Monitor::get_view() const {
+  const ViewPointer& committed = consensus_.get_committed_view();
+  return committed ? *committed : *consensus_.get_accepted_view();
+}
+
+std::string Monitor::describe_wait() const {
+  std::vector<std::string_view> missing;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (MonitorId{index} != get_id() && !consensus_.has_reported(MonitorId{index})) {
+      missing.emplace_back(context_.cluster.monitors[index].name);
+    }
+  }
+  if (missing.empty()) {
+    return fmt::format("{}, and no majority of the monitors has an intact disk", disk_description_);
+  }
+  return fmt::format("{}, so it needs the state of {}", disk_description_,
+                     fmt::join(missing, ", "));
+}
+
+void Monitor::request_fence(HostIdentity host) {
+  if (leadership_ && leadership_->fence_requests.insert(host).second) {
+    schedule_step(true);
+  }
+}
+
+void Monitor::propose_decision(Decision decision) {
+  track_leadership(context_.loop.get_time());
+  publish_committed_view();
+  leadership_->proposed_events = std::move(decision.events);
+  consensus_.propose(std::move(decision.view));
+  schedule_step(false);
+}
+
+Status Monitor::force_recovery() {
+  return consensus_.force_recovery(offered_view_).map([this] {
+    increment_counter<"membership.monitor_forced">();
+    context_.events.record_event("override", context_.node.name,
+                                 fmt::format("view version {} is taken as current",
+                                             consensus_.get_accepted_view()->version));
+    schedule_step(false);
+  });
+}
+
+HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
+  const TimePoint now = context_.loop.get_time();
+  relay_heartbeat(heartbeat, now);
+  if (heartbeat.is_urgent && leadership_) {
+    schedule_step(true);
+  }
+  HeartbeatAcknowledgement acknowledgement{.send_time = heartbeat.send_time};
+  if (const HostHeartbeat* host = heartbeat.find_host(); host != nullptr && host->identity) {
+    acknowledgement.epoch = host->identity->epoch;
+  }
+  const View& accepted = *consensus_.get_accepted_view();
+  if (!consensus_.is_current()) {  // I16
+    acknowledgement.is_view_requested =
+        now - start_time_ > view_request_delay &&
+        heartbeat.view_version >
+            std::max(accepted.version, offered_view_ ? offered_view_->version : 0);
+  } else if (const ViewPointer& committed = consensus_.get_committed_view()) {
+    acknowledgement.lease_duration = grantor_.grant_lease(heartbeat, accepted, *committed, now);
+  }
+  return acknowledgement;
+}
+
+void Monitor::relay_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const MonitorId peer{index};
+    if ((heartbeat.unreachable_monitors >> index & 1) != 0) {
+      const Standing* standing = consensus_.find_standing(peer, now);
+      if (standing != nullptr && standing->role == ConsensusRole::leader && links_.can_send(peer)) {
+        increment_counter<"membership.heartbeat_relayed">();
+        links_.send(peer, heartbeat);
+      }
+    }
+  }
+}
+
+void Monitor::on_offered_view(View view) {
+  if (!consensus_.is_current() && (!offered_view_ || view.version > offered_view_->version)) {
+    offered_view_ = std::make_shared<const View>(std::move(view));
+  }
+}
+
+void Monitor::on_target_disconnect() {
+  resend_peer_states();
+  schedule_step(true);
+}
+
+void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
+                              std::optional<TimePoint> alive_time) {
+  const TimePoint now = context_.loop.get_time();
+  if (const Heartbeat* heartbeat = std::get_if<Heartbeat>(&payload)) {
+    if (server_.validate_heartbeat(*heartbeat) &&
+        registry_.record_heartbeat(*heartbeat, false, now) && heartbeat->is_urgent) {
+      schedule_step(true);
+    }
+    return;
+  }
+  auto& state = std::get<PeerState>(payload);
+  PeerRecord& record = peers_[to_integer(peer)];
+  // Answer at once until both sides have had their time echoed.
+  if (!std::exchange(record.has_echoed, alive_time.has_value())) {
+    record.sent_standing.reset();
+  }
+  record.observation = std::move(state.observation);
+  consensus_.handle_message(peer, std::move(state.consensus), alive_time, now);
+  const Observation& observation = record.observation;
+  schedule_step(!observation.absent_hosts.empty() || !observation.expired_leases.empty() ||
+                std::ranges::any_of(observation.targets, [](const TargetPresence& target) {
+                  return target.presence.is_disconnected;
+                }));
+}
+
+void Monitor::on_peer_disconnect(MonitorId peer) {
+  peers_[to_integer(peer)] = {};
+  consensus_.handle_disconnect(peer);
+  schedule_step(false);
+}
+
+void Monitor::run_tick() {
+  const TimePoint now = context_.loop.get_time();
+  tick_timer_->start(min_tick_interval +
+                     Duration(context_.loop.get_random() % tick_jitter.count()));
+  registry_.advance_time(now);
+  links_.run_tick();
+  consensus_.run_tick(now);
+  if (++tick_count_ % cleanup_tick_count == 0) {
+    server_.close_idle_sessions();
+    registry_.remove_old_records(get_view(), now);
+  }
+  resend_peer_states();
+  schedule_step(true);
+}
+
+void Monitor::resend_peer_states() {
+  for (PeerRecord& peer : peers_) {
+    peer.sent_standing.reset();
+  }
+}
+
+void Monitor::schedule_step(bool is_policy_due) {
+  is_policy_due_ = is_policy_due_ || is_policy_due;
+  step_timer_->start_unless_pending({});
+}
+
+void Monitor::run_step() {
+  const TimePoint now = context_.loop.get_time();
+  track_leadership(now);
+  publish_committed_view();
+  if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
+    run_policy();
+  }
+  save_state(now);
+  send_peer_states(now);
+}
+
+void Monitor::track_leadership(TimePoint now) {
+  if (!consensus_.is_leader()) {
+    leadership_.reset();
+  } else if (!leadership_ || leadership_->term != consensus_.get_term()) {
+    leadership_.emplace(consensus_.get_term(), PolicyTimers(now));
+    context_.events.record_event("leader", context_.node.name,
+                                 fmt::format("term {}", leadership_->term));
+  }
+}
+
+void Monitor::publish_committed_view() {
+  const ViewPointer& view = consensus_.get_committed_view();
+  if (view == server_.get_published_view()) {
+    return;
+  }
+  if (leadership_ && consensus_.can_propose()) {
+    for (ViewEvent& event : std::exchange(leadership_->proposed_events, {})) {
+      context_.events.record_event(std::move(event.kind), std::move(event.subject),
+                                   std::move(event.detail));
+    }
+  }
+  server_.publish_view(view);
+  is_policy_due_ = true;
+}
+
+void Monitor::run_policy() {
+  const View& view = get_view();
+  Evidence evidence = collect_current_evidence();
+  std::erase_if(leadership_->fence_requests, [&view](HostIdentity host) {
+    const HostEntry* entry = view.find_host(host.host);
+    return entry == nullptr || entry->epoch != host.epoch;
+  });
+  for (const HostIdentity host : leadership_->fence_requests) {
+    evidence.hosts[to_integer(host.host)].is_fence_requested = true;
+  }
+  if (std::optional<Decision> decision =
+          decide_next_view(view, evidence, context_.node.settings, leadership_->timers)) {
+    propose_decision(std::move(*decision));
+  }
+}
+
+Observation Monitor::make_observation(TimePoint now) {
+  registry_.advance_time(now);
+  const View& durable = *consensus_.get_durable_view();
+  Observation observation = registry_.make_observation(durable, now);
+  observation.expired_leases = grantor_.list_expired_leases(durable, now);
+  return observation;
+}
+
+Evidence Monitor::collect_current_evidence() {
+  const TimePoint now = context_.loop.get_time();
+  const Observation own = make_observation(now);
+  std::vector<const Observation*> observations{&own};
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    // I2: a `fencing` that was accepted in an earlier term may have been overwritten since, and
+    // the lease renewed. Only monitors that have accepted a view of this term count.
+    const Standing* standing = consensus_.find_standing(MonitorId{index}, now);
+    if (standing != nullptr && standing->condition == DiskCondition::current &&
+        standing->accepted.term == consensus_.get_term()) {
+      observations.push_back(&peers_[index].observation);
+    }
+  }
+  return collect_evidence(get_view(), registry_, observations, peers_.size(), now);
+}
+
+void Monitor::save_state(TimePoint now) {
+  std::optional<ConsensusState> state = consensus_.start_write(now);
+  if (!state) {
+    return;
+  }
+  tasks_.spawn(file_->save(std::move(*state)), [this](const Status& status) {
+    if (!status) {
+      context_.runtime.exit_with_error(status.error());
+      return;
+    }
+    const bool was_current = consensus_.is_current();
+    consensus_.finish_write(context_.loop.get_time());
+    if (!was_current) {
+      offered_view_.reset();
+      context_.events.record_event(
+          "monitor_recovery", context_.node.name,
+          fmt::format("{}; it continues with view version {}", disk_description_,
+                      consensus_.get_durable_view()->version));
+    }
+    schedule_step(false);
+  });
+}
+
+void Monitor::send_peer_states(TimePoint now) {
+  const Standing standing = consensus_.get_standing(now);
+  std::optional<Observation> observation;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const MonitorId peer{index};
+    if (peers_[index].sent_standing != standing && links_.can_send(peer)) {
+      if (!observation) {
+        observation = make_observation(now);
+      }
+      peers_[index].sent_standing = standing;
+      links_.send(peer, PeerState{consensus_.make_message(peer, now), *observation});
+    }
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,99 @@
+// A monitor: connects consensus, its state file, the leases and the policy. It runs on one loop,
+// and nothing on that loop waits for the disk.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "membership/consensus.h"
+#include "membership/heartbeat_server.h"
+#include "membership/lease_grantor.h"
+#include "membership/peer_links.h"
+#include "membership/policy.h"
+#include "membership/state_file.h"
+
+namespace fencevol {
+
+class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Observer {
+ public:
+  // Writes the state of a new cluster (I3).
+  static Task<Status> format(NodeContext context);
+  // Loads the state and starts to listen. A later disk failure ends the process.
+  static Task<Result<std::unique_ptr<Monitor>>> start(NodeContext context);
+
+  MonitorId get_id() const { return identity_.monitor; }
+  const Consensus& get_consensus() const { return consensus_; }
+  const MemberRegistry& get_registry() const { return registry_; }
+  // The committed view, or the accepted one while this process knows of no commit.
+  const View& get_view() const;
+  // Describes get_view(). Valid until control returns to the loop.
+  Evidence collect_current_evidence();
+  // What a monitor that is not current waits for.
+  std::string describe_wait() const;
+
+  // Holds until the epoch ends or this monitor stops leading.
+  void request_fence(HostIdentity host);
+  // Requires Consensus::can_propose().
+  void propose_decision(Decision decision);
+  Status force_recovery();
+
+ private:
+  struct PeerRecord {
+    Observation observation;
+    std::optional<Standing> sent_standing;  // Reset to have the state sent again.
+    bool has_echoed = false;                // On the current connection.
+  };
+
+  // The state of one term as the leader.
+  struct Leadership {
+    uint64_t term = 0;
+    PolicyTimers timers;
+    std::set<HostIdentity> fence_requests;
+    std::vector<ViewEvent> proposed_events;
+  };
+
+  Monitor(const NodeContext& context, MonitorIdentity identity, std::unique_ptr<StateFile> file,
+          LoadedState loaded);
+
+  HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) override;
+  void on_offered_view(View view) override;
+  void on_target_disconnect() override;
+  void on_peer_message(MonitorId peer, PeerPayload& payload,
+                       std::optional<TimePoint> alive_time) override;
+  void on_peer_disconnect(MonitorId peer) override;
+
+  void run_tick();
+  void schedule_step(bool is_policy_due);
+  // Draws the consequences of every input since the last step.
+  void run_step();
+  void track_leadership(TimePoint now);
+  void publish_committed_view();
+  void run_policy();
+  void save_state(TimePoint now);
+  void send_peer_states(TimePoint now);
+  void resend_peer_states();
+  void relay_heartbeat(const Heartbeat& heartbeat, TimePoint now);
+  Observation make_observation(TimePoint now);
+
+  const NodeContext context_;
+  const MonitorIdentity identity_;
+  const std::unique_ptr<StateFile> file_;
+  const std::string disk_description_;
+  const TimePoint start_time_;
+  Consensus consensus_;
+  LeaseGrantor grantor_;
+  MemberRegistry registry_;
+  HeartbeatServer server_;
+  PeerLinks links_;
+  std::vector<PeerRecord> peers_;  // Indexed by MonitorId.
+  std::optional<Leadership> leadership_;
+  ViewPointer offered_view_;  // The newest that a member sent while this monitor was waiting.
+  bool is_policy_due_ = false;
+  uint64_t tick_count_ = 0;
+  const std::unique_ptr<Timer> tick_timer_;
+  const std::unique_ptr<Timer> step_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,75 @@
+// The connections between monitors: one for each pair, opened by the lower MonitorId.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "membership/consensus.h"
+#include "membership/member_registry.h"
+#include "protocol/connection.h"
+
+namespace fencevol {
+
+struct PeerState {
+  ConsensusMessage consensus;
+  Observation observation;
+};
+
+// A Heartbeat is relayed for a member that does not reach the receiver.
+using PeerPayload = std::variant<PeerState, Heartbeat>;
+
+class PeerLinks {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    // `payload` was sent after `alive_time`, a time on this monitor's clock.
+    virtual void on_peer_message(MonitorId peer, PeerPayload& payload,
+                                 std::optional<TimePoint> alive_time) = 0;
+    virtual void on_peer_disconnect(MonitorId peer) = 0;
+  };
+
+  PeerLinks(const NodeContext& context, MonitorIdentity identity, Observer& observer);
+
+  Status listen();
+  // Closes silent connections and opens missing ones.
+  void run_tick();
+  // Whether there is a connection with room in its output queue.
+  bool can_send(MonitorId peer) const;
+  // Requires can_send().
+  void send(MonitorId peer, PeerPayload payload);
+
+ private:
+  struct Message {
+    MonitorIdentity receiver;
+    MonitorId sender{};
+    Duration send_time{};
+    std::optional<Duration> echoed_time;  // The last send_time received on this connection.
+    PeerPayload payload;
+  };
+
+  struct Link {
+    std::unique_ptr<Connection<Message, Message>> connection;
+    std::optional<MonitorId> peer;  // Unknown until an accepted connection's first message.
+    TimePoint receive_time;
+    std::optional<Duration> peer_send_time;
+  };
+
+  uint64_t add_link(std::unique_ptr<Stream> stream, std::optional<MonitorId> peer);
+  void handle_message(uint64_t link_id, Message& message);
+  bool is_acceptable(const Link& link, const Message& message);
+  void close_link(uint64_t link_id);
+
+  const NodeContext context_;
+  const MonitorIdentity identity_;
+  Observer& observer_;
+  std::map<uint64_t, Link> links_;
+  std::vector<std::optional<uint64_t>> peer_link_ids_;  // Indexed by MonitorId.
+  uint64_t next_link_id_ = 0;
+  bool has_logged_mismatch_ = false;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,134 @@
+#include "membership/policy.h"
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "membership/policy_round.h"
+
+namespace fencevol {
+namespace {
+
+// While a shard has one in-sync target, no peer can expose an old copy of that target's disk, so
+// its floor follows more closely.
+constexpr Duration floor_update_interval = 5s;
+constexpr Duration degraded_floor_update_interval = 1s;
+
+// Runs last, so that every new view covers the positions that its changes relied on.
+void raise_committed_floors(PolicyRound& round) {
+  const Duration age = round.evidence.now - round.timers.floor_update_time;
+  const auto is_due = [&](const ShardEntry& entry) {
+    return age >=
+           (entry.in_sync.size() > 1 ? floor_update_interval : degraded_floor_update_interval);
+  };
+  if (!round.draft.has_changes() && std::ranges::none_of(round.view.shards, is_due)) {
+    return;
+  }
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    const LogPosition position =
+        get_known_committed_position(round.view, round.evidence, ShardId{index});
+    if (position > round.view.shards[index].committed_floor) {
+      round.draft.edit_view().shards[index].committed_floor = position;
+      round.timers.floor_update_time = round.evidence.now;
+    }
+  }
+}
+
+}  // namespace
+
+LogPosition get_known_committed_position(const View& view, const Evidence& evidence,
+                                         ShardId shard) {
+  const LogPosition floor = view.get_shard(shard).committed_floor;
+  const ShardReport* report = find_serving_report(view, evidence, shard);
+  return report != nullptr ? std::max(floor, report->committed_position) : floor;
+}
+
+bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
+  size_t host_count = 0;
+  size_t unreachable_count = 0;
+  for (size_t index = 0; index < round.view.hosts.size(); ++index) {
+    const HostEvidence& host = round.evidence.hosts[index];
+    const HostShardReport* report = host.find_report(shard);
+    if (round.view.hosts[index].state == HostState::active && report != nullptr &&
+        host.get_lease_held_duration() >= round.settings.target_timeout) {
+      ++host_count;
+      unreachable_count += report->is_reachable ? 0 : 1;
+    }
+  }
+  return 2 * unreachable_count > host_count;
+}
+
+std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
+                                         const Settings& settings, PolicyTimers& timers) {
+  timers.shards.resize(view.shards.size());
+  timers.penalties.resize(view.targets.size());
+  PolicyRound round{view, evidence, settings, timers};
+  if (settings.lease_timeout > view.max_lease_timeout) {
+    round.draft.edit_view().max_lease_timeout = settings.lease_timeout;
+  }
+  apply_host_rules(round);
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    apply_shard_rules(round, ShardId{index});
+  }
+  raise_committed_floors(round);
+  return round.draft.take_decision();
+}
+
+Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence,
+                                       TargetId target) {
+  if (to_integer(target) >= view.targets.size()) {
+    return make_error(ErrorCode::not_found, "target index is {}; the cluster has {} targets",
+                      target, view.targets.size());
+  }
+  const std::string& name = view.get_target(target).name;
+  const TargetEvidence& candidate = evidence.get_target(target);
+  if (!candidate.is_recent) {
+    return make_error(ErrorCode::unavailable, "{} sends no heartbeats", name);
+  }
+  ViewDraft draft(view);
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const ShardReport* report = candidate.find_report(shard);
+    if (report == nullptr || is_shard_serving(view, evidence, shard)) {
+      continue;
+    }
+    increment_counter<"membership.primary_forced">();
+    ShardEntry& entry = draft.edit_shard(shard);
+    draft.add_event("override", name,
+                    fmt::format("forced primary of shard {} at position {}:{}; the floor was {}:{}",
+                                shard, report->last_position.epoch, report->last_position.lsn,
+                                entry.committed_floor.epoch, entry.committed_floor.lsn));
+    entry.epoch = get_next(std::max(entry.epoch, report->last_position.epoch));
+    entry.override_epoch = entry.epoch;
+    entry.primary = target;
+    entry.primary_incarnation = candidate.get_incarnation();
+    entry.in_sync = {target};
+    entry.committed_floor = std::min(entry.committed_floor, report->last_position);
+  }
+  if (!draft.has_changes()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "every shard that {} reports has a serving primary", name);
+  }
+  return *draft.take_decision();
+}
+
+View make_initial_view(const ClusterConfig& cluster, Duration lease_timeout) {
+  View view{.cluster_id = cluster.cluster_id,
+            .version = 1,
+            .volume_size = cluster.volume_size,
+            .max_lease_timeout = lease_timeout};
+  for (const NodeConfig& target : cluster.targets) {
+    view.targets.push_back({target.name, target.address});
+  }
+  const auto target_count = static_cast<uint32_t>(view.targets.size());
+  for (uint32_t shard = 0; shard <= cluster.data_shard_count; ++shard) {
+    ShardEntry& entry = view.shards.emplace_back();
+    for (uint32_t replica = 0; replica < std::min(target_count, 2U); ++replica) {
+      entry.replicas.push_back(TargetId{(shard + replica) % target_count});
+    }
+    entry.primary = entry.replicas.front();
+    entry.in_sync = entry.replicas;
+  }
+  return view;
+}
+
+}  // namespace fencevol

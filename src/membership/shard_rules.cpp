@@ -1,0 +1,434 @@
+// The policy's rules for one shard: the targets' requests, and failover without a request.
+#include <algorithm>
+#include <tuple>
+
+#include "base/counters.h"
+#include "membership/policy_round.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration min_penalty = 5s;
+constexpr Duration max_penalty = 60s;
+
+bool contains_target(const std::vector<TargetId>& targets, TargetId target) {
+  return std::ranges::find(targets, target) != targets.end();
+}
+
+std::string_view describe_reason(ExclusionReason reason) {
+  switch (reason) {
+    case ExclusionReason::peer_unreachable:
+      return "is unreachable for its peer";
+    case ExclusionReason::peer_silent:
+      return "is silent to its peer";
+    case ExclusionReason::peer_behind:
+      return "is behind its peer";
+  }
+  return "was excluded by its peer";
+}
+
+// I16: returns what keeps the only in-sync target, at `last_position`, from being proven current
+// by the hosts. A host that has adopted the new epoch learns of no further commit of an older one.
+std::optional<std::string> find_proof_obstacle(const View& view, const Evidence& evidence,
+                                               ShardId shard, LogPosition last_position) {
+  for (size_t index = 0; index < view.hosts.size(); ++index) {
+    const HostEntry& host = view.hosts[index];
+    const HostShardReport* report = evidence.hosts[index].find_report(shard);
+    if (report != nullptr && report->committed_position > last_position) {
+      return fmt::format("its disk is stale: {} has seen position {}:{} committed", host.name,
+                         report->committed_position.epoch, report->committed_position.lsn);
+    }
+    if (host.state == HostState::active &&
+        (report == nullptr || report->adopted_epoch < view.get_shard(shard).epoch)) {
+      return fmt::format("its disk is unproven until {} reports or is fenced", host.name);
+    }
+  }
+  return std::nullopt;
+}
+
+class ShardRules {
+ public:
+  ShardRules(PolicyRound& round, ShardId shard)
+      : round_(round),
+        evidence_(round.evidence),
+        settings_(round.settings),
+        shard_(shard),
+        entry_(round.view.get_shard(shard)),
+        timers_(round.timers.shards[to_integer(shard)]),
+        committed_position_(get_known_committed_position(round.view, evidence_, shard)) {}
+
+  void apply() {
+    if (timers_.revision != entry_.revision) {
+      timers_ = {.revision = entry_.revision};
+    }
+    if (!apply_primary_request() && !apply_exclusion_requests() && !apply_unproven_requests()) {
+      replace_failed_primary();
+    }
+  }
+
+ private:
+  // Returns the report of a running in-sync target that has adopted the current revision and whose
+  // log covers everything known to be committed (I12, I16). Only such a target is acted on.
+  const ShardReport* find_eligible_report(TargetId target) const {
+    if (!contains_target(entry_.in_sync, target)) {
+      return nullptr;
+    }
+    const TargetEvidence& evidence = evidence_.get_target(target);
+    const ShardReport* report = evidence.find_report(shard_);
+    const bool is_eligible = report != nullptr && evidence.is_recent &&
+                             report->revision == entry_.revision &&
+                             report->last_position >= committed_position_;
+    return is_eligible ? report : nullptr;
+  }
+
+  const ShardChange* find_request(TargetId target) const {
+    const ShardReport* report = find_eligible_report(target);
+    return report != nullptr && report->change && report->change->revision == entry_.revision
+               ? &*report->change
+               : nullptr;
+  }
+
+  const ShardChange* find_exclusion_request(TargetId target) const {
+    const ShardChange* request = find_request(target);
+    return request != nullptr && request->kind == ShardChangeKind::exclude_peer &&
+                   request->peer != target && contains_target(entry_.replicas, request->peer)
+               ? request
+               : nullptr;
+  }
+
+  // Each of the following apply_ functions returns true if it has changed the entry.
+  bool apply_primary_request() {
+    const ShardChange* request = find_request(entry_.primary);
+    if (request == nullptr) {
+      return false;
+    }
+    switch (request->kind) {
+      case ShardChangeKind::restart_primary:
+        start_epoch(entry_.primary, "primary_start", "restarted");
+        return true;
+      case ShardChangeKind::add_peer:
+        return !is_replaced_primary(entry_.primary) && apply_peer_addition(request->peer);
+      case ShardChangeKind::hand_over:
+        return !is_replaced_primary(entry_.primary) && apply_hand_over(*request);
+      case ShardChangeKind::restart_unproven_primary:
+      case ShardChangeKind::exclude_peer:
+        break;
+    }
+    return false;
+  }
+
+  bool apply_unproven_requests() {
+    for (const TargetId requester : entry_.in_sync) {
+      const ShardChange* request = find_request(requester);
+      if (request == nullptr || request->kind != ShardChangeKind::restart_unproven_primary) {
+        continue;
+      }
+      if (entry_.in_sync.size() == 1 && entry_.primary_incarnation == Incarnation{}) {
+        return apply_proof_by_hosts();
+      }
+      start_epoch_without_primary(requester);
+      return true;
+    }
+    return false;
+  }
+
+  void start_epoch_without_primary(TargetId requester) {
+    ShardEntry& entry = round_.draft.edit_shard(shard_);
+    entry.epoch = get_next(entry.epoch);
+    entry.primary = requester;
+    entry.primary_incarnation = {};
+    entry.in_sync = {requester};
+    for (const TargetId peer : entry_.in_sync) {
+      if (peer != requester) {
+        add_event("exclusion", peer, "has an empty or stale disk");
+      }
+    }
+  }
+
+  bool apply_proof_by_hosts() {
+    if (find_proof_obstacle(round_.view, evidence_, shard_,
+                            find_eligible_report(entry_.primary)->last_position)) {
+      return false;
+    }
+    increment_counter<"membership.primary_proven_by_hosts">();
+    round_.draft.edit_shard(shard_).primary_incarnation =
+        evidence_.get_target(entry_.primary).get_incarnation();
+    add_event("primary_start", entry_.primary, "restarted, and proven current by the hosts");
+    return true;
+  }
+
+  bool apply_peer_addition(TargetId peer) {
+    ShardEntry& entry = round_.draft.edit_shard(shard_);
+    if (contains_target(entry.replicas, peer) && !contains_target(entry.in_sync, peer)) {
+      increment_counter<"membership.peer_added">();
+      entry.in_sync.push_back(peer);
+      add_event("in_sync", peer, "resync is complete");
+    }
+    return true;
+  }
+
+  // The primary vouches that this process of the peer holds its whole log.
+  bool apply_hand_over(const ShardChange& request) {
+    const TargetId peer = request.peer;
+    if (peer != entry_.primary && contains_target(entry_.in_sync, peer) &&
+        evidence_.get_target(peer).get_incarnation() == request.peer_incarnation &&
+        evidence_.get_target(peer).has_lease() && !is_disk_stalling(peer) && !is_penalized(peer) &&
+        has_every_host_a_lease()) {
+      increment_counter<"membership.hand_over">();
+      start_epoch(peer, "hand_over", "handed over by its peer");
+    } else {
+      increment_counter<"membership.hand_over_refused">();
+      round_.draft.edit_shard(shard_);
+    }
+    return true;
+  }
+
+  // A new primary waits for the reclaim of every host that is not `fenced` or `stopped` (I10).
+  bool has_every_host_a_lease() const {
+    for (size_t index = 0; index < round_.view.hosts.size(); ++index) {
+      const HostState state = round_.view.hosts[index].state;
+      if (state == HostState::fencing ||
+          (state == HostState::active && !evidence_.hosts[index].has_lease())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  bool apply_exclusion_requests() {
+    std::optional<TargetId> disputant;
+    for (const TargetId requester : entry_.in_sync) {
+      if (const ShardChange* request = find_exclusion_request(requester)) {
+        if (apply_undisputed_exclusion(requester, *request)) {
+          return true;
+        }
+        disputant = requester;
+      }
+    }
+    const Duration dispute_duration =
+        timers_.arbitration.update(disputant.has_value(), evidence_.now);
+    return disputant && apply_arbitration(*disputant, dispute_duration);
+  }
+
+  bool apply_undisputed_exclusion(TargetId requester, const ShardChange& request) {
+    const TargetId peer = request.peer;
+    const Presence& presence = evidence_.get_target(peer).presence;
+    if (!contains_target(entry_.in_sync, peer)) {
+      increment_counter<"membership.peer_addition_settled">();
+      exclude_target(peer, requester, "is not in sync");
+    } else if (request.reason == ExclusionReason::peer_behind) {
+      increment_counter<"membership.excluded_behind">();
+      exclude_target(peer, requester, describe_reason(request.reason));
+    } else if (presence.is_disconnected || is_replaced_primary(peer)) {
+      increment_counter<"membership.excluded_disconnected">();
+      exclude_target(peer, requester, "has closed its connections");
+    } else if (presence.silence >= settings_.target_timeout) {
+      increment_counter<"membership.excluded_silent">();
+      exclude_target(peer, requester, "is silent to its peer and the monitors");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  // The monitors still hear both targets, so each gets a short time to state its case.
+  bool apply_arbitration(TargetId requester, Duration dispute_duration) {
+    const ShardChange& request = *find_exclusion_request(requester);
+    const TargetId peer = request.peer;
+    const ShardChange* counter_request = find_exclusion_request(peer);
+    const bool is_mutual = counter_request != nullptr && counter_request->peer == requester;
+    if ((!is_mutual && dispute_duration < get_arbitration_window()) ||
+        (is_disk_stalling(requester) && is_disk_stalling(peer))) {
+      return false;
+    }
+    const bool is_peer_kept =
+        is_mutual ? std::pair(rank_health(peer), rank_preference(peer)) >
+                        std::pair(rank_health(requester), rank_preference(requester))
+                  : can_continue_alone(peer) && rank_health(peer) > rank_health(requester);
+    increment_counter<"membership.excluded_by_arbitration">();
+    if (is_peer_kept) {
+      exclude_target(requester, peer, "lost the arbitration with its peer");
+    } else {
+      exclude_target(peer, requester, describe_reason(request.reason));
+    }
+    return true;
+  }
+
+  // The greater value is kept.
+  std::tuple<bool, bool, bool> rank_health(TargetId target) const {
+    return {evidence_.get_target(target).has_lease(), !is_disk_stalling(target),
+            !is_unreachable_for_hosts(target)};
+  }
+
+  // The same for every shard, so that a cut between two targets leaves all data on one of them.
+  std::pair<int64_t, int64_t> rank_preference(TargetId target) const {
+    return {std::ranges::count_if(round_.view.shards,
+                                  [target](const ShardEntry& entry) {
+                                    return contains_target(entry.in_sync, target);
+                                  }),
+            -int64_t{to_integer(target)}};
+  }
+
+  bool can_continue_alone(TargetId target) const {
+    const ShardReport* report = find_eligible_report(target);
+    const ReplicaRole role = target == entry_.primary ? ReplicaRole::primary : ReplicaRole::backup;
+    return report != nullptr && report->role == role && !is_replaced_primary(target);
+  }
+
+  // Covers the failures that the backup cannot see. Its role `backup` is its standing request.
+  void replace_failed_primary() {
+    const TargetId primary = entry_.primary;
+    const TimePoint now = evidence_.now;
+    const bool is_settled = timers_.serving.update(is_shard_serving(round_.view, evidence_, shard_),
+                                                   now) >= settings_.target_timeout;
+    const std::optional<TargetId> backup = find_promotable_backup();
+
+    const Duration replaced_duration =
+        timers_.primary_replaced.update(backup && is_replaced_primary(primary), now);
+    const Duration stalled_duration = timers_.primary_disk_stalled.update(
+        backup && is_disk_stalling(primary) && !is_disk_stalling(*backup), now);
+    const Duration unreachable_duration = timers_.primary_unreachable.update(
+        backup && is_settled && is_unreachable_for_most_hosts(round_, shard_) &&
+            !is_unreachable_for_hosts(*backup) && !is_penalized(*backup),
+        now);
+    if (!backup) {
+      return;
+    }
+    if (evidence_.get_target(primary).presence.silence >= settings_.target_timeout) {
+      increment_counter<"membership.failover_silent">();
+      exclude_target(primary, *backup, "is silent to the monitors");
+    } else if (replaced_duration >= settings_.target_timeout) {
+      increment_counter<"membership.failover_replaced">();
+      exclude_target(primary, *backup, "has restarted and does not serve");
+    } else if (stalled_duration >= get_arbitration_window() &&
+               evidence_.get_target(primary).get_disk_stall() >= settings_.target_timeout) {
+      increment_counter<"membership.failover_disk_stall">();
+      exclude_target(primary, *backup, "has a stalled disk");
+    } else if (unreachable_duration >= settings_.target_timeout) {
+      increment_counter<"membership.failover_unreachable">();
+      penalize_target(primary);
+      exclude_target(primary, *backup, "is unreachable for most hosts");
+    }
+  }
+
+  // The age of its lease shows that the monitors were up while they did not hear the primary.
+  std::optional<TargetId> find_promotable_backup() const {
+    for (const TargetId target : entry_.in_sync) {
+      if (target != entry_.primary && can_continue_alone(target) &&
+          evidence_.get_target(target).get_lease_held_duration() >= settings_.lease_timeout) {
+        return target;
+      }
+    }
+    return std::nullopt;
+  }
+
+  Duration get_arbitration_window() const { return settings_.heartbeat_interval * 5 / 2; }
+
+  bool is_replaced_primary(TargetId target) const {
+    const Incarnation incarnation = evidence_.get_target(target).get_incarnation();
+    return target == entry_.primary && incarnation != Incarnation{} &&
+           incarnation != entry_.primary_incarnation;
+  }
+
+  bool is_disk_stalling(TargetId target) const {
+    const TargetEvidence& evidence = evidence_.get_target(target);
+    return evidence.is_recent && evidence.get_disk_stall() >= settings_.target_timeout / 2;
+  }
+
+  bool is_unreachable_for_hosts(TargetId target) const {
+    for (uint32_t index = 0; index < round_.view.shards.size(); ++index) {
+      const ShardId shard{index};
+      if (round_.view.get_shard(shard).primary == target &&
+          is_shard_serving(round_.view, evidence_, shard) &&
+          is_unreachable_for_most_hosts(round_, shard)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool is_penalized(TargetId target) const {
+    return evidence_.now < round_.timers.penalties[to_integer(target)].end_time;
+  }
+
+  void penalize_target(TargetId target) {
+    if (!is_penalized(target)) {
+      TargetPenalty& penalty = round_.timers.penalties[to_integer(target)];
+      const bool is_repeated = evidence_.now - penalty.end_time < max_penalty;
+      penalty.duration =
+          is_repeated ? std::clamp(2 * penalty.duration, min_penalty, max_penalty) : min_penalty;
+      penalty.end_time = evidence_.now + penalty.duration;
+    }
+  }
+
+  void exclude_target(TargetId excluded, TargetId kept, std::string_view reason) {
+    const std::string& excluded_name = round_.view.get_target(excluded).name;
+    if (std::erase(round_.draft.edit_shard(shard_).in_sync, excluded) != 0) {
+      add_event("exclusion", excluded, reason);
+    }
+    if (kept != entry_.primary) {
+      start_epoch(kept, "failover", fmt::format("{} {}", excluded_name, reason));
+    } else if (is_replaced_primary(kept)) {
+      start_epoch(kept, "primary_start", fmt::format("restarted without {}", excluded_name));
+    }
+  }
+
+  // I14.
+  void start_epoch(TargetId primary, std::string kind, std::string_view reason) {
+    ShardEntry& entry = round_.draft.edit_shard(shard_);
+    entry.epoch = get_next(entry.epoch);
+    entry.primary = primary;
+    entry.primary_incarnation = evidence_.get_target(primary).get_incarnation();
+    add_event(std::move(kind), primary, reason);
+  }
+
+  void add_event(std::string kind, TargetId subject, std::string_view reason) {
+    round_.draft.add_event(std::move(kind), round_.view.get_target(subject).name,
+                           fmt::format("shard {} epoch {}: {}", shard_,
+                                       round_.draft.edit_view().get_shard(shard_).epoch, reason));
+  }
+
+  PolicyRound& round_;
+  const Evidence& evidence_;
+  const Settings& settings_;
+  const ShardId shard_;
+  const ShardEntry& entry_;
+  ShardTimers& timers_;
+  const LogPosition committed_position_;
+};
+
+}  // namespace
+
+void apply_shard_rules(PolicyRound& round, ShardId shard) {
+  ShardRules(round, shard).apply();
+}
+
+std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard) {
+  const ShardEntry& entry = view.get_shard(shard);
+  const std::string& name = view.get_target(entry.primary).name;
+  const TargetEvidence& primary = evidence.get_target(entry.primary);
+  const ShardReport* report = primary.find_report(shard);
+  if (!primary.is_recent) {
+    return fmt::format("primary {} is down, and {}", name,
+                       entry.in_sync.size() == 1 ? "no other target is in sync"
+                                                 : "no other target is proven current");
+  }
+  if (report == nullptr) {
+    return fmt::format("primary {} is starting", name);
+  }
+  if (report->last_position < entry.committed_floor) {
+    return fmt::format("primary {}: its disk is stale: it ends at {}:{}, and {}:{} is committed",
+                       name, report->last_position.epoch, report->last_position.lsn,
+                       entry.committed_floor.epoch, entry.committed_floor.lsn);
+  }
+  std::optional<std::string> reason;
+  if (report->change && report->change->kind == ShardChangeKind::restart_unproven_primary) {
+    reason = find_proof_obstacle(view, evidence, shard, report->last_position);
+  }
+  if (!reason && !report->waiting_reason.empty()) {
+    reason = report->waiting_reason;
+  }
+  return fmt::format("primary {}: {}", name, reason.value_or("it is starting the shard epoch"));
+}
+
+}  // namespace fencevol

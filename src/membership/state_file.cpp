@@ -1,0 +1,218 @@
+#include "membership/state_file.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint64_t slot_magic = 0x4e4f4d4c4f564e46;  // "FNVOLMON"
+constexpr uint32_t format_version = 1;
+constexpr uint64_t slot_size = 2 * mebibyte;
+constexpr uint32_t slot_count = 2;
+static_assert(max_host_count * (2 * max_name_size + 32) < slot_size - 128 * kibibyte);
+
+struct SlotHeader {
+  uint64_t magic = 0;
+  uint32_t checksum = 0;  // Of the rest of the header and the payload.
+  uint32_t version = 0;
+  uint32_t payload_size = 0;
+};
+
+constexpr size_t checksum_end = 12;
+constexpr size_t header_size = 20;
+
+// Each field is written with one aligned store, which the death of the process cannot tear.
+struct Marker {
+  volatile uint64_t cluster_id;
+  volatile uint64_t durable_write_id;
+  volatile uint64_t pending_write_id;
+};
+
+Marker& get_marker(VolatileRegion& region) {
+  return *reinterpret_cast<Marker*>(region.get_bytes().data());
+}
+
+size_t align_size(size_t size) {
+  return divide_round_up(size, file_alignment) * file_alignment;
+}
+
+uint32_t compute_checksum(ByteView slot, size_t payload_size) {
+  return compute_crc32c(slot.first(header_size + payload_size).subspan(checksum_end));
+}
+
+}  // namespace
+
+struct StateFile::Slot {
+  ClusterId cluster_id{};
+  std::string monitor_name;
+  uint32_t monitor_count = 0;
+  uint64_t sequence = 0;
+  uint64_t write_id = 0;  // Random, since restored copies can repeat a sequence.
+  uint64_t term = 0;
+  std::optional<MonitorId> vote;
+  uint64_t accepted_term = 0;
+  View view;
+};
+
+std::string StateFile::get_path() const {
+  return context_.node.data_directory + "/monitor.state";
+}
+
+Status StateFile::open() {
+  auto file = context_.loop.open_file(get_path());
+  if (!file) {
+    return forward_error(file);
+  }
+  file_ = std::move(*file);
+  if (file_->get_size() < slot_count * slot_size) {
+    return make_error(ErrorCode::corruption,
+                      "{} has {} bytes; expected {}. Remove it, and the monitor recovers its state "
+                      "from the others",
+                      get_path(), file_->get_size(), slot_count * slot_size);
+  }
+  return context_.runtime
+      .map_volatile_region(context_.node.runtime_directory + "/monitor.marker", sizeof(Marker))
+      .map([this](auto region) { marker_ = std::move(region); });
+}
+
+Task<Status> StateFile::format(ConsensusState state) {
+  const Status status =
+      context_.runtime.create_file(get_path(), slot_count * slot_size).and_then([this] {
+        return open();
+      });
+  co_return status ? co_await save(std::move(state)) : status;
+}
+
+Task<Result<LoadedState>> StateFile::load() {
+  Status status = open();
+  if (!status && status.error().code == ErrorCode::not_found) {
+    status = context_.runtime.create_file(get_path(), slot_count * slot_size).and_then([this] {
+      return open();
+    });
+  }
+  if (status) {
+    // The last write of the previous process may be readable without being durable.
+    status = co_await await_callback<Status>([this](auto done) { file_->sync(std::move(done)); });
+  }
+  if (!status) {
+    co_return forward_error(status);
+  }
+  std::optional<Slot> newest;
+  for (uint32_t index = 0; index < slot_count; ++index) {
+    Result<std::optional<Slot>> slot = co_await read_slot(index);
+    if (!slot) {
+      co_return forward_error(slot);
+    }
+    if (*slot && (*slot)->sequence > sequence_) {
+      sequence_ = (*slot)->sequence;
+      next_slot_index_ = (index + 1) % slot_count;
+      newest = std::move(*slot);
+    }
+  }
+  if (!newest) {
+    increment_counter<"membership.monitor_disk_empty">();
+    co_return LoadedState{.condition = DiskCondition::lost, .description = "its disk is empty"};
+  }
+  if (newest->cluster_id == context_.cluster.cluster_id &&
+      newest->monitor_count != context_.cluster.monitors.size()) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "{} was formatted for {} monitors; the configuration has {}", get_path(),
+                         newest->monitor_count, context_.cluster.monitors.size());
+  }
+  co_return judge_slot(std::move(*newest));
+}
+
+LoadedState StateFile::judge_slot(Slot slot) {
+  if (slot.cluster_id != context_.cluster.cluster_id || slot.monitor_name != context_.node.name) {
+    increment_counter<"membership.monitor_disk_foreign">();
+    return {.condition = DiskCondition::lost,
+            .description = fmt::format("its disk belongs to {} of cluster {:x}", slot.monitor_name,
+                                       to_integer(slot.cluster_id))};
+  }
+  ConsensusState state{slot.term, slot.vote, slot.accepted_term,
+                       std::make_shared<const View>(std::move(slot.view))};
+  Marker& marker = get_marker(*marker_);
+  if (marker.cluster_id != to_integer(slot.cluster_id)) {
+    increment_counter<"membership.monitor_disk_unproven">();
+    return {DiskCondition::unproven, std::move(state), "its machine has restarted"};
+  }
+  if (slot.write_id != marker.durable_write_id && slot.write_id != marker.pending_write_id) {
+    increment_counter<"membership.monitor_disk_old">();
+    return {DiskCondition::lost, std::move(state), "its disk lacks its last write"};
+  }
+  marker.durable_write_id = slot.write_id;
+  marker.pending_write_id = 0;
+  return {DiskCondition::current, std::move(state)};
+}
+
+Task<Status> StateFile::read_into_buffer(uint64_t offset, size_t size) {
+  buffer_ = AlignedBuffer(align_size(size));
+  co_return co_await await_callback<Status>(
+      [&](auto done) { file_->read(offset, buffer_.get_bytes(), std::move(done)); });
+}
+
+// Returns no slot if it is empty, torn or corrupt.
+Task<Result<std::optional<StateFile::Slot>>> StateFile::read_slot(uint32_t index) {
+  if (const Status status = co_await read_into_buffer(index * slot_size, header_size); !status) {
+    co_return forward_error(status);
+  }
+  const SlotHeader header = *decode<SlotHeader>(buffer_.get_bytes().first(header_size));
+  if (header.magic != slot_magic || header.payload_size > slot_size - header_size) {
+    co_return std::nullopt;
+  }
+  const size_t size = header_size + header.payload_size;
+  if (const Status status = co_await read_into_buffer(index * slot_size, size); !status) {
+    co_return forward_error(status);
+  }
+  if (compute_checksum(buffer_.get_bytes(), header.payload_size) != header.checksum) {
+    increment_counter<"membership.monitor_slot_torn">();
+    co_return std::nullopt;
+  }
+  if (header.version != format_version) {
+    co_return make_error(ErrorCode::invalid_argument, "{} has format version {}; expected {}",
+                         get_path(), header.version, format_version);
+  }
+  co_return decode<Slot>(buffer_.get_bytes().subspan(header_size, header.payload_size));
+}
+
+Task<Status> StateFile::save(ConsensusState state) {
+  const Slot slot{.cluster_id = context_.cluster.cluster_id,
+                  .monitor_name = context_.node.name,
+                  .monitor_count = static_cast<uint32_t>(context_.cluster.monitors.size()),
+                  .sequence = ++sequence_,
+                  .write_id = context_.loop.get_random() | 1,
+                  .term = state.term,
+                  .vote = state.vote,
+                  .accepted_term = state.accepted_term,
+                  .view = *state.view};
+  SlotHeader header{.magic = slot_magic,
+                    .version = format_version,
+                    .payload_size = static_cast<uint32_t>(get_encoded_size(slot))};
+  FENCEVOL_CHECK(header_size + header.payload_size <= slot_size, "payload_size={}",
+                 header.payload_size);
+  buffer_ = AlignedBuffer(align_size(header_size + header.payload_size));
+  const MutableByteView bytes = buffer_.get_bytes();
+  std::ranges::fill(bytes, 0);
+  encode_into(encode_into(bytes.data(), header), slot);
+  header.checksum = compute_checksum(bytes, header.payload_size);
+  encode_into(bytes.data(), header);
+
+  Marker& marker = get_marker(*marker_);
+  marker.pending_write_id = slot.write_id;
+  const Status status = co_await await_callback<Status>([&](auto done) {
+    file_->write(next_slot_index_ * slot_size, bytes, WriteMode::durable, std::move(done));
+  });
+  if (status) {
+    marker.durable_write_id = slot.write_id;
+    marker.cluster_id = to_integer(slot.cluster_id);
+    next_slot_index_ = (next_slot_index_ + 1) % slot_count;
+  }
+  co_return status;
+}
+
+}  // namespace fencevol

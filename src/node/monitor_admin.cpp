@@ -1,0 +1,227 @@
+#include "node/monitor_admin.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "protocol/channels.h"
+#include "protocol/rpc.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration retry_delay = 100ms;
+constexpr Duration change_call_timeout = 3 * monitor_request_timeout;
+
+template <class Response>
+Task<Result<Response>> call_monitor(EventLoop& loop, const NodeConfig& monitor,
+                                    MonitorRequest request, Duration timeout) {
+  Result<MonitorResponse> response = co_await call_remote<MonitorResponse>(
+      loop, {monitor.address, admin_channel}, request, timeout);
+  if (!response) {
+    co_return forward_error(response);
+  }
+  if (!std::holds_alternative<Response>(*response)) {
+    co_return make_error(ErrorCode::protocol_violation, "{} sent a response of type {}",
+                         monitor.name, response->index());
+  }
+  co_return std::get<Response>(std::move(*response));
+}
+
+// Asks every monitor at once. Returns the answers when one `is_final` or all calls have ended.
+template <class Response>
+Task<Result<std::vector<Response>>> call_all_monitors(EventLoop& loop, const ClusterConfig& cluster,
+                                                      MonitorRequest request, Duration timeout,
+                                                      bool (*is_final)(const Response&)) {
+  std::vector<Response> responses;
+  Error error{ErrorCode::unavailable, "no monitor answered"};
+  size_t pending_count = cluster.monitors.size();
+  Condition finished;
+  TaskScope calls;
+  for (const NodeConfig& monitor : cluster.monitors) {
+    calls.spawn(
+        call_monitor<Response>(loop, monitor, request, timeout), [&](Result<Response> response) {
+          --pending_count;
+          if (response) {
+            responses.push_back(std::move(*response));
+          } else {
+            error.message += fmt::format("; {}: {}", monitor.name, response.error().message);
+          }
+          finished.notify_all();
+        });
+  }
+  while (pending_count != 0 && std::ranges::none_of(responses, is_final)) {
+    co_await finished.wait();
+  }
+  if (responses.empty()) {
+    co_return tl::unexpected(std::move(error));
+  }
+  co_return responses;
+}
+
+const MonitorStatus* find_own_status(const ClusterStatus& status) {
+  const auto found = std::ranges::find(status.monitors, status.monitor_name, &MonitorStatus::name);
+  return found != status.monitors.end() ? &*found : nullptr;
+}
+
+bool is_from_leader(const ClusterStatus& status) {
+  const MonitorStatus* own = find_own_status(status);
+  return status.has_quorum && own != nullptr && own->state == MonitorState::leader;
+}
+
+Result<const NodeConfig*> find_monitor(const ClusterConfig& cluster, const std::string& name) {
+  const auto found = std::ranges::find(cluster.monitors, name, &NodeConfig::name);
+  if (found == cluster.monitors.end()) {
+    return make_error(ErrorCode::not_found, "no monitor is named {}", name);
+  }
+  return &*found;
+}
+
+struct LeaderStatus {
+  const NodeConfig* leader = nullptr;
+  ClusterStatus status;
+};
+
+Task<Result<LeaderStatus>> fetch_leader_status(EventLoop& loop, const ClusterConfig& cluster) {
+  Result<ClusterStatus> status = co_await fetch_cluster_status(loop, cluster);
+  if (!status) {
+    co_return forward_error(status);
+  }
+  if (!is_from_leader(*status)) {
+    co_return make_error(ErrorCode::unavailable, "{}",
+                         status->has_quorum ? "the leader of the monitors does not answer"
+                                            : "the monitors have no quorum");
+  }
+  co_return find_monitor(cluster, status->monitor_name).map([&status](const NodeConfig* leader) {
+    return LeaderStatus{leader, std::move(*status)};
+  });
+}
+
+// `host` is set by the first attempt that reaches the leader, so that a retry never fences the
+// next epoch.
+Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& cluster,
+                                      const std::string& name, std::optional<HostIdentity>& host) {
+  const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
+  if (!leader) {
+    co_return forward_error(leader);
+  }
+  if (!host) {
+    const std::vector<HostEntry>& hosts = leader->status.view.hosts;
+    const auto entry = std::ranges::find(hosts, name, &HostEntry::name);
+    if (entry == hosts.end()) {
+      co_return make_error(ErrorCode::not_found, "no host named {} has joined the cluster", name);
+    }
+    if (entry->state == HostState::fenced || entry->state == HostState::stopped) {
+      co_return entry->epoch;
+    }
+    host = {static_cast<HostId>(entry - hosts.begin()), entry->epoch};
+  }
+  co_return co_await call_monitor<HostEpoch>(loop, *leader->leader, FenceHostRequest{*host},
+                                             change_call_timeout);
+}
+
+}  // namespace
+
+std::string_view get_state_name(MonitorState state) {
+  return std::array{"down", "waiting", "follower", "leader"}.at(to_integer(state));
+}
+
+std::string_view get_state_name(TargetState state) {
+  return std::array{"in_sync", "resyncing", "down"}.at(to_integer(state));
+}
+
+std::string_view get_state_name(HostState state) {
+  return std::array{"active", "fencing", "fenced", "stopped"}.at(to_integer(state));
+}
+
+std::string_view get_role_name(ReplicaRole role) {
+  return std::array{"waiting", "resyncing", "backup", "primary"}.at(to_integer(role));
+}
+
+Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterConfig& cluster,
+                                                 Duration timeout) {
+  const Result<std::vector<ClusterStatus>> answers = co_await call_all_monitors<ClusterStatus>(
+      loop, cluster, GetClusterStatus{}, timeout, is_from_leader);
+  if (!answers) {
+    co_return forward_error(answers);
+  }
+  ClusterStatus best = *std::ranges::max_element(*answers, {}, [](const ClusterStatus& status) {
+    return std::tuple(is_from_leader(status), status.has_quorum, status.view.version);
+  });
+  // Each monitor knows its own state best, in particular what it waits for.
+  for (const ClusterStatus& answer : *answers) {
+    if (const MonitorStatus* own = find_own_status(answer)) {
+      std::ranges::replace_if(
+          best.monitors, [own](const MonitorStatus& other) { return other.name == own->name; },
+          *own);
+    }
+  }
+  co_return best;
+}
+
+Task<Result<std::vector<Event>>> fetch_monitor_events(EventLoop& loop, const ClusterConfig& cluster,
+                                                      Duration timeout) {
+  const auto answers = co_await call_all_monitors<std::vector<Event>>(
+      loop, cluster, GetMonitorEvents{}, timeout, [](const auto&) { return false; });
+  if (!answers) {
+    co_return forward_error(answers);
+  }
+  std::multimap<Duration, const Event*> ordered;
+  for (const std::vector<Event>& answer : *answers) {
+    for (const Event& event : answer) {
+      ordered.emplace(event.wall_time, &event);
+    }
+  }
+  std::vector<Event> events;
+  events.reserve(ordered.size());
+  for (const auto& [wall_time, event] : ordered) {
+    events.push_back(*event);
+  }
+  co_return events;
+}
+
+Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
+                                   std::string host_name, Duration timeout) {
+  const TimePoint deadline = loop.get_time() + timeout;
+  std::optional<HostIdentity> host;
+  while (true) {
+    Result<HostEpoch> epoch = co_await attempt_fence(loop, cluster, host_name, host);
+    if (epoch || epoch.error().code == ErrorCode::not_found) {
+      co_return epoch;
+    }
+    if (loop.get_time() >= deadline) {
+      co_return make_error(ErrorCode::timeout, "{} is not fenced after {} ms: {}", host_name,
+                           timeout / 1ms, epoch.error().message);
+    }
+    co_await sleep_for(loop, retry_delay);
+  }
+}
+
+Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster,
+                           std::string monitor_name) {
+  const Result<const NodeConfig*> monitor = find_monitor(cluster, monitor_name);
+  if (!monitor) {
+    co_return forward_error(monitor);
+  }
+  const Result<std::monostate> response = co_await call_monitor<std::monostate>(
+      loop, **monitor, ForceMonitorRequest{}, change_call_timeout);
+  co_return response.map([](std::monostate) {});
+}
+
+Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
+                                                 std::string target_name) {
+  const auto target = std::ranges::find(cluster.targets, target_name, &NodeConfig::name);
+  if (target == cluster.targets.end()) {
+    co_return make_error(ErrorCode::not_found, "no target is named {}", target_name);
+  }
+  const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
+  if (!leader) {
+    co_return forward_error(leader);
+  }
+  co_return co_await call_monitor<std::vector<ShardId>>(
+      loop, *leader->leader,
+      ForcePrimaryRequest{static_cast<TargetId>(target - cluster.targets.begin())},
+      change_call_timeout);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,125 @@
+// The monitor role: a Monitor and its administration server.
+#include "membership/monitor.h"
+#include "node/monitor_admin.h"
+#include "node/monitor_status.h"
+#include "node/node.h"
+#include "protocol/channels.h"
+#include "protocol/rpc.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration poll_interval = 5ms;
+
+class MonitorNode final : public Node {
+ public:
+  explicit MonitorNode(const NodeContext& context)
+      : context_(context), admin_server_([this](MonitorRequest request) {
+          return std::visit([this](auto body) { return handle_request(body); }, request);
+        }) {
+    tasks_.spawn(start(), [this](const Status& status) {
+      if (!status) {
+        context_.runtime.exit_with_error(status.error());
+      }
+    });
+  }
+
+  // Everything that a monitor has promised is durable already.
+  void shut_down(Callback<> done) override { context_.loop.post(std::move(done)); }
+
+ private:
+  using Response = Task<Result<MonitorResponse>>;
+
+  Task<Status> start() {
+    Result<std::unique_ptr<Monitor>> monitor = co_await Monitor::start(context_);
+    if (!monitor) {
+      co_return forward_error(monitor);
+    }
+    monitor_ = std::move(*monitor);
+    co_return admin_server_.listen(context_.loop, {context_.node.address, admin_channel});
+  }
+
+  // Fails if this monitor stops leading first, or after monitor_request_timeout.
+  Task<Status> wait_as_leader(Function<bool()> is_done) {
+    const Consensus& consensus = monitor_->get_consensus();
+    const uint64_t term = consensus.get_term();
+    const TimePoint deadline = context_.loop.get_time() + monitor_request_timeout;
+    while (consensus.is_leader() && consensus.get_term() == term) {
+      if (consensus.has_quorum(context_.loop.get_time()) && is_done()) {
+        co_return Status{};
+      }
+      if (context_.loop.get_time() >= deadline) {
+        co_return make_error(ErrorCode::timeout, "{} has not committed the change within {} ms",
+                             context_.node.name, monitor_request_timeout / 1ms);
+      }
+      co_await sleep_for(context_.loop, poll_interval);
+    }
+    co_return make_error(ErrorCode::unavailable, "{} is not the leader", context_.node.name);
+  }
+
+  Response handle_request(GetClusterStatus /*request*/) {
+    co_return make_cluster_status(context_, *monitor_);
+  }
+
+  Response handle_request(GetMonitorEvents /*request*/) { co_return context_.events.get_events(); }
+
+  Response handle_request(FenceHostRequest request) {
+    const HostIdentity host = request.host;
+    if (monitor_->get_view().find_host(host.host) == nullptr) {
+      co_return make_error(ErrorCode::not_found, "no host has index {}", host.host);
+    }
+    const Status status = co_await wait_as_leader([this, host] {
+      monitor_->request_fence(host);
+      const HostEntry* entry = monitor_->get_view().find_host(host.host);
+      return entry != nullptr && entry->epoch > host.epoch;
+    });
+    co_return status.map([host] { return MonitorResponse{get_next(host.epoch)}; });
+  }
+
+  Response handle_request(ForceMonitorRequest /*request*/) {
+    co_return monitor_->force_recovery().map([] { return MonitorResponse{}; });
+  }
+
+  Response handle_request(ForcePrimaryRequest request) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    const View& view = monitor_->get_view();
+    Result<Decision> decision =
+        decide_forced_primary(view, monitor_->collect_current_evidence(), request.target);
+    if (!decision) {
+      co_return forward_error(decision);
+    }
+    std::vector<ShardId> shards;
+    for (uint32_t index = 0; index < view.shards.size(); ++index) {
+      if (decision->view.shards[index].revision != view.shards[index].revision) {
+        shards.push_back(ShardId{index});
+      }
+    }
+    const uint64_t version = decision->view.version;
+    monitor_->propose_decision(std::move(*decision));
+    status = co_await wait_as_leader(
+        [this, version] { return monitor_->get_view().version >= version; });
+    co_return status.map([&shards] { return MonitorResponse{std::move(shards)}; });
+  }
+
+  bool can_propose() const { return monitor_->get_consensus().can_propose(); }
+
+  const NodeContext context_;
+  std::unique_ptr<Monitor> monitor_;
+  RpcServer<MonitorRequest, MonitorResponse> admin_server_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> start_monitor_node(const NodeContext& context) {
+  return std::make_unique<MonitorNode>(context);
+}
+
+Task<Status> format_monitor_node(NodeContext context) {
+  return Monitor::format(context);
+}
+
+}  // namespace fencevol

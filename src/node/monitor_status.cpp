@@ -1,0 +1,123 @@
+#include "node/monitor_status.h"
+
+#include <algorithm>
+
+namespace fencevol {
+namespace {
+
+MonitorStatus describe_monitor(const NodeContext& context, const Monitor& monitor, MonitorId id,
+                               TimePoint now) {
+  const bool is_self = id == monitor.get_id();
+  const Standing own = monitor.get_consensus().get_standing(now);
+  const Standing* standing = is_self ? &own : monitor.get_consensus().find_standing(id, now);
+  MonitorStatus status{.name = context.cluster.monitors[to_integer(id)].name};
+  if (standing == nullptr) {
+    return status;
+  }
+  status.term = standing->term;
+  status.view_version = standing->accepted.version;
+  if (standing->condition != DiskCondition::current) {
+    status.state = MonitorState::waiting;
+    status.waiting_reason = is_self ? monitor.describe_wait() : "its disk is not proven current";
+  } else {
+    status.state =
+        standing->role == ConsensusRole::leader ? MonitorState::leader : MonitorState::follower;
+  }
+  return status;
+}
+
+Duration get_silence(const Monitor& monitor, const MemberEvidence& member, TimePoint now) {
+  const MemberRecord* record = monitor.get_registry().find_record(member.get_incarnation());
+  return record != nullptr ? now - record->report_time : member.presence.silence;
+}
+
+HostStatus describe_host(const Monitor& monitor, const Evidence& evidence, size_t index) {
+  const HostEntry& entry = monitor.get_view().hosts[index];
+  const HostEvidence& host = evidence.hosts[index];
+  HostStatus status{.name = entry.name,
+                    .state = entry.state,
+                    .epoch = entry.epoch,
+                    .silence = get_silence(monitor, host, evidence.now)};
+  const HostHeartbeat* heartbeat = host.find_heartbeat();
+  if (heartbeat != nullptr && heartbeat->identity && heartbeat->identity->epoch == entry.epoch) {
+    status.has_lease = host.has_lease();
+    status.report = heartbeat->report;
+  }
+  return status;
+}
+
+bool is_in_sync(const View& view, const TargetEvidence& evidence, TargetId target) {
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardEntry& entry = view.shards[index];
+    const ShardReport* report = evidence.find_report(ShardId{index});
+    const bool has_role = report != nullptr && (report->role == ReplicaRole::primary ||
+                                                report->role == ReplicaRole::backup);
+    if (std::ranges::count(entry.replicas, target) != 0 &&
+        (std::ranges::count(entry.in_sync, target) == 0 || !has_role)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+TargetStatus describe_target(const Monitor& monitor, const Evidence& evidence, TargetId id) {
+  const View& view = monitor.get_view();
+  const TargetEvidence& target = evidence.get_target(id);
+  TargetStatus status{.name = view.get_target(id).name,
+                      .state = TargetState::down,
+                      .has_lease = target.has_lease(),
+                      .silence = get_silence(monitor, target, evidence.now),
+                      .shards = {target.get_reports().begin(), target.get_reports().end()}};
+  if (target.is_recent) {
+    status.state = is_in_sync(view, target, id) ? TargetState::in_sync : TargetState::resyncing;
+  }
+  return status;
+}
+
+std::vector<std::string> list_warnings(const View& view, const Evidence& evidence) {
+  std::vector<std::string> warnings;
+  for (const Heartbeat* joiner : evidence.joiners) {
+    const HostHeartbeat& host = *joiner->find_host();
+    const auto entry = std::ranges::find(view.hosts, host.name, &HostEntry::name);
+    if (entry == view.hosts.end()) {
+      if (view.hosts.size() >= max_host_count) {
+        warnings.push_back(fmt::format("{} cannot join: the cluster has the maximum of {} hosts",
+                                       host.name, max_host_count));
+      }
+    } else if (entry->state == HostState::active && entry->incarnation != joiner->incarnation &&
+               evidence.hosts[entry - view.hosts.begin()].is_recent) {
+      warnings.push_back(fmt::format("a second process named {}, at {}, waits for the one at {}",
+                                     host.name, host.address, entry->address));
+    }
+  }
+  return warnings;
+}
+
+}  // namespace
+
+ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) {
+  const View& view = monitor.get_view();
+  const Evidence evidence = monitor.collect_current_evidence();
+  ClusterStatus status{.monitor_name = context.node.name,
+                       .has_quorum = monitor.get_consensus().has_quorum(evidence.now),
+                       .view = view,
+                       .warnings = list_warnings(view, evidence)};
+  for (uint32_t index = 0; index < context.cluster.monitors.size(); ++index) {
+    status.monitors.push_back(describe_monitor(context, monitor, MonitorId{index}, evidence.now));
+  }
+  for (size_t index = 0; index < view.hosts.size(); ++index) {
+    status.hosts.push_back(describe_host(monitor, evidence, index));
+  }
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    status.targets.push_back(describe_target(monitor, evidence, TargetId{index}));
+  }
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    status.shards.push_back(is_shard_serving(view, evidence, shard)
+                                ? ShardStatus{.is_serving = true}
+                                : ShardStatus{false, describe_shard_wait(view, evidence, shard)});
+  }
+  return status;
+}
+
+}  // namespace fencevol
