@@ -1,0 +1,323 @@
+#include "bench/load/client.h"
+
+#include "base/check.h"
+
+namespace fencevol::bench {
+namespace {
+
+// The queue depth of a virtio disk. A larger --depth raises it.
+constexpr uint32_t max_in_flight_count = 128;
+constexpr uint64_t max_in_flight_bytes = 2 * mebibyte;
+// For each thread; 32 bytes each. Beyond it, open-loop arrivals are dropped and counted.
+constexpr size_t max_queued_count = 2'000'000;
+constexpr uint32_t recovery_depth = 32;
+
+}  // namespace
+
+Client::Client(ClientContext& context, ClientOptions options, DiskModel& model,
+               AccessPattern* pattern)
+    : context_(context),
+      options_(std::move(options)),
+      model_(model),
+      pattern_(pattern),
+      host_index_(options_.host_index),
+      flush_groups_(context.workload.writes_per_flush) {}
+
+std::unique_ptr<VerifiedConnection> Client::connect_to(uint32_t host_index, Callback<> on_open) {
+  on_open_ = std::move(on_open);
+  VerifiedConnection::Handler& handler = *this;
+  return std::make_unique<VerifiedConnection>(context_.loop, host_index,
+                                              context_.socket_paths[host_index], options_.disk_name,
+                                              model_, handler);
+}
+
+void Client::open_disk(Callback<> done) {
+  connection_ = connect_to(host_index_, [this, done = std::move(done)]() mutable {
+    state_ = State::running;
+    done();
+  });
+}
+
+void Client::on_open(VerifiedConnection& connection, uint64_t export_size) {
+  if (export_size < options_.min_disk_size) {
+    return report_failure(
+        "I/O error",
+        fmt::format("the export has {} bytes, expected {}", export_size, options_.min_disk_size),
+        connection.get_host_index());
+  }
+  std::exchange(on_open_, nullptr)();
+}
+
+void Client::schedule_access(Command command, TimePoint scheduled_time) {
+  const std::optional<SectorRange> range =
+      pattern_->draw_range(context_.random, command, scheduled_time - context_.load_start_time);
+  if (!range) {
+    return;
+  }
+  using enum LatencyClass;
+  const bool is_read = command == Command::read;
+  schedule_operation({.command = command,
+                      .latency_class = options_.is_shared ? (is_read ? shared_read : shared_write)
+                                                          : (is_read ? read : write),
+                      .range = *range,
+                      .scheduled_time = scheduled_time});
+}
+
+void Client::schedule_first_write(const SectorRange& range, TimePoint scheduled_time) {
+  schedule_operation({.command = Command::write,
+                      .latency_class = LatencyClass::first_write,
+                      .range = range,
+                      .scheduled_time = scheduled_time});
+}
+
+void Client::schedule_operation(Operation operation) {
+  if (state_ == State::host_lost || state_ == State::recovering || state_ == State::failed) {
+    return;
+  }
+  ++context_.statistics.offered_count;
+  if (context_.queued_count >= max_queued_count && !queue_.empty()) {
+    ++context_.statistics.dropped_count;
+    return;
+  }
+  if (operation.command == Command::write) {
+    flush_groups_.add_write(operation);
+  }
+  submit_operation(operation, operation.scheduled_time);
+}
+
+void Client::start_closed_loop() {
+  for (uint32_t index = 0; pattern_ != nullptr && index < context_.workload.depth; ++index) {
+    continue_closed_loop(context_.loop.get_time());
+  }
+}
+
+void Client::continue_closed_loop(TimePoint now) {
+  if (context_.is_load_running && !context_.workload.is_open_loop()) {
+    const bool is_write = context_.random.draw_bool(context_.workload.write_fraction);
+    schedule_access(is_write ? Command::write : Command::read, now);
+  }
+}
+
+void Client::submit_operation(const Operation& operation, TimePoint now) {
+  if (queue_.empty() && can_send()) {
+    send_or_block(operation, now);
+  } else {
+    queue_.push_back(operation);
+    ++context_.queued_count;
+  }
+}
+
+bool Client::can_send() const {
+  const bool is_serving = state_ == State::running || state_ == State::opening_destination ||
+                          state_ == State::resuming || state_ == State::recovering;
+  return is_serving &&
+         connection_->get_in_flight_count() + blocked_writes_.size() <
+             std::max(max_in_flight_count, context_.workload.depth) &&
+         connection_->get_in_flight_bytes() < max_in_flight_bytes;
+}
+
+void Client::send_or_block(const Operation& operation, TimePoint now) {
+  if (operation.command == Command::write && !model_.can_write(operation.range)) {
+    blocked_writes_.push_back(operation);
+  } else {
+    connection_->send_operation(operation, now);
+  }
+}
+
+void Client::send_queued_operations(TimePoint now) {
+  if (state_ == State::host_lost || state_ == State::failed) {
+    return;
+  }
+  std::erase_if(blocked_writes_, [&](const Operation& write) {
+    const bool is_unblocked = model_.can_write(write.range);
+    if (is_unblocked) {
+      connection_->send_operation(write, now);
+    }
+    return is_unblocked;
+  });
+  for (; !queue_.empty() && can_send(); queue_.pop_front()) {
+    --context_.queued_count;
+    send_or_block(queue_.front(), now);
+  }
+}
+
+void Client::on_complete(const Operation& operation, TimePoint send_time, bool is_cold) {
+  const TimePoint now = context_.loop.get_time();
+  // Blocked writes go first, or new writes to the same block would starve them.
+  send_queued_operations(now);
+  switch (operation.origin) {
+    case Operation::Origin::load:
+      complete_load_operation(operation, send_time, is_cold, now);
+      break;
+    case Operation::Origin::batch:
+      if (++batch_->completed_count == batch_->operations.size()) {
+        Callback<> done = std::move(batch_->done);
+        batch_.reset();
+        done();
+      } else {
+        submit_batch_operation(now);
+      }
+      break;
+    case Operation::Origin::control:
+      advance_migration(now);
+      break;
+  }
+  if (state_ == State::draining && connection_->get_in_flight_count() == 0) {
+    state_ = State::flushing_source;
+    send_control(*connection_, Command::flush, {});
+  }
+}
+
+void Client::complete_load_operation(const Operation& operation, TimePoint send_time, bool is_cold,
+                                     TimePoint now) {
+  Statistics& statistics = context_.statistics;
+  const bool is_read = operation.command == Command::read;
+  record_latency(is_read && is_cold ? LatencyClass::cold_read : operation.latency_class,
+                 now - operation.scheduled_time);
+  if (operation.command == Command::flush) {
+    ++statistics.flush_count;
+    record_latency(LatencyClass::flush, now - send_time);
+  } else {
+    ++statistics.completed_count;
+    ++statistics.completed_count_by_host[host_index_];
+    (is_read ? statistics.read_bytes : statistics.written_bytes) +=
+        uint64_t{operation.range.count} * sector_size;
+  }
+  if (operation.command == Command::write) {
+    if (const std::optional<TimePoint> trigger_time = flush_groups_.complete_write(operation)) {
+      submit_operation({.command = Command::flush,
+                        .latency_class = options_.is_shared ? LatencyClass::shared_saved_write
+                                                            : LatencyClass::private_saved_write,
+                        .scheduled_time = *trigger_time},
+                       now);
+    }
+  }
+  if (!operation.triggers_flush) {
+    continue_closed_loop(now);
+  }
+}
+
+void Client::record_latency(LatencyClass latency_class, Duration latency) {
+  context_.statistics.get_histogram(was_restarted_ ? LatencyClass::restarted_client : latency_class)
+      .record_value(latency);
+}
+
+void Client::run_batch(std::vector<Operation> operations, uint32_t depth, Callback<> done) {
+  FENCEVOL_CHECK(!batch_, "disk {} already runs a batch", options_.disk_name);
+  if (operations.empty()) {
+    return done();
+  }
+  batch_ = {.operations = std::move(operations), .done = std::move(done)};
+  for (uint32_t index = 0; index < depth; ++index) {
+    submit_batch_operation(context_.loop.get_time());
+  }
+}
+
+void Client::submit_batch_operation(TimePoint now) {
+  if (batch_->submitted_count < batch_->operations.size()) {
+    Operation& operation = batch_->operations[batch_->submitted_count++];
+    operation.origin = Operation::Origin::batch;
+    context_.statistics.batch_bytes += uint64_t{operation.range.count} * sector_size;
+    submit_operation(operation, now);
+  }
+}
+
+void Client::migrate_to(uint32_t host_index, const SectorRange& hottest_block) {
+  FENCEVOL_CHECK(can_migrate());
+  state_ = State::opening_destination;
+  hottest_block_ = hottest_block;
+  destination_ = connect_to(host_index, [this] {
+    send_control(*destination_, Command::read, {0, 1});
+  });
+}
+
+void Client::send_control(VerifiedConnection& connection, Command command,
+                          const SectorRange& range) {
+  connection.send_operation(
+      {.command = command, .origin = Operation::Origin::control, .range = range},
+      context_.loop.get_time());
+}
+
+// Called when the control request of the current state has completed.
+void Client::advance_migration(TimePoint now) {
+  if (state_ == State::opening_destination) {
+    state_ = State::draining;
+    pause_start_time_ = now;
+  } else if (state_ == State::flushing_source) {
+    state_ = State::resuming;
+    connection_->disconnect();
+    previous_connection_ = std::exchange(connection_, std::move(destination_));
+    host_index_ = connection_->get_host_index();
+    model_.record_host_change();
+    send_control(*connection_, Command::read, hottest_block_);
+    send_queued_operations(now);
+  } else if (state_ == State::resuming) {
+    state_ = State::running;
+    record_latency(LatencyClass::migration_pause, now - pause_start_time_);
+  }
+}
+
+void Client::expect_host_loss() {
+  is_host_loss_expected_ = true;
+  model_.enable_recovery();
+}
+
+void Client::restart_on(uint32_t host_index, Callback<> done) {
+  FENCEVOL_CHECK(is_host_loss_expected_);
+  std::vector<Access> unanswered = connection_->close();
+  context_.queued_count -= queue_.size();
+  queue_.clear();
+  blocked_writes_.clear();
+  batch_.reset();
+  flush_groups_ = FlushGroups(context_.workload.writes_per_flush);
+  state_ = State::host_lost;
+  host_index_ = host_index;
+  is_host_loss_expected_ = false;
+  was_restarted_ = true;
+  // The open completes only after the previous host has been fenced.
+  connection_ = connect_to(
+      host_index, [this, unanswered = std::move(unanswered), done = std::move(done)]() mutable {
+        state_ = State::recovering;
+        model_.record_host_change();
+        run_batch(make_operations(Command::read, model_.begin_recovery(std::move(unanswered))),
+                  recovery_depth, [this, done = std::move(done)]() mutable {
+                    model_.complete_recovery();
+                    state_ = State::running;
+                    start_closed_loop();
+                    done();
+                  });
+      });
+}
+
+void Client::on_failure(VerifiedConnection& connection, VerifiedConnection::FailureKind kind,
+                        const std::string& message) {
+  const bool is_wrong_answer = kind == VerifiedConnection::FailureKind::wrong_answer;
+  if (is_host_loss_expected_ && !is_wrong_answer && context_.has_host_loss_begun) {
+    state_ = State::host_lost;
+    return;
+  }
+  report_failure(is_wrong_answer ? "wrong answer" : "I/O error", message,
+                 connection.get_host_index());
+}
+
+void Client::report_failure(std::string_view kind, std::string_view message, uint32_t host_index) {
+  state_ = State::failed;
+  context_.failures.record_failure(fmt::format("{}: disk {} on {}: {}", kind, options_.disk_name,
+                                               context_.socket_paths[host_index], message));
+}
+
+bool Client::is_idle() const {
+  return state_ == State::running && queue_.empty() && connection_->get_in_flight_count() == 0;
+}
+
+std::optional<TimePoint> Client::find_oldest_send_time() const {
+  std::optional<TimePoint> oldest;
+  for (const VerifiedConnection* connection : {connection_.get(), destination_.get()}) {
+    if (const auto time = connection ? connection->find_oldest_send_time() : std::nullopt) {
+      oldest = std::min(oldest.value_or(TimePoint::max()), *time);
+    }
+  }
+  return oldest;
+}
+
+}  // namespace fencevol::bench

@@ -1,0 +1,172 @@
+#include "bench/load/nbd_connection.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "nbd/wire.h"
+
+namespace fencevol::bench {
+namespace {
+
+constexpr uint32_t max_option_reply_size = 64 * kibibyte;
+
+uint16_t encode_command(Command command) {
+  switch (command) {
+    case Command::read:
+      return nbd::command_read;
+    case Command::write:
+      return nbd::command_write;
+    case Command::flush:
+      break;
+  }
+  return nbd::command_flush;
+}
+
+}  // namespace
+
+NbdConnection::NbdConnection(EventLoop& loop, const std::string& socket_path,
+                             std::string export_name, Handler& handler)
+    : stream_(loop.connect_local(socket_path)),
+      export_name_(std::move(export_name)),
+      handler_(handler) {
+  stream_->set_handler(*this);
+}
+
+NbdConnection::SentRequest NbdConnection::send_request(Command command, const SectorRange& range) {
+  FENCEVOL_CHECK(phase_ == Phase::transmission);
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<Slot>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const Slot slot = free_slots_.back();
+  free_slots_.pop_back();
+  const uint32_t length = range.count * sector_size;
+  slots_[slot] = {.is_in_flight = true, .read_size = command == Command::read ? length : 0};
+
+  const nbd::RequestHeader header{.command = encode_command(command),
+                                  .cookie = slot,
+                                  .offset = range.first * sector_size,
+                                  .length = length};
+  const MutableByteView output =
+      stream_->append_output(sizeof(header) + (command == Command::write ? length : 0));
+  std::memcpy(output.data(), &header, sizeof(header));
+  return {slot, output.subspan(sizeof(header))};
+}
+
+void NbdConnection::disconnect() {
+  FENCEVOL_CHECK(phase_ == Phase::transmission);
+  append_bytes(nbd::get_wire_bytes(nbd::RequestHeader{.command = nbd::command_disconnect}));
+  phase_ = Phase::closed;
+}
+
+void NbdConnection::close() {
+  phase_ = Phase::closed;
+  stream_.reset();
+}
+
+size_t NbdConnection::on_data(ByteView data) {
+  size_t consumed = 0;
+  while (phase_ != Phase::closed) {
+    const ByteView rest = data.subspan(consumed);
+    const Result<size_t> size = phase_ == Phase::transmission  ? parse_reply(rest)
+                                : phase_ == Phase::negotiation ? parse_option_reply(rest)
+                                                               : parse_greeting(rest);
+    if (!size) {
+      on_close(size.error());
+    } else if (*size == 0) {
+      return consumed;
+    } else {
+      consumed += *size;
+    }
+  }
+  return data.size();
+}
+
+void NbdConnection::on_close(const Error& error) {
+  const bool is_expected = phase_ == Phase::closed;
+  const Error cause = error;  // The stream may own `error`.
+  close();
+  if (!is_expected) {
+    handler_.on_disconnect(cause);
+  }
+}
+
+Result<size_t> NbdConnection::parse_greeting(ByteView data) {
+  if (data.size() < sizeof(nbd::Greeting)) {
+    return 0;
+  }
+  const auto greeting = nbd::load_structure<nbd::Greeting>(data);
+  if (greeting.magic != nbd::greeting_magic || greeting.version_magic != nbd::option_magic ||
+      (greeting.handshake_flags & nbd::handshake_flag_fixed_newstyle) == 0) {
+    return make_error(ErrorCode::protocol_violation, "the greeting is not fixed newstyle NBD");
+  }
+  const nbd::Big32 name_length = static_cast<uint32_t>(export_name_.size());
+  const nbd::Big16 information_request_count = 0;
+  const auto option_length = static_cast<uint32_t>(sizeof(name_length) + export_name_.size() +
+                                                   sizeof(information_request_count));
+  append_bytes(nbd::get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle}));
+  append_bytes(
+      nbd::get_wire_bytes(nbd::OptionHeader{.option = nbd::option_go, .length = option_length}));
+  append_bytes(nbd::get_wire_bytes(name_length));
+  append_bytes({reinterpret_cast<const uint8_t*>(export_name_.data()), export_name_.size()});
+  append_bytes(nbd::get_wire_bytes(information_request_count));
+  phase_ = Phase::negotiation;
+  return sizeof(greeting);
+}
+
+Result<size_t> NbdConnection::parse_option_reply(ByteView data) {
+  if (data.size() < sizeof(nbd::OptionReplyHeader)) {
+    return 0;
+  }
+  const auto header = nbd::load_structure<nbd::OptionReplyHeader>(data);
+  if (header.magic != nbd::option_reply_magic || header.length > max_option_reply_size) {
+    return make_error(ErrorCode::protocol_violation, "option reply with magic {:#x} and length {}",
+                      header.magic.value(), header.length.value());
+  }
+  if (data.size() < sizeof(header) + header.length) {
+    return 0;
+  }
+  const ByteView payload = data.subspan(sizeof(header), header.length);
+  if ((header.type & nbd::reply_error_bit) != 0) {
+    return make_error(ErrorCode::unavailable, "NBD_OPT_GO failed with {:#x}: {}",
+                      header.type.value(), std::string(payload.begin(), payload.end()));
+  }
+  if (header.type == nbd::reply_info && payload.size() == sizeof(nbd::ExportInfo)) {
+    const auto information = nbd::load_structure<nbd::ExportInfo>(payload);
+    if (information.type == nbd::info_export) {
+      export_size_ = information.size;
+    }
+  } else if (header.type == nbd::reply_ack) {
+    phase_ = Phase::transmission;
+    handler_.on_open(export_size_);
+  }
+  return sizeof(header) + payload.size();
+}
+
+Result<size_t> NbdConnection::parse_reply(ByteView data) {
+  if (data.size() < sizeof(nbd::SimpleReply)) {
+    return 0;
+  }
+  const auto reply = nbd::load_structure<nbd::SimpleReply>(data);
+  if (reply.magic != nbd::simple_reply_magic || reply.cookie >= slots_.size() ||
+      !slots_[reply.cookie].is_in_flight) {
+    return make_error(ErrorCode::protocol_violation,
+                      "the reply with magic {:#x} and cookie {} matches no request",
+                      reply.magic.value(), reply.cookie.value());
+  }
+  const auto slot = static_cast<Slot>(reply.cookie);
+  const size_t payload_size = reply.error == 0 ? slots_[slot].read_size : 0;
+  if (data.size() < sizeof(reply) + payload_size) {
+    return 0;
+  }
+  slots_[slot].is_in_flight = false;
+  free_slots_.push_back(slot);
+  handler_.on_reply(slot, reply.error, data.subspan(sizeof(reply), payload_size));
+  return sizeof(reply) + payload_size;
+}
+
+void NbdConnection::append_bytes(ByteView bytes) {
+  std::ranges::copy(bytes, stream_->append_output(bytes.size()).begin());
+}
+
+}  // namespace fencevol::bench

@@ -1,0 +1,248 @@
+// The command line of fencevol-bench.
+#include <CLI/CLI.hpp>
+
+#include "bench/scenarios/scenarios.h"
+#include "bench/tool/session.h"
+
+namespace fencevol::bench {
+namespace {
+
+constexpr int check_failure_status = 1;
+constexpr int setup_failure_status = 2;
+
+const CLI::Range fraction_range(0.0, 1.0);
+const CLI::Range count_range(1, 1'000'000);
+
+template <class Integer>
+void add_size_option(CLI::App& app, const char* name, Integer& size, const char* description) {
+  app.add_option(name, size, description)
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE");
+}
+
+void add_seconds_option(CLI::App& app, const char* name, Duration& duration,
+                        const char* description, double minimum = 0) {
+  app.add_option_function<double>(
+         name, [&duration](double seconds) { duration = Duration(std::llround(seconds * 1e9)); },
+         description)
+      ->check(CLI::Range(minimum, 1e7).description(""))
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", to_seconds(duration)));
+}
+
+void add_connection_options(CLI::App& app, SessionOptions& options) {
+  app.option_defaults()->always_capture_default();
+  app.add_option("--dir", options.directory, "Directory of a local cluster");
+  app.add_option("--hosts", options.host_count, "Use only this many hosts (0: all)");
+  app.add_option("--disk-prefix", options.disk_prefix,
+                 "The disks are named bench-PREFIX.N; existing ones are overwritten")
+      ->check([](const std::string& prefix) {
+        return prefix.find_first_of("./") == std::string::npos ? "" : "contains '.' or '/'";
+      });
+  app.add_option("--state", options.state_path,
+                 "File with the expected content (default: DIR/bench-PREFIX.state)");
+  app.add_option("--threads", options.thread_count, "Load threads (0: automatic)")
+      ->check(CLI::Range(0, 1024));
+  add_seconds_option(app, "--stall-timeout", options.stall_timeout,
+                     "A request that takes longer fails the run", 0.001);
+  add_seconds_option(app, "--interval", options.interval, "Step of progress and timeline", 0.01);
+}
+
+void add_socket_option(CLI::App& app, SessionOptions& options) {
+  app.add_option("--socket", options.socket_paths, "NBD sockets, one for each host")
+      ->default_str("");
+}
+
+void add_measurement_options(CLI::App& app, SessionOptions& options) {
+  add_seconds_option(app, "--warmup", options.warmup, "Load before the measurement");
+  add_seconds_option(app, "--duration", options.duration, "Length of the measurement");
+  app.add_option("--seed", options.seed, "Determines data, layout and arrivals (default: random)");
+  app.add_option("--json", options.json_path, "Write the result and the timeline to this file");
+}
+
+void add_private_disk_options(CLI::App& app, Workload& workload) {
+  app.add_option("--disks", workload.disk_count, "Private disks")->check(CLI::Range(0, 1'000'000));
+  add_size_option(app, "--disk-size", workload.disk_size, "Size of each private disk");
+  add_size_option(app, "--working-set", workload.working_set_size, "Prefilled data of all disks");
+  add_size_option(app, "--region-size", workload.region_size, "Contiguous unit of the working set");
+  add_size_option(app, "--min-size", workload.min_request_size, "Smallest request, and alignment");
+  add_size_option(app, "--max-size", workload.max_request_size, "Largest request (log-uniform)");
+  app.add_option("--busy-disks", workload.busy_disk_fraction, "Fraction of disks that are busy")
+      ->check(fraction_range);
+  app.add_option("--busy-traffic", workload.busy_traffic_fraction, "Their fraction of the traffic")
+      ->check(fraction_range);
+  app.add_option("--zipf", workload.zipf_exponent, "Skew over the regions of a disk")
+      ->check(CLI::Range(0.0, 10.0));
+  app.add_flag("--sequential", workload.is_sequential, "Read and write each disk in order");
+}
+
+void add_traffic_options(CLI::App& app, Workload& workload) {
+  const CLI::Range rate_range(0.0, 1e8);
+  app.add_option("--rate", workload.rate, "Offered load in 4 KiB per second (0: closed loop)")
+      ->check(rate_range);
+  app.add_option("--depth", workload.depth, "Queue depth of each client in a closed loop")
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--write-fraction", workload.write_fraction, "Of reads and writes")
+      ->check(fraction_range);
+  app.add_option("--writes-per-flush", workload.writes_per_flush, "For each client (0: no flush)");
+  app.add_option("--first-write-rate", workload.first_write_rate,
+                 "Writes to unallocated extents per second")
+      ->check(rate_range);
+  app.add_option("--migration-rate", workload.migration_rate, "Live migrations per second")
+      ->check(rate_range);
+  add_seconds_option(app, "--evacuate-after", workload.evacuate_after,
+                     "Migrate all private disks of the first host at once (0: never)");
+  app.add_option("--burst-factor", workload.burst_factor, "Multiplies the rates during a burst")
+      ->check(CLI::Range(0.01, 100.0));
+  add_seconds_option(app, "--burst-period", workload.burst_period, "From burst to burst");
+  add_seconds_option(app, "--burst-length", workload.burst_length, "Length of a burst");
+}
+
+void add_shared_disk_options(CLI::App& app, Workload& workload) {
+  app.add_option("--shared-fraction", workload.shared_fraction, "Traffic to the shared disk")
+      ->check(fraction_range);
+  app.add_option("--shared-clients", workload.shared_client_count,
+                 "Its clients, distributed over the hosts (0: one on each)")
+      ->check(CLI::Range(0, 1'000'000));
+  app.add_option("--shared-blocks", workload.shared_block_count, "Its adjacent hot blocks")
+      ->check(count_range);
+  add_size_option(app, "--shared-block-size", workload.shared_block_size, "4K, or 512 for sectors");
+  app.add_flag("--partitioned", workload.is_partitioned, "Client N uses only hot block N");
+  add_seconds_option(app, "--hot-spot-period", workload.hot_spot_period,
+                     "Move the hot blocks this often (0: never)");
+  add_seconds_option(app, "--quiet-after", workload.quiet_after,
+                     "From then on only its first client continues (0: never)");
+}
+
+void add_workload_options(CLI::App& app, Workload& workload) {
+  add_private_disk_options(app, workload);
+  add_traffic_options(app, workload);
+  add_shared_disk_options(app, workload);
+}
+
+const Workload& check_workload(const Workload& workload) {
+  if (const Status status = validate_workload(workload); !status) {
+    throw SetupError("{}", status.error().message);
+  }
+  return workload;
+}
+
+// The values that one subcommand parses. Its callback owns them.
+struct Arguments {
+  SessionOptions session;
+  Workload workload;
+  ScenarioOptions scenario;
+  uint32_t share_count = 1;
+  uint32_t share_index = 0;
+};
+
+void add_run_command(CLI::App& parent, const std::string& name, const WorkloadPreset& preset) {
+  auto arguments = std::make_shared<Arguments>(
+      Arguments{.session = {.name = name, .disk_prefix = name}, .workload = preset.workload});
+  SessionOptions& options = arguments->session;
+  CLI::App& app = *parent.add_subcommand(name, preset.description);
+  add_connection_options(app, options);
+  add_socket_option(app, options);
+  app.add_option("--config", options.config_path,
+                 "With --socket: create the disks in this fencevol cluster");
+  app.add_option("--probe-dir", options.probe_directory,
+                 "Measure the disk under this directory (default: DIR)");
+  app.add_option("--shares", arguments->share_count, "Divide disks and rates by this number")
+      ->check(count_range);
+  app.add_option("--share-index", arguments->share_index, "The share that this generator runs");
+  app.add_flag("--read-back", options.should_read_back, "Read every written block at the end");
+  add_measurement_options(app, options);
+  add_workload_options(app, arguments->workload);
+  app.callback([arguments] {
+    if (arguments->share_index >= arguments->share_count) {
+      throw SetupError("--share-index {} is not below --shares {}", arguments->share_index,
+                       arguments->share_count);
+    }
+    if (arguments->share_count > 1) {
+      arguments->session.disk_prefix += fmt::format("-{}", arguments->share_index);
+    }
+    run_workload(arguments->session,
+                 check_workload(divide_workload(arguments->workload, arguments->share_count)));
+  });
+}
+
+void add_verify_command(CLI::App& parent) {
+  auto options = std::make_shared<SessionOptions>(SessionOptions{.disk_prefix = "fleet"});
+  CLI::App& app = *parent.add_subcommand("verify", "Read back everything that a run has written");
+  add_connection_options(app, *options);
+  add_socket_option(app, *options);
+  app.add_option("--disk", options->verified_disk_names, "Only these disks")->default_str("");
+  app.callback([options] { verify_saved_state(*options); });
+}
+
+void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition) {
+  auto arguments = std::make_shared<Arguments>(
+      Arguments{.session = {.name = definition.name, .disk_prefix = "fleet", .duration = 5s}});
+  ScenarioOptions& options = arguments->scenario;
+  CLI::App& app = *parent.add_subcommand(definition.name, definition.description);
+  add_connection_options(app, arguments->session);
+  app.get_option("--dir")->required()->description(
+      "A running local cluster; if there is none, one is created, and stopped at the end");
+  add_measurement_options(app, arguments->session);
+  app.get_option("--duration")->description("Load before the fault, and after the recovery");
+  add_size_option(app, "--store-size", options.store_size, "Of a new cluster");
+  app.add_option("--set", options.settings, "[NODE:]KEY=VALUE for a new cluster")->default_str("");
+  app.add_option("--locks", options.lock_count, "Lock records of the lost host")
+      ->check(count_range);
+  app.add_option("--transactions", options.transaction_count,
+                 "Its journal transactions that are not written in place");
+  add_size_option(app, "--dirty-size", options.dirty_size, "Dirty data of the paused host");
+  add_seconds_option(app, "--pause", options.pause_length, "Length of the host's pause");
+  add_size_option(app, "--backlog", options.backlog_size, "Writes that one target lacks");
+  add_seconds_option(app, "--outage", options.outage_length, "Until a failed node returns");
+  add_seconds_option(app, "--timeout", options.timeout, "For each expected change of state");
+  add_workload_options(app, arguments->workload);
+  app.callback([arguments, &definition] {
+    run_scenario(definition, arguments->session, check_workload(arguments->workload),
+                 arguments->scenario);
+  });
+}
+
+int run_command_line(int argument_count, char** argument_values) {
+  CLI::App app("An NBD load generator that verifies every read", "fencevol-bench");
+  app.require_subcommand(1);
+  CLI::App& run = *app.add_subcommand("run", "Run a workload")->require_subcommand(1);
+  for (const auto& [name, preset] : get_workload_presets()) {
+    add_run_command(run, name, preset);
+  }
+  add_verify_command(app);
+  CLI::App& scenario =
+      *app.add_subcommand("scenario", "Inject a fault under fleet load")->require_subcommand(1);
+  for (const ScenarioDefinition& definition : get_scenarios()) {
+    add_scenario_command(scenario, definition);
+  }
+  try {
+    app.parse(argument_count, argument_values);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : setup_failure_status;
+  }
+  fmt::print("PASSED: no wrong answer, no I/O error\n");
+  return 0;
+}
+
+int report_error(const char* prefix, const std::exception& error, int exit_status) {
+  std::fflush(stdout);
+  std::fprintf(stderr, "%s: %s\n", prefix, error.what());
+  return exit_status;
+}
+
+}  // namespace
+}  // namespace fencevol::bench
+
+int main(int argument_count, char** argument_values) {
+  using namespace fencevol::bench;
+  try {
+    fencevol::raise_resource_limits();
+    install_interrupt_handlers();
+    return run_command_line(argument_count, argument_values);
+  } catch (const CheckError& error) {
+    return report_error("FAILED", error, check_failure_status);
+  } catch (const std::exception& error) {
+    return report_error("error", error, setup_failure_status);
+  }
+}

@@ -1,0 +1,277 @@
+#include "bench/scenarios/target_scenarios.h"
+
+#include <algorithm>
+
+#include "base/posix.h"
+#include "bench/scenarios/probe_connection.h"
+#include "protocol/geometry.h"
+
+namespace fencevol::bench {
+namespace {
+
+// target-0 is also the primary of the metadata shard.
+const std::string failing_target = "target-0";
+const std::string other_target = "target-1";
+
+constexpr double killed_stall_target_ms = 500;
+constexpr double silent_stall_target_ms = 1200;
+constexpr double resync_saved_write_target_ms = 5;
+constexpr double resync_copy_factor_target = 2;
+// Enough disks that every data shard is the home of some.
+constexpr uint32_t backlog_disk_count = 32;
+
+// Returns the sum of `field` over the shards of `target_name`.
+uint64_t sum_over_shards(const Json& status, const std::string& target_name, const char* field) {
+  uint64_t sum = 0;
+  for (const Json& shard : get_node_status(status, "targets", target_name).at("shards")) {
+    sum += shard.at(field).get<uint64_t>();
+  }
+  return sum;
+}
+
+bool is_in_any_shard(const Json& status, const std::string& target_name) {
+  return std::ranges::any_of(status.at("shards"), [&target_name](const Json& shard) {
+    return shard.at("primary") == target_name ||
+           std::ranges::count(shard.at("in_sync"), Json(target_name)) != 0;
+  });
+}
+
+void wait_for_exclusion(ScenarioRun& run, const std::string& target_name) {
+  run.wait_for_status(target_name + " to leave every shard", [&target_name](const Json& status) {
+    return !is_in_any_shard(status, target_name);
+  });
+}
+
+void add_stall_finding(ScenarioRun& run, const char* name, std::optional<double> target_ms) {
+  const Phase phase = run.recorder.end_phase();
+  run.session.add_finding(
+      {name, to_milliseconds(phase.statistics.find_longest_stall()), target_ms});
+}
+
+// Measures the phase "rejoin", which has begun, and completes the scenario.
+void complete_rejoin(ScenarioRun& run) {
+  run.wait_for_full_replication();
+  run.verify_recovery();
+  run.assert_hosts_unfenced();
+}
+
+void run_target_failure(ScenarioRun& run, bool is_killed) {
+  run.measure_baseline();
+  const Json status = run.cluster.fetch_status();
+  double lock_count = 0;
+  for (const Json& host : status.at("hosts")) {
+    lock_count += host.at("lock_count").get<double>();
+  }
+  run.session.add_finding({"lock_count", lock_count});
+
+  run.recorder.begin_phase("fault", true);
+  is_killed ? run.kill_node(failing_target) : run.pause_node(failing_target);
+  wait_for_exclusion(run, failing_target);
+  run.fleet.wait_for_duration(run.options.outage_length);
+  add_stall_finding(run, "longest_stall_ms",
+                    is_killed ? killed_stall_target_ms : silent_stall_target_ms);
+
+  run.recorder.begin_phase("rejoin", true);
+  is_killed ? run.cluster.start_node(failing_target) : run.resume_node(failing_target);
+  complete_rejoin(run);
+}
+
+// Returns the most that the kernel can still deliver to a stopped process after the sender's death:
+// a full send buffer and a full receive buffer for each shard.
+uint64_t compute_socket_buffer_bound(const Json& status) {
+  uint64_t bound = 0;
+  for (const char* path : {"/proc/sys/net/ipv4/tcp_wmem", "/proc/sys/net/ipv4/tcp_rmem"}) {
+    const Result<std::string> limits = read_text_file(path);
+    if (!limits) {
+      throw SetupError("{}", limits.error().message);
+    }
+    bound += std::stoull(limits->substr(limits->rfind('\t') + 1));
+  }
+  return bound * std::ranges::count_if(status.at("shards"), [](const Json& shard) {
+           return shard.at("primary") == failing_target;
+         });
+}
+
+// The backlog disks together hold `total_size` bytes, and are distributed over the hosts.
+std::vector<DiskState> make_backlog_disks(uint64_t total_size, uint32_t host_count) {
+  std::vector<DiskState> disks;
+  disks.reserve(backlog_disk_count);
+  for (uint32_t index = 0; index < backlog_disk_count; ++index) {
+    disks.push_back(
+        {.name = fmt::format("backlog-{}", index),
+         .size = divide_round_up(total_size, backlog_disk_count * extent_size) * extent_size,
+         .host_index = host_count - 1 - index % host_count});
+  }
+  return disks;
+}
+
+// Starts to write `size` bytes at the start of each extent of each backlog disk, and to flush.
+std::vector<Fleet::PendingCount> start_backlog_writes(ScenarioRun& run, uint64_t total_size,
+                                                      uint64_t size) {
+  std::vector<Operation> operations = make_strided_operations(
+      Command::write, 0, divide_round_up(total_size, backlog_disk_count * extent_size), size,
+      extent_size);
+  operations.push_back({.command = Command::flush});
+  std::vector<Fleet::PendingCount> batches;
+  batches.reserve(backlog_disk_count);
+  for (uint32_t index = 0; index < backlog_disk_count; ++index) {
+    batches.push_back(run.start_batch(index, operations, 1));
+  }
+  return batches;
+}
+
+void wait_for_batches(ScenarioRun& run, const std::vector<Fleet::PendingCount>& batches) {
+  for (const Fleet::PendingCount& batch : batches) {
+    run.fleet.wait_for_clients(batch);
+  }
+}
+
+// About half of the writes go to the shards of the failing target, and socket buffers take some.
+uint64_t compute_primary_ahead_write_size(const ScenarioOptions& options) {
+  return 3 * (options.backlog_size + 128 * mebibyte);
+}
+
+}  // namespace
+
+ScenarioPlan make_primary_ahead_plan(const ScenarioOptions& options, uint32_t host_count) {
+  std::vector<DiskState> disks =
+      make_backlog_disks(compute_primary_ahead_write_size(options), host_count);
+  const uint64_t size_per_host = disks.front().size * divide_round_up(disks.size(), host_count);
+  return {.settings = {"target_timeout=1h", fmt::format("host.writeback_window={}", size_per_host),
+                       fmt::format("host.cache_size={}", 3 * size_per_host + 256 * mebibyte)},
+          .auxiliary_disks = std::move(disks)};
+}
+
+void run_primary_ahead(ScenarioRun& run) {
+  const uint64_t write_size = compute_primary_ahead_write_size(run.options);
+  // Nothing can be allocated or locked while the backup is stopped.
+  wait_for_batches(run, start_backlog_writes(run, write_size, extent_size));
+  run.measure_baseline();
+
+  run.recorder.begin_phase("backlog", true);
+  const uint64_t buffer_bound = compute_socket_buffer_bound(run.initial_status);
+  run.pause_node(other_target);
+  const std::vector<Fleet::PendingCount> batches =
+      start_backlog_writes(run, write_size, extent_size);
+  const auto get_backlog = [](const Json& status) {
+    return sum_over_shards(status, failing_target, "uncommitted_bytes");
+  };
+  const uint64_t required = run.options.backlog_size + buffer_bound;
+  const Json status =
+      run.wait_for_status(fmt::format("the precondition of {} uncommitted bytes", required),
+                          [&](const Json& status) { return get_backlog(status) >= required; });
+  run.session.add_finding(
+      {"unreceived_bytes", static_cast<double>(get_backlog(status) - buffer_bound)});
+
+  run.recorder.begin_phase("fault", true);
+  const TimePoint fault_time = run.fleet.get_time();
+  run.kill_node(failing_target);
+  run.resume_node(other_target);
+  wait_for_batches(run, batches);
+  run.session.add_finding({"backlog_saved_ms", to_milliseconds(run.fleet.get_time() - fault_time)});
+  wait_for_exclusion(run, failing_target);
+  run.fleet.wait_for_duration(run.options.outage_length);
+
+  // `fencevol check` then shows that the old primary has dropped its tail.
+  run.recorder.begin_phase("rejoin", true);
+  run.cluster.start_node(failing_target);
+  complete_rejoin(run);
+}
+
+ScenarioPlan make_backup_behind_plan(const ScenarioOptions& options, uint32_t host_count) {
+  ScenarioPlan plan{.auxiliary_disks = make_backlog_disks(options.backlog_size, host_count)};
+  plan.auxiliary_disks.push_back({.name = "probe", .size = extent_size});
+  return plan;
+}
+
+void run_backup_behind(ScenarioRun& run) {
+  const ScenarioOptions& options = run.options;
+  ProbeConnection probe(run.fleet, run.session.get_options().socket_paths.front(),
+                        run.session.get_disk_name("probe"));
+  if (!probe.wait_until_opened(options.timeout)) {
+    throw CheckError("the probe disk cannot be opened");
+  }
+  run.measure_baseline();
+
+  run.recorder.begin_phase("backlog", true);
+  run.kill_node(other_target);
+  wait_for_exclusion(run, other_target);
+  wait_for_batches(run, start_backlog_writes(run, options.backlog_size, extent_size));
+
+  run.recorder.begin_phase("fault", true);
+  const auto assert_not_promoted = [&run] {
+    const Json status = run.cluster.fetch_status();
+    if (is_in_any_shard(status, other_target)) {
+      throw CheckError("I12: {} is behind but counts as in sync: {}", other_target,
+                       status.at("shards").dump());
+    }
+    return false;
+  };
+  run.kill_node(failing_target);
+  run.cluster.start_node(other_target);
+  probe.send_request(Command::write, {0, sectors_per_block});
+  run.wait_for_status("every shard to name what it waits for", [](const Json& status) {
+    return std::ranges::all_of(status.at("shards"), [](const Json& shard) {
+      return shard.at("waiting_reason").get<std::string>().find(failing_target) !=
+             std::string::npos;
+    });
+  });
+  run.fleet.wait_until(assert_not_promoted, options.outage_length, 100ms);
+  if (probe.get_success_count() != 0) {
+    throw CheckError("P4: a first write was answered while no current target was running");
+  }
+
+  run.recorder.begin_phase("rejoin", true);
+  run.cluster.start_node(failing_target);
+  if (probe.wait_for_replies(options.timeout) != 1) {
+    throw CheckError("a write that waited for {} failed after its return", failing_target);
+  }
+  complete_rejoin(run);
+}
+
+void run_target_killed(ScenarioRun& run) {
+  run_target_failure(run, true);
+}
+void run_target_silent(ScenarioRun& run) {
+  run_target_failure(run, false);
+}
+
+void run_resync(ScenarioRun& run) {
+  run.measure_baseline();
+  std::map<uint32_t, Version> versions_at_fault;
+  run.fleet.visit_private_disks(
+      [&](PrivateDisk& disk) { versions_at_fault[disk.index] = disk.model.get_next_version(); });
+  run.recorder.begin_phase("outage", true);
+  run.kill_node(failing_target);
+  wait_for_exclusion(run, failing_target);
+  run.fleet.wait_for_duration(run.options.outage_length);
+
+  run.recorder.begin_phase("resync", true);
+  run.cluster.start_node(failing_target);
+  uint64_t copied_bytes = 0;
+  run.wait_for_status(failing_target + " to be in sync", [&](const Json& status) {
+    copied_bytes =
+        std::max({copied_bytes, sum_over_shards(status, failing_target, "resync_copied_bytes"),
+                  sum_over_shards(status, other_target, "resync_copied_bytes")});
+    return get_node_status(status, "targets", failing_target).at("state") == "in_sync";
+  });
+  const Phase resync = run.recorder.end_phase();
+
+  run.recorder.begin_phase("rejoin", true);
+  double changed_bytes = 0;
+  run.fleet.visit_private_disks([&](PrivateDisk& disk) {
+    changed_bytes += static_cast<double>(
+        disk.model.count_blocks_written_since(versions_at_fault[disk.index]) * bytes_per_block);
+  });
+  run.session.add_finding({"resync_ms", to_milliseconds(resync.length)});
+  run.session.add_finding(
+      {"saved_write_p99_ms",
+       to_milliseconds(resync.statistics.merge_saved_writes().compute_percentile(99)),
+       resync_saved_write_target_ms});
+  run.session.add_finding({"changed_bytes", changed_bytes});
+  run.session.add_finding({"copied_bytes", static_cast<double>(copied_bytes),
+                           resync_copy_factor_target * changed_bytes});
+  complete_rejoin(run);
+}
+
+}  // namespace fencevol::bench

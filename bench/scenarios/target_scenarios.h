@@ -1,0 +1,18 @@
+// S4 and the other faults of a target. No client may see an error or lose a write.
+#pragma once
+
+#include "bench/scenarios/scenarios.h"
+
+namespace fencevol::bench {
+
+ScenarioPlan make_primary_ahead_plan(const ScenarioOptions& options, uint32_t host_count);
+void run_primary_ahead(ScenarioRun& run);
+
+ScenarioPlan make_backup_behind_plan(const ScenarioOptions& options, uint32_t host_count);
+void run_backup_behind(ScenarioRun& run);
+
+void run_target_killed(ScenarioRun& run);
+void run_target_silent(ScenarioRun& run);
+void run_resync(ScenarioRun& run);
+
+}  // namespace fencevol::bench

@@ -1,0 +1,113 @@
+#include "bench/tool/cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/posix.h"
+#include "bench/load/failure_log.h"
+
+namespace fencevol::bench {
+namespace {
+
+// The `fencevol` beside this program, or else the one in PATH.
+std::string find_fencevol() {
+  const std::filesystem::path sibling = get_own_executable().replace_filename("fencevol");
+  return std::filesystem::exists(sibling) ? sibling.string() : "fencevol";
+}
+
+std::string run_successfully(const std::vector<std::string>& command) {
+  ProgramResult result = run_program(command);
+  if (result.exit_status != 0) {
+    throw SetupError("`{:.200}` exited with status {}: {}",
+                     fmt::format("{}", fmt::join(command, " ")), result.exit_status,
+                     result.error_output);
+  }
+  return std::move(result.output);
+}
+
+std::vector<std::string> concatenate(std::vector<std::string> first,
+                                     const std::vector<std::string>& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+}  // namespace
+
+std::vector<std::string> ClusterCommands::make_command(std::vector<std::string> arguments) const {
+  return concatenate({find_fencevol(), "--config", config_path_}, arguments);
+}
+
+void ClusterCommands::delete_disks(const std::string& name_prefix,
+                                   const std::vector<std::string>& retained_names) const {
+  std::vector<std::string> names;
+  for (const Json& disk : Json::parse(run_successfully(make_command({"disk", "list", "--json"})))) {
+    const std::string name = disk.at("name");
+    if (name.starts_with(name_prefix) && std::ranges::count(retained_names, name) == 0) {
+      names.push_back(name);
+    }
+  }
+  if (!names.empty()) {
+    run_successfully(make_command(concatenate({"disk", "delete"}, names)));
+  }
+}
+
+void ClusterCommands::create_disks(const std::vector<std::string>& names, uint64_t size) const {
+  run_successfully(make_command(
+      concatenate(concatenate({"disk", "create"}, names), {"--size", std::to_string(size)})));
+}
+
+Json ClusterCommands::fetch_status() const {
+  return Json::parse(run_successfully(make_command({"status", "--json"})));
+}
+
+Json ClusterCommands::fetch_events() const {
+  return Json::parse(run_successfully(make_command({"events", "--json"})));
+}
+
+void ClusterCommands::check_consistency() const {
+  const ProgramResult result = run_program(make_command({"check"}));
+  if (result.exit_status != 0) {
+    throw CheckError("`fencevol check` exited with status {}: {}{}", result.exit_status,
+                     result.output, result.error_output);
+  }
+}
+
+std::vector<std::string> LocalCluster::list_nodes(const std::string& role) const {
+  std::vector<std::string> names;
+  while (std::filesystem::is_directory(directory_ / fmt::format("{}-{}", role, names.size()))) {
+    names.push_back(fmt::format("{}-{}", role, names.size()));
+  }
+  return names;
+}
+
+std::string LocalCluster::get_socket_path(const std::string& host_name) const {
+  return directory_ / host_name / "nbd.sock";
+}
+
+std::optional<pid_t> LocalCluster::find_pid(const std::string& node_name) const {
+  const pid_t pid = std::atoi(read_text_file(directory_ / node_name / "pid").value_or("").c_str());
+  // The pid of a dead node may have been reused, and must then not be signalled.
+  const std::string command_line =
+      read_text_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
+  const std::string directory_name = std::filesystem::canonical(directory_).filename();
+  if (pid <= 0 || command_line.find(directory_name) == std::string::npos ||
+      command_line.find(node_name + '\0') == std::string::npos) {
+    return std::nullopt;
+  }
+  return pid;
+}
+
+void LocalCluster::start_cluster(const std::vector<std::string>& arguments) const {
+  run_successfully(concatenate({find_fencevol(), "cluster", "up", "--dir", directory_}, arguments));
+}
+
+void LocalCluster::stop_cluster() const {
+  run_successfully({find_fencevol(), "cluster", "down", "--dir", directory_});
+}
+
+void LocalCluster::start_node(const std::string& node_name) const {
+  run_successfully({find_fencevol(), "cluster", "start", "--dir", directory_, node_name});
+}
+
+}  // namespace fencevol::bench

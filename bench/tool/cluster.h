@@ -1,0 +1,56 @@
+// A fencevol cluster, seen only through the `fencevol` command and the files of a local cluster.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "bench/load/fleet_state.h"
+#include "bench/tool/process.h"
+
+namespace fencevol::bench {
+
+using Json = nlohmann::ordered_json;
+
+// Every failure throws SetupError.
+class ClusterCommands {
+ public:
+  explicit ClusterCommands(std::filesystem::path config_path)
+      : config_path_(std::move(config_path)) {}
+
+  // Deletes each disk whose name starts with `name_prefix` and which is not in `retained_names`.
+  void delete_disks(const std::string& name_prefix,
+                    const std::vector<std::string>& retained_names) const;
+  void create_disks(const std::vector<std::string>& names, uint64_t size) const;
+
+  Json fetch_status() const;
+  Json fetch_events() const;
+  // Throws CheckError unless metadata and replicas agree.
+  void check_consistency() const;
+
+ private:
+  std::vector<std::string> make_command(std::vector<std::string> arguments) const;
+
+  std::filesystem::path config_path_;
+};
+
+class LocalCluster : public ClusterCommands {
+ public:
+  explicit LocalCluster(const std::filesystem::path& directory)
+      : ClusterCommands(directory / "cluster.toml"), directory_(directory) {}
+
+  bool exists() const { return std::filesystem::exists(directory_ / "cluster.toml"); }
+  // `role` is "host", "target" or "monitor". The names are ordered by index.
+  std::vector<std::string> list_nodes(const std::string& role) const;
+  std::string get_socket_path(const std::string& host_name) const;
+  // Returns nothing unless the pid file names a running process of this cluster.
+  std::optional<pid_t> find_pid(const std::string& node_name) const;
+
+  // `arguments` are options of `fencevol cluster up`.
+  void start_cluster(const std::vector<std::string>& arguments) const;
+  void stop_cluster() const;
+  void start_node(const std::string& node_name) const;
+
+ private:
+  std::filesystem::path directory_;
+};
+
+}  // namespace fencevol::bench

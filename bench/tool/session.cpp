@@ -1,0 +1,232 @@
+#include "bench/tool/session.h"
+
+#include <fstream>
+#include <random>
+
+namespace fencevol::bench {
+namespace {
+
+constexpr double open_loop_rate_per_thread = 20'000;
+
+uint32_t choose_thread_count(const Workload& workload) {
+  const uint32_t limit = std::max(1U, std::thread::hardware_concurrency() / 4);
+  const auto needed = static_cast<uint32_t>(std::ceil(workload.rate / open_loop_rate_per_thread));
+  return workload.is_open_loop() ? std::min(needed, limit) : limit;
+}
+
+std::vector<std::string> list_sockets(const std::filesystem::path& directory) {
+  const LocalCluster cluster(directory);
+  std::vector<std::string> socket_paths;
+  for (const std::string& host_name : cluster.list_nodes("host")) {
+    socket_paths.push_back(cluster.get_socket_path(host_name));
+  }
+  if (!cluster.exists() || socket_paths.empty()) {
+    throw SetupError("--dir {} is not a local cluster with a host", directory.string());
+  }
+  return socket_paths;
+}
+
+FleetOptions make_fleet_options(const SessionOptions& options) {
+  return {options.socket_paths, options.thread_count, options.stall_timeout};
+}
+
+// Makes the disks with `name_prefix` equal to those of `state`. If `is_reused`, the disks that
+// carry load keep their data. Every other disk starts empty.
+void recreate_disks(const ClusterCommands& commands, const std::string& name_prefix,
+                    const FleetState& state, bool is_reused) {
+  std::vector<std::string> retained_names;
+  std::map<uint64_t, std::vector<std::string>> new_names_by_size;
+  for (size_t index = 0; index < state.disks.size(); ++index) {
+    const DiskState& disk = state.disks[index];
+    const bool is_retained = is_reused && index < state.layout.disk_count;
+    (is_retained ? retained_names : new_names_by_size[disk.size]).push_back(disk.name);
+  }
+  if (!state.shared_disk_name.empty()) {
+    (is_reused ? retained_names : new_names_by_size[state.shared_disk_size])
+        .push_back(state.shared_disk_name);
+  }
+  commands.delete_disks(name_prefix, retained_names);
+  for (const auto& [size, names] : new_names_by_size) {
+    commands.create_disks(names, size);
+  }
+}
+
+}  // namespace
+
+SessionOptions resolve_options(SessionOptions options, const Workload& workload) {
+  if (!options.directory.empty()) {
+    if (options.socket_paths.empty()) {
+      options.socket_paths = list_sockets(options.directory);
+    }
+    options.config_path = options.directory / "cluster.toml";
+    if (options.state_path.empty()) {
+      options.state_path = options.directory / fmt::format("bench-{}.state", options.disk_prefix);
+    }
+    if (options.probe_directory.empty()) {
+      options.probe_directory = options.directory;
+    }
+  }
+  if (options.socket_paths.empty()) {
+    throw SetupError("either --dir or --socket is required");
+  }
+  if (options.host_count > options.socket_paths.size()) {
+    throw SetupError("--hosts {} exceeds the {} available hosts", options.host_count,
+                     options.socket_paths.size());
+  }
+  if (options.host_count != 0) {
+    options.socket_paths.resize(options.host_count);
+  }
+  if (options.thread_count == 0) {
+    options.thread_count = choose_thread_count(workload);
+  }
+  return options;
+}
+
+Session::Session(SessionOptions options, const Workload& workload,
+                 std::vector<DiskState> auxiliary_disks)
+    : options_(std::move(options)), workload_(workload) {
+  if (!options_.directory.empty()) {
+    cluster_.emplace(options_.directory);
+  }
+  report_ = {{"name", options_.name},
+             {"host_count", options_.socket_paths.size()},
+             {"disk_count", workload.disk_count},
+             {"thread_count", options_.thread_count},
+             {"findings", Json::object()}};
+  if (!options_.probe_directory.empty()) {
+    report_["disk"] = describe_disk(measure_disk(options_.probe_directory));
+  }
+  FleetState state = prepare_disks(std::move(auxiliary_disks));
+  report_["seed"] = state.seed;
+  fleet_ = std::make_unique<Fleet>(workload, std::move(state), make_fleet_options(options_));
+  recorder_ =
+      std::make_unique<Recorder>(*fleet_, cluster_ ? &*cluster_ : nullptr, options_.interval);
+}
+
+// The dot, which --disk-prefix excludes, keeps one prefix from matching the disks of another.
+std::string Session::get_disk_name(const std::string& suffix) const {
+  return fmt::format("bench-{}.{}", options_.disk_prefix, suffix);
+}
+
+std::optional<FleetState> Session::load_reusable_state() const {
+  if (!std::filesystem::exists(options_.state_path)) {
+    return std::nullopt;
+  }
+  FleetState state = load_state(options_.state_path);
+  const std::string& first_name =
+      state.layout.disk_count == 0 ? state.shared_disk_name : state.disks.front().name;
+  if (state.layout != FleetLayout::from_workload(workload_) ||
+      state.seed != options_.seed.value_or(state.seed) ||
+      !first_name.starts_with(get_disk_name(""))) {
+    return std::nullopt;
+  }
+  state.disks.resize(state.layout.disk_count);
+  return state;
+}
+
+FleetState Session::prepare_disks(std::vector<DiskState> auxiliary_disks) {
+  std::optional<FleetState> state = load_reusable_state();
+  needs_prefill_ = !state;
+  if (!state) {
+    const uint64_t seed = options_.seed.value_or(std::random_device()());
+    state = make_empty_state(workload_, get_disk_name(""), seed);
+  }
+  for (DiskState& disk : auxiliary_disks) {
+    disk.name = get_disk_name(disk.name);
+    disk.content_index = static_cast<uint32_t>(state->disks.size());
+    state->disks.push_back(std::move(disk));
+  }
+  if (!options_.config_path.empty()) {
+    recreate_disks(ClusterCommands(options_.config_path), get_disk_name(""), *state,
+                   !needs_prefill_);
+  }
+  return std::move(*state);
+}
+
+void Session::run_script(const std::function<void()>& script) {
+  try {
+    recorder_->begin_phase("open", false);
+    fleet_->open_disks();
+    // The first write makes the file obsolete.
+    std::filesystem::remove(options_.state_path);
+    if (needs_prefill_) {
+      recorder_->begin_phase("prefill", false);
+      fleet_->prefill_disks();
+      report_["prefill_seconds"] = to_seconds(recorder_->end_phase().length);
+    }
+    script();
+  } catch (const std::exception& error) {
+    write_report(error.what());
+    throw;
+  }
+  write_report("");
+}
+
+void Session::start_load_and_warm_up() {
+  recorder_->begin_phase("warm-up", false);
+  fleet_->start_load();
+  fleet_->wait_for_duration(options_.warmup);
+}
+
+void Session::add_finding(const Finding& finding) {
+  report_["findings"][finding.name] = describe_finding(finding);
+}
+
+void Session::finish_load() {
+  recorder_->drain_load();
+  recorder_->begin_phase("read-back", false);
+  if (options_.should_read_back) {
+    fleet_->read_back_disks();
+  }
+  const FleetState state = fleet_->take_state();
+  if (!options_.state_path.empty()) {
+    save_state(options_.state_path, state);
+  }
+}
+
+void Session::write_report(const std::string& error_message) {
+  report_["error"] = error_message.empty() ? Json() : Json(error_message);
+  report_["phases"] = Json::array();
+  for (const Phase& phase : recorder_->get_reported_phases()) {
+    report_["phases"].push_back(describe_phase(phase));
+  }
+  report_["timeline"] = recorder_->get_timeline();
+  print_report(report_);
+  if (!options_.json_path.empty()) {
+    std::ofstream file(options_.json_path);
+    file << report_.dump(1, ' ', false, Json::error_handler_t::replace) << '\n' << std::flush;
+    if (!file && error_message.empty()) {
+      throw SetupError("cannot write --json {}", options_.json_path.string());
+    }
+  }
+}
+
+void run_workload(const SessionOptions& options, const Workload& workload) {
+  Session session(resolve_options(options, workload), workload);
+  session.run_script([&] {
+    session.start_load_and_warm_up();
+    session.get_recorder().begin_phase("measure", true);
+    session.get_fleet().wait_for_duration(options.duration);
+    session.finish_load();
+  });
+}
+
+void verify_saved_state(const SessionOptions& requested_options) {
+  const Workload workload{.disk_count = 0, .working_set_size = 0, .rate = 0};
+  const SessionOptions options = resolve_options(requested_options, workload);
+  if (options.state_path.empty()) {
+    throw SetupError("either --dir or --state is required");
+  }
+  FleetState state = load_state(options.state_path);
+  if (!options.verified_disk_names.empty()) {
+    select_disks(state, options.verified_disk_names);
+  }
+  Fleet fleet(workload, std::move(state), make_fleet_options(options));
+  Recorder recorder(fleet, nullptr, options.interval);
+  recorder.begin_phase("read-back", false);
+  fleet.open_disks();
+  fleet.read_back_disks();
+  fmt::print("read back {} bytes\n", recorder.end_phase().statistics.batch_bytes);
+}
+
+}  // namespace fencevol::bench

@@ -1,0 +1,114 @@
+#include "bench/verify/shared_disk_model.h"
+
+namespace fencevol::bench {
+
+SharedHistory::SharedHistory(DiskContent content, const SharedDiskSnapshot& snapshot)
+    : content_(content), sectors_per_register_(snapshot.sectors_per_register) {
+  for (const Version version : snapshot.versions) {
+    registers_.emplace_back(version);
+  }
+}
+
+std::vector<SectorRange> SharedHistory::list_registers() const {
+  std::vector<SectorRange> ranges;
+  ranges.reserve(registers_.size());
+  for (size_t index = 0; index < registers_.size(); ++index) {
+    ranges.push_back({index * sectors_per_register_, sectors_per_register_});
+  }
+  return ranges;
+}
+
+SharedDiskSnapshot SharedHistory::take_snapshot() {
+  SharedDiskSnapshot snapshot{.sectors_per_register = sectors_per_register_};
+  for (Register& entry : registers_) {
+    const std::lock_guard lock(entry.mutex);
+    snapshot.versions.push_back(entry.last_read_version);
+  }
+  return snapshot;
+}
+
+template <class User>
+auto SharedDiskModel::use_register(const SectorRange& range, User use) {
+  auto& entry = history_.registers_.at(range.first / history_.sectors_per_register_);
+  const std::lock_guard lock(entry.mutex);
+  return use(entry);
+}
+
+void SharedDiskModel::begin_write(Access& access, MutableByteView payload) {
+  access.version = use_register(
+      access.range, [&](auto& entry) { return entry.checker.begin_write(is_recovery_enabled_); });
+  history_.content_.generate_sectors(access.range.first, access.version, payload);
+}
+
+void SharedDiskModel::complete_write(Access& access) {
+  use_register(access.range, [&](auto& entry) { entry.checker.complete_write(access.version); });
+  if (is_recovery_enabled_) {
+    unsaved_writes_.push_back(access);
+  }
+}
+
+void SharedDiskModel::begin_read(Access& access) {
+  access.position =
+      use_register(access.range, [](auto& entry) { return entry.checker.begin_read(); });
+}
+
+Result<Version> SharedDiskModel::decode_register(const SectorRange& range, ByteView data) const {
+  Version first_version = 0;
+  for (size_t index = 0; index < range.count; ++index) {
+    const Result<Version> version = history_.content_.decode_version(
+        range.first + index, data.subspan(index * sector_size, sector_size));
+    if (!version) {
+      return version;
+    }
+    if (index != 0 && *version != first_version) {
+      return make_error(ErrorCode::corruption,
+                        "torn block: sector {} holds version {} and sector {} holds version {}",
+                        range.first, first_version, range.first + index, *version);
+    }
+    first_version = *version;
+  }
+  return first_version;
+}
+
+Status SharedDiskModel::complete_read(const Access& access, ByteView data) {
+  const Result<Version> version = decode_register(access.range, data);
+  if (!version) {
+    return forward_error(version);
+  }
+  return use_register(access.range, [&](auto& entry) {
+    entry.last_read_version = *version;
+    // I9: a write that another host has read is committed. Its own host reads it from the cache.
+    return entry.checker.complete_read(access.position, *version, !is_recovery_enabled_);
+  });
+}
+
+void SharedDiskModel::begin_flush(Access& access) {
+  access.position = saved_write_count_ + unsaved_writes_.size();
+}
+
+Status SharedDiskModel::complete_flush(const Access& access) {
+  Status status;
+  for (; status && saved_write_count_ < access.position; ++saved_write_count_) {
+    const Access& write = unsaved_writes_.front();
+    status = use_register(write.range,
+                          [&](auto& entry) { return entry.checker.confirm_write(write.version); });
+    unsaved_writes_.pop_front();
+  }
+  return status;
+}
+
+// The unsaved writes stay tentative. An unanswered one took effect before the fence, or never (P3).
+std::vector<SectorRange> SharedDiskModel::begin_recovery(std::vector<Access> unanswered) {
+  unsaved_writes_.clear();
+  for (const Access& access : unanswered) {
+    if (access.command == Command::write) {
+      use_register(access.range,
+                   [&](auto& entry) { entry.checker.complete_write(access.version); });
+    } else if (access.command == Command::read) {
+      use_register(access.range, [&](auto& entry) { entry.checker.cancel_read(access.position); });
+    }
+  }
+  return {};
+}
+
+}  // namespace fencevol::bench
