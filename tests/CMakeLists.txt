@@ -12,5 +12,8 @@ foreach(module ${modules})
   set_target_properties(${module}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   target_link_libraries(${module}_test fencevol_${module} fencevol_simulator GTest::gtest_main)
 endforeach()
+# These run against real shard servers.
+target_link_libraries(transaction_test fencevol_shard)
+target_link_libraries(disk_test fencevol_shard)
 
 add_subdirectory(simulation)

@@ -1,0 +1,185 @@
+// A real Journal writes to the metadata shard; the tests replay copies of what was committed.
+#include "transaction/journal.h"
+
+#include "transaction/replay.h"
+#include "unit/shard/shard_fixture.h"
+
+namespace fencevol {
+namespace {
+
+constexpr HostIdentity writer{HostId{0}, HostEpoch{1}};
+constexpr BlockIndex ring_begin = get_ring_begin(writer.host);
+constexpr BlockIndex block_count = 4;
+
+// The committed contents of a log, as they are when each block is first used.
+class StorageCopy final : public ReplayStorage {
+ public:
+  explicit StorageCopy(MemoryLog& log) : log_(log) {}
+
+  Bytes& get_block(BlockIndex block) {
+    const auto [position, is_new] = blocks_.try_emplace(block, block_size);
+    Bytes& bytes = position->second;
+    if (is_new) {
+      log_.read(BlockSet::make_single(block), [&](const Result<BlockData>& contents) {
+        std::ranges::copy(contents->data, bytes.begin());
+      });
+    }
+    return bytes;
+  }
+
+  uint64_t get_counter(BlockIndex block) {
+    return *decode<uint64_t>(get_block_payload(get_block(block)).first(sizeof(uint64_t)));
+  }
+
+  Task<Result<Bytes>> read_blocks(BlockSet blocks) override {
+    Bytes data;
+    blocks.mask.for_each_block([&](uint32_t offset) {
+      const Bytes& block = get_block(blocks.get_block(offset));
+      data.insert(data.end(), block.begin(), block.end());
+    });
+    co_return data;
+  }
+
+  void write_block(BlockIndex block, ByteView data) override {
+    blocks_[block].assign(data.begin(), data.end());
+  }
+
+ private:
+  MemoryLog& log_;
+  std::map<BlockIndex, Bytes> blocks_;
+};
+
+class JournalTest : public ShardFixture {
+ protected:
+  ~JournalTest() override {
+    hosts[0].volume->close();
+    tasks.cancel_all();
+  }
+
+  void open_journal(const HostSettings& settings = {}) {
+    start_cluster(settings);
+    ClusterConfig& config = simulator.get_cluster_config();
+    const NodeContext context = simulator.start_process(config.hosts[0].name).get_context();
+    journal.emplace(context, *hosts[0].volume);
+    ASSERT_TRUE(simulator.run_task(journal->open()));
+  }
+
+  // Each transaction stores its number in every block, followed by `filler_size` changed bytes.
+  Task<> append_transactions(uint64_t count, size_t filler_size) {
+    for (const uint64_t end = transaction_count + count; transaction_count < end;) {
+      Transaction transaction = co_await journal->start_transaction(
+          get_transaction_size(2 * block_count, (sizeof(uint64_t) + filler_size) * block_count));
+      std::vector<BlockPin> pins(block_count);
+      for (BlockIndex block = 0; block < block_count; ++block) {
+        pins[block] = *co_await pin_metadata_block(*hosts[0].volume, block, LockMode::exclusive);
+      }
+      ++transaction_count;
+      for (BlockPin& pin : pins) {
+        transaction.write_value(pin, transaction_count);
+        transaction.write_bytes(pin, sizeof(uint64_t), Bytes(filler_size, transaction_count));
+      }
+      position = transaction.finish();
+    }
+  }
+
+  void commit_transactions(uint64_t count, size_t filler_size) {
+    simulator.run_task(append_transactions(count, filler_size));
+    simulator.run_task(journal->commit(position));
+  }
+
+  Result<ReplaySummary> replay(StorageCopy& storage, HostIdentity host = writer) {
+    return simulator.run_task(replay_journal(storage, host));
+  }
+
+  std::optional<Journal> journal;
+  uint64_t transaction_count = 0;
+  JournalPosition position = 0;
+  TaskScope tasks;
+};
+
+TEST_F(JournalTest, ReplayAppliesCommittedTransactionsOnce) {
+  open_journal();
+  commit_transactions(100, 0);
+  simulator.run_task(append_transactions(1, 0));
+  StorageCopy storage(*logs[0]);
+  ASSERT_EQ(storage.get_counter(0), 0);
+  EXPECT_EQ(replay(storage)->transaction_count, 100);
+  EXPECT_EQ(storage.get_counter(0), 100);
+  EXPECT_EQ(replay(storage)->written_block_count, 0);
+}
+
+TEST_F(JournalTest, ReplayIgnoresAnotherEpoch) {
+  open_journal();
+  commit_transactions(1, 0);
+  StorageCopy storage(*logs[0]);
+  EXPECT_EQ(replay(storage, {writer.host, get_next(writer.epoch)})->written_block_count, 0);
+}
+
+TEST_F(JournalTest, ReplayKeepsANewerBlock) {
+  open_journal();
+  commit_transactions(3, 0);
+  StorageCopy storage(*logs[0]);
+  const Bytes newer_value = encode(uint64_t{77});
+  apply_delta({.predecessor_version = 3, .data = newer_value}, storage.get_block(0));
+  EXPECT_EQ(replay(storage)->written_block_count, block_count - 1);
+  EXPECT_EQ(storage.get_counter(0), 77);
+}
+
+TEST_F(JournalTest, ReplayStopsAtTheFirstGapAndDropsThePartialRecord) {
+  open_journal();
+  commit_transactions(10, 700);
+  StorageCopy storage(*logs[0]);
+  std::ranges::fill(storage.get_block(ring_begin + 2), 0);
+  EXPECT_EQ(replay(storage)->transaction_count, 2);
+  EXPECT_EQ(storage.get_counter(0), 2);
+}
+
+TEST_F(JournalTest, AChecksumFailureIsNotAGap) {
+  open_journal();
+  commit_transactions(10, 700);
+  StorageCopy storage(*logs[0]);
+  storage.get_block(ring_begin + 2)[1000] ^= 1;
+  EXPECT_EQ(replay(storage).error().code, ErrorCode::corruption);
+  EXPECT_EQ(storage.get_counter(0), 0);
+}
+
+TEST_F(JournalTest, AMissingPredecessorIsAnError) {
+  open_journal();
+  commit_transactions(1, 0);
+  simulator.run_task(journal->write_in_place());
+  commit_transactions(1, 0);
+  StorageCopy storage(*logs[0]);
+  std::ranges::fill(storage.get_block(0), 0);
+  EXPECT_EQ(replay(storage).error().code, ErrorCode::corruption);
+}
+
+TEST_F(JournalTest, TransactionsAreWrittenInPlaceAfterTheDirtyTimeout) {
+  open_journal();
+  commit_transactions(5, 0);
+  simulator.run_for(HostSettings{}.dirty_timeout / 2);
+  EXPECT_EQ(journal->get_transaction_count(), 5);
+  ASSERT_TRUE(simulator.run_until([&] { return journal->get_transaction_count() == 0; }));
+  EXPECT_EQ(StorageCopy(*logs[0]).get_counter(0), 5);
+}
+
+TEST_F(JournalTest, EveryCommittedStateOfAWrappingRingReplaysAtomically) {
+  open_journal({.cache_size = 256 * kibibyte, .writeback_window = block_size});
+  tasks.spawn(append_transactions(300, 500));
+  LogPosition checked_position;
+  uint64_t recovered_count = 0;
+  while (recovered_count < 290) {
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return logs[0]->get_committed_position().lsn != checked_position.lsn; }));
+    checked_position = logs[0]->get_committed_position();
+    StorageCopy storage(*logs[0]);
+    ASSERT_TRUE(replay(storage));
+    ASSERT_GE(storage.get_counter(0), recovered_count);
+    recovered_count = storage.get_counter(0);
+    for (BlockIndex block = 1; block < block_count; ++block) {
+      ASSERT_EQ(storage.get_counter(block), recovered_count);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fencevol
