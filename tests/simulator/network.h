@@ -38,6 +38,15 @@ struct NetworkOptions {
   Duration max_retransmission_delay = 20ms;
 };
 
+// All that one end of a remote connection has appended since its previous batch.
+struct OutputBatch {
+  const SimulatedMachine& source;
+  const SimulatedMachine& destination;
+  uint32_t channel;
+  bool is_from_server;
+  ByteView data;
+};
+
 // An address belongs to the machine that last listened on it or, before that, to the machine whose
 // name is its HOST part. Connections to any other address are refused.
 class SimulatedNetwork {
@@ -58,6 +67,11 @@ class SimulatedNetwork {
   // Resets each connection between the two machines with `probability`. Data in flight is lost.
   void reset_connections(const SimulatedMachine& first, const SimulatedMachine& second,
                          double probability = 1);
+
+  // `observer` sees each batch when its sender hands it to the operating system.
+  void set_output_observer(Callback<const OutputBatch&> observer) {
+    output_observer_ = std::move(observer);
+  }
 
   // The following functions are for the other classes of the simulator.
 
@@ -96,6 +110,7 @@ class SimulatedNetwork {
 
   Scheduler& scheduler_;
   NetworkOptions options_;
+  Callback<const OutputBatch&> output_observer_;
   std::vector<SimulatedMachine*> machines_;
   std::map<std::pair<size_t, size_t>, Link> links_;
   std::map<std::string, SimulatedMachine*> bound_addresses_;

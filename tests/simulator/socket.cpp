@@ -135,6 +135,7 @@ void Socket::close_socket(SegmentKind notification) {
 MutableByteView Socket::append_output(size_t size) {
   loop_->check_thread("Stream::append_output");
   output_.resize(output_.size() + size);
+  unreported_size_ += size;
   loop_->enqueue_event(output_event_, SimulatedLoop::Phase::output);
   return MutableByteView(output_).last(size);
 }
@@ -144,6 +145,7 @@ void Socket::flush_output() {
   if (state_ != State::established || size == 0) {
     return;
   }
+  report_new_output();
   window_size_ -= size;
   while (size > 0) {
     const size_t length = get_random().draw_chance(network_.options_.split_probability)
@@ -165,6 +167,18 @@ void Socket::flush_output() {
   if (output_.empty()) {
     has_drained_ = true;
     wake_handler();
+  }
+}
+
+void Socket::report_new_output() {
+  const size_t size = std::exchange(unreported_size_, 0);
+  if (size > 0 && !is_local_ && network_.output_observer_) {
+    const bool is_server = !listener_key_.first.empty();
+    network_.output_observer_({.source = machine_,
+                               .destination = peer_->machine_,
+                               .channel = (is_server ? this : peer_)->listener_key_.second,
+                               .is_from_server = is_server,
+                               .data = ByteView(output_).last(size)});
   }
 }
 

@@ -43,6 +43,7 @@ class Socket {
 
   MutableByteView append_output(size_t size);
   void flush_output();
+  void report_new_output();
   void send_segment(SegmentKind kind, Bytes data = {});
   void drop_segment_suffix();
   void deliver_segments();
@@ -67,7 +68,8 @@ class Socket {
 
   Bytes output_;
   size_t output_offset_ = 0;  // The bytes before it were sent.
-  size_t window_size_;        // What may be sent before the peer's process reads more.
+  size_t unreported_size_ = 0;
+  size_t window_size_;  // What may be sent before the peer's process reads more.
   std::list<Segment> segments_;
   bool has_sent_close_ = false;
   bool has_drained_ = false;

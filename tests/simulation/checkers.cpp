@@ -1,0 +1,227 @@
+#include "simulation/checkers.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace fencevol {
+namespace {
+
+bool overlaps_any(const std::vector<Interval>& intervals, const Interval& interval) {
+  return std::ranges::any_of(intervals,
+                             [&](const Interval& other) { return other.overlaps(interval); });
+}
+
+// Returns the connections of `client` and the epochs of its host.
+std::vector<std::string> describe_client(const History& history, size_t client) {
+  std::vector<std::string> lines;
+  for (size_t index = 0; index < history.connections.size(); ++index) {
+    if (history.connections[index].client == client) {
+      lines.push_back(history.describe_connection(index));
+    }
+  }
+  for (size_t index = 0; index < history.epochs.size(); ++index) {
+    if (history.epochs[index].host == history.clients[client].host) {
+      lines.push_back(history.describe_epoch(index));
+    }
+  }
+  return lines;
+}
+
+Violation report_operation(const History& history, const char* promise, std::string_view problem,
+                           size_t index) {
+  return {
+      promise, fmt::format("{}: {}", problem, history.describe_operation(index)),
+      describe_client(history, history.connections[history.operations[index].connection].client)};
+}
+
+// Returns whether `read` shows write `first` in one cell and, in another cell of that write, data
+// that cannot be newer than it.
+bool is_torn(const History& history, const Operation& read, CellIndex first, CellIndex second) {
+  const CellValue first_value = read.values[first - read.cells.begin];
+  const CellValue second_value = read.values[second - read.cells.begin];
+  if (first_value == second_value ||
+      std::max(first_value, second_value) >= history.operations.size()) {
+    return false;
+  }
+  const Operation& first_write = history.operations[first_value];
+  const Operation& second_write = history.operations[second_value];
+  return first_write.cells.contains(second) &&
+         (second_write.cells.contains(first) || (second_write.outcome == Outcome::success &&
+                                                 second_write.end_time < first_write.start_time));
+}
+
+bool is_opened_elsewhere(const History& history, const ClientRecord& client, Duration time) {
+  return std::ranges::any_of(history.connections, [&](const ConnectionRecord& connection) {
+    const ClientRecord& other = history.clients[connection.client];
+    return other.disk == client.disk && other.host != client.host &&
+           connection.connect_time <= time;
+  });
+}
+
+// I6: returns whether an epoch end can have made `client` stale by `time`.
+bool may_be_stale(const History& history, const ClientRecord& client, Duration time) {
+  bool is_stale = false;
+  for (const EpochRecord& epoch : history.epochs) {
+    if (epoch.host != client.host || epoch.start_time > time) {
+      continue;
+    }
+    // The host has finished every earlier epoch before it starts this one.
+    is_stale = is_stale && epoch.start_time >= client.start_time;
+    is_stale =
+        is_stale || epoch.fencing_time <= time ||
+        (epoch.end_time <= time && (epoch.is_fenced || is_opened_elsewhere(history, client, time)));
+  }
+  return is_stale;
+}
+
+bool is_outcome_justified(const History& history, Outcome outcome, const ClientRecord& client,
+                          const Interval& interval) {
+  switch (outcome) {
+    case Outcome::no_space:
+      return history.is_space_limited;
+    case Outcome::not_found:
+      return history.disks[client.disk].is_deletion_requested;
+    case Outcome::failure:
+      return may_be_stale(history, client, interval.end) ||
+             overlaps_any(history.media_failures, interval);
+    default:
+      return true;
+  }
+}
+
+}  // namespace
+
+std::optional<Violation> check_data_origin(const History& history) {
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    for (size_t offset = 0; offset < operation.values.size(); ++offset) {
+      const CellValue value = operation.values[offset];
+      if (value == corrupt_value || value == foreign_value) {
+        return report_operation(
+            history, "P8",
+            fmt::format("cell {} has {}", format_cell(operation.cells.begin + offset),
+                        format_value(value)),
+            index);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_block_atomicity(const History& history) {
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& read = history.operations[index];
+    for (CellIndex first = read.cells.begin; first < read.cells.begin + read.values.size();
+         ++first) {
+      const CellIndex block_end = CellRange::make_blocks(first / cells_per_block).end;
+      for (CellIndex second = first + 1; second < std::min(block_end, read.cells.end); ++second) {
+        if (is_torn(history, read, first, second) || is_torn(history, read, second, first)) {
+          return Violation{"P6",
+                           fmt::format("torn block at cells {} and {}: {}", format_cell(first),
+                                       format_cell(second), history.describe_operation(index)),
+                           {history.describe_operation(read.values[first - read.cells.begin]),
+                            history.describe_operation(read.values[second - read.cells.begin])}};
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_leases(const History& history) {
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    if (operation.outcome != Outcome::success) {
+      continue;
+    }
+    const EpochRecord& epoch = history.get_epoch(operation);
+    if (operation.start_time > epoch.end_time) {
+      return report_operation(history, "P3", "a request sent after the epoch bump succeeded",
+                              index);
+    }
+    if (!overlaps_any(history.hosts[epoch.host].possible_leases,
+                      {operation.start_time, operation.end_time})) {
+      return report_operation(history, "P4", "a request succeeded without a lease", index);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_stale_clients(const History& history) {
+  std::vector<size_t> stale_epochs(history.clients.size(), SIZE_MAX);
+  for (const ConnectionRecord& connection : history.connections) {
+    if (connection.outcome == Outcome::success && !connection.is_closed_by_client) {
+      const EpochRecord& epoch = history.epochs[connection.epoch];
+      if (epoch.is_fenced && !epoch.is_stop_requested) {
+        stale_epochs[connection.client] =
+            std::min(stale_epochs[connection.client], connection.epoch);
+      }
+    }
+  }
+  std::vector<Duration> failure_times(history.clients.size(), never);
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    const ConnectionRecord& connection = history.connections[operation.connection];
+    Duration& failure_time = failure_times[connection.client];
+    if (operation.outcome == Outcome::success &&
+        (connection.epoch > stale_epochs[connection.client] ||
+         operation.start_time > failure_time)) {
+      return report_operation(history, "P7", "a stale client succeeded", index);
+    }
+    if (operation.outcome == Outcome::failure &&
+        !overlaps_any(history.media_failures, {operation.start_time, operation.end_time})) {
+      failure_time = std::min(failure_time, operation.end_time);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_errors(const History& history) {
+  for (size_t index = 0; index < history.connections.size(); ++index) {
+    const ConnectionRecord& connection = history.connections[index];
+    if (!is_outcome_justified(history, connection.outcome, history.clients[connection.client],
+                              {connection.connect_time, connection.answer_time})) {
+      return Violation{"error",
+                       "an open failed without cause: " + history.describe_connection(index),
+                       describe_client(history, connection.client)};
+    }
+  }
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    const bool needs_no_space =
+        operation.kind == OperationKind::read || operation.kind == OperationKind::flush;
+    if ((operation.outcome == Outcome::no_space && needs_no_space) ||
+        !is_outcome_justified(history, operation.outcome, history.get_client(operation),
+                              {operation.start_time, operation.end_time})) {
+      return report_operation(history, "error", "a request failed without cause", index);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_fences(const History& history) {
+  // A fault that ended just before the host rejoined can still delay its first messages.
+  constexpr Duration margin = 1s;
+  for (size_t index = 0; index < history.epochs.size(); ++index) {
+    const EpochRecord& epoch = history.epochs[index];
+    if (epoch.is_fenced &&
+        !overlaps_any(history.hosts[epoch.host].disruptions,
+                      {epoch.start_time - margin, std::min(epoch.fencing_time, epoch.end_time)})) {
+      return Violation{"fencing", "no fault justifies a fence: " + history.describe_epoch(index)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_history(const History& history) {
+  for (const auto check : {check_data_origin, check_cell_linearizability, check_block_atomicity,
+                           check_leases, check_stale_clients, check_errors, check_fences}) {
+    if (auto violation = check(history)) {
+      return violation;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace fencevol

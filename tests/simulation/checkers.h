@@ -1,0 +1,35 @@
+// Checks of a finished history. Each returns the first violation that it finds.
+#pragma once
+
+#include <optional>
+
+#include "simulation/history.h"
+
+namespace fencevol {
+
+// P1, P2, P5, P6, and the effects of P3, P7 and I7: each cell is linearizable, except that a fenced
+// epoch may lose its unsaved writes from its epoch bump on.
+std::optional<Violation> check_cell_linearizability(const History& history);
+
+// P8: a read returns only zeros or what a client wrote to that cell of that disk.
+std::optional<Violation> check_data_origin(const History& history);
+
+// P6: a read never returns a part of a write to a block together with data that the write replaced.
+std::optional<Violation> check_block_atomicity(const History& history);
+
+// P3, P4: a request succeeds only if its host can have held a lease of its epoch during it.
+std::optional<Violation> check_leases(const History& history);
+
+// P7: a client that was connected when its host was fenced never succeeds in a later epoch.
+std::optional<Violation> check_stale_clients(const History& history);
+
+// A request fails only for a cause that the history shows.
+std::optional<Violation> check_errors(const History& history);
+
+// A host is fenced only after a fault that concerns it.
+std::optional<Violation> check_fences(const History& history);
+
+// All of the above.
+std::optional<Violation> check_history(const History& history);
+
+}  // namespace fencevol

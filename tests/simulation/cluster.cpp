@@ -1,0 +1,203 @@
+#include "simulation/cluster.h"
+
+#include "base/check.h"
+#include "node/host_admin.h"
+#include "simulation/checkers.h"
+
+namespace fencevol {
+namespace {
+
+std::unique_ptr<Node> start_role(Role role, const NodeContext& context) {
+  return role == Role::monitor  ? start_monitor_node(context)
+         : role == Role::target ? start_target_node(context)
+                                : start_host_node(context);
+}
+
+std::string describe_target_problems(const TargetStatus& target) {
+  std::string text = fmt::format("{} is {}", target.name, get_state_name(target.state));
+  for (const ShardReport& shard : target.shards) {
+    text += fmt::format(" [shard {} {} {}]", shard.shard, get_role_name(shard.role),
+                        shard.waiting_reason);
+  }
+  return text + "; ";
+}
+
+std::vector<std::string> describe_outstanding_requests(const History& history) {
+  std::vector<std::string> lines;
+  for (size_t index = 0; index < history.connections.size(); ++index) {
+    if (history.connections[index].close_time == never) {
+      lines.push_back(history.describe_connection(index));
+    }
+  }
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    if (operation.end_time == never && history.connections[operation.connection].close_time == never) {
+      lines.push_back(history.describe_operation(index));
+    }
+  }
+  return lines;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
+    : simulator_(seed),
+      controller_(simulator_.start_process("controller")),
+      observer_(simulator_, history_,
+                [this](Violation violation) { report_violation(std::move(violation)); }) {
+  simulator_.get_cluster_config() = std::move(config);
+  add_nodes(Role::monitor, get_config().monitors);
+  add_nodes(Role::target, get_config().targets);
+  add_nodes(Role::host, get_config().hosts);
+  for (ClusterNode& node : nodes_) {
+    if (node.role == Role::host) {
+      history_.hosts.push_back({node.get_name()});
+    } else {
+      format_node(node);
+    }
+  }
+  for (ClusterNode& node : nodes_) {
+    start_node(node);
+  }
+}
+
+void SimulatedCluster::start_node(ClusterNode& node) {
+  if (node.is_running()) {
+    return;
+  }
+  check_exit(node);
+  node.may_exit = false;
+  node.node = nullptr;
+  node.process = &node.machine.start_process(node.get_name());
+  node.process->get_main_loop().post([&node] {
+    node.node = &node.process->adopt_object(start_role(node.role, node.process->get_context()));
+  });
+}
+
+void SimulatedCluster::request_stop(ClusterNode& node) {
+  if (!node.is_running()) {
+    return;
+  }
+  if (node.role == Role::host) {
+    observer_.record_stop_request(node.index);
+  }
+  node.process->get_main_loop().post(
+      [&node] { node.node->shut_down([&node] { node.process->kill_process(); }); });
+}
+
+Task<Result<ClusterStatus>> SimulatedCluster::fetch_status() {
+  return fetch_cluster_status(get_controller_loop(), get_config(), 300ms);
+}
+
+Task<Status> SimulatedCluster::wait_until_healthy(Duration timeout) {
+  const Duration deadline = get_time() + timeout;
+  for (Duration interval = 50ms;; interval = std::min<Duration>(interval * 2, 500ms)) {
+    co_await sleep(interval);
+    const Result<ClusterStatus> status = co_await fetch_status();
+    const std::string problems =
+        status ? describe_health_problems(*status, get_config()) : status.error().message;
+    if (problems.empty()) {
+      co_return Status{};
+    }
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::timeout, "not healthy after {} s: {}", timeout / 1s,
+                           problems);
+    }
+  }
+}
+
+Task<size_t> SimulatedCluster::create_disk(size_t host, uint64_t size, Duration timeout) {
+  const size_t disk = history_.disks.size();
+  history_.disks.push_back({fmt::format("disk-{}", disk), size});
+  const Result<std::monostate> result =
+      co_await call_host(get_controller_loop(), get_config().hosts[host].address,
+                         CreateDisksRequest{{history_.disks[disk].name}, size}, timeout);
+  history_.disks[disk].is_created = result.has_value();
+  co_return disk;
+}
+
+Task<Status> SimulatedCluster::delete_disk(size_t host, size_t disk, Duration timeout) {
+  history_.disks[disk].is_deletion_requested = true;
+  const Result<std::monostate> result =
+      co_await call_host(get_controller_loop(), get_config().hosts[host].address,
+                         DeleteDiskRequest{history_.disks[disk].name}, timeout);
+  if (!result) {
+    co_return forward_error(result);
+  }
+  history_.disks[disk].is_deleted = true;
+  co_return Status{};
+}
+
+Client& SimulatedCluster::start_client(size_t host, size_t disk) {
+  return Client::start_process(simulator_, history_, host, disk);
+}
+
+void SimulatedCluster::report_violation(Violation violation) {
+  if (!violation_) {
+    violation.message = fmt::format("at {}: {}", format_time(get_time()), violation.message);
+    if (violation.promise == "liveness") {
+      violation.details = describe_outstanding_requests(history_);
+    }
+    violation_ = std::move(violation);
+  }
+}
+
+std::optional<Violation> SimulatedCluster::find_violation() {
+  for (const ClusterNode& node : nodes_) {
+    check_exit(node);
+  }
+  // A wrong answer matters more than a stall that it may have caused.
+  std::optional<Violation> violation = check_history(history_);
+  return violation ? violation : violation_;
+}
+
+void SimulatedCluster::add_nodes(Role role, const std::vector<NodeConfig>& configs) {
+  for (size_t index = 0; index < configs.size(); ++index) {
+    nodes_.push_back({role, index, simulator_.get_machine(configs[index].name)});
+    nodes_by_role_.at(static_cast<size_t>(role)).push_back(&nodes_.back());
+  }
+}
+
+void SimulatedCluster::format_node(ClusterNode& node) {
+  SimulatedProcess& process = node.machine.start_process("format");
+  const auto format = node.role == Role::monitor ? format_monitor_node : format_target_node;
+  const Status status = simulator_.run_task(format(process.get_context()));
+  FENCEVOL_CHECK(status, "format of {}: {}", node.get_name(), status.error().message);
+  process.kill_process();
+}
+
+void SimulatedCluster::check_exit(const ClusterNode& node) {
+  if (node.process != nullptr && node.process->get_exit_error() && !node.may_exit) {
+    report_violation({"error", fmt::format("{} exited without cause: {}", node.get_name(),
+                                           node.process->get_exit_error()->message)});
+  }
+}
+
+std::string describe_health_problems(const ClusterStatus& status, const ClusterConfig& config) {
+  std::string text = status.has_quorum ? "" : "no quorum; ";
+  for (const MonitorStatus& monitor : status.monitors) {
+    if (monitor.state == MonitorState::down || monitor.state == MonitorState::waiting) {
+      text += fmt::format("{} is {} {}; ", monitor.name, get_state_name(monitor.state),
+                          monitor.waiting_reason);
+    }
+  }
+  for (const TargetStatus& target : status.targets) {
+    text += target.state == TargetState::in_sync ? "" : describe_target_problems(target);
+  }
+  for (size_t shard = 0; shard < status.shards.size(); ++shard) {
+    if (!status.shards[shard].is_serving) {
+      text +=
+          fmt::format("shard {} is not served: {}; ", shard, status.shards[shard].waiting_reason);
+    }
+  }
+  text += status.hosts.size() == config.hosts.size() ? "" : "some hosts have not joined; ";
+  for (const HostStatus& host : status.hosts) {
+    if (host.state != HostState::active || !host.has_lease) {
+      text += fmt::format("{} is {} with has_lease={}; ", host.name, get_state_name(host.state),
+                          host.has_lease);
+    }
+  }
+  return text;
+}
+
+}  // namespace fencevol

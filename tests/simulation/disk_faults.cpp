@@ -1,0 +1,171 @@
+#include "simulation/faults.h"
+#include "simulation/final_checks.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration recovery_timeout = 60s;
+
+Role choose_storage_role(FaultContext& context) {
+  return context.random.draw_one_of({Role::monitor, Role::target, Role::target});
+}
+
+bool is_every_shard_replicated(const View& view) {
+  return std::ranges::all_of(view.shards, [](const ShardEntry& shard) {
+    return shard.in_sync.size() == shard.replicas.size();
+  });
+}
+
+// Returns whether the node whose disk was last replaced has caught up.
+Task<bool> has_stale_node_recovered(FaultContext& context, Role role) {
+  const ClusterNode* node = context.stale_nodes[role];
+  if (node == nullptr) {
+    co_return true;
+  }
+  const Result<ClusterStatus> status = co_await context.cluster.fetch_status();
+  co_return status&& context.stale_nodes[role] == node && node->is_running() &&
+      describe_health_problems(*status, context.cluster.get_config()).empty();
+}
+
+void flip_bits(FaultContext& context, ClusterNode& node) {
+  Random& random = context.random;
+  SimulatedDisk& disk = node.machine.get_disk();
+  const std::vector<std::string> paths = disk.list_files();
+  FileImage& file = disk.get_file(random.draw_element(paths));
+  const std::vector<uint64_t> pages = file.list_nonzero_pages();
+  const auto flip_count = random.draw_one_of<size_t>({1, 5, 50});
+  context.record_fault("bit_flips", fmt::format("{} bits on {}", flip_count, node.get_name()));
+  for (size_t count = flip_count; count > 0 && !pages.empty(); --count) {
+    // Headers are at the start of a page.
+    const uint64_t offset = random.draw_index(random.draw_one_of<uint64_t>({64, file_alignment}));
+    file.flip_bit(random.draw_element(pages) + offset, random.draw_index(8));
+  }
+}
+
+}  // namespace
+
+Task<> slow_down_disk(FaultContext& context) {
+  ClusterNode* node = context.claim_node(choose_storage_role(context));
+  if (node == nullptr) {
+    co_return;
+  }
+  const Duration duration = context.draw_fault_duration();
+  const DiskConditions conditions{
+      .max_latency = context.random.draw_one_of<Duration>({5ms, 50ms, 500ms}),
+      .is_stalled = context.random.draw_chance(0.4)};
+  context.record_fault(conditions.is_stalled ? "stalled_disk" : "slow_disk",
+                       fmt::format("{} with max_latency={} ms for {} s", node->get_name(),
+                                   conditions.max_latency / 1ms, format_time(duration)));
+  node->machine.get_disk().set_conditions(conditions);
+  co_await context.sleep_until_burst(duration);
+  // Many writes are in flight now, which makes it the most damaging time for a power loss.
+  if (context.random.draw_chance(0.3)) {
+    context.record_fault("power_loss", node->get_name());
+    node->machine.cut_power();
+  }
+  node->machine.get_disk().set_conditions({});
+  context.release_node(*node);
+}
+
+Task<> stall_both_targets(FaultContext& context) {
+  const Duration duration = context.random.draw_duration(1s, 20s);
+  const bool is_paused = context.random.draw_chance(0.5);
+  context.record_fault(is_paused ? "both_targets_paused" : "both_disks_stalled",
+                       fmt::format("for {} s", format_time(duration)));
+  std::vector<ClusterNode*> nodes;
+  while (ClusterNode* node = context.claim_node(Role::target)) {
+    nodes.push_back(node);
+    if (is_paused) {
+      node->process->pause_process();
+    } else {
+      node->machine.get_disk().set_conditions({.is_stalled = true});
+    }
+  }
+  co_await context.sleep_until_burst(duration);
+  for (ClusterNode* node : nodes) {
+    node->process->resume_process();
+    node->machine.get_disk().set_conditions({});
+    context.release_node(*node);
+  }
+}
+
+Task<> fail_disk_writes(FaultContext& context) {
+  ClusterNode* node = context.claim_node(choose_storage_role(context));
+  if (node == nullptr) {
+    co_return;
+  }
+  const double probability = context.random.draw_one_of({0.05, 1.0});
+  const Duration duration = context.draw_fault_duration();
+  context.record_fault("failed_writes",
+                       fmt::format("{} with probability {} for {} s", node->get_name(), probability,
+                                   format_time(duration)));
+  node->may_exit = true;
+  node->machine.get_disk().set_conditions(
+      {.write_failure_probability = probability, .sync_failure_probability = probability});
+  co_await context.sleep_until_burst(duration);
+  node->machine.get_disk().set_conditions({});
+  // The node may not have seen the last failure yet.
+  node->process->kill_process();
+  context.release_node(*node);
+}
+
+Task<> replace_disk(FaultContext& context) {
+  const Role role = choose_storage_role(context);
+  if (!co_await has_stale_node_recovered(context, role) ||
+      (role == Role::target &&
+       !is_every_shard_replicated(context.cluster.get_observer().get_view()))) {
+    co_return;
+  }
+  ClusterNode* node = context.claim_node(role);
+  if (node == nullptr) {
+    co_return;
+  }
+  context.stale_nodes[role] = node;
+  const bool is_empty = context.random.draw_chance(0.35);
+  const bool loses_power = context.random.draw_chance(0.6);
+  const Duration downtime = context.draw_fault_duration();
+  context.record_fault(is_empty ? "empty_disk" : "old_disk",
+                       fmt::format("{} after a {} for {} s", node->get_name(),
+                                   loses_power ? "power loss" : "kill", format_time(downtime)));
+  SimulatedDisk& disk = node->machine.get_disk();
+  if (loses_power) {
+    node->machine.cut_power();
+  } else {
+    node->process->kill_process();
+  }
+  disk.restore_snapshot(is_empty ? DiskSnapshot{} : context.old_disks[node->machine.get_index()]);
+  co_await context.sleep_until_burst(downtime);
+  context.release_node(*node);
+}
+
+Task<> corrupt_disk(FaultContext& context) {
+  SimulatedCluster& cluster = context.cluster;
+  if (!co_await cluster.wait_until_healthy(5s)) {
+    co_return;
+  }
+  ClusterNode& node = *context.claim_node(choose_storage_role(context));
+  node.may_exit = true;
+  if (node.role == Role::target && context.random.draw_chance(0.3)) {
+    context.record_fault("failed_reads", node.get_name());
+    node.machine.get_disk().set_conditions({.read_failure_probability = 0.1});
+  } else {
+    flip_bits(context, node);
+  }
+  for (int count = 0; count < 3; ++count) {
+    co_await context.sleep_until_burst(context.random.draw_duration(1ms, 500ms));
+  }
+  node.machine.get_disk().set_conditions({});
+  // A restart finds damaged metadata and a scrub finds damaged data, so that none remains latent.
+  node.process->kill_process();
+  co_await context.sleep_until_burst(1200ms);
+  context.release_node(node);
+  Status status = co_await cluster.wait_until_healthy(recovery_timeout);
+  if (status) {
+    status = co_await scrub_targets(cluster);
+  }
+  if (!status) {
+    cluster.report_violation({"liveness", "after disk corruption: " + status.error().message});
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,19 @@
+// Chooses when to start which fault.
+#pragma once
+
+#include "simulation/faults.h"
+
+namespace fencevol {
+
+enum class FaultProfile : uint8_t {
+  none,
+  // One fault at a time, on a healthy cluster, including outages that must get no host fenced.
+  sequential,
+  // Overlapping faults, some of them timed to hit the recovery from another.
+  concurrent,
+};
+
+// Injects faults for `duration`, and returns when the last one has been undone.
+Task<> inject_faults(FaultContext& context, FaultProfile profile, Duration duration);
+
+}  // namespace fencevol

@@ -1,0 +1,78 @@
+// Fault episodes. Each applies a fault with random parameters, waits, and undoes it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulation/workload.h"
+
+namespace fencevol {
+
+// What the concurrent episodes of one run share.
+class FaultContext {
+ public:
+  FaultContext(SimulatedCluster& cluster, Workload& workload)
+      : cluster(cluster), random(cluster.get_random()), workload_(workload) {}
+
+  // Mostly short, often near the protocol's timeouts, and rarely beyond idle_fence_timeout.
+  Duration draw_fault_duration();
+  // Waits for `duration`, and starts a burst of requests just before its end.
+  Task<> sleep_until_burst(Duration duration);
+
+  // Adds a line to the fault log, and counts the fault as coverage.
+  void record_fault(const std::string& kind, const std::string& detail);
+  // If `node` is a host, it may be fenced for a fault that lasts `duration` from now.
+  void record_disruption(const ClusterNode& node, Duration duration);
+
+  // Only the episode that has claimed a node changes its process, disk or clock.
+  // Returns null if no node of `role` is free and running.
+  ClusterNode* claim_node(Role role);
+  ClusterNode* claim_any_node();
+  // Starts the node if it is not running.
+  void release_node(ClusterNode& node);
+
+  SimulatedCluster& cluster;
+  Random& random;
+  std::vector<std::string> fault_log;
+  std::map<std::pair<size_t, size_t>, int> cut_counts;  // By source and destination machine.
+  // The fault model allows one monitor and one target at a time whose disk has lost data.
+  std::map<Role, ClusterNode*> stale_nodes;
+  std::map<size_t, DiskSnapshot> old_disks;  // By machine.
+  std::map<std::string, uint64_t> fault_counts;
+
+ private:
+  Workload& workload_;
+  std::set<size_t> claimed_machines_;
+};
+
+// Faults of processes and machines.
+Task<> kill_node(FaultContext& context);
+Task<> cut_node_power(FaultContext& context);
+Task<> crash_many_nodes(FaultContext& context);
+Task<> restart_node_cleanly(FaultContext& context);
+Task<> pause_node(FaultContext& context);
+Task<> starve_node(FaultContext& context);
+Task<> change_clock(FaultContext& context);
+Task<> fence_host_by_command(FaultContext& context);
+
+// Faults of disks.
+Task<> slow_down_disk(FaultContext& context);
+Task<> fail_disk_writes(FaultContext& context);
+Task<> replace_disk(FaultContext& context);
+// No other fault may be active, since the second replica must stay readable.
+Task<> corrupt_disk(FaultContext& context);
+
+// Faults of the network.
+Task<> partition_randomly(FaultContext& context);
+Task<> cut_links_by_role(FaultContext& context);
+Task<> isolate_node(FaultContext& context);
+Task<> slow_down_links(FaultContext& context);
+Task<> reset_connections(FaultContext& context);
+
+// Faults that, one at a time, must get no host fenced.
+Task<> pause_node_briefly(FaultContext& context);
+Task<> remove_monitor_majority(FaultContext& context);
+Task<> isolate_all_hosts(FaultContext& context);
+Task<> stall_both_targets(FaultContext& context);
+
+}  // namespace fencevol

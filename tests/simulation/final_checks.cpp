@@ -1,0 +1,202 @@
+#include "simulation/final_checks.h"
+
+#include <set>
+
+#include "node/host_admin.h"
+#include "node/target_admin.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration request_timeout = 30s;
+// A scrub or a comparison is incomplete if a primary hands over a shard during it.
+constexpr int max_attempt_count = 10;
+constexpr Duration retry_interval = 1s;
+
+template <class Response>
+Task<Result<Response>> call_target(SimulatedCluster& cluster, const NodeConfig& target,
+                                   TargetAdminRequest request) {
+  Result<TargetAdminResponse> response = co_await call_remote<TargetAdminResponse>(
+      cluster.get_controller_loop(), {target.address, admin_channel}, request, request_timeout);
+  co_return response.map(
+      [](const TargetAdminResponse& value) { return std::get<Response>(value); });
+}
+
+// Repeats `check` while it fails with ErrorCode::unavailable.
+Task<Status> retry_while_unavailable(SimulatedCluster& cluster,
+                                     Task<Status> (*check)(SimulatedCluster&)) {
+  for (int attempt = 1;; ++attempt) {
+    Status status = co_await check(cluster);
+    if (status || status.error().code != ErrorCode::unavailable || attempt == max_attempt_count) {
+      co_return status;
+    }
+    co_await cluster.sleep(retry_interval);
+  }
+}
+
+Task<Status> scrub_targets_once(SimulatedCluster& cluster) {
+  for (const NodeConfig& target : cluster.get_config().targets) {
+    const auto response = co_await call_target<ScrubResponse>(cluster, target, ScrubRequest{});
+    if (!response) {
+      co_return forward_error(response);
+    }
+    for (const ScrubReport& report : response->shards) {
+      if (!report.is_complete || report.unrepaired_block_count != 0) {
+        co_return make_error(report.is_complete ? ErrorCode::corruption : ErrorCode::unavailable,
+                             "scrub of shard {} on {}: is_complete={} unrepaired_block_count={}",
+                             report.shard, target.name, report.is_complete,
+                             report.unrepaired_block_count);
+      }
+    }
+  }
+  co_return Status{};
+}
+
+Task<Status> compare_replicas_once(SimulatedCluster& cluster) {
+  std::set<ShardId> equal_shards;
+  for (const NodeConfig& target : cluster.get_config().targets) {
+    const auto response =
+        co_await call_target<CompareReplicasResponse>(cluster, target, CompareReplicasRequest{});
+    if (!response) {
+      co_return forward_error(response);
+    }
+    for (const ReplicaComparison& comparison : response->shards) {
+      if (comparison.outcome == ComparisonOutcome::different) {
+        co_return make_error(ErrorCode::corruption, "the replicas of shard {} differ: {}",
+                             comparison.shard, comparison.detail);
+      }
+      if (comparison.outcome == ComparisonOutcome::equal) {
+        equal_shards.insert(comparison.shard);
+      }
+    }
+  }
+  if (equal_shards.size() != cluster.get_config().data_shard_count + 1) {
+    co_return make_error(ErrorCode::unavailable, "only {} shards could be compared",
+                         equal_shards.size());
+  }
+  co_return Status{};
+}
+
+Task<Result<std::vector<DiskInfo>>> list_disks(SimulatedCluster& cluster) {
+  return call_host(cluster.get_controller_loop(), cluster.get_config().hosts[0].address,
+                   ListDisksRequest{}, request_timeout);
+}
+
+bool is_listed(const std::vector<DiskInfo>& disks, const DiskRecord& disk) {
+  return std::ranges::find(disks, disk.name, &DiskInfo::name) != disks.end();
+}
+
+// Returns the runs of blocks of `disk` to which some client sent data.
+std::vector<CellRange> find_written_ranges(const History& history, size_t disk) {
+  std::set<uint64_t> blocks;
+  for (const Operation& operation : history.operations) {
+    if (operation.kind == OperationKind::write && history.get_client(operation).disk == disk) {
+      for (uint64_t block = operation.cells.begin / cells_per_block;
+           block * cells_per_block < operation.cells.end; ++block) {
+        blocks.insert(block);
+      }
+    }
+  }
+  std::vector<CellRange> ranges;
+  for (const uint64_t block : blocks) {
+    const CellRange cells = CellRange::make_blocks(block);
+    if (!ranges.empty() && ranges.back().end == cells.begin && block % 64 != 0) {
+      ranges.back().end = cells.end;
+    } else {
+      ranges.push_back(cells);
+    }
+  }
+  return ranges;
+}
+
+// Runs one request of `kind` for each range, from a new client.
+Task<Status> access_ranges(SimulatedCluster& cluster, size_t host, size_t disk, OperationKind kind,
+                           std::vector<CellRange> ranges) {
+  Client& client = cluster.start_client(host, disk);
+  Outcome outcome = co_await client.open_disk();
+  for (size_t index = 0; index < ranges.size() && outcome == Outcome::success; ++index) {
+    outcome = co_await client.execute_request(kind, ranges[index], kind == OperationKind::write);
+  }
+  // Leaves the client's callback before its process ends.
+  co_await cluster.sleep(0ns);
+  client.get_process().kill_process();
+  if (outcome != Outcome::success) {
+    co_return make_error(ErrorCode::io_error, "a new client of disk-{} on host-{} got {}", disk,
+                         host, get_outcome_name(outcome));
+  }
+  co_return Status{};
+}
+
+}  // namespace
+
+Task<Status> scrub_targets(SimulatedCluster& cluster) {
+  return retry_while_unavailable(cluster, scrub_targets_once);
+}
+
+Task<Status> compare_replicas(SimulatedCluster& cluster) {
+  return retry_while_unavailable(cluster, compare_replicas_once);
+}
+
+Task<Status> check_metadata(SimulatedCluster& cluster) {
+  const Result<DiskCheckReport> report =
+      co_await call_host(cluster.get_controller_loop(), cluster.get_config().hosts.back().address,
+                         CheckMetadataRequest{}, request_timeout);
+  if (!report) {
+    co_return forward_error(report);
+  }
+  if (!report->problems.empty()) {
+    co_return make_error(ErrorCode::corruption, "the metadata check found {} problems: {}",
+                         report->problems.size(), report->problems.front());
+  }
+  const Result<std::vector<DiskInfo>> disks = co_await list_disks(cluster);
+  if (!disks) {
+    co_return forward_error(disks);
+  }
+  for (const DiskRecord& disk : cluster.get_history().disks) {
+    const bool must_exist = disk.is_created && !disk.is_deletion_requested;
+    if (is_listed(*disks, disk) ? disk.is_deleted : must_exist) {
+      co_return make_error(ErrorCode::corruption, "the acknowledged {} of {} was lost",
+                           must_exist ? "creation" : "deletion", disk.name);
+    }
+  }
+  co_return Status{};
+}
+
+Task<Status> read_back_disks(SimulatedCluster& cluster, size_t host) {
+  const History& history = cluster.get_history();
+  std::vector<Task<Status>> reads;
+  for (size_t disk = 0; disk < history.disks.size(); ++disk) {
+    if (history.disks[disk].is_created && !history.disks[disk].is_deletion_requested) {
+      reads.push_back(access_ranges(cluster, host, disk, OperationKind::read,
+                                    find_written_ranges(history, disk)));
+    }
+  }
+  return run_concurrently(std::move(reads));
+}
+
+Task<Status> empty_and_reuse_volume(SimulatedCluster& cluster) {
+  const Result<std::vector<DiskInfo>> disks = co_await list_disks(cluster);
+  if (!disks) {
+    co_return forward_error(disks);
+  }
+  const size_t host_count = cluster.get_config().hosts.size();
+  Status status;
+  for (size_t disk = 0; status && disk < cluster.get_history().disks.size(); ++disk) {
+    if (is_listed(*disks, cluster.get_history().disks[disk])) {
+      status = co_await cluster.delete_disk(disk % host_count, disk, request_timeout);
+    }
+  }
+  const size_t disk = co_await cluster.create_disk(0, extent_size, request_timeout);
+  for (size_t host = 0; status && host < host_count; ++host) {
+    status = co_await access_ranges(cluster, host, disk, OperationKind::write,
+                                    std::vector(1, CellRange::make_blocks(host)));
+  }
+  if (status) {
+    // P8: the extent was reused, and the blocks that nobody wrote must be zeros.
+    status = co_await access_ranges(cluster, 0, disk, OperationKind::read,
+                                    std::vector(1, CellRange::make_blocks(0, blocks_per_extent)));
+  }
+  co_return status;
+}
+
+}  // namespace fencevol

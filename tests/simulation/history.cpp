@@ -1,0 +1,68 @@
+#include "simulation/history.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+namespace fencevol {
+namespace {
+
+const char* get_kind_name(OperationKind kind) {
+  static constexpr std::array names{"read", "write", "zero", "trim", "flush"};
+  return names.at(static_cast<size_t>(kind));
+}
+
+}  // namespace
+
+const char* get_outcome_name(Outcome outcome) {
+  static constexpr std::array names{"unanswered", "success", "no_space", "not_found", "failure"};
+  return names.at(static_cast<size_t>(outcome));
+}
+
+std::string format_time(Duration time) {
+  return time == never ? "never" : fmt::format("{:.6f}", time / 1.0s);
+}
+
+std::string format_cell(CellIndex cell) {
+  return fmt::format("{}.{}", cell / cells_per_block, cell % cells_per_block);
+}
+
+std::string format_value(CellValue value) {
+  return value == zero_value      ? "zeros"
+         : value == corrupt_value ? "corrupt data"
+         : value == foreign_value ? "data of another disk or offset"
+                                  : fmt::format("#{}", value);
+}
+
+std::string History::describe_operation(size_t index) const {
+  const Operation& operation = operations[index];
+  const std::string cells = operation.kind == OperationKind::flush
+                                ? ""
+                                : fmt::format(" {}-{}", format_cell(operation.cells.begin),
+                                              format_cell(operation.cells.end - 1));
+  return fmt::format("[{} {}] #{} client-{} {} epoch {}: {}{}{} {}",
+                     format_time(operation.start_time), format_time(operation.end_time), index,
+                     connections[operation.connection].client,
+                     hosts[get_client(operation).host].name, get_epoch(operation).epoch,
+                     get_kind_name(operation.kind), cells, operation.is_fua ? " FUA" : "",
+                     get_outcome_name(operation.outcome));
+}
+
+std::string History::describe_connection(size_t index) const {
+  const ConnectionRecord& connection = connections[index];
+  const ClientRecord& client = clients[connection.client];
+  return fmt::format(
+      "[{} {}] client-{} {}: open {} {}; closed by the {} at {}",
+      format_time(connection.connect_time), format_time(connection.answer_time), connection.client,
+      hosts[client.host].name, disks[client.disk].name, get_outcome_name(connection.outcome),
+      connection.is_closed_by_client ? "client" : "host", format_time(connection.close_time));
+}
+
+std::string History::describe_epoch(size_t index) const {
+  const EpochRecord& epoch = epochs[index];
+  return fmt::format("{} epoch {}: active at {}, fencing at {}, {} at {}", hosts[epoch.host].name,
+                     epoch.epoch, format_time(epoch.start_time), format_time(epoch.fencing_time),
+                     epoch.is_fenced ? "fenced" : "stopped", format_time(epoch.end_time));
+}
+
+}  // namespace fencevol

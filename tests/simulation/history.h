@@ -1,0 +1,121 @@
+// What the clients sent and received, and what the monitors announced, in true simulated time. The
+// checkers see nothing else. Records refer to one another by index.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/time.h"
+#include "simulation/cells.h"
+
+namespace fencevol {
+
+inline constexpr Duration never = Duration::max();
+
+struct Interval {
+  bool overlaps(const Interval& other) const { return start <= other.end && other.start <= end; }
+
+  Duration start{};
+  Duration end = never;
+};
+
+struct HostHistory {
+  std::string name;
+  // The times at which a majority of the monitors had a recent enough grant for the host to
+  // hold a lease, ascending. Outside them it cannot have held one.
+  std::vector<Interval> possible_leases;
+  // Faults that can justify fencing the host.
+  std::vector<Interval> disruptions;
+};
+
+// One epoch of one host. Each time is when a monitor first sent a view that shows the change.
+struct EpochRecord {
+  size_t host = 0;
+  HostEpoch epoch{};
+  Duration start_time{};
+  Duration fencing_time = never;
+  Duration end_time = never;  // The epoch bump.
+  bool is_fenced = false;     // Unsaved writes of the epoch may be lost.
+  bool is_stop_requested = false;
+};
+
+struct DiskRecord {
+  std::string name;
+  uint64_t size = 0;
+  bool is_created = false;  // The creation was acknowledged.
+  bool is_deletion_requested = false;
+  bool is_deleted = false;  // The deletion was acknowledged.
+};
+
+// One client process. It uses one disk through one host.
+struct ClientRecord {
+  size_t host = 0;
+  size_t disk = 0;
+  Duration start_time{};
+};
+
+enum class Outcome : uint8_t { unanswered, success, no_space, not_found, failure };
+
+struct ConnectionRecord {
+  size_t client = 0;
+  Duration connect_time{};
+  Duration answer_time = never;  // Of the handshake.
+  Duration close_time = never;
+  Outcome outcome = Outcome::unanswered;
+  size_t epoch = 0;  // The host's newest epoch at a successful handshake.
+  bool is_closed_by_client = false;
+};
+
+enum class OperationKind : uint8_t { read, write, zero, trim, flush };
+
+struct Operation {
+  OperationKind kind{};
+  size_t connection = 0;
+  CellRange cells;
+  bool is_fua = false;
+  Duration start_time{};
+  Duration end_time = never;
+  Outcome outcome = Outcome::unanswered;
+  std::vector<CellValue> values;  // What a successful read returned for each cell.
+};
+
+struct Violation {
+  std::string promise;  // P1 to P8, an invariant, or "liveness", "fencing" or "error".
+  std::string message;
+  std::vector<std::string> details;  // The part of the history that shows it.
+};
+
+struct History {
+  const ClientRecord& get_client(const Operation& operation) const {
+    return clients[connections[operation.connection].client];
+  }
+  size_t get_epoch_index(const Operation& operation) const {
+    return connections[operation.connection].epoch;
+  }
+  const EpochRecord& get_epoch(const Operation& operation) const {
+    return epochs[get_epoch_index(operation)];
+  }
+
+  std::string describe_operation(size_t index) const;
+  std::string describe_connection(size_t index) const;
+  std::string describe_epoch(size_t index) const;
+
+  std::vector<HostHistory> hosts;
+  std::vector<EpochRecord> epochs;  // Ordered by start_time.
+  std::vector<DiskRecord> disks;
+  std::vector<ClientRecord> clients;
+  std::vector<ConnectionRecord> connections;  // Ordered by connect_time.
+  std::vector<Operation> operations;          // Ordered by start_time.
+  // The store or the volume is smaller than what the workload can write.
+  bool is_space_limited = false;
+  // While both replicas of a block can be unreadable.
+  std::vector<Interval> media_failures;
+};
+
+const char* get_outcome_name(Outcome outcome);
+std::string format_time(Duration time);
+std::string format_cell(CellIndex cell);
+std::string format_value(CellValue value);
+
+}  // namespace fencevol

@@ -1,0 +1,344 @@
+// Every write has a unique value, so each read names its write. A write and its reads form a group,
+// which a linearization must keep together. Group A must precede group B if an operation of A ends
+// before one of B starts, and a cell is linearizable exactly if no two groups must each precede the
+// other (Gibbons and Korach). Zeros are not unique: a read of zeros passes if it can join the group
+// of any one operation that wrote zeros.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "simulation/checkers.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t no_index = SIZE_MAX;
+
+// What the history says about one write, zero or trim, whatever the cell.
+struct WriteFacts {
+  Duration latest_effect_time{};
+  bool may_be_lost = false;
+};
+
+std::vector<WriteFacts> compute_write_facts(const History& history) {
+  std::map<std::pair<size_t, size_t>, Duration> last_flush_starts;  // By epoch and disk.
+  std::vector<size_t> last_successful_epochs(history.clients.size());
+  for (const Operation& operation : history.operations) {
+    if (operation.outcome == Outcome::success) {
+      const ConnectionRecord& connection = history.connections[operation.connection];
+      last_successful_epochs[connection.client] = connection.epoch;
+      if (operation.kind == OperationKind::flush) {
+        last_flush_starts[{connection.epoch, history.get_client(operation).disk}] =
+            operation.start_time;
+      }
+    }
+  }
+  std::vector<WriteFacts> facts;
+  facts.reserve(history.operations.size());
+  for (const Operation& operation : history.operations) {
+    const ConnectionRecord& connection = history.connections[operation.connection];
+    const size_t disk = history.get_client(operation).disk;
+    const EpochRecord& epoch = history.get_epoch(operation);
+    // P7: a later success tells the client that its earlier writes were kept.
+    const bool is_saved =
+        operation.outcome == Outcome::success &&
+        (operation.is_fua || operation.end_time < last_flush_starts[{connection.epoch, disk}] ||
+         last_successful_epochs[connection.client] > connection.epoch);
+    Duration latest_effect_time = operation.end_time;
+    if (operation.outcome != Outcome::success && operation.outcome != Outcome::no_space) {
+      // P3 and I7 bound a write without an answer: by the epoch bump and by the next open.
+      latest_effect_time = epoch.end_time;
+      for (const ConnectionRecord& later : history.connections) {
+        if (later.connect_time > connection.close_time && later.outcome == Outcome::success &&
+            history.clients[later.client].disk == disk) {
+          latest_effect_time = std::min(latest_effect_time, later.answer_time);
+        }
+      }
+    }
+    facts.push_back({latest_effect_time, epoch.is_fenced && !is_saved});
+  }
+  return facts;
+}
+
+struct Group {
+  size_t write = no_index;  // None for the initial zeros.
+  std::vector<size_t> reads;
+  Duration earliest_end = Duration::min();
+  Duration latest_start = Duration::min();
+  size_t losing_epoch = no_index;  // The epoch whose bump may undo the write.
+};
+
+class CellChecker {
+ public:
+  CellChecker(const History& history, const std::vector<WriteFacts>& facts, CellIndex cell,
+              const std::vector<size_t>& operations)
+      : history_(history), facts_(facts), cell_(cell), operations_(operations) {}
+
+  std::optional<Violation> check_cell() {
+    if (auto violation = build_groups()) {
+      return violation;
+    }
+    for (const Group& group : groups_) {
+      if (const Group* other = find_conflict(group)) {
+        return report_conflict(group, *other);
+      }
+    }
+    for (const size_t write : zero_writes_) {
+      if (write != no_index && history_.operations[write].outcome == Outcome::success) {
+        const Group group = make_group(write);
+        if (const Group* other = find_conflict(group)) {
+          return report_conflict(group, *other);
+        }
+      }
+    }
+    for (const size_t read : zero_reads_) {
+      if (auto violation = check_zero_read(read)) {
+        return violation;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  CellValue get_read_value(const Operation& read) const {
+    return read.values[cell_ - read.cells.begin];
+  }
+
+  Group make_group(size_t write) const {
+    if (write == no_index) {
+      return {};
+    }
+    const Operation& operation = history_.operations[write];
+    return {
+        .write = write,
+        .earliest_end = facts_[write].latest_effect_time,
+        .latest_start = operation.start_time,
+        .losing_epoch = facts_[write].may_be_lost ? history_.get_epoch_index(operation) : no_index};
+  }
+
+  void add_read(Group& group, size_t read) const {
+    const Operation& operation = history_.operations[read];
+    group.reads.push_back(read);
+    group.earliest_end = std::min(group.earliest_end, operation.end_time);
+    group.latest_start = std::max(group.latest_start, operation.start_time);
+    // I9: what another epoch has read is committed.
+    if (history_.get_epoch_index(operation) != group.losing_epoch) {
+      group.losing_epoch = no_index;
+    }
+  }
+
+  std::optional<Violation> build_groups() {
+    for (const size_t index : operations_) {
+      const OperationKind kind = history_.operations[index].kind;
+      if (kind == OperationKind::write) {
+        groups_.push_back(make_group(index));
+      } else if (kind != OperationKind::read) {
+        zero_writes_.push_back(index);
+      }
+    }
+    for (const size_t index : operations_) {
+      const Operation& read = history_.operations[index];
+      if (read.kind != OperationKind::read) {
+        continue;
+      }
+      const CellValue value = get_read_value(read);
+      if (value == zero_value) {
+        zero_reads_.push_back(index);
+        continue;
+      }
+      const auto group = std::ranges::lower_bound(groups_, value, {}, &Group::write);
+      if (group == groups_.end() || group->write != value ||
+          history_.operations[value].start_time > read.end_time) {
+        return Violation{"P8", fmt::format("read #{} returned {}, which nobody had written to {}",
+                                           index, format_value(value), describe_cell())};
+      }
+      add_read(*group, index);
+    }
+    // A write without success need not have taken effect.
+    std::erase_if(groups_, [&](const Group& group) {
+      return group.reads.empty() && history_.operations[group.write].outcome != Outcome::success;
+    });
+    std::ranges::sort(groups_, {}, &Group::earliest_end);
+    for (const Group& group : groups_) {
+      prefix_latest_starts_.push_back(
+          prefix_latest_starts_.empty()
+              ? group.latest_start
+              : std::max(group.latest_start, prefix_latest_starts_.back()));
+    }
+    return std::nullopt;
+  }
+
+  bool must_precede(const Group& first, const Group& second) const {
+    if (first.earliest_end >= second.latest_start) {
+      return false;
+    }
+    if (first.losing_epoch == no_index ||
+        (second.write != no_index &&
+         first.earliest_end < history_.operations[second.write].start_time)) {
+      return true;
+    }
+    // I5: only after the epoch bump may another epoch miss a lost write.
+    return std::ranges::any_of(second.reads, [&](size_t index) {
+      const Operation& read = history_.operations[index];
+      return first.earliest_end < read.start_time &&
+             (history_.get_epoch_index(read) == first.losing_epoch ||
+              read.end_time < history_.epochs[first.losing_epoch].end_time);
+    });
+  }
+
+  const Group* find_conflict(const Group& group) const {
+    size_t count = std::ranges::lower_bound(groups_, group.latest_start, {}, &Group::earliest_end) -
+                   groups_.begin();
+    for (; count > 0 && prefix_latest_starts_[count - 1] > group.earliest_end; --count) {
+      const Group& other = groups_[count - 1];
+      if (&other != &group && must_precede(group, other) && must_precede(other, group)) {
+        return &other;
+      }
+    }
+    return nullptr;
+  }
+
+  std::optional<Violation> check_zero_read(size_t read) const {
+    std::optional<std::pair<Group, const Group*>> newest_conflict;
+    for (size_t count = zero_writes_.size(); count > 0; --count) {
+      Group group = make_group(zero_writes_[count - 1]);
+      if (group.latest_start > history_.operations[read].end_time) {
+        continue;
+      }
+      add_read(group, read);
+      const Group* other = find_conflict(group);
+      if (other == nullptr) {
+        return std::nullopt;
+      }
+      if (!newest_conflict) {
+        newest_conflict.emplace(std::move(group), other);
+      }
+    }
+    return report_conflict(newest_conflict->first, *newest_conflict->second);
+  }
+
+  std::string describe_cell() const {
+    const size_t disk = history_.get_client(history_.operations[operations_.front()]).disk;
+    return fmt::format("cell {} of {}", format_cell(cell_), history_.disks[disk].name);
+  }
+
+  // Names the promise that fits best; the same history can break several.
+  std::string classify_conflict(const Group& older, const Group& newer) const {
+    if (older.write != no_index) {
+      const Operation& write = history_.operations[older.write];
+      if (write.outcome != Outcome::success) {
+        return history_.get_epoch(write).is_fenced ? "P3" : "I7";
+      }
+      if (facts_[older.write].may_be_lost && newer.write != no_index &&
+          history_.operations[newer.write].start_time > history_.get_epoch(write).end_time) {
+        return "P5";
+      }
+    }
+    const bool is_any_fenced = std::ranges::any_of(history_.epochs, [&](const EpochRecord& epoch) {
+      return epoch.fencing_time < older.latest_start;
+    });
+    return is_any_fenced ? "P1/P2" : "P2/P6";
+  }
+
+  Violation report_conflict(const Group& first, const Group& second) const {
+    const bool is_first_older = first.earliest_end < second.earliest_end;
+    const Group& older = is_first_older ? first : second;
+    const Group& newer = is_first_older ? second : first;
+    const auto name_group = [](const Group& group) {
+      return group.write == no_index ? "the initial zeros" : fmt::format("#{}", group.write);
+    };
+    Violation violation{classify_conflict(older, newer),
+                        fmt::format("{}: the value of {} was read after {} had replaced it",
+                                    describe_cell(), name_group(older), name_group(newer))};
+    std::set<size_t> epochs;
+    const auto last_read = std::ranges::find_if(older.reads, [&](size_t read) {
+      return history_.operations[read].start_time > newer.earliest_end;
+    });
+    const size_t last_index = std::max(last_read == older.reads.end() ? 0 : *last_read,
+                                       newer.reads.empty() ? newer.write : newer.reads.front());
+    for (const size_t index : select_context(older, newer, last_index)) {
+      const Operation& operation = history_.operations[index];
+      epochs.insert(history_.get_epoch_index(operation));
+      violation.details.push_back(history_.describe_operation(index));
+      if (operation.kind == OperationKind::read) {
+        violation.details.back() += " -> " + format_value(get_read_value(operation));
+      } else if (facts_[index].may_be_lost) {
+        violation.details.back() += " (not saved)";
+      }
+    }
+    for (const size_t epoch : epochs) {
+      violation.details.push_back(history_.describe_epoch(epoch));
+    }
+    return violation;
+  }
+
+  // Returns the two writes, and the cell's operations around `last_index`.
+  std::set<size_t> select_context(const Group& older, const Group& newer, size_t last_index) const {
+    std::set<size_t> indexes{older.write, newer.write};
+    indexes.erase(no_index);
+    const size_t position = std::ranges::lower_bound(operations_, last_index) - operations_.begin();
+    for (size_t index = position - std::min<size_t>(position, 16);
+         index < std::min(position + 3, operations_.size()); ++index) {
+      indexes.insert(operations_[index]);
+    }
+    return indexes;
+  }
+
+  const History& history_;
+  const std::vector<WriteFacts>& facts_;
+  const CellIndex cell_;
+  const std::vector<size_t>& operations_;
+  std::vector<Group> groups_;  // Of the writes of nonzero values, ordered by earliest_end.
+  std::vector<Duration> prefix_latest_starts_;
+  std::vector<size_t> zero_writes_{no_index};
+  std::vector<size_t> zero_reads_;
+};
+
+using BlockOperations = std::map<std::pair<size_t, uint64_t>, std::vector<size_t>>;
+
+// Returns the successful reads and all writes of each block, by disk and block index.
+BlockOperations group_by_block(const History& history) {
+  BlockOperations blocks;
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    if (operation.kind != OperationKind::read || operation.outcome == Outcome::success) {
+      for (uint64_t block = operation.cells.begin / cells_per_block;
+           block * cells_per_block < operation.cells.end; ++block) {
+        blocks[{history.get_client(operation).disk, block}].push_back(index);
+      }
+    }
+  }
+  return blocks;
+}
+
+}  // namespace
+
+std::optional<Violation> check_cell_linearizability(const History& history) {
+  const std::vector<WriteFacts> facts = compute_write_facts(history);
+  std::vector<size_t> cell_operations;
+  for (const auto& [key, operations] : group_by_block(history)) {
+    const CellRange cells = CellRange::make_blocks(key.second);
+    for (CellIndex cell = cells.begin; cell < cells.end; ++cell) {
+      cell_operations.clear();
+      bool is_read = false;
+      for (const size_t index : operations) {
+        if (history.operations[index].cells.contains(cell)) {
+          cell_operations.push_back(index);
+          is_read = is_read || history.operations[index].kind == OperationKind::read;
+        }
+      }
+      if (!is_read) {
+        continue;
+      }
+      if (auto violation = CellChecker(history, facts, cell, cell_operations).check_cell()) {
+        return violation;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace fencevol

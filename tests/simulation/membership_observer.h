@@ -1,0 +1,41 @@
+// Reads what the monitors send to hosts and targets, and records host epochs and possible leases.
+// It also checks that the committed views form one history.
+#pragma once
+
+#include <map>
+
+#include "membership/view.h"
+#include "simulation/history.h"
+#include "simulator/simulator.h"
+
+namespace fencevol {
+
+class MembershipObserver {
+ public:
+  MembershipObserver(Simulator& simulator, History& history, Callback<Violation> on_violation);
+
+  // The newest committed view.
+  const View& get_view() const { return view_; }
+  // `handler` runs inside a monitor's loop, after a change of a host's state or a shard's revision.
+  void set_change_handler(Callback<> handler) { on_change_ = std::move(handler); }
+  // The host's current epoch, or the one that it is about to start, may end with a clean leave.
+  void record_stop_request(size_t host);
+
+ private:
+  void record_view(const View& view);
+  void record_lease_grant(size_t monitor, size_t host);
+  void parse_output(const OutputBatch& batch);
+  void check_succession(const View& view);
+  void update_epochs(const HostEntry& entry);
+
+  Simulator& simulator_;
+  History& history_;
+  Callback<Violation> on_violation_;
+  Callback<> on_change_;
+  View view_;
+  std::map<uint64_t, View> views_;                       // By version.
+  std::map<size_t, size_t> newest_epochs_;               // Index in History::epochs, by host.
+  std::map<size_t, std::vector<Duration>> grant_times_;  // By host, then by monitor.
+};
+
+}  // namespace fencevol

@@ -1,0 +1,178 @@
+#include "simulation/nbd_client.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace fencevol {
+namespace {
+
+Outcome convert_error(uint32_t error) {
+  FENCEVOL_CHECK(error == 0 || error == nbd::error_no_space || error == nbd::error_io,
+                 "a valid request got NBD error {}", error);
+  return error == 0                     ? Outcome::success
+         : error == nbd::error_no_space ? Outcome::no_space
+                                        : Outcome::failure;
+}
+
+}  // namespace
+
+void NbdClient::open_export(const std::string& socket_path, std::string export_name,
+                            bool use_structured_replies, Callback<NbdReply> done) {
+  FENCEVOL_CHECK(state_ == State::closed);
+  export_name_ = std::move(export_name);
+  use_structured_replies_ = use_structured_replies;
+  requests_[handshake_cookie] = {.done = std::move(done)};
+  state_ = State::greeting;
+  stream_ = loop_.connect_local(socket_path);
+  stream_->set_handler(*this);
+}
+
+void NbdClient::send_request(nbd::RequestHeader header, ByteView payload, Callback<NbdReply> done) {
+  FENCEVOL_CHECK(is_open());
+  header.cookie = next_cookie_++;
+  // Bytes that no chunk covers then count as corrupt.
+  Bytes data(header.command == nbd::command_read ? header.length.value() : 0, 0xCC);
+  requests_[header.cookie] = {header, {Outcome::success, std::move(data)}, std::move(done)};
+  send_bytes(nbd::get_wire_bytes(header));
+  send_bytes(payload);
+}
+
+void NbdClient::close_socket() {
+  state_ = State::closed;
+  stream_.reset();
+  while (!requests_.empty()) {
+    requests_.begin()->second.reply = {};
+    complete_request(requests_.begin()->first);
+  }
+}
+
+size_t NbdClient::on_data(ByteView data) {
+  size_t consumed = 0;
+  while (const size_t size = parse_message(data.subspan(consumed))) {
+    consumed += size;
+  }
+  return consumed;
+}
+
+void NbdClient::on_close(const Error& /*error*/) {
+  close_socket();
+  on_close_();
+}
+
+size_t NbdClient::parse_message(ByteView data) {
+  if (state_ == State::closed || data.size() < sizeof(nbd::Big32)) {
+    return 0;
+  }
+  if (state_ != State::transmission) {
+    return state_ == State::greeting ? parse_greeting(data) : parse_option_reply(data);
+  }
+  const uint32_t magic = nbd::load_structure<nbd::Big32>(data);
+  if (magic == nbd::simple_reply_magic) {
+    return parse_simple_reply(data);
+  }
+  FENCEVOL_CHECK(use_structured_replies_ && magic == nbd::structured_reply_magic, "magic={:#x}",
+                 magic);
+  return parse_chunk(data);
+}
+
+size_t NbdClient::parse_greeting(ByteView data) {
+  if (data.size() < sizeof(nbd::Greeting)) {
+    return 0;
+  }
+  FENCEVOL_CHECK(nbd::load_structure<nbd::Greeting>(data).magic == nbd::greeting_magic);
+  send_bytes(nbd::get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle}));
+  if (use_structured_replies_) {
+    send_bytes(nbd::get_wire_bytes(nbd::OptionHeader{.option = nbd::option_structured_reply}));
+  }
+  const auto name_length = static_cast<uint32_t>(export_name_.size());
+  send_bytes(
+      nbd::get_wire_bytes(nbd::OptionHeader{.option = nbd::option_go, .length = name_length + 6}));
+  send_bytes(nbd::get_wire_bytes(nbd::Big32(name_length)));
+  send_bytes(Bytes(export_name_.begin(), export_name_.end()));
+  send_bytes(nbd::get_wire_bytes(nbd::Big16(0)));
+  state_ = State::options;
+  return sizeof(nbd::Greeting);
+}
+
+size_t NbdClient::parse_option_reply(ByteView data) {
+  if (data.size() < sizeof(nbd::OptionReplyHeader)) {
+    return 0;
+  }
+  const auto header = nbd::load_structure<nbd::OptionReplyHeader>(data);
+  FENCEVOL_CHECK(header.magic == nbd::option_reply_magic);
+  if (data.size() < sizeof(header) + header.length) {
+    return 0;
+  }
+  if (header.option == nbd::option_go && header.type != nbd::reply_info) {
+    Outcome& outcome = get_request(handshake_cookie).reply.outcome;
+    outcome = header.type == nbd::reply_ack             ? Outcome::success
+              : header.type == nbd::reply_error_unknown ? Outcome::not_found
+                                                        : Outcome::failure;
+    if (outcome == Outcome::success) {
+      state_ = State::transmission;
+    }
+    complete_request(handshake_cookie);
+  }
+  return sizeof(header) + header.length;
+}
+
+size_t NbdClient::parse_simple_reply(ByteView data) {
+  if (data.size() < sizeof(nbd::SimpleReply)) {
+    return 0;
+  }
+  const auto header = nbd::load_structure<nbd::SimpleReply>(data);
+  NbdReply& reply = get_request(header.cookie).reply;
+  const size_t data_size = header.error == 0 ? reply.data.size() : 0;
+  if (data.size() < sizeof(header) + data_size) {
+    return 0;
+  }
+  std::ranges::copy(data.subspan(sizeof(header), data_size), reply.data.begin());
+  reply.outcome = convert_error(header.error);
+  complete_request(header.cookie);
+  return sizeof(header) + data_size;
+}
+
+size_t NbdClient::parse_chunk(ByteView data) {
+  if (data.size() < sizeof(nbd::ChunkHeader)) {
+    return 0;
+  }
+  const auto header = nbd::load_structure<nbd::ChunkHeader>(data);
+  if (data.size() < sizeof(header) + header.length) {
+    return 0;
+  }
+  const ByteView payload = data.subspan(sizeof(header), header.length);
+  Request& request = get_request(header.cookie);
+  if (header.type == nbd::chunk_offset_data) {
+    const uint64_t offset = nbd::load_structure<nbd::Big64>(payload) - request.header.offset;
+    const ByteView bytes = payload.subspan(sizeof(nbd::Big64));
+    FENCEVOL_CHECK(offset < request.reply.data.size() &&
+                   offset + bytes.size() <= request.reply.data.size());
+    std::ranges::copy(bytes, &request.reply.data[offset]);
+  } else if (header.type != nbd::chunk_none) {
+    FENCEVOL_CHECK(header.type == nbd::chunk_error, "type={}", header.type.value());
+    request.reply.outcome = convert_error(nbd::load_structure<nbd::ErrorChunk>(payload).error);
+  }
+  if ((header.flags & nbd::chunk_flag_done) != 0) {
+    complete_request(header.cookie);
+  }
+  return sizeof(header) + header.length;
+}
+
+void NbdClient::send_bytes(ByteView data) {
+  std::ranges::copy(data, stream_->append_output(data.size()).begin());
+}
+
+NbdClient::Request& NbdClient::get_request(uint64_t cookie) {
+  const auto found = requests_.find(cookie);
+  FENCEVOL_CHECK(found != requests_.end(), "reply to unknown cookie {}", cookie);
+  return found->second;
+}
+
+void NbdClient::complete_request(uint64_t cookie) {
+  loop_.post([request = std::move(requests_.extract(cookie).mapped())]() mutable {
+    request.done(std::move(request.reply));
+  });
+}
+
+}  // namespace fencevol

@@ -1,0 +1,67 @@
+// A minimal NBD client. A reply that breaks the protocol aborts the simulation.
+#pragma once
+
+#include <map>
+
+#include "nbd/wire.h"
+#include "runtime/task.h"
+#include "simulation/history.h"
+
+namespace fencevol {
+
+struct NbdReply {
+  Outcome outcome = Outcome::unanswered;
+  Bytes data;
+};
+
+// Callbacks are posted to the loop, so they may call any method.
+class NbdClient final : private StreamHandler {
+ public:
+  // `on_close` is called, directly, when the server closes the connection.
+  NbdClient(EventLoop& loop, Callback<> on_close) : loop_(loop), on_close_(std::move(on_close)) {}
+
+  void open_export(const std::string& socket_path, std::string export_name,
+                   bool use_structured_replies, Callback<NbdReply> done);
+  // Requires is_open(). Assigns the cookie.
+  void send_request(nbd::RequestHeader header, ByteView payload, Callback<NbdReply> done);
+  // Closes the socket without a word. Outstanding requests complete as unanswered.
+  void close_socket();
+  bool is_open() const { return state_ == State::transmission; }
+
+ private:
+  enum class State : uint8_t { closed, greeting, options, transmission };
+
+  struct Request {
+    nbd::RequestHeader header;
+    NbdReply reply;
+    Callback<NbdReply> done;
+  };
+
+  size_t on_data(ByteView data) override;
+  void on_close(const Error& error) override;
+
+  // Each returns the size of the message at the start of `data`, or 0 if it is incomplete.
+  size_t parse_message(ByteView data);
+  size_t parse_greeting(ByteView data);
+  size_t parse_option_reply(ByteView data);
+  size_t parse_simple_reply(ByteView data);
+  size_t parse_chunk(ByteView data);
+
+  void send_bytes(ByteView data);
+  Request& get_request(uint64_t cookie);
+  void complete_request(uint64_t cookie);
+
+  // The handshake is the request with this cookie.
+  static constexpr uint64_t handshake_cookie = 0;
+
+  EventLoop& loop_;
+  Callback<> on_close_;
+  std::unique_ptr<Stream> stream_;
+  State state_ = State::closed;
+  std::string export_name_;
+  bool use_structured_replies_ = false;
+  std::map<uint64_t, Request> requests_;
+  uint64_t next_cookie_ = handshake_cookie + 1;
+};
+
+}  // namespace fencevol

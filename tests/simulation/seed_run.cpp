@@ -1,0 +1,240 @@
+#include "simulation/seed_run.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "simulation/final_checks.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration recovery_timeout = 60s;
+constexpr Duration final_check_timeout = 600s;
+
+struct RunPlan {
+  ClusterConfig config;
+  FaultProfile profile{};
+  bool fills_store = false;
+  bool is_volume_small = false;
+};
+
+Settings draw_settings(Random& random, bool fills_store) {
+  Settings settings;
+  settings.idle_fence_timeout = random.draw_one_of<Duration>({4s, 15s});
+  settings.host.cache_size = random.draw_one_of({128 * kibibyte, 512 * kibibyte, 4 * mebibyte});
+  settings.host.dirty_limit = settings.host.cache_size / random.draw_one_of({2, 4});
+  settings.host.dirty_timeout = random.draw_one_of<Duration>({20ms, 1s, 5s, 30s});
+  settings.host.writeback_window = random.draw_one_of({16 * kibibyte, 1 * mebibyte});
+  settings.host.max_locks = random.draw_one_of<uint64_t>({16, 64, 262144});
+  settings.host.max_hold_time = random.draw_one_of<Duration>({0ms, 1ms});
+  settings.target.store_size = (fills_store ? 4 : random.draw_one_of({8, 8, 32})) * mebibyte;
+  settings.target.scrub_interval = random.draw_one_of<Duration>({7s, 1h, 1h});
+  settings.target.direct_mode = random.draw_chance(0.8);
+  return settings;
+}
+
+RunPlan draw_plan(uint64_t seed, const RunOptions& options) {
+  Random random(~seed);
+  const size_t monitor_count = random.draw_one_of({3, 3, 3, 5});
+  RunPlan plan{.config = make_cluster_config(monitor_count, 2, random.draw_between(2, 5)),
+               .profile = options.profile.value_or(
+                   random.draw_chance(0.3) ? FaultProfile::sequential : FaultProfile::concurrent),
+               .fills_store = random.draw_chance(0.15),
+               .is_volume_small = random.draw_chance(0.15)};
+  plan.config.volume_size = plan.is_volume_small ? 24 * mebibyte : 64 * gibibyte;
+  plan.config.data_shard_count = random.draw_one_of({1, 2, 2, 4});
+  plan.config.shard_group_count = plan.config.data_shard_count == 4 ? 2 : 1;
+  const Settings settings = draw_settings(random, plan.fills_store);
+  for (auto* nodes : {&plan.config.monitors, &plan.config.targets, &plan.config.hosts}) {
+    for (NodeConfig& node : *nodes) {
+      node.settings = settings;
+    }
+  }
+  return plan;
+}
+
+std::string describe_plan(const RunPlan& plan) {
+  static constexpr std::array profile_names{"none", "sequential", "concurrent"};
+  const ClusterConfig& config = plan.config;
+  const Settings& settings = config.hosts[0].settings;
+  return fmt::format(
+      "faults={} monitors={} hosts={} data_shards={} volume={}M store={}M fills_store={} cache={}K "
+      "dirty_limit={}K dirty_timeout={}ms writeback_window={}K max_locks={} direct_mode={} "
+      "idle_fence_timeout={}s",
+      profile_names.at(static_cast<size_t>(plan.profile)), config.monitors.size(),
+      config.hosts.size(), config.data_shard_count, config.volume_size / mebibyte,
+      settings.target.store_size / mebibyte, plan.fills_store, settings.host.cache_size / kibibyte,
+      settings.host.dirty_limit / kibibyte, settings.host.dirty_timeout / 1ms,
+      settings.host.writeback_window / kibibyte, settings.host.max_locks,
+      settings.target.direct_mode, settings.idle_fence_timeout / 1s);
+}
+
+class SeedRun {
+ public:
+  SeedRun(uint64_t seed, const RunPlan& plan)
+      : cluster_(seed, plan.config), workload_(cluster_, plan.fills_store) {
+    cluster_.get_history().is_space_limited = plan.fills_store || plan.is_volume_small;
+    Random& random = cluster_.get_random();
+    NetworkOptions& network = cluster_.get_network().get_options();
+    network.min_buffer_size = random.draw_one_of({8 * kibibyte, 256 * kibibyte});
+    network.max_buffer_size = 8 * network.min_buffer_size;
+    network.split_probability = random.draw_one_of({0.01, 0.2});
+    network.max_retransmission_delay = random.draw_one_of<Duration>({1ms, 200ms});
+    const double long_delay_probability = random.draw_one_of({0.0, 0.01, 0.1});
+    for (ClusterNode& node : cluster_.get_all_nodes()) {
+      node.machine.get_scheduling().long_delay_probability = long_delay_probability;
+    }
+  }
+
+  // Ends every process first, because the clients' tasks refer to the workload.
+  ~SeedRun() {
+    for (ClusterNode& node : cluster_.get_all_nodes()) {
+      node.machine.destroy_process_objects();
+    }
+  }
+
+  RunResult run_phases(FaultProfile profile, Duration fault_duration) {
+    const auto is_ok = [&](const char* name, Task<Status> phase) {
+      return run_phase(name, std::move(phase), fault_duration + final_check_timeout);
+    };
+    const size_t last_host = cluster_.get_config().hosts.size() - 1;
+    const bool is_complete = is_ok("start", cluster_.wait_until_healthy(recovery_timeout)) &&
+                             is_ok("disk creation", workload_.start_clients()) &&
+                             is_ok("faults", run_faults(profile, fault_duration)) &&
+                             is_ok("recovery", recover_cluster()) &&
+                             is_ok("client completion", workload_.stop_clients(recovery_timeout)) &&
+                             is_ok("final health", cluster_.wait_until_healthy(recovery_timeout)) &&
+                             is_ok("read-back", read_back_disks(cluster_, last_host)) &&
+                             is_ok("metadata check", check_metadata(cluster_)) &&
+                             is_ok("replica comparison", compare_replicas(cluster_));
+    if (is_complete && cluster_.get_random().draw_chance(0.3)) {
+      is_ok("power cycle", cycle_power()) && is_ok("read-back", read_back_disks(cluster_, 0)) &&
+          is_ok("metadata check", check_metadata(cluster_));
+    } else if (is_complete) {
+      is_ok("deletion", empty_and_reuse_volume(cluster_));
+    }
+    return {.violation = cluster_.find_violation(),
+            .trace_hash = cluster_.get_simulator().get_scheduler().get_trace_hash(),
+            .fault_log = faults_.fault_log,
+            .counters = count_events()};
+  }
+
+ private:
+  // Returns whether the run can continue.
+  bool run_phase(const char* name, Task<Status> phase, Duration timeout) {
+    log_info("phase: {}", name);
+    std::optional<Status> status;
+    phase_scope_.spawn(std::move(phase), [&](Status result) { status = std::move(result); });
+    if (!cluster_.get_simulator().run_until([&] { return status || cluster_.get_violation(); },
+                                            timeout)) {
+      cluster_.report_violation({"liveness", fmt::format("phase '{}' did not finish", name)});
+    } else if (status && !*status) {
+      cluster_.report_violation(
+          {status->error().code == ErrorCode::corruption ? "consistency" : "liveness",
+           fmt::format("phase '{}': {}", name, status->error().message)});
+    }
+    phase_scope_.cancel_all();
+    return !cluster_.get_violation();
+  }
+
+  Task<Status> run_faults(FaultProfile profile, Duration duration) {
+    co_await inject_faults(faults_, profile, duration);
+    co_return Status{};
+  }
+
+  Task<Status> recover_cluster() {
+    Status status = co_await cluster_.wait_until_healthy(recovery_timeout);
+    if (!status && co_await override_stale_target()) {
+      status = co_await cluster_.wait_until_healthy(recovery_timeout);
+    }
+    co_await faults_.sleep_until_burst(10ms);
+    co_await cluster_.sleep(200ms);
+    co_return status;
+  }
+
+  // A target can lose its disk just as the monitors make it the only in-sync copy. It has then
+  // committed nothing alone, but the cluster must wait for the operator and say why (I16).
+  Task<bool> override_stale_target() {
+    const ClusterNode* stale = faults_.stale_nodes[Role::target];
+    const Result<ClusterStatus> status = co_await cluster_.fetch_status();
+    if (stale == nullptr || !status || !status->has_quorum) {
+      co_return false;
+    }
+    for (size_t shard = 0; shard < status->shards.size(); ++shard) {
+      const bool is_stale_alone =
+          status->view.shards[shard].in_sync == std::vector{static_cast<TargetId>(stale->index)};
+      if (!status->shards[shard].is_serving &&
+          (!is_stale_alone || status->shards[shard].waiting_reason.empty())) {
+        co_return false;
+      }
+    }
+    const std::string& name = cluster_.get_node(Role::target, 1 - stale->index).get_name();
+    faults_.record_fault("operator_override", name);
+    co_return (co_await force_primary(cluster_.get_controller_loop(), cluster_.get_config(), name))
+        .has_value();
+  }
+
+  Task<Status> cycle_power() {
+    faults_.record_fault("final_power_cycle", "all nodes");
+    for (ClusterNode& node : cluster_.get_all_nodes()) {
+      faults_.record_disruption(node, 0s);
+      node.machine.cut_power();
+    }
+    for (ClusterNode& node : cluster_.get_all_nodes()) {
+      cluster_.start_node(node);
+    }
+    // Until the old leases are over, the status can still describe the old processes.
+    co_await cluster_.sleep(2s);
+    co_return co_await cluster_.wait_until_healthy(recovery_timeout);
+  }
+
+  std::map<std::string, uint64_t> count_events() {
+    std::map<std::string, uint64_t> counts = faults_.fault_counts;
+    std::map<Outcome, uint64_t> outcome_counts;
+    for (const Operation& operation : cluster_.get_history().operations) {
+      ++outcome_counts[operation.outcome];
+    }
+    for (const auto& [outcome, count] : outcome_counts) {
+      counts[fmt::format("run.request_{}", get_outcome_name(outcome))] = count;
+    }
+    counts["run.fenced_epoch"] =
+        std::ranges::count_if(cluster_.get_history().epochs, &EpochRecord::is_fenced);
+    counts["run.simulated_second"] = cluster_.get_time() / 1s;
+    counts["run.scheduler_event"] = cluster_.get_simulator().get_scheduler().get_event_count();
+    return counts;
+  }
+
+  SimulatedCluster cluster_;
+  Workload workload_;
+  FaultContext faults_{cluster_, workload_};
+  TaskScope phase_scope_;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, const RunOptions& options) {
+  const std::map<std::string, uint64_t> initial_counters = get_counters();
+  const RunPlan plan = draw_plan(seed, options);
+  RunResult result = SeedRun(seed, plan).run_phases(plan.profile, options.fault_duration);
+  result.configuration = describe_plan(plan);
+  for (const auto& [name, value] : get_counters()) {
+    result.counters[name] = value - initial_counters.at(name);
+  }
+  return result;
+}
+
+std::string format_report(uint64_t seed, const RunResult& result) {
+  std::string text = result.violation
+                         ? fmt::format("seed {} FAILED {}: {}\n", seed, result.violation->promise,
+                                       result.violation->message)
+                         : fmt::format("seed {} passed\n", seed);
+  for (const std::string& line : result.violation.value_or(Violation{}).details) {
+    text += fmt::format("  {}\n", line);
+  }
+  text += fmt::format("configuration: {}\nfaults:\n", result.configuration);
+  for (const std::string& line : result.fault_log) {
+    text += fmt::format("  {}\n", line);
+  }
+  return text + fmt::format("trace hash: {:016x}\n", result.trace_hash);
+}
+
+}  // namespace fencevol

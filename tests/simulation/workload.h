@@ -1,0 +1,77 @@
+// Random clients. They are mostly idle, and issue bursts of requests around each fault.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "simulation/cluster.h"
+
+namespace fencevol {
+
+// The blocks that clients use: `span` blocks around each of the disk's inner extent boundaries.
+struct DiskPlan {
+  size_t disk = 0;
+  uint64_t extent_count = 0;
+  uint64_t span = 0;
+  uint64_t max_request_block_count = 0;
+  double flush_probability = 0;
+  double zero_probability = 0;
+  double write_probability = 0;
+};
+
+class Workload {
+ public:
+  // With `fills_store`, one disk is written in large requests until space runs out.
+  Workload(SimulatedCluster& cluster, bool fills_store)
+      : cluster_(cluster), fills_store_(fills_store) {}
+
+  // Creates the disks and starts their clients.
+  Task<Status> start_clients();
+  // The next `request_count` requests are issued without think time.
+  void start_burst(uint64_t request_count);
+  // Fails if some client still waits for an answer at the timeout.
+  Task<Status> stop_clients(Duration timeout);
+
+ private:
+  struct ClientState {
+    DiskPlan plan;
+    Duration stop_time{};
+    SimulatedProcess* process = nullptr;
+    std::multiset<Duration> request_start_times;  // Of the outstanding requests and opens.
+    bool has_failed = false;                      // The client got an error, so it may be stale.
+  };
+
+  struct SlotPlan {
+    DiskPlan disk;
+    std::optional<size_t> preferred_host;
+    Duration max_client_lifetime{};
+  };
+
+  Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span);
+  Task<Status> start_slots(size_t slot_count, uint64_t max_extent_count, uint64_t max_span,
+                           Duration max_client_lifetime);
+  Task<Status> start_filling_slot();
+  // A slot is a VM: it replaces its client when that ends, fails, or stalls for too long.
+  Task<> run_slot(SlotPlan plan);
+  Task<> supervise_client(SlotPlan plan);
+  Task<> run_temporary_disks();
+  std::optional<size_t> choose_host(std::optional<size_t> preferred_host);
+
+  Task<> run_client(Client& client, ClientState& state);
+  Task<Status> run_requests(Client& client, ClientState& state);
+  Task<Outcome> track_request(ClientState& state, Task<Outcome> request);
+  Task<Outcome> make_random_request(Client& client, const DiskPlan& plan);
+  CellRange choose_cells(const DiskPlan& plan);
+  Task<> wait_for_turn(EventLoop& loop);
+  bool should_stop(const ClientState& state) const;
+
+  SimulatedCluster& cluster_;
+  const bool fills_store_;
+  bool is_stopping_ = false;
+  uint64_t burst_request_count_ = 0;
+  std::list<std::weak_ptr<Timer>> think_timers_;
+  std::deque<ClientState> clients_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol
