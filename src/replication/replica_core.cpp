@@ -4,6 +4,10 @@
 
 namespace fencevol {
 
+bool is_replica(const ShardEntry& entry, TargetId target) {
+  return std::ranges::find(entry.replicas, target) != entry.replicas.end();
+}
+
 bool is_in_sync(const ShardEntry& entry, TargetId target) {
   return std::ranges::find(entry.in_sync, target) != entry.in_sync.end();
 }

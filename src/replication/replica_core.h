@@ -7,6 +7,7 @@
 
 namespace fencevol {
 
+bool is_replica(const ShardEntry& entry, TargetId target);
 bool is_in_sync(const ShardEntry& entry, TargetId target);
 
 // Guards callbacks that cannot be cancelled: they capture get_observer() and test expired().

@@ -124,6 +124,9 @@ Task<Status> ReplicaSet::replace_store(Error cause) {
   const auto shard_count = static_cast<uint32_t>(first_view_->shards.size());
   std::vector<std::unique_ptr<AbsentReplica>> absent_replicas;
   for (uint32_t shard = 0; shard < shard_count; ++shard) {
+    if (!is_replica(first_view_->shards[shard], member_->get_target_id())) {
+      continue;
+    }
     absent_replicas.push_back(std::make_unique<AbsentReplica>(
         context_, ShardId{shard}, *member_, cause.message,
         [this] { context_.loop.post([this] { start_condition_.notify_all(); }); }));

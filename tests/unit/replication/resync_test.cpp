@@ -1,0 +1,227 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t data_shard = 1;
+
+ClusterOptions make_idle_options(uint32_t extent_count, uint64_t store_size) {
+  return {.data_shard_count = 1,
+          .store_size = store_size,
+          .workload = {.is_writing = false,
+                       .extent_count = extent_count,
+                       .blocks_per_extent = blocks_per_extent,
+                       .desired_quota = 0}};
+}
+
+OracleService& get_service(TestCluster& cluster) {
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_oracle(data_shard).service != nullptr; }));
+  return *cluster.get_oracle(data_shard).service;
+}
+
+void wait_for_last_commit(TestCluster& cluster) {
+  PrimaryLog& log = get_service(cluster).get_log();
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return log.get_committed_position() == log.get_state().position; }));
+}
+
+void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count) {
+  constexpr uint64_t record_block_count = 32;
+  for (uint64_t offset = 0; offset < block_count; offset += record_block_count) {
+    std::vector<BlockIndex> blocks(std::min(record_block_count, block_count - offset));
+    std::iota(blocks.begin(), blocks.end(), first_block + offset);
+    get_service(cluster).write_blocks(blocks);
+    wait_for_last_commit(cluster);
+  }
+}
+
+void exclude_target_0(TestCluster& cluster) {
+  cluster.run_for(1s);  // The change floor follows at the next tick.
+  cluster.kill_target(0);
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 1; }));
+}
+
+TEST(Resync, CopiesAtMostTwiceWhatChanged) {
+  TestCluster cluster(make_idle_options(8, 32 * mebibyte));
+  write_blocks(cluster, 0, 8 * blocks_per_extent);
+  exclude_target_0(cluster);
+  constexpr uint64_t changed_block_count = 8 * 5;
+  for (ExtentIndex extent = 0; extent < 8; ++extent) {
+    write_blocks(cluster, extent * blocks_per_extent + 7, 5);
+  }
+  get_service(cluster).zero_blocks({3, BlockMask::make_range(100, 200)});
+  cluster.start_target(0);
+  cluster.verify_replicas();
+  const uint64_t sent_bytes = cluster.collect_statistics(1)[data_shard].resync_sent_bytes;
+  EXPECT_GE(sent_bytes, changed_block_count * block_size);
+  EXPECT_LE(sent_bytes, 2 * changed_block_count * block_size);
+}
+
+TEST(Resync, SlowReadDoesNotOverwriteANewerForwardedWrite) {
+  TestCluster cluster(make_idle_options(1, 16 * mebibyte));
+  exclude_target_0(cluster);
+  write_blocks(cluster, 0, 16);
+  SimulatedDisk& source_disk = cluster.get_machine(1).get_disk();
+  source_disk.set_conditions({.min_latency = 300ms, .max_latency = 300ms});
+  cluster.start_target(0);
+  ASSERT_TRUE(cluster.wait_until([&] {
+    const std::vector<ReplicaStatistics> shards = cluster.collect_statistics(0);
+    return !shards.empty() && shards[data_shard].report.role == ReplicaRole::resyncing;
+  }));
+  cluster.run_for(10ms);
+  source_disk.set_conditions({});
+  const uint64_t superseded_count = get_counter("replication.resync_read_superseded");
+  write_blocks(cluster, 5, 1);
+  get_service(cluster).zero_blocks({0, BlockMask::make_single(7)});
+  cluster.verify_replicas();
+  EXPECT_GT(get_counter("replication.resync_read_superseded"), superseded_count);
+}
+
+TEST(Resync, ConvergesUnderLoad) {
+  TestCluster cluster({.store_size = 16 * mebibyte, .workload = {.interval = 500us}});
+  cluster.kill_target(0);
+  cluster.get_machine(0).get_disk().erase_files();
+  cluster.get_machine(1).get_disk().set_conditions({.max_latency = 30ms});
+  cluster.start_target(0);
+  EXPECT_TRUE(cluster.wait_until([&] {
+    return std::ranges::all_of(cluster.get_view().shards,
+                               [](const ShardEntry& entry) { return entry.in_sync.size() == 2; });
+  }));
+  // Later writes would overwrite a wrong block.
+  cluster.set_writing(false);
+  cluster.verify_replicas();
+}
+
+TEST(Resync, SurvivesInterruptionsOnEitherSide) {
+  TestCluster cluster(make_idle_options(8, 32 * mebibyte));
+  write_blocks(cluster, 0, 8 * blocks_per_extent);
+  exclude_target_0(cluster);
+  const uint64_t completed_count = get_counter("replication.resync_completed");
+  for (const size_t victim : {0, 1, 0}) {
+    write_blocks(cluster, 0, 6 * blocks_per_extent);
+    cluster.get_machine(0).get_disk().set_conditions({.min_latency = 20ms, .max_latency = 30ms});
+    cluster.start_target(0);
+    ASSERT_TRUE(cluster.wait_until([&] {
+      const std::vector<ReplicaStatistics> shards = cluster.collect_statistics(0);
+      return !shards.empty() && shards[data_shard].report.resync_copied_bytes != 0;
+    }));
+    cluster.get_machine(victim).cut_power();
+    ASSERT_EQ(cluster.get_entry(data_shard).in_sync.size(), 1U);
+    if (victim == 1) {
+      cluster.start_target(1);
+      get_service(cluster);
+      cluster.kill_target(0);
+    }
+    get_service(cluster).zero_blocks({0, BlockMask::make_range(0, 50)});
+  }
+  cluster.start_target(0);
+  cluster.verify_replicas();
+  EXPECT_GT(get_counter("replication.resync_completed"), completed_count);
+}
+
+TEST(Resync, StartsOverIfDiscardedBlocksFillTheJoiner) {
+  constexpr uint32_t extent_count = 8;
+  TestCluster cluster(make_idle_options(2 * extent_count, 16 * mebibyte));
+  write_blocks(cluster, extent_count * blocks_per_extent, extent_count * blocks_per_extent);
+  exclude_target_0(cluster);
+  for (ExtentIndex extent = extent_count; extent < 2 * extent_count; ++extent) {
+    get_service(cluster).zero_blocks({extent, BlockMask::make_full()});
+  }
+  write_blocks(cluster, 0, extent_count * blocks_per_extent);
+  const uint64_t restart_count = get_counter("replication.resync_out_of_space");
+  cluster.start_target(0);
+  cluster.verify_replicas();
+  EXPECT_GT(get_counter("replication.resync_out_of_space"), restart_count);
+}
+
+TEST(Quota, IsLimitedByTheSmallerStore) {
+  TestCluster cluster(make_idle_options(1, 32 * mebibyte));
+  exclude_target_0(cluster);
+  cluster.get_machine(0).get_disk().erase_files();
+  cluster.get_simulator().get_cluster_config().targets[0].settings.target.store_size = 8 * mebibyte;
+  cluster.start_target(0);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+
+  OracleService& service = get_service(cluster);
+  const uint64_t answer_count = service.get_quota_answer_count();
+  service.get_log().set_desired_quota(1'000'000);
+  EXPECT_EQ(service.get_log().get_quota(), 0U);
+  ASSERT_TRUE(cluster.wait_until([&] { return service.get_quota_answer_count() > answer_count; }));
+  EXPECT_GT(service.get_log().get_quota(), 0U);
+  EXPECT_LT(service.get_log().get_quota(), 8 * mebibyte / block_size);
+  service.get_log().set_desired_quota(10);
+  EXPECT_EQ(service.get_log().get_quota(), 10U);
+}
+
+class Repair : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_idle_options(1, 16 * mebibyte);
+    options.scrub_interval = 100s;
+    return options;
+  }
+
+  Repair() : cluster_(make_options()) {
+    write_blocks(cluster_, 0, 16);
+    cluster_.run_for(1s);
+  }
+
+  uint64_t get_repaired_count(size_t target) {
+    return cluster_.collect_statistics(target)[data_shard].repaired_block_count;
+  }
+
+  TestCluster cluster_;  // Target 1 is the primary of the data shard.
+};
+
+TEST_F(Repair, ReadFetchesACorruptBlockFromTheBackup) {
+  cluster_.corrupt_block(1, data_shard, 5);
+  cluster_.verify_replicas();
+  EXPECT_EQ(get_repaired_count(1), 1U);
+}
+
+TEST_F(Repair, ReadFailsIfNoCopyIsReadable) {
+  cluster_.corrupt_block(0, data_shard, 5);
+  cluster_.corrupt_block(1, data_shard, 5);
+  get_service(cluster_).read_extent(0);
+  EXPECT_TRUE(
+      cluster_.wait_until([&] { return cluster_.get_oracle(data_shard).failed_read_count == 1; }));
+}
+
+TEST_F(Repair, BackgroundScrubRepairsTheBackup) {
+  cluster_.corrupt_block(0, data_shard, 5);
+  EXPECT_TRUE(cluster_.wait_until([&] { return get_repaired_count(0) == 1; }));
+  cluster_.verify_replicas();
+}
+
+TEST_F(Repair, ScrubReportsRepairedAndUnrepairedBlocks) {
+  cluster_.corrupt_block(0, data_shard, 5);
+  cluster_.corrupt_block(0, data_shard, 6);
+  cluster_.corrupt_block(1, data_shard, 6);
+  const ScrubReport report =
+      cluster_.get_simulator().run_task(cluster_.get_replicas(0).scrub_replicas())->at(data_shard);
+  EXPECT_TRUE(report.is_complete);
+  EXPECT_EQ(report.verified_block_count, 16U);
+  EXPECT_EQ(report.repaired_block_count, 1U);
+  EXPECT_EQ(report.unrepaired_block_count, 1U);
+}
+
+TEST_F(Repair, ResyncCopiesAnUnreadableBlockAsCorrupt) {
+  exclude_target_0(cluster_);
+  write_blocks(cluster_, 5, 1);
+  cluster_.corrupt_block(1, data_shard, 5);
+  cluster_.start_target(0);
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+  cluster_.kill_target(1);
+  get_service(cluster_).read_extent(0);
+  EXPECT_TRUE(
+      cluster_.wait_until([&] { return cluster_.get_oracle(data_shard).failed_read_count == 1; }));
+}
+
+}  // namespace
+}  // namespace fencevol

@@ -1,0 +1,151 @@
+#include <gtest/gtest.h>
+
+#include "test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+class StaleDisk : public testing::Test {
+ protected:
+  StaleDisk() : old_disk_(get_disk(0).take_snapshot()) { EXPECT_TRUE(cluster_.wait_for_commits()); }
+
+  SimulatedDisk& get_disk(size_t target) { return cluster_.get_machine(target).get_disk(); }
+
+  void expect_waiting(size_t target, const std::string& reason) {
+    cluster_.run_for(30s);
+    for (size_t shard = 0; shard < cluster_.get_shard_count(); ++shard) {
+      EXPECT_EQ(cluster_.get_oracle(shard).service, nullptr);
+    }
+    for (const ReplicaStatistics& statistics : cluster_.collect_statistics(target)) {
+      EXPECT_NE(statistics.report.waiting_reason.find(reason), std::string::npos)
+          << statistics.report.waiting_reason;
+    }
+  }
+
+  void leave_only_target_0_in_sync() {
+    cluster_.kill_target(1);
+    EXPECT_TRUE(cluster_.wait_for_commits());
+  }
+
+  void allow_data_loss() {
+    for (size_t shard = 0; shard < cluster_.get_shard_count(); ++shard) {
+      cluster_.get_oracle(shard).allow_data_loss();
+    }
+  }
+
+  TestCluster cluster_;
+  DiskSnapshot old_disk_;
+};
+
+TEST_F(StaleDisk, OldCopyIsResyncedAfterAnImmediateRestart) {
+  cluster_.get_machine(0).cut_power();
+  get_disk(0).restore_snapshot(old_disk_);
+  cluster_.start_target(0);
+  cluster_.verify_replicas();
+}
+
+TEST_F(StaleDisk, EmptyDiskIsResynced) {
+  cluster_.kill_target(0);
+  get_disk(0).erase_files();
+  cluster_.start_target(0);
+  cluster_.verify_replicas();
+}
+
+TEST_F(StaleDisk, EmptyDiskIsNotFormattedWhileThePeerIsDown) {
+  cluster_.kill_target(0);
+  cluster_.kill_target(1);
+  get_disk(0).erase_files();
+  cluster_.start_target(0);
+  cluster_.run_for(30s);
+  EXPECT_TRUE(get_disk(0).list_files().empty());
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
+TEST_F(StaleDisk, PowerCutWithOneEmptyDiskNeedsNoOperator) {
+  for (const size_t target : {0, 1}) {
+    cluster_.get_machine(target).cut_power();
+  }
+  get_disk(0).erase_files();
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
+TEST_F(StaleDisk, DiskOfAnotherClusterIsRefusedAndPreserved) {
+  cluster_.kill_target(0);
+  get_disk(0).erase_files();
+  Simulator& simulator = cluster_.get_simulator();
+  SimulatedProcess& process = simulator.start_process("target-0");
+  ASSERT_TRUE(simulator.run_task(format_store(
+      process.get_context(), {ClusterId{77}, TargetId{0}, {0, 0, 0}}, FormatMode::preserve_data)));
+  process.kill_process();
+  const uint64_t write_count = get_disk(0).get_statistics().write_count;
+  cluster_.start_target(0);
+  ASSERT_TRUE(cluster_.wait_until([&] { return !cluster_.get_process(0).is_alive(); }));
+  EXPECT_NE(cluster_.get_process(0).get_exit_error()->message.find("cluster"), std::string::npos);
+  EXPECT_EQ(get_disk(0).get_statistics().write_count, write_count);
+}
+
+TEST_F(StaleDisk, MarkerLetsARestartedTargetContinueWithoutItsPeer) {
+  cluster_.kill_target(0);
+  cluster_.kill_target(1);
+  cluster_.start_target(1);
+  EXPECT_TRUE(cluster_.wait_for_commits()) << cluster_.describe_state();
+}
+
+TEST_F(StaleDisk, RebootedTargetWaitsForItsPeer) {
+  cluster_.get_machine(0).cut_power();
+  cluster_.get_machine(1).cut_power();
+  cluster_.start_target(0);
+  expect_waiting(0, "waiting for target-1");
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
+TEST_F(StaleDisk, OldCopyDoesNotContinueAloneHoweverOftenItRestarts) {
+  cluster_.kill_target(0);
+  cluster_.kill_target(1);
+  get_disk(0).restore_snapshot(old_disk_);
+  for (int restart = 0; restart < 2; ++restart) {
+    cluster_.start_target(0);
+    expect_waiting(0, "old copy");
+    cluster_.kill_target(0);
+  }
+}
+
+TEST_F(StaleDisk, OnlyInSyncTargetRestartsAfterAReboot) {
+  leave_only_target_0_in_sync();
+  cluster_.get_machine(0).cut_power();
+  cluster_.start_target(0);
+  EXPECT_TRUE(cluster_.wait_for_commits()) << cluster_.describe_state();
+}
+
+TEST_F(StaleDisk, OnlyInSyncTargetWithAnOldCopyWaitsForItsDisk) {
+  leave_only_target_0_in_sync();
+  cluster_.get_machine(0).cut_power();
+  const DiskSnapshot current_disk = get_disk(0).take_snapshot();
+  get_disk(0).restore_snapshot(old_disk_);
+  cluster_.start_target(0);
+  expect_waiting(0, "old copy");
+  cluster_.kill_target(0);
+  get_disk(0).restore_snapshot(current_disk);
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
+TEST_F(StaleDisk, OverrideReplacesTheHistoryOnEveryReplica) {
+  leave_only_target_0_in_sync();
+  cluster_.kill_target(0);
+  cluster_.start_target(1);
+  expect_waiting(1, "not in sync");
+  allow_data_loss();
+  cluster_.force_primary(1);
+  EXPECT_TRUE(cluster_.wait_for_commits()) << cluster_.describe_state();
+  cluster_.start_target(0);
+  cluster_.verify_replicas();
+}
+
+}  // namespace
+}  // namespace fencevol

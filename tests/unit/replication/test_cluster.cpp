@@ -1,0 +1,223 @@
+#include "test_cluster.h"
+
+#include <gtest/gtest.h>
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "replication/log_history.h"
+
+namespace fencevol {
+
+uint64_t get_counter(const std::string& name) {
+  return get_counters().at(name);
+}
+
+TestCluster::TestCluster(const ClusterOptions& options)
+    : oracles_(options.data_shard_count + 1),
+      simulator_(options.seed),
+      targets_(options.target_count) {
+  ClusterConfig& config = simulator_.get_cluster_config();
+  config = make_cluster_config(3, options.target_count, 0);
+  config.data_shard_count = options.data_shard_count;
+  for (ShardOracle& oracle : oracles_) {
+    oracle.options = options.workload;
+  }
+  oracles_.front().options.extent_count = 1;  // The metadata shard has little space.
+  for (const NodeConfig& node : config.monitors) {
+    SimulatedProcess& process = simulator_.start_process(node.name);
+    FENCEVOL_CHECK(simulator_.run_task(Monitor::format(process.get_context())));
+    monitors_.push_back(
+        &process.adopt_object(simulator_.run_task(Monitor::start(process.get_context())).value()));
+  }
+  for (NodeConfig& node : config.targets) {
+    node.settings.target.store_size = options.store_size;
+    node.settings.target.scrub_interval = options.scrub_interval;
+    SimulatedProcess& process = simulator_.start_process(node.name);
+    FENCEVOL_CHECK(simulator_.run_task(format_replicas(process.get_context())));
+    process.kill_process();
+  }
+  for (size_t target = 0; target < targets_.size(); ++target) {
+    start_target(target);
+  }
+  EXPECT_TRUE(wait_until_healthy()) << describe_state();
+}
+
+SimulatedMachine& TestCluster::get_machine(size_t target) {
+  return simulator_.get_machine(simulator_.get_cluster_config().targets[target].name);
+}
+
+void TestCluster::start_target(size_t target) {
+  SimulatedProcess& process = simulator_.start_process(get_machine(target).get_name());
+  const ShardServiceConstructor create_service = [this](const NodeContext& context, ShardId shard,
+                                                        PrimaryLog& log, const Lease&,
+                                                        ViewPointer) {
+    return std::make_unique<OracleService>(context, oracles_[to_integer(shard)], log);
+  };
+  targets_[target] = {&process,
+                      &process.create_object<ReplicaSet>(process.get_context(), create_service)};
+}
+
+void TestCluster::set_writing(bool is_writing) {
+  for (ShardOracle& oracle : oracles_) {
+    oracle.options.is_writing = is_writing;
+  }
+}
+
+void TestCluster::force_primary(size_t target) {
+  const auto can_propose = [](Monitor* monitor) { return monitor->get_consensus().can_propose(); };
+  ASSERT_TRUE(wait_until([&] { return std::ranges::any_of(monitors_, can_propose); }));
+  Monitor& leader = **std::ranges::find_if(monitors_, can_propose);
+  Result<Decision> decision = decide_forced_primary(
+      leader.get_view(), leader.collect_current_evidence(), static_cast<TargetId>(target));
+  ASSERT_TRUE(decision) << decision.error().message;
+  leader.propose_decision(std::move(*decision));
+}
+
+void TestCluster::corrupt_block(size_t target, size_t shard, BlockIndex block) {
+  const ShardOracle& oracle = oracles_[shard];
+  const Bytes expected =
+      ShardOracle::make_block(oracle.get_value(block, oracle.get_committed_lsn()));
+  FileImage& file = get_machine(target).get_disk().get_file(
+      simulator_.get_cluster_config().targets[target].store_path);
+  size_t copy_count = 0;
+  Bytes page(block_size);
+  for (const uint64_t offset : file.list_nonzero_pages()) {
+    file.read_bytes(offset, page);
+    if (page == expected) {
+      file.flip_bit(offset + 100, 3);
+      ++copy_count;
+    }
+  }
+  EXPECT_GT(copy_count, 0U) << "block " << block << " is not on the disk";
+}
+
+const View& TestCluster::get_view() const {
+  return std::ranges::max(monitors_, {},
+                          [](Monitor* monitor) { return monitor->get_view().version; })
+      ->get_view();
+}
+
+std::vector<ReplicaStatistics> TestCluster::collect_statistics(size_t target) {
+  if (!get_process(target).is_alive()) {
+    return {};
+  }
+  return simulator_.run_task(get_replicas(target).collect_statistics())
+      .value_or(std::vector<ReplicaStatistics>{});
+}
+
+std::string TestCluster::describe_state() {
+  std::string text;
+  for (const ShardEntry& entry : get_view().shards) {
+    text += fmt::format("epoch={} revision={} primary={} in_sync_count={} floor={}\n", entry.epoch,
+                        entry.revision, entry.primary, entry.in_sync.size(),
+                        format_position(entry.committed_floor));
+  }
+  for (size_t target = 0; target < targets_.size(); ++target) {
+    if (const std::optional<Error>& error = get_process(target).get_exit_error()) {
+      text += fmt::format("target {} exited: {}\n", target, error->message);
+    }
+    for (const ReplicaStatistics& statistics : collect_statistics(target)) {
+      const ShardReport& report = statistics.report;
+      text += fmt::format("target {} shard {}: revision={} role={} last={} committed={} {}\n",
+                          target, report.shard, report.revision, report.role,
+                          format_position(report.last_position),
+                          format_position(report.committed_position), report.waiting_reason);
+    }
+  }
+  return text;
+}
+
+bool TestCluster::wait_until(Function<bool()> predicate, Duration timeout) {
+  const Duration deadline = simulator_.get_time() + timeout;
+  while (!predicate()) {
+    if (simulator_.get_time() >= deadline) {
+      return false;
+    }
+    simulator_.run_for(5ms);
+  }
+  return true;
+}
+
+bool TestCluster::wait_for_commits(Duration timeout) {
+  std::vector<Lsn> expected_lsns;
+  expected_lsns.reserve(oracles_.size());
+  for (const ShardOracle& oracle : oracles_) {
+    expected_lsns.push_back(oracle.get_committed_lsn() + oracle.options.max_uncommitted_count + 2);
+  }
+  return wait_until(
+      [&] {
+        return std::ranges::equal(oracles_, expected_lsns, std::greater_equal(),
+                                  &ShardOracle::get_committed_lsn);
+      },
+      timeout);
+}
+
+bool TestCluster::is_healthy() {
+  const View view = get_view();
+  for (const ShardEntry& entry : view.shards) {
+    if (entry.in_sync.size() != entry.replicas.size() || entry.primary != entry.replicas.front()) {
+      return false;
+    }
+  }
+  for (size_t target = 0; target < targets_.size(); ++target) {
+    const std::vector<ReplicaStatistics> shards = collect_statistics(target);
+    const auto is_settled = [&](const ReplicaStatistics& statistics) {
+      const ShardReport& report = statistics.report;
+      const ShardEntry& entry = view.get_shard(report.shard);
+      return !is_in_sync(entry, static_cast<TargetId>(target)) ||
+             (report.revision == entry.revision && report.role >= ReplicaRole::backup &&
+              !report.change && report.waiting_reason.empty());
+    };
+    if (shards.empty() || !std::ranges::all_of(shards, is_settled)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool TestCluster::wait_until_healthy() {
+  // Longer than target_timeout, so that no failure is still undetected.
+  constexpr Duration min_healthy_duration = 1s;
+  Duration unhealthy_time = simulator_.get_time();
+  return wait_until([&] {
+    simulator_.run_for(45ms);
+    if (!is_healthy()) {
+      unhealthy_time = simulator_.get_time();
+    }
+    return simulator_.get_time() - unhealthy_time >= min_healthy_duration;
+  });
+}
+
+void TestCluster::verify_blocks() {
+  for (ShardOracle& oracle : oracles_) {
+    ASSERT_TRUE(wait_until([&] { return oracle.service != nullptr; })) << describe_state();
+    const uint64_t failed_read_count = oracle.failed_read_count;
+    for (ExtentIndex extent = 0; extent < oracle.options.extent_count; ++extent) {
+      oracle.service->read_extent(extent);
+    }
+    ASSERT_TRUE(wait_until([&] {
+      return oracle.service != nullptr && oracle.service->get_pending_read_count() == 0;
+    }));
+    EXPECT_EQ(oracle.failed_read_count, failed_read_count);
+  }
+}
+
+void TestCluster::verify_replicas() {
+  ASSERT_TRUE(wait_until_healthy()) << describe_state();
+  verify_blocks();
+  size_t comparison_count = 0;
+  for (const Target& target : targets_) {
+    const auto comparisons = simulator_.run_task(target.replicas->compare_replicas()).value();
+    for (const ReplicaComparison& comparison : comparisons) {
+      EXPECT_EQ(comparison.outcome, ComparisonOutcome::equal) << comparison.detail;
+      ++comparison_count;
+    }
+    const auto reports = simulator_.run_task(target.replicas->scrub_replicas()).value();
+    for (const ScrubReport& report : reports) {
+      EXPECT_EQ(report.repaired_block_count + report.unrepaired_block_count, 0U);
+    }
+  }
+  EXPECT_EQ(comparison_count, oracles_.size());
+}
+
+}  // namespace fencevol
