@@ -80,6 +80,8 @@ void add_traffic_options(CLI::App& app, Workload& workload) {
   const CLI::Range rate_range(0.0, 1e8);
   app.add_option("--rate", workload.rate, "Offered load in 4 KiB per second (0: closed loop)")
       ->check(rate_range);
+  add_seconds_option(app, "--poll-time", workload.poll_time,
+                     "A thread polls instead of sleeping if its next arrival is this near");
   app.add_option("--depth", workload.depth, "Queue depth of each client in a closed loop")
       ->check(CLI::Range(1, 4096));
   app.add_option("--write-fraction", workload.write_fraction, "Of reads and writes")

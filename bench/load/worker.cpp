@@ -146,8 +146,8 @@ void Worker::process_arrivals() {
                   next_arrival_time_);
     next_arrival_time_ += draw_arrival_gap(next_arrival_time_);
   }
-  // A zero delay would run again before the loop sends its output.
-  arrival_timer_->start(std::max<Duration>(next_arrival_time_ - context_.loop.get_time(), 1ns));
+  const Duration delay = next_arrival_time_ - context_.loop.get_time();
+  arrival_timer_->start(delay > context_.workload.poll_time ? delay : 0s);
 }
 
 void Worker::start_arrival(ArrivalKind kind, TimePoint scheduled_time) {

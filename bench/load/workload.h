@@ -32,6 +32,7 @@ struct Workload {
   // In units of 4 KiB per second. Zero selects the closed loop, which uses `depth`.
   double rate = 150'000;
   uint32_t depth = 1;
+  Duration poll_time{};
   double write_fraction = 0.7;
   uint32_t writes_per_flush = 5;  // Zero: no flushes.
   double burst_factor = 1;

@@ -37,6 +37,11 @@ void RegisterChecker::complete_write(Version version) {
 }
 
 Status RegisterChecker::confirm_write(Version version) {
+  if (lost_versions_.contains(version)) {
+    return make_error(ErrorCode::corruption,
+                      "not linearizable: version {} is committed, but a later read missed it",
+                      version);
+  }
   const auto found = groups_.find(version);
   if (found == groups_.end()) {
     return {};
@@ -68,8 +73,8 @@ Status RegisterChecker::complete_read(Tick start, Version version, bool confirms
     record_end(group);
   }
   group.last_start = std::max(group.last_start, start);
-  group.is_tentative = group.is_tentative && !confirms_write;
-  const Status status = expire_predecessors(group);
+  const Status status =
+      group.is_tentative && confirms_write ? confirm_write(version) : expire_predecessors(group);
   discard_expired_groups();
   return status;
 }
@@ -97,7 +102,10 @@ Status RegisterChecker::expire_predecessors(const Group& group) {
     }
     if (predecessor.expiry > group.first_end) {
       if (predecessor.last_start > group.first_end) {
-        return make_stale_read_error(predecessor.version, group.version);
+        if (!predecessor.is_tentative) {
+          return make_stale_read_error(predecessor.version, group.version);
+        }
+        lost_versions_.insert(predecessor.version);
       }
       predecessor.expiry = group.first_end;
       predecessor.successor = group.version;

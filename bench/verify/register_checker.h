@@ -63,6 +63,8 @@ class RegisterChecker {
   // The groups that have a completed operation, by ascending `first_end`.
   std::deque<std::pair<Tick, Version>> completion_order_;
   absl::btree_set<Tick> pending_read_starts_;
+  // Tentative writes without a position in any linearization. Confirming one is a violation.
+  absl::btree_set<Version> lost_versions_;
 };
 
 }  // namespace fencevol::bench
