@@ -1,6 +1,7 @@
 // The parsed cluster configuration. docs/configuration.md describes each key.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,9 @@ struct NodeConfig {
   std::string store_path;  // Targets only: a file or a block device.
   std::string nbd_socket;  // Hosts only.
   Settings settings;
+  std::string listen_address;  // If it is not empty, the node binds it instead of `address`.
+  // By node name: the address through which this node reaches that node, instead of its `address`.
+  std::map<std::string, std::string> peer_addresses;
 };
 
 struct ClusterConfig {

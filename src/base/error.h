@@ -50,4 +50,13 @@ template <class Value>
   return tl::unexpected(result.error());
 }
 
+// Prefixes the message of a failed `result` with "<context>: ".
+template <class Value>
+[[nodiscard]] Result<Value> add_error_context(const std::string& context, Result<Value> result) {
+  if (!result) {
+    result.error().message.insert(0, context + ": ");
+  }
+  return result;
+}
+
 }  // namespace fencevol

@@ -1,0 +1,6 @@
+add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_node
+                      nlohmann_json::nlohmann_json)
+
+add_executable(fencevol program/main.cpp)
+target_compile_definitions(fencevol PRIVATE FENCEVOL_VERSION="${PROJECT_VERSION}")
+target_link_libraries(fencevol fencevol_cli CLI11::CLI11)

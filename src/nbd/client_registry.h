@@ -51,6 +51,7 @@ class ClientRegistry {
   size_t mark_open_clients_stale();
   void remove_exited_clients();
   size_t count_stale_records() const;
+  bool is_empty() const { return records_.empty(); }
 
  private:
   enum class SlotState : uint32_t { free, open, suspended, stale };

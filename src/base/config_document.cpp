@@ -1,0 +1,175 @@
+#include "base/config_document.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/posix.h"
+
+namespace fencevol {
+namespace {
+
+std::string normalize_key(std::string key) {
+  const std::string lowercase = absl::AsciiStrToLower(key);
+  return lowercase.starts_with(peer_address_prefix)
+             ? key.replace(0, peer_address_prefix.size(), peer_address_prefix)
+             : lowercase;
+}
+
+template <class Printable>
+std::string print_toml(Printable value) {
+  std::ostringstream text;
+  text << value;
+  return text.str();
+}
+
+Status add_values(const std::string& key, const toml::node& node, ConfigValues& values) {
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [name, child] : *table) {
+      const std::string child_key = (key.empty() ? "" : key + ".") + std::string(name.str());
+      if (Status status = add_values(child_key, child, values); !status) {
+        return status;
+      }
+    }
+    return {};
+  }
+  const auto line = node.source().begin.line;
+  if (node.is_array()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "line {}: {} cannot be an array; nodes are listed as [[monitors]], "
+                      "[[targets]] and [[hosts]]",
+                      line, key);
+  }
+  const std::string text = node.is_string()    ? node.as_string()->get()
+                           : node.is_integer() ? std::to_string(node.as_integer()->get())
+                                               : print_toml(toml::node_view(node));
+  if (!values.emplace(normalize_key(key), text).second) {
+    return make_error(ErrorCode::invalid_argument, "line {}: {} is set twice", line, key);
+  }
+  return {};
+}
+
+Status add_entry(const std::string& key, const toml::node& node, ConfigDocument& document) {
+  const auto* role = std::ranges::find_if(node_roles, [&key](NodeRole candidate) {
+    return absl::EqualsIgnoreCase(key, get_node_role_name(candidate) + "s");
+  });
+  if (role == node_roles.end() || !node.is_array()) {
+    return add_values(key, node, document.values);
+  }
+  // The order of a role's nodes is their identity, and two spellings would leave it undefined.
+  if (std::ranges::count(document.nodes, *role, &ConfigDocument::Node::role) != 0) {
+    return make_error(ErrorCode::invalid_argument, "line {}: [[{}]] is spelled in two ways",
+                      node.source().begin.line, key);
+  }
+  for (const toml::node& element : *node.as_array()) {
+    if (!element.is_table()) {
+      return make_error(ErrorCode::invalid_argument, "line {}: each of {} must be a table",
+                        element.source().begin.line, key);
+    }
+    const auto position =
+        std::ranges::upper_bound(document.nodes, *role, {}, &ConfigDocument::Node::role);
+    ConfigValues& values = document.nodes.insert(position, {.role = *role})->values;
+    if (Status status = add_values("", element, values); !status) {
+      return status;
+    }
+  }
+  return {};
+}
+
+std::string format_value(const std::string& text) {
+  const bool is_integer = !text.empty() && text.size() < 16 && text[0] != '0' &&
+                          std::ranges::all_of(text, absl::ascii_isdigit);
+  if (is_integer || text == "true" || text == "false") {
+    return text;
+  }
+  return print_toml(toml::toml_formatter(toml::value<std::string>(text),
+                                         toml::format_flags::allow_unicode_strings));
+}
+
+std::string format_values(const ConfigValues& values) {
+  std::string text;
+  for (const auto& [key, value] : values) {
+    const std::string line = fmt::format("{} = {}\n", key, format_value(value));
+    text.insert(key == "name" ? 0 : text.size(), line);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string get_node_role_name(NodeRole role) {
+  static constexpr std::array names{"monitor", "target", "host"};
+  return names.at(static_cast<size_t>(role));
+}
+
+Result<ConfigDocument> parse_config_document(const std::string& toml_text) {
+  toml::table table;
+  try {
+    table = toml::parse(toml_text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::invalid_argument,
+                      "line {}: {} (sizes, durations and other strings need quotes)",
+                      error.source().begin.line, error.description());
+  }
+  ConfigDocument document;
+  for (const auto& [key, node] : table) {
+    if (const Status status = add_entry(std::string(key.str()), node, document); !status) {
+      return forward_error(status);
+    }
+  }
+  return document;
+}
+
+Result<ConfigDocument> read_config_document(const std::string& path,
+                                            const std::vector<std::string>& assignments) {
+  Result<ConfigDocument> document = read_text_file(path).and_then([&path](const std::string& text) {
+    return add_error_context(path, parse_config_document(text));
+  });
+  for (size_t index = 0; document && index < assignments.size(); ++index) {
+    if (const Status status = apply_config_assignment(*document, assignments[index]); !status) {
+      return forward_error(status);
+    }
+  }
+  return document;
+}
+
+std::string format_config_document(const ConfigDocument& document) {
+  std::string text = format_values(document.values);
+  for (const ConfigDocument::Node& node : document.nodes) {
+    text += fmt::format("\n[[{}s]]\n{}", get_node_role_name(node.role), format_values(node.values));
+  }
+  return text;
+}
+
+Status apply_config_assignment(ConfigDocument& document, const std::string& assignment) {
+  const size_t equals_index = assignment.find('=');
+  if (equals_index == std::string::npos) {
+    return make_error(ErrorCode::invalid_argument, "--set {}: expected [NODE:]KEY=VALUE",
+                      assignment);
+  }
+  std::string key(absl::StripAsciiWhitespace(assignment.substr(0, equals_index)));
+  const std::string value(absl::StripAsciiWhitespace(assignment.substr(equals_index + 1)));
+  ConfigValues* values = &document.values;
+  if (const size_t colon_index = key.find(':'); colon_index != std::string::npos) {
+    const std::string name = key.substr(0, colon_index);
+    const auto node = std::ranges::find(document.nodes, name, &ConfigDocument::Node::get_name);
+    if (node == document.nodes.end()) {
+      return make_error(ErrorCode::invalid_argument, "--set {}: there is no node named \"{}\"",
+                        assignment, name);
+    }
+    values = &node->values;
+    key.erase(0, colon_index + 1);
+  }
+  if (!value.empty()) {
+    (*values)[normalize_key(key)] = value;
+  } else if (values->erase(normalize_key(key)) == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--set {}: an empty value removes a key, but {} is not set", assignment, key);
+  }
+  return {};
+}
+
+}  // namespace fencevol

@@ -1,0 +1,64 @@
+#include "cli/admin_client.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration ready_host_timeout = 5s;
+constexpr Duration probe_retry_interval = 200ms;
+// A silent host delays the probe of the next one by this time.
+constexpr Duration probe_start_interval = 20ms;
+
+Task<Result<const NodeConfig*>> wait_for_host(EventLoop& loop, const NodeConfig& host,
+                                              TimePoint start_time, TimePoint deadline) {
+  co_await sleep_for(loop, start_time - loop.get_time());
+  while (true) {
+    const Result<HostReadiness> readiness =
+        co_await call_host(loop, host.address, HostReadinessRequest{}, query_timeout);
+    if (readiness && readiness->is_ready) {
+      co_return &host;
+    }
+    const Error error =
+        readiness ? Error{ErrorCode::unavailable, readiness->waiting_reason} : readiness.error();
+    if (loop.get_time() >= deadline || error.code == ErrorCode::unauthenticated) {
+      co_return make_error(error.code, "no host is ready; {}: {}", host.name, error.message);
+    }
+    co_await sleep_for(loop, probe_retry_interval);
+  }
+}
+
+}  // namespace
+
+Status run_admin_command(const ClusterConfig& cluster,
+                         Function<Task<Status>(AdminContext)> command) {
+  return create_system_runtime({.key_file = cluster.key_file}).and_then([&](auto runtime) {
+    return runtime->run_task(command({runtime->get_main_loop(), cluster}));
+  });
+}
+
+Task<Result<const NodeConfig*>> find_ready_host(AdminContext context) {
+  const std::vector<NodeConfig>& hosts = context.cluster.hosts;
+  Result<const NodeConfig*> best =
+      make_error(ErrorCode::not_found, "the configuration lists no hosts");
+  size_t pending_count = hosts.size();
+  Condition answered;
+  TaskScope probes;
+  const TimePoint now = context.loop.get_time();
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const TimePoint start_time = now + static_cast<int64_t>(index) * probe_start_interval;
+    probes.spawn(wait_for_host(context.loop, hosts[index], start_time, now + ready_host_timeout),
+                 [&](Result<const NodeConfig*> result) {
+                   // A host that answers explains more than one that is down.
+                   if (result || best.error().code != ErrorCode::unavailable) {
+                     best = std::move(result);
+                   }
+                   --pending_count;
+                   answered.notify_all();
+                 });
+  }
+  while (!best && pending_count != 0) {
+    co_await answered.wait();
+  }
+  co_return best;
+}
+
+}  // namespace fencevol

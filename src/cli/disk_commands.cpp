@@ -1,0 +1,116 @@
+#include "cli/disk_commands.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace fencevol {
+namespace {
+
+constexpr int max_query_attempt_count = 3;
+
+// True if the host may have stopped in the middle of the request.
+bool is_interruption(const Error& error) {
+  return error.code == ErrorCode::timeout || error.code == ErrorCode::connection_closed ||
+         error.code == ErrorCode::unavailable;
+}
+
+template <class Request>
+Task<Result<typename Request::Response>> query_host(AdminContext context, Request request,
+                                                    Duration timeout) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<const NodeConfig*> host = co_await find_ready_host(context);
+    if (!host) {
+      co_return forward_error(host);
+    }
+    auto response = co_await call_host(context.loop, (*host)->address, request, timeout);
+    if (response || !is_interruption(response.error()) ||
+        response.error().code == ErrorCode::timeout || attempt == max_query_attempt_count) {
+      co_return add_error_context((*host)->name, std::move(response));
+    }
+  }
+}
+
+template <class Request>
+Task<Status> send_change(AdminContext context, Request request, Duration timeout) {
+  const Result<const NodeConfig*> host = co_await find_ready_host(context);
+  if (!host) {
+    co_return forward_error(host);
+  }
+  const auto response =
+      co_await call_host(context.loop, (*host)->address, std::move(request), timeout);
+  if (!response && is_interruption(response.error())) {
+    co_return make_error(response.error().code,
+                         "{}: {}; the change may have taken effect or may still do so, see "
+                         "`fencevol disk list`",
+                         (*host)->name, response.error().message);
+  }
+  co_return response.map([](std::monostate) {});
+}
+
+}  // namespace
+
+Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
+                          Duration timeout) {
+  return send_change(context, CreateDisksRequest{std::move(names), size}, timeout);
+}
+
+Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    Status status = co_await send_change(context, DeleteDiskRequest{names[index]}, timeout);
+    if (!status) {
+      co_return names.size() == 1
+          ? status
+          : add_error_context(
+                fmt::format("stopped at {} after deleting {} disks", names[index], index), status);
+    }
+  }
+  co_return {};
+}
+
+Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, bool may_shrink,
+                         Duration timeout) {
+  const auto disks = co_await query_host(context, ListDisksRequest{}, timeout);
+  if (!disks) {
+    co_return forward_error(disks);
+  }
+  const auto disk = std::ranges::find(*disks, name, &DiskInfo::name);
+  if (disk != disks->end() && size < disk->size && !may_shrink) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "shrinking {} from {} to {} discards the data beyond the new size; add "
+                         "--shrink to confirm",
+                         name, format_size(disk->size), format_size(size));
+  }
+  co_return co_await send_change(context, ResizeDiskRequest{name, size}, timeout);
+}
+
+Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout) {
+  auto disks = co_await query_host(context, ListDisksRequest{}, timeout);
+  if (!disks) {
+    co_return forward_error(disks);
+  }
+  std::ranges::sort(*disks, {}, &DiskInfo::name);
+  Json entries = Json::array();
+  Table table{{"NAME", "SIZE"}};
+  for (const DiskInfo& disk : *disks) {
+    entries.push_back({{"name", disk.name}, {"size", disk.size}, {"id", disk.id}});
+    table.push_back({disk.name, format_size(disk.size)});
+  }
+  format == OutputFormat::json ? print_json(entries) : print_table(table);
+  co_return {};
+}
+
+Task<Status> check_metadata(AdminContext context, Duration timeout,
+                            std::vector<std::string>& problems) {
+  const auto report = co_await query_host(context, CheckMetadataRequest{}, timeout);
+  if (!report) {
+    co_return forward_error(report);
+  }
+  fmt::print("metadata: {} disks, {} mapped extents, {} reserved extents, {} problems\n",
+             report->disk_count, report->mapped_extent_count, report->reserved_extent_count,
+             report->problems.size());
+  problems.insert(problems.end(), report->problems.begin(), report->problems.end());
+  co_return {};
+}
+
+}  // namespace fencevol

@@ -1,0 +1,344 @@
+#include "cli/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <filesystem>
+#include <future>
+#include <thread>
+
+#include "base/units.h"
+#include "cli/local_node.h"
+#include "cli/node_process.h"
+#include "cli/output.h"
+#include "cli/readiness.h"
+#include "cli/runtime_directories.h"
+#include "node/monitor_admin.h"
+#include "runtime/reactor.h"
+#include "runtime/tls.h"
+
+namespace fencevol {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+// Without quorum or a serving primary no node can stop cleanly, so waiting longer gains nothing.
+constexpr Duration unavailable_stop_timeout = 3s;
+
+// The lock on the directory serializes the commands that start and stop its nodes.
+struct LocalCluster {
+  std::string directory;
+  FileDescriptor lock;
+  std::unique_ptr<ClusterConfig> config;
+  std::vector<LocalNode> nodes;
+};
+
+Result<FileDescriptor> wait_for_directory_lock(const std::string& directory) {
+  Result<FileDescriptor> lock = open_descriptor(directory, O_RDONLY | O_DIRECTORY);
+  if (lock && ::flock(lock->get(), LOCK_EX) != 0) {
+    return make_system_error("cannot lock", directory);
+  }
+  return lock;
+}
+
+Result<LocalCluster> load_cluster(const std::string& directory, FileDescriptor lock) {
+  return load_config(get_config_path(directory)).map([&](ClusterConfig config) {
+    LocalCluster cluster{filesystem::absolute(directory), std::move(lock),
+                         std::make_unique<ClusterConfig>(std::move(config))};
+    for (const NodeReference& node : list_nodes(*cluster.config)) {
+      cluster.nodes.emplace_back(cluster.directory, node);
+    }
+    return cluster;
+  });
+}
+
+Result<LocalCluster> open_cluster(const std::string& directory) {
+  return wait_for_directory_lock(directory).and_then(
+      [&](FileDescriptor lock) { return load_cluster(directory, std::move(lock)); });
+}
+
+// The configuration has this name until every node is formatted. No node can run before then, so
+// the files of an interrupted format are safe to delete.
+std::string get_pending_config_path(const std::string& directory) {
+  return get_config_path(directory) + ".pending";
+}
+
+void remove_cluster_files(const std::string& directory, const ClusterConfig& config,
+                          const std::string& config_path) {
+  for (const NodeReference& node : list_nodes(config)) {
+    filesystem::remove_all(filesystem::path(directory) / node.config->name);
+  }
+  if (filesystem::weakly_canonical(config.key_file) ==
+      filesystem::weakly_canonical(filesystem::path(directory) / "cluster.key")) {
+    filesystem::remove(config.key_file);
+  }
+  filesystem::remove(config_path);
+}
+
+void remove_interrupted_format(const std::string& directory) {
+  const std::string path = get_pending_config_path(directory);
+  if (const Result<ClusterConfig> config = load_config(path)) {
+    remove_cluster_files(directory, *config, path);
+    remove_runtime_directories(*config);
+  }
+}
+
+Status format_nodes(const ClusterConfig& config) {
+  std::vector<std::future<Status>> results;
+  for (const NodeReference& node : list_nodes(config)) {
+    if (node.role != NodeRole::host) {
+      results.push_back(
+          std::async(std::launch::async, [&config, node] { return format_node(config, node); }));
+    }
+  }
+  Status status;
+  for (std::future<Status>& result : results) {
+    status = status.and_then([&result] { return result.get(); });
+  }
+  return status;
+}
+
+Status check_directory_is_unused(const std::string& directory, const ClusterConfig& config) {
+  for (const NodeReference& node : list_nodes(config)) {
+    const filesystem::path path = filesystem::path(directory) / node.config->name;
+    if (filesystem::exists(path) && !filesystem::is_empty(path)) {
+      return make_error(ErrorCode::already_exists,
+                        "{} is not empty, but {} is missing; restore it or use another directory",
+                        path.string(), get_config_path(directory));
+    }
+  }
+  return {};
+}
+
+Status format_cluster(const std::string& directory, const LocalClusterOptions& options) {
+  remove_interrupted_format(directory);
+  const Result<ConfigDocument> document = create_local_config(options);
+  const Result<ClusterConfig> config = document.and_then([&](const ConfigDocument& created) {
+    return resolve_config(created, filesystem::absolute(directory));
+  });
+  if (!config) {
+    return forward_error(config);
+  }
+  if (Status status = check_directory_is_unused(directory, *config); !status) {
+    return status;
+  }
+  const uint64_t store_size = config->targets.front().settings.target.store_size;
+  if (store_size > gibibyte) {
+    print_note(fmt::format("formatting two stores of {}", format_size(store_size)));
+  }
+  const std::string pending_path = get_pending_config_path(directory);
+  Status status = write_text_file(pending_path, format_config_document(*document))
+                      .and_then([&] { return register_runtime_directories(*config, pending_path); })
+                      .and_then([&] {
+                        return filesystem::exists(config->key_file)
+                                   ? Status()
+                                   : generate_key_file(config->key_file);
+                      })
+                      .and_then([&] { return format_nodes(*config); });
+  if (!status) {
+    remove_interrupted_format(directory);
+    return status;
+  }
+  // Both files exist while the registration changes, so that no other command sees an orphan.
+  filesystem::create_hard_link(pending_path, get_config_path(directory));
+  status = register_runtime_directories(*config, get_config_path(directory));
+  filesystem::remove(pending_path);
+  return status.and_then([&] { return sync_directory(directory); });
+}
+
+Status reconfigure_cluster(const std::string& directory, const LocalClusterOptions& options) {
+  const std::string path = get_config_path(directory);
+  filesystem::remove(get_pending_config_path(directory));
+  const Result<ClusterConfig> previous = load_config(path);
+  const Result<ConfigDocument> previous_document = read_config_document(path);
+  if (!previous || !previous_document) {
+    return previous ? forward_error(previous_document) : forward_error(previous);
+  }
+  ConfigDocument document = *previous_document;
+  const Result<ClusterConfig> updated = update_local_config(document, options).and_then([&] {
+    return resolve_config(document, filesystem::absolute(directory));
+  });
+  if (!updated || document == *previous_document) {
+    return updated.map([](const ClusterConfig&) {});
+  }
+  for (const NodeReference& node : list_nodes(*previous)) {
+    if (!LocalNode(directory, node).is_running()) {
+      continue;
+    }
+    // I2: all running nodes have the same lease_timeout.
+    const Result<NodeReference> kept = find_node(*updated, node.config->name);
+    if (!kept || kept->config->settings.lease_timeout != node.config->settings.lease_timeout) {
+      return make_error(ErrorCode::busy,
+                        "{} is running; run `fencevol cluster down` before removing hosts or "
+                        "changing lease_timeout",
+                        node.config->name);
+    }
+  }
+  return check_formatted_values(*previous, *updated).and_then([&] {
+    return write_text_file(path, format_config_document(document));
+  });
+}
+
+bool wait_for_exit(const std::vector<LocalNode>& nodes, Duration timeout) {
+  const TimePoint deadline = read_boot_clock() + timeout;
+  while (std::ranges::any_of(nodes, &LocalNode::is_running)) {
+    if (read_boot_clock() >= deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
+}
+
+void send_signal_to_all(const std::vector<LocalNode>& nodes, int signal_number) {
+  for (const LocalNode& node : nodes) {
+    node.send_signal(signal_number);
+  }
+}
+
+Status kill_nodes(const std::vector<LocalNode>& nodes) {
+  send_signal_to_all(nodes, SIGKILL);
+  if (!wait_for_exit(nodes, shutdown_timeout)) {
+    return make_error(ErrorCode::timeout, "{} is still running after SIGKILL",
+                      std::ranges::find_if(nodes, &LocalNode::is_running)->get_config().name);
+  }
+  std::ranges::for_each(nodes, &LocalNode::remove_pid_file);
+  return {};
+}
+
+Task<Status> check_availability(AdminContext context) {
+  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  if (status && status->has_quorum &&
+      std::ranges::all_of(status->shards, &ShardStatus::is_serving)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::unavailable, "the cluster does not serve");
+}
+
+Status stop_role(const LocalCluster& cluster, NodeRole role) {
+  std::vector<LocalNode> nodes;
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(nodes),
+                       [role](const LocalNode& node) { return node.get_role() == role; });
+  send_signal_to_all(nodes, SIGTERM);
+  const TimePoint deadline = read_boot_clock() + shutdown_timeout;
+  while (!wait_for_exit(nodes, unavailable_stop_timeout) && read_boot_clock() < deadline &&
+         run_admin_command(*cluster.config, check_availability)) {
+  }
+  for (const LocalNode& node : nodes) {
+    if (node.is_running()) {
+      print_note(fmt::format("killing {}, which did not stop{}", node.get_config().name,
+                             role == NodeRole::host ? "; its unflushed writes are lost" : ""));
+    }
+  }
+  return kill_nodes(nodes);
+}
+
+Status start_missing_nodes(LocalCluster& cluster) {
+  Status status = register_runtime_directories(*cluster.config, get_config_path(cluster.directory));
+  for (LocalNode& node : cluster.nodes) {
+    status =
+        status.and_then([&node] { return node.is_running() ? Status() : node.start_process(); });
+  }
+  return status;
+}
+
+}  // namespace
+
+Status start_local_cluster(const std::string& directory, const LocalClusterOptions& options,
+                           Duration timeout) {
+  remove_orphaned_runtime_directories();
+  Result<LocalCluster> cluster =
+      create_directories(directory)
+          .and_then([&] { return wait_for_directory_lock(directory); })
+          .and_then([&](FileDescriptor lock) {
+            const Status status = filesystem::exists(get_config_path(directory))
+                                      ? reconfigure_cluster(directory, options)
+                                      : format_cluster(directory, options);
+            return status.and_then([&] { return load_cluster(directory, std::move(lock)); });
+          });
+  if (!cluster) {
+    return forward_error(cluster);
+  }
+  const ClusterConfig& config = *cluster->config;
+  Status status = start_missing_nodes(*cluster);
+  cluster->lock = {};
+  status = status.and_then([&] {
+    return run_admin_command(config, [&](AdminContext context) {
+      return wait_for_cluster(context, cluster->nodes, timeout);
+    });
+  });
+  if (!status) {
+    return make_error(status.error().code,
+                      "{}\n`fencevol cluster down --dir {}` stops the nodes that are running",
+                      status.error().message, directory);
+  }
+  fmt::print("ready: {} monitors, {} targets and {} hosts; configuration {}\n",
+             config.monitors.size(), config.targets.size(), config.hosts.size(),
+             get_config_path(directory));
+  return {};
+}
+
+Status start_local_node(const std::string& directory, const std::string& node_name,
+                        Duration timeout) {
+  Result<LocalCluster> cluster = open_cluster(directory);
+  const Result<NodeReference> reference = cluster.and_then(
+      [&](const LocalCluster& opened) { return find_node(*opened.config, node_name); });
+  if (!reference) {
+    return forward_error(reference);
+  }
+  LocalNode node(cluster->directory, *reference);
+  // A process that was just signalled may not have exited yet.
+  if (!wait_for_exit({node}, unavailable_stop_timeout)) {
+    return make_error(ErrorCode::busy, "{} is already running", node_name);
+  }
+  Status status =
+      register_runtime_directories(*cluster->config, get_config_path(directory)).and_then([&] {
+        return node.start_process();
+      });
+  cluster->lock = {};
+  return status.and_then([&] {
+    return run_admin_command(*cluster->config, [&](AdminContext context) {
+      return wait_for_node(context, node, timeout);
+    });
+  });
+}
+
+Status stop_local_cluster(const std::string& directory) {
+  const Result<LocalCluster> cluster = open_cluster(directory);
+  if (!cluster) {
+    return forward_error(cluster);
+  }
+  // A paused target or monitor would keep the hosts from stopping cleanly.
+  send_signal_to_all(cluster->nodes, SIGCONT);
+  Status status;
+  for (const NodeRole role : {NodeRole::host, NodeRole::target, NodeRole::monitor}) {
+    const Status stopped = stop_role(*cluster, role);
+    status = status ? stopped : status;
+  }
+  remove_unused_host_directories(*cluster->config);
+  remove_orphaned_runtime_directories();
+  return status;
+}
+
+Status destroy_local_cluster(const std::string& directory) {
+  const Result<FileDescriptor> lock = wait_for_directory_lock(directory);
+  if (!lock) {
+    return forward_error(lock);
+  }
+  Status status;
+  if (filesystem::exists(get_config_path(directory)) ||
+      !filesystem::exists(get_pending_config_path(directory))) {
+    status = load_cluster(directory, {}).and_then([&](const LocalCluster& cluster) {
+      return kill_nodes(cluster.nodes).map([&] {
+        remove_cluster_files(directory, *cluster.config, get_config_path(directory));
+        remove_runtime_directories(*cluster.config);
+      });
+    });
+  } else {
+    remove_interrupted_format(directory);
+  }
+  return status.map([&directory] { ::rmdir(directory.c_str()); });
+}
+
+}  // namespace fencevol

@@ -1,0 +1,161 @@
+#include "cli/node_process.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <spdlog/cfg/helpers.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "node/node.h"
+#include "runtime/system_files.h"
+#include "runtime/system_runtime.h"
+
+namespace fencevol {
+namespace {
+
+// SIGALRM ends a process whose loops or disk requests are stuck this long after they should be.
+constexpr Duration exit_timeout = 10s;
+
+// What a node needs before it starts.
+struct NodeEnvironment {
+  FileDescriptor data_lock;
+  FileDescriptor runtime_lock;
+  std::unique_ptr<SystemRuntime> runtime;
+  std::unique_ptr<EventLog> events;
+};
+
+// /dev/shm is writable by all users, and one who owned the directory could forge its markers.
+Status check_directory_owner(const std::string& path) {
+  struct stat attributes {};
+  if (::lstat(path.c_str(), &attributes) != 0) {
+    return make_system_error("cannot inspect", path);
+  }
+  if (attributes.st_uid != ::geteuid() && attributes.st_uid != 0) {
+    return make_error(ErrorCode::invalid_argument, "runtime_directory: {} belongs to user {}", path,
+                      attributes.st_uid);
+  }
+  return {};
+}
+
+RuntimeOptions make_runtime_options(const ClusterConfig& cluster, const NodeConfig& node) {
+  RuntimeOptions options{.key_file = cluster.key_file, .listen_address = node.listen_address};
+  for (const auto& [peer_name, address] : node.peer_addresses) {
+    options.address_overrides[find_node(cluster, peer_name)->config->address] = address;
+  }
+  return options;
+}
+
+Result<NodeEnvironment> create_environment(const ClusterConfig& cluster, const NodeConfig& node) {
+  NodeEnvironment environment;
+  return create_system_runtime(make_runtime_options(cluster, node))
+      .and_then([&](std::unique_ptr<SystemRuntime> runtime) {
+        environment.events = std::make_unique<EventLog>(runtime->get_main_loop());
+        environment.runtime = std::move(runtime);
+        return lock_directory(node.data_directory);
+      })
+      .and_then([&](FileDescriptor lock) {
+        environment.data_lock = std::move(lock);
+        return lock_directory(node.runtime_directory);
+      })
+      .and_then([&](FileDescriptor lock) {
+        environment.runtime_lock = std::move(lock);
+        return check_directory_owner(get_parent_directory(node.runtime_directory));
+      })
+      .and_then([&] { return check_directory_owner(node.runtime_directory); })
+      .and_then([&] {
+        return node.nbd_socket.empty() ? Status()
+                                       : create_directories(get_parent_directory(node.nbd_socket));
+      })
+      .map([&] { return std::move(environment); });
+}
+
+NodeContext make_context(const NodeEnvironment& environment, const ClusterConfig& cluster,
+                         const NodeConfig& node) {
+  return {*environment.runtime, environment.runtime->get_main_loop(), cluster, node,
+          *environment.events};
+}
+
+void configure_process(const std::string& node_name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f%z %n %l: %v");
+  if (const char* level = std::getenv("FENCEVOL_LOG_LEVEL")) {
+    spdlog::cfg::helpers::load_levels(level);
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  // Memory that is returned to the kernel and then faulted in again costs more than the I/O that
+  // uses it.
+  ::mallopt(M_MMAP_THRESHOLD, 4 * mebibyte);
+  ::mallopt(M_TRIM_THRESHOLD, 32 * mebibyte);
+}
+
+std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
+  if (role == NodeRole::monitor) {
+    return start_monitor_node(context);
+  }
+  return role == NodeRole::target ? start_target_node(context) : start_host_node(context);
+}
+
+}  // namespace
+
+Status run_node(const ClusterConfig& cluster, NodeReference node) {
+  configure_process(node.config->name);
+  const Result<NodeEnvironment> environment = create_environment(cluster, *node.config);
+  if (!environment) {
+    return forward_error(environment);
+  }
+  SystemRuntime& runtime = *environment->runtime;
+  const NodeContext context = make_context(*environment, cluster, *node.config);
+  const std::unique_ptr<Timer> shutdown_timer = context.loop.create_timer([&runtime] {
+    runtime.exit_with_error({ErrorCode::timeout, "the clean stop did not complete within " +
+                                                     format_duration(shutdown_timeout)});
+  });
+  std::unique_ptr<Node> running_node;
+  runtime.handle_termination_signals([&] {
+    if (!shutdown_timer->is_pending()) {
+      shutdown_timer->start(shutdown_timeout);
+      ::alarm((shutdown_timeout + exit_timeout) / 1s);
+      running_node->shut_down([&runtime] { runtime.stop(); });
+    }
+  });
+
+  log_info("starting as process {} on {}", ::getpid(), node.config->address);
+  running_node = start_node(node.role, context);
+  if (const Status status = runtime.run(); !status) {
+    // The destructors would wait for disk requests, which a failed disk may never complete.
+    log_error("{}", status.error().message);
+    std::_Exit(EXIT_FAILURE);
+  }
+  log_info("stopped");
+  return {};
+}
+
+Status format_node(const ClusterConfig& cluster, NodeReference node) {
+  if (node.role == NodeRole::host) {
+    return make_error(ErrorCode::invalid_argument, "{} is a host and has no state to format",
+                      node.config->name);
+  }
+  const auto run_format = [&](const NodeEnvironment& environment) {
+    const NodeContext context = make_context(environment, cluster, *node.config);
+    return environment.runtime->run_task(node.role == NodeRole::monitor
+                                             ? format_monitor_node(context)
+                                             : format_target_node(context));
+  };
+  return add_error_context("cannot format " + node.config->name,
+                           create_environment(cluster, *node.config).and_then(run_format));
+}
+
+Result<FileDescriptor> lock_directory(const std::string& path) {
+  return create_directories(path)
+      .and_then([&] { return open_descriptor(path, O_RDONLY | O_DIRECTORY); })
+      .and_then([&](FileDescriptor directory) {
+        return lock_exclusively(directory, path).map([&] { return std::move(directory); });
+      });
+}
+
+}  // namespace fencevol

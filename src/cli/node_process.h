@@ -1,0 +1,22 @@
+// Runs or formats one node in this process.
+#pragma once
+
+#include "base/config_loader.h"
+#include "base/posix.h"
+
+namespace fencevol {
+
+// After this time a node that was told to stop exits without completing its clean stop.
+inline constexpr Duration shutdown_timeout = 60s;
+
+// Returns after a clean stop on SIGTERM or SIGINT, or with an error if the node cannot be set up. A
+// later failure is logged and ends the process.
+Status run_node(const ClusterConfig& cluster, NodeReference node);
+
+// Writes the initial state of a monitor or a target (I3).
+Status format_node(const ClusterConfig& cluster, NodeReference node);
+
+// Creates the directory if it is missing, and returns the descriptor that holds its exclusive lock.
+Result<FileDescriptor> lock_directory(const std::string& path);
+
+}  // namespace fencevol

@@ -1,0 +1,308 @@
+// The command line of `fencevol`. docs/commands.md describes each command.
+#include <CLI/CLI.hpp>
+
+#include "base/units.h"
+#include "cli/disk_commands.h"
+#include "cli/local_cluster.h"
+#include "cli/maintenance_commands.h"
+#include "cli/node_process.h"
+#include "cli/status_command.h"
+#include "runtime/tls.h"
+
+namespace fencevol {
+namespace {
+
+constexpr int usage_exit_status = 2;
+constexpr size_t max_local_host_count = 1024;
+
+// Lets an option of type uint64_t accept the text that `parse` does.
+template <class Parser>
+CLI::Validator make_unit_transformer(Parser parse) {
+  return {[parse](std::string& text) {
+            const Result<uint64_t> value = parse(text);
+            text = std::to_string(value.value_or(0));
+            return value ? std::string() : value.error().message;
+          },
+          ""};
+}
+
+class CommandLine {
+ public:
+  CommandLine() {
+    application_.set_version_flag("--version", "fencevol " FENCEVOL_VERSION);
+    application_.add_option("-c,--config", config_path_, "The cluster's TOML file")
+        ->envname("FENCEVOL_CONFIG")
+        ->type_name("FILE");
+    application_.fallthrough()->require_subcommand(0, 1);
+    add_cluster_commands(*application_.add_subcommand("cluster", "Run a cluster on this machine"));
+    add_disk_commands(*application_.add_subcommand("disk", "Manage thin disks"));
+    add_inspection_commands();
+    add_node_commands();
+    add_setup_commands();
+  }
+
+  int run(int argument_count, char** arguments) {
+    try {
+      application_.parse(argument_count, arguments);
+    } catch (const CLI::ParseError& error) {
+      return application_.exit(error) == 0 ? EXIT_SUCCESS : usage_exit_status;
+    }
+    const CLI::App* command = &application_;
+    while (!command->get_subcommands().empty()) {
+      command = command->get_subcommands().front();
+    }
+    if (!actions_.contains(command)) {
+      fmt::print(stderr, "{}", application_.help());
+      return usage_exit_status;
+    }
+    Status status = actions_.at(command)();
+    if (std::fflush(stdout) != 0 && status) {
+      status = make_system_error("cannot write", "the output");
+    }
+    if (!status) {
+      print_note(status.error().message);
+    }
+    return status ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
+
+ private:
+  CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                        Function<Status()> action) {
+    CLI::App* command = parent.add_subcommand(name, description);
+    actions_.emplace(command, std::move(action));
+    return *command;
+  }
+
+  CLI::App& add_admin_command(CLI::App& parent, const char* name, const char* description,
+                              const std::function<Task<Status>(AdminContext)>& create_task) {
+    return add_command(parent, name, description, [this, create_task] {
+      return load_cluster_config().and_then(
+          [&](const ClusterConfig& cluster) { return run_admin_command(cluster, create_task); });
+    });
+  }
+
+  Result<ClusterConfig> load_cluster_config() const {
+    if (config_path_.empty()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "this command needs --config FILE or the variable FENCEVOL_CONFIG");
+    }
+    return load_config(config_path_, cluster_options_.assignments);
+  }
+
+  void add_timeout_option(CLI::App& command, Duration default_timeout) {
+    command.preparse_callback([this, default_timeout](size_t) { timeout_ = default_timeout; });
+    command
+        .add_option_function<uint64_t>(
+            "--timeout", [this](uint64_t ticks) { timeout_ = Duration(ticks); },
+            "How long to wait; default " + format_duration(default_timeout))
+        ->type_name("DURATION")
+        ->transform(make_unit_transformer([](const std::string& text) {
+          return parse_duration(text).map([](Duration value) -> uint64_t { return value.count(); });
+        }));
+  }
+
+  void add_size_option(CLI::App& command) {
+    command.add_option("--size", size_, "The disk's size, such as 3G")
+        ->required()
+        ->type_name("SIZE")
+        ->transform(make_unit_transformer(parse_size));
+  }
+
+  void add_json_flag(CLI::App& command) {
+    command.add_flag_callback(
+        "--json", [this] { format_ = OutputFormat::json; }, "Print JSON");
+  }
+
+  void add_set_option(CLI::App& command) {
+    command.add_option("--set", cluster_options_.assignments, "Set a configuration key")
+        ->type_name("[NODE:]KEY=VALUE")
+        ->allow_extra_args(false);
+  }
+
+  void add_cluster_commands(CLI::App& cluster) {
+    CLI::App& up =
+        add_command(cluster, "up", "Format or reopen DIR, and return when the cluster is ready",
+                    [this] { return start_local_cluster(directory_, cluster_options_, timeout_); });
+    CLI::App& start = add_command(cluster, "start", "Start one node that is not running",
+                                  [this] { return start_local_node(directory_, name_, timeout_); });
+    CLI::App& down = add_command(cluster, "down", "Stop every node",
+                                 [this] { return stop_local_cluster(directory_); });
+    CLI::App& destroy = add_command(cluster, "destroy", "Kill every node and delete all its data",
+                                    [this] { return destroy_local_cluster(directory_); });
+    for (CLI::App* command : {&up, &start, &down, &destroy}) {
+      command->add_option("--dir", directory_, "The cluster's directory")
+          ->required()
+          ->type_name("DIR");
+    }
+    up.add_option("--hosts", cluster_options_.host_count, "Number of hosts; default 4")
+        ->check(CLI::Range(size_t{1}, max_local_host_count));
+    up.add_option("--monitors", cluster_options_.monitor_count, "Number of monitors; default 3")
+        ->check(CLI::IsMember({1, 3, 5, 7, 9}));
+    up.add_option("--size", cluster_options_.volume_size, "Size of the volume; default 8T")
+        ->type_name("SIZE");
+    up.add_option("--store-size", cluster_options_.store_size,
+                  "Disk space that each of the two targets takes; default 12G")
+        ->type_name("SIZE");
+    add_set_option(up);
+    add_timeout_option(up, 5min);
+    start.add_option("NODE", name_, "Such as host-0")->required();
+    add_timeout_option(start, 5min);
+  }
+
+  void add_disk_commands(CLI::App& disk) {
+    CLI::App& create = add_admin_command(
+        disk, "create", "Create all of the disks, or none",
+        [this](AdminContext context) { return create_disks(context, names_, size_, timeout_); });
+    create.add_option("NAME", names_, "The NBD export names")->required();
+    add_size_option(create);
+
+    CLI::App& list = add_admin_command(
+        disk, "list", "List the disks",
+        [this](AdminContext context) { return print_disks(context, format_, timeout_); });
+    add_json_flag(list);
+
+    CLI::App& resize = add_admin_command(
+        disk, "resize", "Change the size of a disk", [this](AdminContext context) {
+          return resize_disk(context, name_, size_, may_shrink_, timeout_);
+        });
+    resize.add_option("NAME", name_)->required();
+    add_size_option(resize);
+    resize.add_flag("--shrink", may_shrink_, "Allow a smaller size, which discards data");
+
+    CLI::App& remove = add_admin_command(
+        disk, "delete", "Delete disks that no host has open",
+        [this](AdminContext context) { return delete_disks(context, names_, timeout_); });
+    remove.add_option("NAME", names_)->required();
+
+    for (CLI::App* command : {&create, &list, &resize, &remove}) {
+      add_timeout_option(*command, 2min);
+    }
+  }
+
+  void add_inspection_commands() {
+    add_json_flag(
+        add_admin_command(application_, "status", "Show the state of every node and shard",
+                          [this](AdminContext context) { return print_status(context, format_); }));
+    add_json_flag(
+        add_admin_command(application_, "events", "Show recent fences, failovers and repairs",
+                          [this](AdminContext context) { return print_events(context, format_); }));
+    add_admin_command(application_, "statistics", "Print the targets' counters as JSON",
+                      print_target_statistics);
+    add_timeout_option(
+        add_admin_command(
+            application_, "check", "Verify the metadata and compare the replicas",
+            [this](AdminContext context) { return check_cluster(context, timeout_); }),
+        1h);
+    add_timeout_option(
+        add_admin_command(
+            application_, "scrub", "Verify every checksum and repair from the peer",
+            [this](AdminContext context) { return scrub_targets(context, timeout_); }),
+        24h);
+  }
+
+  void add_node_commands() {
+    for (const NodeRole role : node_roles) {
+      const std::string role_name = get_node_role_name(role);
+      CLI::App& command = add_command(application_, role_name,
+                                      fmt::format("Run one {} in the foreground{}", role_name,
+                                                  role == NodeRole::host ? ", or fence one" : ""),
+                                      [this, role] { return run_configured_node(role); });
+      command.add_option("NODE", name_, "The node's name in the configuration");
+      add_set_option(command);
+    }
+    CLI::App& fence = add_admin_command(
+        *application_.get_subcommand("host"), "fence",
+        "Fence a host, which drops its unflushed writes, and return once it is fenced",
+        [this](AdminContext context) { return fence_host_by_name(context, name_, timeout_); });
+    fence.add_option("NODE", name_)->required();
+    add_timeout_option(fence, 1min);
+
+    CLI::App& force = add_admin_command(
+        application_, "force", "Declare the disk of a waiting monitor or target current",
+        [this](AdminContext context) { return force_node(context, name_); });
+    force.add_option("NODE", name_)->required();
+    force.add_flag("--accept-data-loss")
+        ->description("Saved writes are lost if the disk is not current")
+        ->required();
+  }
+
+  void add_setup_commands() {
+    CLI::App& format = add_command(application_, "format",
+                                   "Write the initial state of a new cluster's monitors or targets",
+                                   [this] { return format_configured_nodes(); });
+    format.add_option("NODE", names_, "Nodes whose data directories are on this machine")
+        ->required();
+    add_set_option(format);
+
+    CLI::App& key = *application_.add_subcommand("key", "Manage the cluster key");
+    add_command(key, "generate", "Write a new key file, and print a new cluster_id",
+                [this] {
+                  return generate_key_file(name_).map([] {
+                    fmt::print("cluster_id = \"{}\"\n", format_cluster_id(generate_cluster_id()));
+                  });
+                })
+        .add_option("FILE", name_)
+        ->required();
+
+    CLI::App& config = *application_.add_subcommand("config", "Inspect the configuration");
+    add_set_option(
+        add_command(config, "check", "Validate the configuration and print what it sets", [this] {
+          return load_cluster_config()
+              .and_then([this](const ClusterConfig&) {
+                return read_config_document(config_path_, cluster_options_.assignments);
+              })
+              .map([](const ConfigDocument& document) {
+                fmt::print("{}", format_config_document(document));
+              });
+        }));
+  }
+
+  Status run_configured_node(NodeRole role) const {
+    return load_cluster_config().and_then([&](const ClusterConfig& cluster) -> Status {
+      const Result<NodeReference> node = find_node(cluster, name_);
+      if (!node || node->role != role) {
+        return make_error(ErrorCode::not_found, "{} has no {} named \"{}\"", config_path_,
+                          get_node_role_name(role), name_);
+      }
+      return run_node(cluster, *node);
+    });
+  }
+
+  Status format_configured_nodes() const {
+    return load_cluster_config().and_then([this](const ClusterConfig& cluster) {
+      Status status;
+      for (const std::string& name : names_) {
+        status = status.and_then([&] { return find_node(cluster, name); })
+                     .and_then([&](NodeReference node) { return format_node(cluster, node); });
+      }
+      return status;
+    });
+  }
+
+  CLI::App application_{"A replicated block volume that many hosts share and cache", "fencevol"};
+  std::map<const CLI::App*, Function<Status()>> actions_;
+
+  // The arguments of whichever command was given.
+  std::string config_path_;
+  std::string directory_;
+  LocalClusterOptions cluster_options_;
+  std::string name_;
+  std::vector<std::string> names_;
+  uint64_t size_ = 0;
+  Duration timeout_{};
+  OutputFormat format_ = OutputFormat::text;
+  bool may_shrink_ = false;
+};
+
+}  // namespace
+}  // namespace fencevol
+
+int main(int argument_count, char** arguments) {
+  try {
+    fencevol::raise_resource_limits();
+    return fencevol::CommandLine().run(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "fencevol: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,259 @@
+#include "cli/status_command.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/config_loader.h"
+#include "base/units.h"
+#include "node/monitor_admin.h"
+
+namespace fencevol {
+namespace {
+
+Json convert_position(const LogPosition& position) {
+  return {{"epoch", position.epoch}, {"lsn", position.lsn}};
+}
+
+Json list_host_names(const View& view, const std::vector<HostIdentity>& hosts) {
+  Json names = Json::array();
+  for (const HostIdentity& identity : hosts) {
+    if (const HostEntry* host = view.find_host(identity.host)) {
+      names.push_back(host->name);
+    }
+  }
+  return names;
+}
+
+Json convert_shard_report(const View& view, const ShardReport& report) {
+  return {{"shard", report.shard},
+          {"role", get_role_name(report.role)},
+          {"waiting_reason", report.waiting_reason},
+          {"last_position", convert_position(report.last_position)},
+          {"committed_position", convert_position(report.committed_position)},
+          {"commit_stall_ms", report.commit_stall / 1ms},
+          {"disk_stall_ms", report.disk_stall / 1ms},
+          {"uncommitted_bytes", report.uncommitted_bytes},
+          {"live_bytes", report.live_bytes},
+          {"resync_copied_bytes", report.resync_copied_bytes},
+          {"resync_remaining_bytes", report.resync_remaining_bytes},
+          {"awaited_hosts", list_host_names(view, report.fencing.awaited_hosts)},
+          {"unresponsive_hosts", list_host_names(view, report.fencing.unresponsive_hosts)}};
+}
+
+Json convert_target(const View& view, const TargetStatus& target) {
+  Json shards = Json::array();
+  for (const ShardReport& report : target.shards) {
+    shards.push_back(convert_shard_report(view, report));
+  }
+  const auto waiting = std::ranges::find_if(
+      target.shards, [](const ShardReport& report) { return !report.waiting_reason.empty(); });
+  Json entry{{"name", target.name},
+             {"state", get_state_name(target.state)},
+             {"has_lease", target.has_lease},
+             {"silence_ms", target.silence / 1ms},
+             {"waiting_reason", waiting == target.shards.end() ? "" : waiting->waiting_reason}};
+  for (const char* key :
+       {"live_bytes", "uncommitted_bytes", "resync_copied_bytes", "resync_remaining_bytes"}) {
+    uint64_t total = 0;
+    for (const Json& shard : shards) {
+      total += shard[key].get<uint64_t>();
+    }
+    entry[key] = total;
+  }
+  entry["shards"] = std::move(shards);
+  return entry;
+}
+
+Json convert_host(const HostStatus& host) {
+  Json unreachable_shards = Json::array();
+  for (size_t index = 0; index < host.report.shards.size(); ++index) {
+    if (!host.report.shards[index].is_reachable) {
+      unreachable_shards.push_back(index);
+    }
+  }
+  return {{"name", host.name},
+          {"state", get_state_name(host.state)},
+          {"epoch", host.epoch},
+          {"has_lease", host.has_lease},
+          {"silence_ms", host.silence / 1ms},
+          {"lock_count", host.report.lock_count},
+          {"dirty_bytes", host.report.dirty_bytes},
+          {"cached_bytes", host.report.cached_bytes},
+          {"journal_pending_transactions", host.report.journal_transaction_count},
+          {"unreachable_shards", std::move(unreachable_shards)}};
+}
+
+Json convert_shard(const ClusterStatus& status, size_t index) {
+  const ShardEntry& shard = status.view.shards[index];
+  Json in_sync = Json::array();
+  for (const TargetId target : shard.in_sync) {
+    in_sync.push_back(status.view.get_target(target).name);
+  }
+  return {{"shard", index},
+          {"epoch", shard.epoch},
+          {"primary", status.view.get_target(shard.primary).name},
+          {"in_sync", std::move(in_sync)},
+          {"is_serving", status.shards.at(index).is_serving},
+          {"waiting_reason", status.shards.at(index).waiting_reason},
+          {"committed_floor", convert_position(shard.committed_floor)}};
+}
+
+Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
+  Json output{{"cluster_id", format_cluster_id(cluster.cluster_id)},
+              {"quorum", status.has_quorum},
+              {"reported_by", status.monitor_name},
+              {"view_version", status.view.version},
+              {"volume_size", status.view.volume_size},
+              {"warnings", status.warnings},
+              {"monitors", Json::array()},
+              {"targets", Json::array()},
+              {"shards", Json::array()},
+              {"hosts", Json::array()}};
+  for (const MonitorStatus& monitor : status.monitors) {
+    output["monitors"].push_back({{"name", monitor.name},
+                                  {"state", get_state_name(monitor.state)},
+                                  {"term", monitor.term},
+                                  {"view_version", monitor.view_version},
+                                  {"waiting_reason", monitor.waiting_reason}});
+  }
+  for (const TargetStatus& target : status.targets) {
+    output["targets"].push_back(convert_target(status.view, target));
+  }
+  for (size_t index = 0; index < status.view.shards.size(); ++index) {
+    output["shards"].push_back(convert_shard(status, index));
+  }
+  for (const HostStatus& host : status.hosts) {
+    output["hosts"].push_back(convert_host(host));
+  }
+  return output;
+}
+
+std::string format_cell(const std::string& key, const Json& value) {
+  if (value.is_string()) {
+    return value.get<std::string>();
+  }
+  if (value.is_boolean()) {
+    return value.get<bool>() ? "yes" : "no";
+  }
+  if (value.is_array()) {
+    std::vector<std::string> elements;
+    for (const Json& element : value) {
+      elements.push_back(format_cell(key, element));
+    }
+    return fmt::to_string(fmt::join(elements, ","));
+  }
+  return key.ends_with("_bytes") ? format_rounded_size(value.get<uint64_t>()) : value.dump();
+}
+
+struct Column {
+  const char* title;
+  const char* key;
+};
+
+void print_section(const Json& entries, std::initializer_list<Column> columns) {
+  if (entries.empty()) {
+    return;
+  }
+  Table table(1);
+  for (const Column& column : columns) {
+    table.front().emplace_back(column.title);
+  }
+  for (const Json& entry : entries) {
+    table.emplace_back();
+    for (const Column& column : columns) {
+      table.back().push_back(format_cell(column.key, entry[column.key]));
+    }
+  }
+  fmt::print("\n");
+  print_table(table);
+}
+
+void print_status_text(const Json& status) {
+  fmt::print("cluster {}: {}, view {}, volume size {}\n", status["cluster_id"].get<std::string>(),
+             status["quorum"].get<bool>() ? "quorum" : "NO QUORUM (last known state)",
+             status["view_version"].dump(), format_size(status["volume_size"].get<uint64_t>()));
+  for (const Json& warning : status["warnings"]) {
+    fmt::print("warning: {}\n", warning.get<std::string>());
+  }
+  const Column state{"STATE", "state"};
+  const Column lease{"LEASE", "has_lease"};
+  const Column epoch{"EPOCH", "epoch"};
+  const Column reason{"WAITING", "waiting_reason"};
+  print_section(status["monitors"],
+                {{"MONITOR", "name"}, state, {"TERM", "term"}, {"VIEW", "view_version"}, reason});
+  print_section(status["targets"], {{"TARGET", "name"},
+                                    state,
+                                    lease,
+                                    {"DATA", "live_bytes"},
+                                    {"UNCOMMITTED", "uncommitted_bytes"},
+                                    {"RESYNCED", "resync_copied_bytes"},
+                                    {"TO RESYNC", "resync_remaining_bytes"},
+                                    reason});
+  print_section(status["shards"], {{"SHARD", "shard"},
+                                   epoch,
+                                   {"PRIMARY", "primary"},
+                                   {"IN SYNC", "in_sync"},
+                                   {"SERVING", "is_serving"},
+                                   reason});
+  print_section(status["hosts"], {{"HOST", "name"},
+                                  state,
+                                  epoch,
+                                  lease,
+                                  {"LOCKS", "lock_count"},
+                                  {"DIRTY", "dirty_bytes"},
+                                  {"CACHED", "cached_bytes"},
+                                  {"JOURNAL", "journal_pending_transactions"},
+                                  {"UNREACHABLE SHARDS", "unreachable_shards"}});
+}
+
+ClusterStatus make_unreachable_status(const ClusterConfig& cluster, const Error& error) {
+  ClusterStatus status{.warnings = {error.message}};
+  for (const NodeConfig& monitor : cluster.monitors) {
+    status.monitors.push_back({.name = monitor.name, .state = MonitorState::down});
+  }
+  return status;
+}
+
+}  // namespace
+
+Task<Status> print_status(AdminContext context, OutputFormat format) {
+  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  if (!status && status.error().code == ErrorCode::unauthenticated) {
+    co_return forward_error(status);
+  }
+  const Json output = convert_status(
+      context.cluster, status ? *status : make_unreachable_status(context.cluster, status.error()));
+  format == OutputFormat::json ? print_json(output) : print_status_text(output);
+  co_return status.map([](const ClusterStatus&) {});
+}
+
+Task<Status> print_target_statistics(AdminContext context) {
+  const auto responses = co_await call_each_target<TargetStatisticsResponse>(
+      context, TargetStatisticsRequest{}, query_timeout);
+  Json targets = Json::array();
+  Status status;
+  for (size_t index = 0; index < responses.size(); ++index) {
+    const std::string& name = context.cluster.targets[index].name;
+    if (!responses[index]) {
+      status = forward_error(add_error_context(name, responses[index]));
+      continue;
+    }
+    Json shards = Json::array();
+    for (const ReplicaStatistics& shard : responses[index]->shards) {
+      shards.push_back({{"shard", shard.report.shard},
+                        {"appended_record_count", shard.appended_record_count},
+                        {"appended_bytes", shard.appended_bytes},
+                        {"read_bytes", shard.read_bytes},
+                        {"resync_sent_bytes", shard.resync_sent_bytes},
+                        {"repaired_block_count", shard.repaired_block_count},
+                        {"unrepaired_block_count", shard.unrepaired_block_count}});
+    }
+    targets.push_back(
+        {{"name", name}, {"shards", std::move(shards)}, {"counters", responses[index]->counters}});
+  }
+  print_json(targets);
+  co_return status;
+}
+
+}  // namespace fencevol
