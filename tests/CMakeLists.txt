@@ -17,3 +17,4 @@ target_link_libraries(transaction_test fencevol_shard)
 target_link_libraries(disk_test fencevol_shard)
 
 add_subdirectory(simulation)
+add_subdirectory(store_benchmark)

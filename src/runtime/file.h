@@ -17,17 +17,23 @@ inline constexpr size_t file_alignment = 4096;
 class AlignedBuffer {
  public:
   AlignedBuffer() = default;
-  explicit AlignedBuffer(size_t size)
-      : data_(new (std::align_val_t{file_alignment}) uint8_t[size]), size_(size) {}
+  explicit AlignedBuffer(size_t size) : AlignedBuffer(size, file_alignment) {}
+
+  // For long-lived buffers. Asks for huge pages, which a device transfers with few descriptors,
+  // and touches them, which can take milliseconds.
+  static AlignedBuffer make_contiguous(size_t size);
 
   MutableByteView get_bytes() const { return {data_.get(), data_ ? size_ : 0}; }
 
  private:
   struct Deleter {
-    void operator()(uint8_t* data) const {
-      ::operator delete[](data, std::align_val_t{file_alignment});
-    }
+    void operator()(uint8_t* data) const { ::operator delete[](data, alignment); }
+    std::align_val_t alignment;
   };
+
+  AlignedBuffer(size_t size, size_t alignment)
+      : data_(new (std::align_val_t{alignment}) uint8_t[size], {std::align_val_t{alignment}}),
+        size_(size) {}
 
   std::unique_ptr<uint8_t[], Deleter> data_;
   size_t size_ = 0;

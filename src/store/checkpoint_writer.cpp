@@ -29,7 +29,7 @@ CheckpointWriter::CheckpointWriter(GroupContext& context, GroupContents& content
     : context_(context),
       contents_(contents),
       get_positions_(std::move(get_positions)),
-      page_buffer_(pages_per_write * block_size),
+      page_buffer_(context.allocate_buffer(pages_per_write)),
       timer_(context.loop.create_timer([this] { on_timer(); })) {}
 
 void CheckpointWriter::resume_stream(const CheckpointRoot& root) {

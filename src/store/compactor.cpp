@@ -33,7 +33,7 @@ Compactor::Compactor(GroupContext& context, GroupContents& contents, CheckpointW
     : context_(context),
       contents_(contents),
       checkpoints_(checkpoints),
-      buffer_(max_read_block_count * block_size),
+      buffer_(context.allocate_buffer(max_read_block_count)),
       garbage_timer_(context.loop.create_timer([this] { has_changed_.notify_all(); })) {}
 
 void Compactor::on_references_dropped() {

@@ -46,6 +46,13 @@ struct GroupContext {
         quotas(shared.quotas),
         segments(layout) {}
 
+  // Returns a long-lived buffer for I/O. Small stores are not worth 2 MiB for each buffer.
+  AlignedBuffer allocate_buffer(uint32_t block_count) const {
+    const size_t size = size_t{block_count} * block_size;
+    return layout.get_size() < 256 * mebibyte ? AlignedBuffer(size)
+                                              : AlignedBuffer::make_contiguous(size);
+  }
+
   EventLoop& loop;
   const StoreLayout layout;
   const StoreNonce nonce;

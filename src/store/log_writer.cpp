@@ -8,12 +8,8 @@
 namespace fencevol {
 namespace {
 
-// The blocks of a buffer before the data. The metadata is encoded directly before the data, so that
-// a batch is one contiguous write.
-constexpr uint32_t metadata_room_block_count = 16;
 // A batch takes no further entry beyond this metadata size, or beyond one record's worth of data.
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
-constexpr size_t max_spare_buffer_count = 8;
 constexpr Duration idle_mark_delay = 20ms;
 
 }  // namespace
@@ -21,6 +17,7 @@ constexpr Duration idle_mark_delay = 20ms;
 LogWriter::LogWriter(GroupContext& context, LogWriterHandler& handler)
     : context_(context),
       handler_(handler),
+      buffers_(context),
       write_timer_(context.loop.create_timer([this] { write_next_batch(); })),
       mark_timer_(context.loop.create_timer([this] { on_mark_timeout(); })) {}
 
@@ -38,7 +35,8 @@ void LogWriter::append_entry(ShardId shard, LogEntryBody body, ByteView data) {
   const size_t entry_size = get_encoded_size(entry);
   Batch& batch = get_open_batch(entry_size, block_count);
   std::ranges::copy(
-      data, get_blocks(batch.buffer, batch.data_start + batch.header.data_block_count, block_count)
+      data, get_blocks(batch.buffer.memory, batch.buffer.data_start + batch.header.data_block_count,
+                       block_count)
                 .data());
   batch.header.data_block_count += block_count;
   batch.header.metadata_size += entry_size;
@@ -92,13 +90,8 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t entry_size, uint32_t data_blo
     write_timer_->start_unless_pending(0ns);
   }
   Batch& batch = batches_.emplace_back();
-  batch.data_start = metadata_room_block_count;
-  if (spare_buffers_.empty()) {
-    batch.buffer = AlignedBuffer((metadata_room_block_count + max_record_block_count) * block_size);
-  } else {
-    batch.buffer = std::move(spare_buffers_.back());
-    spare_buffers_.pop_back();
-  }
+  batch.buffer = batches_.size() <= BatchBufferPool::contiguous_count ? buffers_.take_contiguous()
+                                                                      : buffers_.take_overflow();
   batch.metadata.marks = handler_.get_commit_marks();
   batch.header.metadata_size = get_encoded_size(batch.metadata);
   return batch;
@@ -120,7 +113,7 @@ void LogWriter::write_next_batch() {
   const StoreLayout& layout = context_.layout;
   const uint32_t header_index = encode_batch(batch);
   const uint32_t copy_count = batch.placement.start == cursor_.location ? 0 : 1;
-  ByteView bytes = get_blocks(batch.buffer, header_index - copy_count,
+  ByteView bytes = get_blocks(batch.buffer.memory, header_index - copy_count,
                               copy_count + batch.header.get_block_count());
   context_.statistics.log_bytes += bytes.size();
   Location location = batch.placement.start - copy_count;
@@ -169,16 +162,17 @@ bool LogWriter::place_batch(Batch& batch) {
 uint32_t LogWriter::encode_batch(Batch& batch) const {
   BatchHeader& header = batch.header;
   const uint32_t metadata_block_count = header.get_metadata_block_count();
-  if (metadata_block_count >= batch.data_start) {
+  if (metadata_block_count >= batch.buffer.data_start) {
     increment_counter<"store.large_batch_metadata">();
-    AlignedBuffer buffer(size_t{1 + header.get_block_count()} * block_size);
-    std::ranges::copy(get_blocks(batch.buffer, batch.data_start, header.data_block_count),
-                      get_blocks(buffer, 1 + metadata_block_count, header.data_block_count).data());
-    batch.buffer = std::move(buffer);
-    batch.data_start = 1 + metadata_block_count;
+    buffers_.move_data(batch.buffer,
+                       BatchBuffer::make_exact(1 + metadata_block_count, header.data_block_count),
+                       header.data_block_count);
+  } else if (batch.buffer.kind == BatchBuffer::Kind::overflow) {
+    buffers_.move_data(batch.buffer, buffers_.take_contiguous(), header.data_block_count);
   }
-  const uint32_t header_index = batch.data_start - metadata_block_count;
-  const MutableByteView output = get_blocks(batch.buffer, header_index, metadata_block_count);
+  const uint32_t header_index = batch.buffer.data_start - metadata_block_count;
+  const MutableByteView output =
+      get_blocks(batch.buffer.memory, header_index, metadata_block_count);
   uint8_t* const begin = output.data() + batch_header_size;
   uint8_t* end = begin;
   for (const SegmentIndex continuation : batch.placement.continuations) {
@@ -193,7 +187,7 @@ uint32_t LogWriter::encode_batch(Batch& batch) const {
   header.metadata_checksum = compute_crc32c({begin, end});
   encode_batch_header(header, output);
   if (batch.placement.start != cursor_.location) {
-    const MutableByteView copy = get_blocks(batch.buffer, header_index - 1, 1);
+    const MutableByteView copy = get_blocks(batch.buffer.memory, header_index - 1, 1);
     std::ranges::fill(copy, 0);
     encode_batch_header(header, copy);
   }
@@ -234,10 +228,7 @@ void LogWriter::finish_batch() {
       context_.segments.close_segment(continuation, clock);
     }
   }
-  if (batch.data_start == metadata_room_block_count &&
-      spare_buffers_.size() < max_spare_buffer_count) {
-    spare_buffers_.push_back(std::move(batch.buffer));
-  }
+  buffers_.return_buffer(std::move(batch.buffer));
   if (!batches_.empty()) {
     write_timer_->start_unless_pending(0ns);
   }

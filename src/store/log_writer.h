@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "store/group_context.h"
+#include "store/batch_buffer_pool.h"
 #include "store/log_format.h"
 
 namespace fencevol {
@@ -49,8 +49,7 @@ class LogWriter {
 
  private:
   struct Batch {
-    AlignedBuffer buffer;
-    uint32_t data_start = 0;  // The index of the first data block in `buffer`.
+    BatchBuffer buffer;
     BatchHeader header;
     BatchMetadata metadata;
     BatchPlacement placement;
@@ -68,9 +67,9 @@ class LogWriter {
 
   GroupContext& context_;
   LogWriterHandler& handler_;
+  BatchBufferPool buffers_;
   LogCursor cursor_;
   std::deque<Batch> batches_;
-  std::vector<AlignedBuffer> spare_buffers_;
   uint32_t active_write_count_ = 0;  // For the first batch.
   TimePoint write_start_time_;
   TimePoint progress_time_;
