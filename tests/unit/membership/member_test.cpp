@@ -1,0 +1,299 @@
+// Hosts and targets against real monitors. Durations are simulated time.
+#include "unit/membership/test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+class MemberTest : public testing::Test, protected TestCluster {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    simulator.run_for(3s);
+  }
+
+  void expect_nobody_fenced() {
+    ASSERT_TRUE(wait_until([this] { return is_healthy(); }));
+    simulator.run_for(20s);
+    for (const HostEntry& host : get_view().hosts) {
+      EXPECT_EQ(host.state, HostState::active) << host.name;
+      EXPECT_EQ(host.epoch, HostEpoch{1}) << host.name;
+    }
+  }
+
+  bool wait_for_epoch(const std::string& name, uint64_t epoch, Duration timeout) {
+    return wait_until([&] { return get_entry(name).epoch == HostEpoch{epoch}; }, timeout);
+  }
+
+  bool is_only_replica(TargetId target) const {
+    return std::ranges::all_of(get_view().shards, [target](const ShardEntry& shard) {
+      return shard.primary == target && shard.in_sync == std::vector{target};
+    });
+  }
+
+  void report_lost_peer(const std::string& name) {
+    get_target(name).is_peer_lost = true;
+    get_target(name).send_reports();
+  }
+};
+
+TEST_F(MemberTest, LosingTheLeaderInterruptsNoLease) {
+  const std::string leader = find_leader();
+  get_machine(leader).cut_power();
+  simulator.run_for(5s);
+  EXPECT_GT(get_host("host-0").get_lease_held_duration(), 7s);
+  EXPECT_NE(find_leader(), "");
+}
+
+TEST_F(MemberTest, StalledMonitorDisksInterruptNoLease) {
+  for (const NodeConfig& monitor : config.monitors) {
+    get_machine(monitor.name).get_disk().set_conditions({.is_stalled = true});
+  }
+  find_monitor(find_leader())->request_fence(*get_host("host-1").identity);
+  simulator.run_for(10s);
+  EXPECT_GT(get_host("host-0").get_lease_held_duration(), 12s);
+}
+
+TEST_F(MemberTest, LeaderWithStalledDiskIsReplaced) {
+  get_machine(find_leader()).get_disk().set_conditions({.is_stalled = true});
+  get_process("host-1").kill_process();
+  start_node("host-1");
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 3s));
+}
+
+TEST_F(MemberTest, AwaitedSilentHostIsFencedAfterFenceTimeout) {
+  set_awaited_host("host-1");
+  get_process("host-1").pause_process();
+  simulator.run_for(1350ms);
+  EXPECT_EQ(get_entry("host-1").state, HostState::active);
+  ASSERT_TRUE(wait_for_epoch("host-1", 2, 300ms));
+
+  get_process("host-1").resume_process();
+  EXPECT_FALSE(get_host("host-1").has_lease());
+  ASSERT_TRUE(wait_until([this] { return get_host("host-1").has_lease(); }));
+  EXPECT_EQ(get_host("host-1").identity->epoch, HostEpoch{2});
+  EXPECT_EQ(get_host("host-1").fence_count, 1U);
+}
+
+TEST_F(MemberTest, IdleSilentHostIsFencedAfterIdleFenceTimeout) {
+  get_machine("host-1").cut_power();
+  simulator.run_for(14s);
+  EXPECT_EQ(get_entry("host-1").state, HostState::active);
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 2s));
+}
+
+TEST_F(MemberTest, FencingOfAnIsolatedHostWaitsForItsLease) {
+  simulator.get_network().isolate_machine(get_machine("host-1"));
+  find_monitor(find_leader())->request_fence(*get_host("host-1").identity);
+  simulator.run_for(800ms);
+  EXPECT_EQ(get_entry("host-1").state, HostState::fencing);
+  EXPECT_TRUE(get_host("host-1").has_lease());
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 500ms));
+}
+
+TEST_F(MemberTest, ConfirmationEndsFencingAtOnce) {
+  find_monitor(find_leader())->request_fence(*get_host("host-1").identity);
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 20ms));
+}
+
+TEST_F(MemberTest, RestartedHostJoinsAfterItsPredecessorIsFenced) {
+  get_process("host-1").kill_process();
+  start_node("host-1");
+  ASSERT_TRUE(wait_until([this] { return get_host("host-1").has_lease(); }, 1300ms));
+  EXPECT_EQ(get_host("host-1").identity->epoch, HostEpoch{2});
+}
+
+TEST_F(MemberTest, SecondProcessWithTheSameNameWaits) {
+  StubHost& first = get_host("host-1");
+  SimulatedProcess& first_process = get_process("host-1");
+  start_node("host-1");
+  simulator.run_for(30s);
+  EXPECT_TRUE(first.has_lease());
+  EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{1});
+
+  first_process.pause_process();
+  ASSERT_TRUE(wait_until([this] { return get_host("host-1").has_lease(); }));
+  first_process.resume_process();
+  simulator.run_for(30s);
+  EXPECT_FALSE(first.has_lease());
+  EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{2});
+}
+
+TEST_F(MemberTest, CleanLeaveStopsTheHostWithoutRejoining) {
+  std::optional<Status> status;
+  get_host("host-1").get_member().leave([&status](Status result) { status = std::move(result); });
+  EXPECT_FALSE(get_host("host-1").has_lease());
+  ASSERT_TRUE(wait_until([&status] { return status.has_value(); }, 20ms));
+  EXPECT_TRUE(*status);
+  simulator.run_for(5s);
+  EXPECT_EQ(get_entry("host-1").state, HostState::stopped);
+  EXPECT_EQ(get_host("host-1").fence_count, 0U);
+}
+
+TEST_F(MemberTest, LeaveAfterFencingIsStale) {
+  set_awaited_host("host-1");
+  simulator.get_network().isolate_machine(get_machine("host-1"));
+  std::optional<Status> status;
+  get_host("host-1").get_member().leave([&status](Status result) { status = std::move(result); });
+  ASSERT_TRUE(wait_for_epoch("host-1", 2, 5s));
+  simulator.get_network().heal_all_links();
+  ASSERT_TRUE(wait_until([&status] { return status.has_value(); }));
+  ASSERT_FALSE(*status);
+  EXPECT_EQ(status->error().code, ErrorCode::stale);
+}
+
+TEST_F(MemberTest, StuckMainLoopStopsHeartbeats) {
+  set_awaited_host("host-1");
+  get_process("host-1").get_main_loop().pause_loop();
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 3s));
+}
+
+TEST_F(MemberTest, ShortPausesFenceNobodyAndFailNothingOver) {
+  set_awaited_host("host-1");
+  for (const std::string& name : list_node_names()) {
+    get_process(name).pause_process();
+    simulator.run_for(500ms);
+    get_process(name).resume_process();
+    simulator.run_for(1130ms);
+  }
+  EXPECT_GT(get_host("host-1").get_lease_held_duration(), 10s);
+  expect_nobody_fenced();
+  for (const ShardEntry& shard : get_view().shards) {
+    EXPECT_EQ(shard.in_sync.size(), 2U);
+  }
+}
+
+TEST_F(MemberTest, LostQuorumFencesNobody) {
+  set_awaited_host("host-1");
+  get_process("monitor-0").pause_process();
+  get_process("monitor-1").pause_process();
+  simulator.run_for(60s);
+  EXPECT_FALSE(get_host("host-0").has_lease());
+  get_process("monitor-0").resume_process();
+  get_process("monitor-1").resume_process();
+  expect_nobody_fenced();
+}
+
+TEST_F(MemberTest, FirstHostBackFromAnOutageFencesNobody) {
+  set_awaited_host("host-1");
+  for (const NodeConfig& host : config.hosts) {
+    get_process(host.name).pause_process();
+  }
+  simulator.run_for(60s);
+  for (const NodeConfig& host : config.hosts) {
+    get_process(host.name).resume_process();
+    simulator.run_for(1200ms);
+  }
+  expect_nobody_fenced();
+}
+
+TEST_F(MemberTest, OutageOfBothTargetsFencesNobody) {
+  set_awaited_host("host-1");
+  for (const char* name : {"target-0", "target-1", "host-1"}) {
+    get_process(name).pause_process();
+  }
+  simulator.run_for(60s);
+  get_process("target-0").resume_process();
+  get_process("target-1").resume_process();
+  simulator.run_for(1s);
+  get_process("host-1").resume_process();
+  expect_nobody_fenced();
+}
+
+TEST_F(MemberTest, HostThatOnlyTheLeaderCannotHearJoinsAndIsNotFenced) {
+  set_awaited_host("host-1");
+  simulator.get_network().cut_both_links(get_machine(find_leader()), get_machine("host-1"));
+  expect_nobody_fenced();
+  get_process("host-1").kill_process();
+  start_node("host-1");
+  EXPECT_TRUE(wait_until([this] { return get_host("host-1").has_lease(); }, 3s));
+}
+
+TEST_F(MemberTest, KilledTargetIsExcludedAtOnce) {
+  get_process("target-0").kill_process();
+  report_lost_peer("target-1");
+  EXPECT_TRUE(wait_until([this] { return is_only_replica(TargetId{1}); }, 20ms));
+}
+
+TEST_F(MemberTest, SilentPrimaryIsReplacedWithoutARequest) {
+  get_machine("target-0").cut_power();
+  EXPECT_TRUE(wait_until([this] { return get_view().shards[0].primary == TargetId{1}; }, 850ms));
+}
+
+TEST_F(MemberTest, TargetsThatLoseEachOtherEndWithOneReplica) {
+  report_lost_peer("target-1");
+  simulator.run_for(100ms);
+  report_lost_peer("target-0");
+  EXPECT_TRUE(wait_until([this] { return is_only_replica(TargetId{0}); }, 20ms));
+}
+
+TEST(MemberConfigurationTest, LongerLeaseTimeoutOfAHostIsNotGranted) {
+  TestCluster cluster;
+  cluster.config.hosts[1].settings.lease_timeout = 60s;
+  cluster.start_cluster();
+  cluster.simulator.get_network().isolate_machine(cluster.get_machine("host-1"));
+  cluster.simulator.run_for(1010ms);
+  EXPECT_FALSE(cluster.get_host("host-1").has_lease());
+}
+
+TEST(MemberConfigurationTest, MonitorsRestartedWithAShorterLeaseTimeoutWaitForTheOldOne) {
+  TestCluster cluster;
+  const auto set_lease_timeout = [](std::vector<NodeConfig>& nodes, Duration lease_timeout) {
+    for (NodeConfig& node : nodes) {
+      node.settings.lease_timeout = lease_timeout;
+    }
+  };
+  set_lease_timeout(cluster.config.monitors, 8s);
+  set_lease_timeout(cluster.config.hosts, 8s);
+  cluster.start_cluster();
+  cluster.simulator.get_network().isolate_machine(cluster.get_machine("host-1"));
+  set_lease_timeout(cluster.config.monitors, 1s);
+  for (const NodeConfig& monitor : cluster.config.monitors) {
+    cluster.get_process(monitor.name).kill_process();
+    cluster.start_node(monitor.name);
+  }
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.find_leader().empty(); }));
+  cluster.find_monitor(cluster.find_leader())->request_fence(*cluster.get_host("host-1").identity);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_entry("host-1").state == HostState::fenced; }));
+  EXPECT_FALSE(cluster.get_host("host-1").has_lease());
+}
+
+TEST(MemberConfigurationTest, HostOfAnotherClusterIsRejected) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  ClusterConfig foreign = cluster.config;
+  foreign.cluster_id = get_next(foreign.cluster_id);
+  const NodeConfig node = make_node_config("host-foreign");
+  SimulatedProcess& process = cluster.simulator.start_process(node.name);
+  const NodeContext own = process.get_context();
+  process.adopt_object(create_host_member({own.runtime, own.loop, foreign, node, own.events},
+                                          cluster.get_host("host-0")));
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(cluster.get_view().hosts.size(), cluster.config.hosts.size());
+  process.kill_process();
+}
+
+// Returns the bytes that host-0 and monitor-0 exchange in one second with a view change.
+uint64_t measure_heartbeat_bytes(size_t host_count) {
+  TestCluster cluster(3, host_count);
+  cluster.start_cluster();
+  EXPECT_LT(cluster.simulator.get_time(), 1s);
+  cluster.simulator.run_for(1s);
+  const auto count_bytes = [&cluster] {
+    SimulatedNetwork& network = cluster.simulator.get_network();
+    SimulatedMachine& host = cluster.get_machine("host-0");
+    SimulatedMachine& monitor = cluster.get_machine("monitor-0");
+    return network.get_link(host, monitor).sent_bytes + network.get_link(monitor, host).sent_bytes;
+  };
+  const uint64_t start_bytes = count_bytes();
+  cluster.get_host("host-1").get_member().leave([](const Status&) {});
+  cluster.simulator.run_for(1s);
+  return count_bytes() - start_bytes;
+}
+
+TEST(MemberScaleTest, TrafficOfAHostDoesNotDependOnTheHostCount) {
+  EXPECT_LE(measure_heartbeat_bytes(1024), measure_heartbeat_bytes(4) * 11 / 10);
+}
+
+}  // namespace
+}  // namespace fencevol

@@ -1,0 +1,332 @@
+#include "membership/policy.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "simulator/simulator.h"
+
+namespace fencevol {
+namespace {
+
+constexpr TargetId primary{0};
+constexpr TargetId backup{1};
+constexpr HostIdentity first_host{HostId{0}, HostEpoch{1}};
+constexpr LogPosition log_end{ShardEpoch{1}, 100};
+
+// Starts with three healthy hosts, and two shards whose primary is target 0.
+class PolicyTest : public testing::Test {
+ protected:
+  PolicyTest() {
+    ClusterConfig cluster = make_cluster_config(3, 2, 0);
+    cluster.data_shard_count = 1;
+    view = make_initial_view(cluster, settings.lease_timeout);
+    for (const TargetId target : {primary, backup}) {
+      evidence.targets.push_back({{.heartbeat = &add_heartbeat(TargetHeartbeat{target})}});
+      evidence.targets.back().is_recent = true;
+    }
+    for (uint32_t index = 0; index < view.shards.size(); ++index) {
+      ShardEntry& entry = view.shards[index];
+      entry.epoch = log_end.epoch;
+      entry.primary = primary;
+      entry.primary_incarnation = evidence.get_target(primary).get_incarnation();
+      entry.committed_floor = log_end;
+      get_reports(primary).push_back({ShardId{index}, 0, ReplicaRole::primary, log_end, log_end});
+      get_reports(backup).push_back({ShardId{index}, 0, ReplicaRole::backup, log_end, log_end});
+    }
+    for (uint32_t index = 0; index < 3; ++index) {
+      const Heartbeat& heartbeat = add_heartbeat(
+          HostHeartbeat{.name = fmt::format("host-{}", index),
+                        .identity = HostIdentity{HostId{index}, HostEpoch{1}},
+                        .report = {.shards = {2, HostShardReport{log_end.epoch, log_end}}}});
+      view.hosts.push_back({heartbeat.find_host()->name, "", HostState::active, HostEpoch{1},
+                            heartbeat.incarnation});
+      evidence.hosts.push_back({{.heartbeat = &heartbeat, .is_recent = true}});
+    }
+    EXPECT_FALSE(run_policy(20s));
+  }
+
+  Heartbeat& add_heartbeat(std::variant<HostHeartbeat, TargetHeartbeat> member) {
+    return heartbeats.emplace_back(Heartbeat{.incarnation = Incarnation{heartbeats.size() + 1},
+                                             .lease_held_duration = 100s,
+                                             .member = std::move(member)});
+  }
+  std::vector<ShardReport>& get_reports(TargetId target) {
+    return std::get<TargetHeartbeat>(heartbeats[to_integer(target)].member).shards;
+  }
+  ShardReport& get_report(TargetId target) { return get_reports(target)[0]; }
+  HostHeartbeat& get_host(size_t index) {
+    return std::get<HostHeartbeat>(heartbeats[2 + index].member);
+  }
+  const ShardEntry& get_entry() const { return view.shards[0]; }
+
+  void request_change(TargetId target, ShardChangeKind kind,
+                      ExclusionReason reason = ExclusionReason::peer_silent) {
+    const TargetId peer = target == primary ? backup : primary;
+    get_report(target).revision = get_entry().revision;
+    get_report(target).change = {kind, get_entry().revision, peer,
+                                 evidence.get_target(peer).get_incarnation(), reason};
+  }
+
+  void restart_target(TargetId target) {
+    heartbeats[to_integer(target)].incarnation = Incarnation{1000};
+    get_report(target).role = ReplicaRole::waiting;
+  }
+
+  // Evaluates the policy every 50 ms until it changes the view or `duration` has passed.
+  bool run_policy(Duration duration = {}) {
+    for (const TimePoint end = evidence.now + duration;; evidence.now += 50ms) {
+      if (std::optional<Decision> decision = decide_next_view(view, evidence, settings, timers)) {
+        EXPECT_EQ(decision->view.version, view.version + 1);
+        view = std::move(decision->view);
+        return true;
+      }
+      if (evidence.now >= end) {
+        return false;
+      }
+    }
+  }
+
+  void expect_only_replica(TargetId target, uint64_t epoch) {
+    EXPECT_EQ(get_entry().primary, target);
+    EXPECT_EQ(get_entry().in_sync, std::vector{target});
+    EXPECT_EQ(get_entry().epoch, ShardEpoch{epoch});
+    EXPECT_EQ(get_entry().primary_incarnation, evidence.get_target(target).get_incarnation());
+  }
+
+  Settings settings;
+  View view;
+  std::deque<Heartbeat> heartbeats;
+  Evidence evidence;
+  PolicyTimers timers{TimePoint{}};
+};
+
+TEST_F(PolicyTest, JoinsAreBatchedAndBounded) {
+  for (uint32_t index = 0; index < max_host_count; ++index) {
+    const HostHeartbeat host{.name = fmt::format("new-{}", index)};
+    evidence.joiners.push_back(&add_heartbeat(host));
+    evidence.joiners.push_back(&add_heartbeat(host));
+  }
+  ASSERT_TRUE(run_policy());
+  ASSERT_EQ(view.hosts.size(), max_host_count);
+  EXPECT_EQ(std::ranges::adjacent_find(view.hosts, {}, &HostEntry::name), view.hosts.end());
+}
+
+TEST_F(PolicyTest, OldJoinRequestDoesNotReviveAnEndedEpoch) {
+  view.hosts[0].state = HostState::fenced;
+  view.hosts[0].epoch = HostEpoch{2};
+  evidence.joiners = {evidence.hosts[0].heartbeat};
+  EXPECT_FALSE(run_policy(1s));
+  get_host(0).ended_epoch = HostEpoch{1};
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::active);
+}
+
+TEST_F(PolicyTest, FencedNeedsEveryShardAndTheLease) {
+  view.hosts[0].state = HostState::fencing;
+  evidence.hosts[0].is_lease_over = true;
+  get_report(primary).fencing.fenced_hosts = {first_host, first_host};
+  get_reports(backup)[1].fencing.fenced_hosts = {first_host};
+  EXPECT_FALSE(run_policy(1s));
+
+  get_reports(primary)[1].fencing.fenced_hosts = {first_host};
+  ++view.shards[1].revision;
+  EXPECT_FALSE(run_policy(1s));
+
+  ++get_reports(primary)[1].revision;
+  evidence.hosts[0].is_lease_over = false;
+  EXPECT_FALSE(run_policy(1s));
+
+  evidence.hosts[0].is_lease_over = true;
+  get_report(primary).committed_position.lsn = 101;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::fenced);
+  EXPECT_EQ(view.hosts[0].epoch, HostEpoch{2});
+  EXPECT_EQ(get_entry().committed_floor.lsn, 101U);
+}
+
+TEST_F(PolicyTest, UnresponsiveHostIsExcusedWhileAnyShardStalls) {
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  get_reports(primary)[1].commit_stall = 1s;
+  EXPECT_FALSE(run_policy(60s));
+  get_reports(primary)[1].commit_stall = {};
+  EXPECT_FALSE(run_policy(1400ms));
+  ASSERT_TRUE(run_policy(200ms));
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
+TEST_F(PolicyTest, ShortFailoverDoesNotRestartTheSilenceTimer) {
+  evidence.hosts[0].presence.silence = 5s;
+  get_report(primary).role = ReplicaRole::waiting;
+  EXPECT_FALSE(run_policy(500ms));
+  get_report(primary).role = ReplicaRole::primary;
+  get_report(primary).fencing.awaited_hosts = {first_host};
+  EXPECT_TRUE(run_policy());
+}
+
+TEST_F(PolicyTest, RequestOfAnOldRevisionIsVoid) {
+  request_change(backup, ShardChangeKind::exclude_peer, ExclusionReason::peer_behind);
+  ++view.shards[0].revision;
+  ++get_report(backup).revision;
+  EXPECT_FALSE(run_policy(5s));
+}
+
+TEST_F(PolicyTest, TargetThatIsNotInSyncIsNeverPromoted) {
+  view.shards[0].in_sync = view.shards[1].in_sync = {primary};
+  evidence.targets[0].presence = {10s, true};
+  request_change(backup, ShardChangeKind::exclude_peer, ExclusionReason::peer_behind);
+  EXPECT_FALSE(run_policy(5s));
+}
+
+TEST_F(PolicyTest, TargetBelowTheCommittedPositionIsNeverPromoted) {
+  get_reports(backup)[0].last_position.lsn = get_reports(backup)[1].last_position.lsn = 99;
+  evidence.targets[0].presence = {10s, true};
+  request_change(backup, ShardChangeKind::exclude_peer);
+  EXPECT_FALSE(run_policy(5s));
+}
+
+TEST_F(PolicyTest, RestartBelowTheFloorWaits) {
+  restart_target(primary);
+  get_report(backup).role = get_reports(backup)[1].role = ReplicaRole::waiting;
+  request_change(primary, ShardChangeKind::restart_primary);
+  get_report(primary).last_position.lsn = 99;
+  EXPECT_FALSE(run_policy(5s));
+  EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("stale"), std::string::npos);
+  get_report(primary).last_position = log_end;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().epoch, ShardEpoch{2});
+  EXPECT_EQ(get_entry().in_sync.size(), 2U);
+}
+
+TEST_F(PolicyTest, UnprovenPrimaryWaitsForEveryActiveHost) {
+  view.shards[0].in_sync = view.shards[1].in_sync = {primary};
+  restart_target(primary);
+  request_change(primary, ShardChangeKind::restart_unproven_primary);
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().primary_incarnation, Incarnation{});
+
+  request_change(primary, ShardChangeKind::restart_unproven_primary);
+  get_host(0).report.shards[0].adopted_epoch = ShardEpoch{2};
+  get_host(1).report.shards[0].adopted_epoch = ShardEpoch{2};
+  EXPECT_FALSE(run_policy(5s));
+  EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("host-2"), std::string::npos);
+
+  get_host(2).report.shards[0] = {ShardEpoch{2}, {log_end.epoch, 101}};
+  EXPECT_FALSE(run_policy(5s));
+  get_host(2).report.shards[0].committed_position = log_end;
+  ASSERT_TRUE(run_policy());
+  expect_only_replica(primary, 2);
+}
+
+TEST_F(PolicyTest, BackupWaitsOneArbitrationWindowForAPrimaryThatIsHeard) {
+  request_change(backup, ShardChangeKind::exclude_peer);
+  EXPECT_FALSE(run_policy(200ms));
+  ASSERT_TRUE(run_policy(50ms));
+  expect_only_replica(backup, 2);
+}
+
+TEST_F(PolicyTest, RequesterWithAStalledDiskLosesTheArbitration) {
+  request_change(primary, ShardChangeKind::exclude_peer);
+  get_report(primary).disk_stall = 400ms;
+  ASSERT_TRUE(run_policy(250ms));
+  expect_only_replica(backup, 2);
+}
+
+TEST_F(PolicyTest, TwoStalledDisksExcludeNobody) {
+  for (const TargetId target : {primary, backup}) {
+    request_change(target, ShardChangeKind::exclude_peer);
+    get_report(target).disk_stall = 5s;
+  }
+  EXPECT_FALSE(run_policy(60s));
+}
+
+TEST_F(PolicyTest, MutualExclusionKeepsTheTargetThatIsAhead) {
+  request_change(primary, ShardChangeKind::exclude_peer);
+  request_change(backup, ShardChangeKind::exclude_peer, ExclusionReason::peer_behind);
+  ASSERT_TRUE(run_policy());
+  expect_only_replica(backup, 2);
+}
+
+TEST_F(PolicyTest, ExclusionOfTheBackupKeepsTheEpoch) {
+  evidence.targets[1].presence.is_disconnected = true;
+  request_change(primary, ShardChangeKind::exclude_peer);
+  ASSERT_TRUE(run_policy());
+  expect_only_replica(primary, 1);
+}
+
+TEST_F(PolicyTest, OnlyTheServingProcessAddsAPeer) {
+  view.shards[0].in_sync = view.shards[1].in_sync = {primary};
+  request_change(primary, ShardChangeKind::add_peer);
+  const Incarnation incarnation = std::exchange(heartbeats[0].incarnation, Incarnation{1000});
+  EXPECT_FALSE(run_policy(1s));
+  heartbeats[0].incarnation = incarnation;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().in_sync, (std::vector{primary, backup}));
+}
+
+TEST_F(PolicyTest, HandOverIsRefusedWhileAHostHasNoLease) {
+  evidence.hosts[1].is_recent = false;
+  request_change(primary, ShardChangeKind::hand_over);
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().primary, primary);
+  EXPECT_EQ(get_entry().revision, 1U);
+
+  evidence.hosts[1].is_recent = true;
+  request_change(primary, ShardChangeKind::hand_over);
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().primary, backup);
+  EXPECT_EQ(get_entry().in_sync.size(), 2U);
+}
+
+TEST_F(PolicyTest, PrimaryWithAStalledDiskIsReplaced) {
+  get_report(primary).disk_stall = 700ms;
+  ASSERT_TRUE(run_policy(250ms));
+  expect_only_replica(backup, 2);
+}
+
+TEST_F(PolicyTest, PrimaryThatMostHostsCannotReachIsReplacedAndDoesNotReturnAtOnce) {
+  get_host(0).report.shards[0].is_reachable = false;
+  EXPECT_FALSE(run_policy(5s));
+  get_host(1).report.shards[0].is_reachable = false;
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  ASSERT_TRUE(run_policy(1s));
+  expect_only_replica(backup, 2);
+  EXPECT_EQ(view.hosts[0].state, HostState::active);
+
+  view.shards[0].in_sync = {backup, primary};
+  request_change(backup, ShardChangeKind::hand_over);
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().primary, backup);
+}
+
+TEST_F(PolicyTest, BackupThatHasJustRegainedItsLeaseIsNotPromoted) {
+  evidence.targets[0].presence.silence = 10s;
+  heartbeats[1].lease_held_duration = 200ms;
+  EXPECT_FALSE(run_policy());
+}
+
+TEST_F(PolicyTest, FloorFollowsTheCommittedPositionPeriodically) {
+  get_report(primary).committed_position.lsn = 200;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().revision, 0U);
+  get_report(primary).committed_position.lsn = 300;
+  EXPECT_FALSE(run_policy(4s));
+  ASSERT_TRUE(run_policy(1s));
+  EXPECT_EQ(get_entry().committed_floor.lsn, 300U);
+}
+
+TEST_F(PolicyTest, OverrideAppliesOnlyToShardsThatDoNotServe) {
+  EXPECT_FALSE(decide_forced_primary(view, evidence, backup));
+  view.shards[0].in_sync = {primary};
+  get_report(primary).role = ReplicaRole::waiting;
+  get_report(backup).last_position.lsn = 50;
+  view = decide_forced_primary(view, evidence, backup).value().view;
+  expect_only_replica(backup, 2);
+  EXPECT_EQ(get_entry().override_epoch, ShardEpoch{2});
+  EXPECT_EQ(get_entry().committed_floor.lsn, 50U);
+  EXPECT_EQ(view.shards[1].primary, primary);
+}
+
+}  // namespace
+}  // namespace fencevol

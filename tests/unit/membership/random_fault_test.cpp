@@ -1,0 +1,167 @@
+// Random faults against the rules of ViewChecker, followed by a check of liveness.
+// FENCEVOL_SEED_COUNT sets the number of seeds, and FENCEVOL_FIRST_SEED the first one.
+#include <cstdlib>
+
+#include "unit/membership/test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+uint64_t read_environment(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::strtoull(text, nullptr, 10) : default_value;
+}
+
+class FaultRun : private TestCluster {
+ public:
+  explicit FaultRun(uint64_t seed)
+      : TestCluster(std::array{3, 5, 3, 1}[seed % 4], 3, seed),
+        random_(simulator.get_random()),
+        names_(list_node_names()) {}
+
+  void run_faults() {
+    for (auto* nodes : {&config.monitors, &config.hosts}) {
+      for (NodeConfig& node : *nodes) {
+        node.settings.lease_timeout = random_.draw_one_of<Duration>({700ms, 1s, 1s, 3s});
+        get_machine(node.name).get_clock().set_drift(random_.draw_one_of({-0.05, 0.0, 0.05}));
+      }
+    }
+    start_cluster();
+    for (size_t step = 0; step < 150 && !testing::Test::HasFailure(); ++step) {
+      inject_fault();
+      simulator.run_for(random_.draw_duration(0s, random_.draw_one_of<Duration>({2ms, 50ms, 1s})));
+      checker.check_leases();
+    }
+    expect_recovery();
+  }
+
+ private:
+  void inject_fault() {
+    const std::string name = random_.draw_chance(0.5) ? random_.draw_element(config.monitors).name
+                                                      : random_.draw_element(names_);
+    SimulatedMachine& machine = get_machine(name);
+    SimulatedMachine& other = get_machine(random_.draw_element(config.monitors).name);
+    SimulatedNetwork& network = simulator.get_network();
+    switch (random_.draw_index(20)) {
+      case 0:
+        get_process(name).kill_process();
+        break;
+      case 1:
+        machine.cut_power();
+        break;
+      case 2:
+        get_process(name).pause_process();
+        break;
+      case 3:
+        network.cut_link(machine, other);
+        break;
+      case 4:
+        network.cut_both_links(machine, other);
+        break;
+      case 5:
+        network.isolate_machine(machine);
+        break;
+      case 6:
+        network.reset_connections(machine, other);
+        break;
+      case 7:
+        machine.get_disk().set_conditions(
+            {.max_latency = 800ms, .is_stalled = random_.draw_chance(0.5)});
+        break;
+      case 8:
+        network.get_link(machine, other).conditions.max_latency = 150ms;
+        break;
+      case 9:
+        replace_monitor_disk(other.get_name());
+        break;
+      case 10:
+      case 11:
+      case 12:
+        request_fence();
+        break;
+      case 13:
+        network.heal_all_links();
+        break;
+      case 14:
+        heal_all_faults();
+        break;
+      default:
+        heal_node(name);
+    }
+  }
+
+  // The fault model: one monitor at a time has a stale disk, and it is not the only monitor.
+  void replace_monitor_disk(const std::string& name) {
+    const bool is_redundant =
+        config.monitors.size() > 1 && std::ranges::all_of(config.monitors, [&](const auto& node) {
+          return is_current(node.name);
+        });
+    SimulatedDisk& disk = get_machine(name).get_disk();
+    const DiskSnapshot old_disk = std::exchange(snapshots_[name], disk.take_snapshot());
+    if (is_redundant) {
+      get_process(name).kill_process();
+      if (random_.draw_chance(0.5)) {
+        get_machine(name).cut_power();
+      }
+      disk.restore_snapshot(old_disk);
+      start_node(name);
+    }
+  }
+
+  void request_fence() {
+    const auto index = static_cast<uint32_t>(random_.draw_index(get_view().hosts.size()));
+    for (const NodeConfig& node : config.monitors) {
+      if (Monitor* monitor = find_monitor(node.name)) {
+        monitor->request_fence({HostId{index}, get_view().hosts[index].epoch});
+      }
+    }
+  }
+
+  void heal_node(const std::string& name) {
+    get_machine(name).get_disk().set_conditions({});
+    if (get_process(name).is_alive()) {
+      get_process(name).resume_process();
+    } else {
+      start_node(name);
+    }
+  }
+
+  void heal_all_faults() {
+    simulator.get_network().heal_all_links();
+    for (const std::string& name : names_) {
+      heal_node(name);
+    }
+  }
+
+  // Every host takes a new epoch, which needs a leader, all shards and the leases.
+  void expect_recovery() {
+    heal_all_faults();
+    for (const NodeConfig& host : config.hosts) {
+      get_process(host.name).kill_process();
+      start_node(host.name);
+    }
+    EXPECT_TRUE(wait_until(
+        [this] {
+          return is_healthy() && std::ranges::all_of(config.monitors, [this](const auto& node) {
+                   return is_current(node.name);
+                 });
+        },
+        15s));
+  }
+
+  Random& random_;
+  const std::vector<std::string> names_;
+  std::map<std::string, DiskSnapshot> snapshots_;
+};
+
+TEST(RandomFaultTest, ViewsAgreeAndNoLeaseOutlivesItsEpoch) {
+  const uint64_t first_seed = read_environment("FENCEVOL_FIRST_SEED", 1);
+  const uint64_t seed_count = read_environment("FENCEVOL_SEED_COUNT", 200);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    FaultRun(seed).run_faults();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace fencevol

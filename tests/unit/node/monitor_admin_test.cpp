@@ -1,0 +1,109 @@
+#include "node/monitor_admin.h"
+
+#include "node/node.h"
+#include "unit/membership/test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+class MonitorAdminTest : public testing::Test, protected TestCluster {
+ protected:
+  void SetUp() override {
+    start_monitor = [](SimulatedProcess& process) {
+      process.adopt_object(start_monitor_node(process.get_context()));
+    };
+    start_cluster();
+    simulator.run_for(2s);
+  }
+
+  ClusterStatus fetch_status() {
+    return simulator.run_task(fetch_cluster_status(loop, config)).value();
+  }
+
+  EventLoop& loop = simulator.start_process("operator").get_main_loop();
+};
+
+TEST_F(MonitorAdminTest, StatusDescribesEveryNode) {
+  get_host("host-1").get_member().set_report({.lock_count = 7});
+  get_process("target-1").kill_process();
+  simulator.run_for(200ms);
+  const ClusterStatus status = fetch_status();
+  EXPECT_TRUE(status.has_quorum);
+  EXPECT_EQ(std::ranges::count(status.monitors, MonitorState::follower, &MonitorStatus::state), 2);
+  const HostStatus& host = *std::ranges::find(status.hosts, "host-1", &HostStatus::name);
+  EXPECT_TRUE(host.has_lease);
+  EXPECT_EQ(host.report.lock_count, 7U);
+  EXPECT_EQ(status.targets[0].state, TargetState::in_sync);
+  EXPECT_EQ(status.targets[1].state, TargetState::down);
+  EXPECT_TRUE(status.shards[0].is_serving);
+  EXPECT_TRUE(status.shards[1].waiting_reason.starts_with("primary target-1 is down"));
+}
+
+TEST_F(MonitorAdminTest, StatusWithoutQuorumNamesWhatAMonitorWaitsFor) {
+  get_machine("monitor-2").cut_power();
+  get_machine("monitor-0").cut_power();
+  start_node("monitor-0");
+  simulator.run_for(2s);
+  const ClusterStatus status = fetch_status();
+  EXPECT_FALSE(status.has_quorum);
+  EXPECT_EQ(status.hosts.size(), 3U);
+  EXPECT_EQ(status.monitors[0].state, MonitorState::waiting);
+  EXPECT_TRUE(status.monitors[0].waiting_reason.ends_with("monitor-2"));
+  EXPECT_EQ(status.monitors[2].state, MonitorState::down);
+
+  EXPECT_FALSE(simulator.run_task(force_monitor(loop, config, "monitor-1")));
+  ASSERT_TRUE(simulator.run_task(force_monitor(loop, config, "monitor-0")));
+  EXPECT_TRUE(wait_until([this] { return fetch_status().has_quorum; }));
+}
+
+TEST_F(MonitorAdminTest, StatusFailsIfNoMonitorAnswers) {
+  for (const NodeConfig& monitor : config.monitors) {
+    get_process(monitor.name).kill_process();
+  }
+  EXPECT_FALSE(simulator.run_task(fetch_cluster_status(loop, config)));
+}
+
+TEST_F(MonitorAdminTest, FenceSurvivesALeaderChangeAndEndsOneEpoch) {
+  get_process("host-1").pause_process();
+  SimulatedProcess& leader = get_process(fetch_status().monitor_name);
+  const auto timer = loop.create_timer([&leader] { leader.pause_process(); });
+  timer->start(300ms);
+  EXPECT_EQ(simulator.run_task(fence_host(loop, config, "host-1")).value(), HostEpoch{2});
+  EXPECT_EQ(get_entry("host-1").state, HostState::fenced);
+  EXPECT_EQ(simulator.run_task(fence_host(loop, config, "host-1")).value(), HostEpoch{2});
+
+  leader.resume_process();
+  const std::vector<Event> events = simulator.run_task(fetch_monitor_events(loop, config)).value();
+  const auto fencing = std::ranges::find(events, "fencing", &Event::kind);
+  const auto fenced = std::ranges::find(events, "fenced", &Event::kind);
+  ASSERT_LT(fencing, fenced);
+  ASSERT_NE(fenced, events.end());
+  EXPECT_EQ(fencing->detail, "epoch 1: requested by the operator");
+}
+
+TEST_F(MonitorAdminTest, UnknownNamesAreNotFound) {
+  EXPECT_EQ(simulator.run_task(fence_host(loop, config, "x")).error().code, ErrorCode::not_found);
+  EXPECT_EQ(simulator.run_task(force_monitor(loop, config, "x")).error().code,
+            ErrorCode::not_found);
+  EXPECT_EQ(simulator.run_task(force_primary(loop, config, "x")).error().code,
+            ErrorCode::not_found);
+}
+
+TEST_F(MonitorAdminTest, ForcePrimaryPromotesATargetThatIsNotInSync) {
+  get_process("target-1").kill_process();
+  get_target("target-0").is_peer_lost = true;
+  get_target("target-0").send_reports();
+  simulator.run_for(1s);
+  get_process("target-0").kill_process();
+  start_node("target-1");
+  simulator.run_for(5s);
+  EXPECT_EQ(fetch_status().targets[1].state, TargetState::resyncing);
+  EXPECT_EQ(get_view().shards[0].primary, TargetId{0});
+
+  EXPECT_EQ(simulator.run_task(force_primary(loop, config, "target-1")).value().size(),
+            get_view().shards.size());
+  EXPECT_TRUE(wait_until([this] { return fetch_status().shards[0].is_serving; }));
+}
+
+}  // namespace
+}  // namespace fencevol
