@@ -150,7 +150,8 @@ void Consensus::count_standings(TimePoint now) {
     return;
   }
   if (role_ == ConsensusRole::candidate && has_majority(now, [this](const Standing& standing) {
-        return standing.term == state_.term && standing.vote == self_;
+        return standing.term == state_.term && standing.vote == self_ &&
+               standing.accepted <= state_.get_ballot();
       })) {
     role_ = ConsensusRole::leader;
     state_.accepted_term = state_.term;

@@ -13,34 +13,33 @@ namespace {
 constexpr Duration floor_update_interval = 5s;
 constexpr Duration degraded_floor_update_interval = 1s;
 
-// Runs last, so that every new view covers the positions that its changes relied on.
+// Runs last, so that every new view covers the positions that its changes relied on. The last
+// report of a primary that has gone is saved at once, before its successor's report replaces it.
 void raise_committed_floors(PolicyRound& round) {
   const Duration age = round.evidence.now - round.timers.floor_update_time;
-  const auto is_due = [&](const ShardEntry& entry) {
-    return age >=
-           (entry.in_sync.size() > 1 ? floor_update_interval : degraded_floor_update_interval);
-  };
-  if (!round.draft.has_changes() && std::ranges::none_of(round.view.shards, is_due)) {
+  std::vector<const ShardReport*> advanced;
+  bool is_due = round.draft.has_changes();
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    const ShardEntry& entry = round.view.shards[index];
+    const ShardReport* report = find_serving_report(round.view, round.evidence, ShardId{index});
+    if (report != nullptr && report->committed_position > entry.committed_floor) {
+      advanced.push_back(report);
+      const Duration interval =
+          entry.in_sync.size() > 1 ? floor_update_interval : degraded_floor_update_interval;
+      is_due = is_due || age >= interval || !round.evidence.get_target(entry.primary).is_recent;
+    }
+  }
+  if (!is_due) {
     return;
   }
-  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
-    const LogPosition position =
-        get_known_committed_position(round.view, round.evidence, ShardId{index});
-    if (position > round.view.shards[index].committed_floor) {
-      round.draft.edit_view().shards[index].committed_floor = position;
-      round.timers.floor_update_time = round.evidence.now;
-    }
+  for (const ShardReport* report : advanced) {
+    round.draft.edit_view().shards[to_integer(report->shard)].committed_floor =
+        report->committed_position;
+    round.timers.floor_update_time = round.evidence.now;
   }
 }
 
 }  // namespace
-
-LogPosition get_known_committed_position(const View& view, const Evidence& evidence,
-                                         ShardId shard) {
-  const LogPosition floor = view.get_shard(shard).committed_floor;
-  const ShardReport* report = find_serving_report(view, evidence, shard);
-  return report != nullptr ? std::max(floor, report->committed_position) : floor;
-}
 
 bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
   size_t host_count = 0;

@@ -49,7 +49,5 @@ void apply_shard_rules(PolicyRound& round, ShardId shard);
 
 // Whether more than half of the hosts with an established lease cannot reach the shard's primary.
 bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard);
-// Returns the highest position that the view or the shard's primary shows as committed.
-LogPosition get_known_committed_position(const View& view, const Evidence& evidence, ShardId shard);
 
 }  // namespace fencevol

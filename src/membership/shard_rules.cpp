@@ -54,8 +54,7 @@ class ShardRules {
         settings_(round.settings),
         shard_(shard),
         entry_(round.view.get_shard(shard)),
-        timers_(round.timers.shards[to_integer(shard)]),
-        committed_position_(get_known_committed_position(round.view, evidence_, shard)) {}
+        timers_(round.timers.shards[to_integer(shard)]) {}
 
   void apply() {
     if (timers_.revision != entry_.revision) {
@@ -68,7 +67,7 @@ class ShardRules {
 
  private:
   // Returns the report of a running in-sync target that has adopted the current revision and whose
-  // log covers everything known to be committed (I12, I16). Only such a target is acted on.
+  // log reaches the committed floor (I12, I16). Only such a target is acted on.
   const ShardReport* find_eligible_report(TargetId target) const {
     if (!contains_target(entry_.in_sync, target)) {
       return nullptr;
@@ -77,7 +76,7 @@ class ShardRules {
     const ShardReport* report = evidence.find_report(shard_);
     const bool is_eligible = report != nullptr && evidence.is_recent &&
                              report->revision == entry_.revision &&
-                             report->last_position >= committed_position_;
+                             report->last_position >= entry_.committed_floor;
     return is_eligible ? report : nullptr;
   }
 
@@ -394,7 +393,6 @@ class ShardRules {
   const ShardId shard_;
   const ShardEntry& entry_;
   ShardTimers& timers_;
-  const LogPosition committed_position_;
 };
 
 }  // namespace

@@ -300,6 +300,26 @@ TEST_F(PolicyTest, PrimaryThatMostHostsCannotReachIsReplacedAndDoesNotReturnAtOn
   EXPECT_EQ(get_entry().primary, backup);
 }
 
+TEST_F(PolicyTest, BackupWhoseReportLagsUnderLoadIsPromoted) {
+  get_host(0).report.shards[0].is_reachable = false;
+  get_host(1).report.shards[0].is_reachable = false;
+  for (size_t step = 0; step < 20 && get_entry().primary == primary; ++step) {
+    get_report(backup).last_position = get_report(primary).committed_position;
+    ++get_report(primary).committed_position.lsn;
+    run_policy(100ms);
+  }
+  expect_only_replica(backup, 2);
+}
+
+TEST_F(PolicyTest, LastReportOfALostPrimaryRaisesTheFloorAtOnce) {
+  get_report(primary).committed_position.lsn = 200;
+  ASSERT_TRUE(run_policy());
+  get_report(primary).committed_position.lsn = 300;
+  evidence.targets[0].is_recent = false;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().committed_floor.lsn, 300U);
+}
+
 TEST_F(PolicyTest, BackupThatHasJustRegainedItsLeaseIsNotPromoted) {
   evidence.targets[0].presence.silence = 10s;
   heartbeats[1].lease_held_duration = 200ms;
