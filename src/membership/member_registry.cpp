@@ -15,6 +15,7 @@ constexpr Duration record_lifetime = 30s;
 
 MemberRegistry::MemberRegistry(const Settings& settings, size_t target_count, TimePoint now)
     : heartbeat_interval_(settings.heartbeat_interval),
+      lease_timeout_(settings.lease_timeout),
       target_incarnations_(target_count),
       last_run_time_(now),
       listening_since_(now) {}
@@ -36,7 +37,13 @@ bool MemberRegistry::record_heartbeat(const Heartbeat& heartbeat, bool is_direct
     record.direct_time = now;
   }
   if (heartbeat.sequence > record.heartbeat.sequence) {
+    if (is_new || now - record.report_time > lease_timeout_) {
+      record.heard_since = now;
+    }
     record.heartbeat = heartbeat;
+    // A heartbeat that an outage has delayed still claims the lease from before the outage.
+    record.heartbeat.lease_held_duration =
+        std::min(heartbeat.lease_held_duration, now - record.heard_since + 1ns);
     record.report_time = now;
   }
   if (const TargetHeartbeat* target = heartbeat.find_target()) {

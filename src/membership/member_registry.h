@@ -30,6 +30,7 @@ struct MemberRecord {
   Heartbeat heartbeat;    // The newest, direct or relayed.
   TimePoint report_time;  // When `heartbeat` arrived.
   TimePoint direct_time;  // When the last direct heartbeat arrived.
+  TimePoint heard_since;  // The end of the last gap of lease_timeout between reports.
   uint32_t connection_count = 0;
   bool is_disconnected = false;
 };
@@ -64,6 +65,7 @@ class MemberRegistry {
   Presence get_presence(Incarnation incarnation, TimePoint now) const;
 
   const Duration heartbeat_interval_;
+  const Duration lease_timeout_;
   std::map<Incarnation, MemberRecord> records_;
   std::vector<Incarnation> target_incarnations_;
   TimePoint last_run_time_;

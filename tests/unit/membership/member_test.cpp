@@ -186,6 +186,22 @@ TEST_F(MemberTest, FirstHostBackFromAnOutageFencesNobody) {
   expect_nobody_fenced();
 }
 
+TEST_F(MemberTest, HeartbeatThatAnOutageDelayedProvesNoLease) {
+  set_awaited_host("host-1");
+  for (const NodeConfig& host : config.hosts) {
+    simulator.get_network().isolate_machine(get_machine(host.name));
+  }
+  simulator.run_for(150ms);
+  get_process("host-0").pause_process();  // Its last heartbeat stays in the network.
+  get_process("host-1").pause_process();
+  simulator.run_for(6s);
+  simulator.get_network().heal_all_links();
+  simulator.run_for(500ms);
+  get_process("host-0").resume_process();
+  get_process("host-1").resume_process();
+  expect_nobody_fenced();
+}
+
 TEST_F(MemberTest, OutageOfBothTargetsFencesNobody) {
   set_awaited_host("host-1");
   for (const char* name : {"target-0", "target-1", "host-1"}) {
