@@ -16,6 +16,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
+import urllib.parse
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -104,7 +105,7 @@ class Node:
         self.socket_path = self.directory / "nbd.sock"
 
     def get_uri(self, disk: str) -> str:
-        return f"nbd+unix:///{disk}?socket={self.socket_path}"
+        return f"nbd+unix:///{urllib.parse.quote(disk)}?socket={self.socket_path}"
 
     def get_pid(self) -> int | None:
         """Returns None unless the pid file names a running process of this cluster."""

@@ -1,5 +1,6 @@
 """The command-line contract, and what the commands do with bad input."""
 
+import json
 import stat
 
 import pytest
@@ -9,7 +10,7 @@ from harness import FENCEVOL, MIB, create_cluster, run_failing_command, wait_unt
 
 
 def list_disk_names(cluster):
-    return {word for line in cluster.run_cli("disk", "list").splitlines() for word in line.split()}
+    return {disk["name"] for disk in json.loads(cluster.run_cli("disk", "list", "--json"))}
 
 
 def test_cluster_directory_has_the_documented_layout(shared_cluster):
@@ -68,7 +69,16 @@ def test_create_is_all_or_nothing(shared_cluster, disk):
     assert not list_disk_names(shared_cluster) & {"first", "twice"}
 
 
-@pytest.mark.parametrize("name", ["", "a b", "a/b", "a'b", 'a"b', "é", "a\nb", "x" * 5000], ids=len)
+@pytest.mark.parametrize("name", ["a b", "a/../b", "a'b\"c", "é磁盘", "50%?&=#", "x" * 255], ids=len)
+def test_unusual_disk_name_works_everywhere(shared_cluster, host, name):
+    shared_cluster.run_cli("disk", "create", name, "--size", "1M")
+    assert name in list_disk_names(shared_cluster)
+    assert name in shared_cluster.run_cli("disk", "list")
+    run_qemu_io(host, name, "write 0 4k")
+    shared_cluster.run_cli("disk", "delete", name)
+
+
+@pytest.mark.parametrize("name", ["", "/ab", "a\nbc", "\udcff", "x" * 256], ids=len)
 def test_bad_disk_name_is_refused(shared_cluster, name):
     assert "name" in shared_cluster.run_failing_cli("disk", "create", name, "--size", "1M")
 
