@@ -28,7 +28,7 @@ def cluster(unstarted_cluster):
 @pytest.fixture(scope="session")
 def session_cluster():
     with create_cluster() as cluster:
-        cluster.start_cluster(host_count=3, store_size="1G")
+        cluster.start_cluster(host_count=3, store_size="384M")
         yield cluster
         cluster.run_cli("check")
         cluster.stop_cluster()

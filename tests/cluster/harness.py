@@ -84,17 +84,6 @@ def run_failing_command(*arguments: Argument) -> str:
     return result.stderr
 
 
-def find_config_values(table: Any, key: str) -> Iterator[Any]:
-    """Yields the values of `key` at every depth of a parsed TOML document."""
-    if isinstance(table, dict):
-        if key in table:
-            yield table[key]
-        table = list(table.values())
-    if isinstance(table, list):
-        for child in table:
-            yield from find_config_values(child, key)
-
-
 class Node:
     """One monitor, target or host of a local cluster."""
 
@@ -194,7 +183,7 @@ class Cluster:
         self,
         host_count: int = 2,
         volume_size: str = "8T",
-        store_size: str = "256M",
+        store_size: str = "64M",
         settings: Sequence[str] = (),
     ) -> None:
         """Formats and starts the cluster. `settings` are values of --set."""
@@ -255,12 +244,8 @@ class Cluster:
             if node.get_pid() is not None:
                 node.kill_process()
         if self.config_path.exists():
-            for value in find_config_values(self.read_config(), "runtime_directory"):
-                path = self.directory / value
-                shutil.rmtree(path, ignore_errors=True)
-                if "fencevol" in path.parent.name:
-                    with contextlib.suppress(OSError):
-                        path.parent.rmdir()
+            cluster_id = self.read_config()["cluster_id"]
+            shutil.rmtree(f"/dev/shm/fencevol-{cluster_id}", ignore_errors=True)
 
     def _find_nodes(self, role: str) -> list[Node]:
         node_count = len(list(self.directory.glob(f"{role}-*/")))

@@ -98,15 +98,15 @@ def test_unknown_names_are_reported(shared_cluster):
 
 def test_open_disk_cannot_be_deleted_or_shrunk(shared_cluster, disk):
     with open_disk(shared_cluster.hosts[2], disk) as handle:
-        assert "open" in shared_cluster.run_failing_cli("disk", "delete", disk)
-        assert "open" in shared_cluster.run_failing_cli("disk", "resize", disk, "--size", "1M")
+        for command in (["delete", disk], ["resize", disk, "--size", "1M", "--shrink"]):
+            assert "open" in shared_cluster.run_failing_cli("disk", *command)
         handle.pwrite(b"x", 64 * MIB - 1)
     shared_cluster.run_cli("disk", "delete", disk)
 
 
 def test_shrunk_and_grown_disk_reads_zeros_beyond_the_smaller_size(shared_cluster, host, disk):
     run_qemu_io(host, disk, "write -P 1 0 4M")
-    shared_cluster.run_cli("disk", "resize", disk, "--size", "1536K")
+    shared_cluster.run_cli("disk", "resize", disk, "--size", "1536K", "--shrink")
     shared_cluster.run_cli("disk", "resize", disk, "--size", "1G")
     run_qemu_io(host, disk, "read -P 1 0 1536K", "read -P 0 1536K 3M", "write 1023M 1M")
 
@@ -157,7 +157,7 @@ def test_format_refuses_to_overwrite_data(cluster):
     run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 1M")
     cluster.stop_cluster()
     for name in ("monitor-0", "target-0"):
-        assert "exists" in cluster.run_failing_cli("format", name)
+        assert "already" in cluster.run_failing_cli("format", name)
     cluster.reopen_cluster()
     run_qemu_io(cluster.hosts[1], disk, "read -P 1 0 1M")
 

@@ -102,7 +102,7 @@ def test_requests_of_a_closed_connection_never_follow_its_successor(
 def test_new_disk_reads_zeros_where_a_deleted_disk_had_data(unstarted_cluster):
     """The disks together exceed the volume, so their extents must be reused."""
     cluster = unstarted_cluster
-    cluster.start_cluster(volume_size="256M", store_size="512M")
+    cluster.start_cluster(volume_size="256M", store_size="256M")
     size = 96 * MIB
     expected = (b"\1" + bytes(MIB - 1)) * (size // MIB)
     for round_index in range(4):

@@ -51,7 +51,7 @@ def test_writing_three_times_the_store_size(unstarted_cluster):
 
 def test_small_fleet_is_verified_before_and_after_a_restart(unstarted_cluster):
     cluster = unstarted_cluster
-    cluster.start_cluster(host_count=4, store_size="512M")
+    cluster.start_cluster(host_count=4, store_size="128M")
     options = ["--disks", 40, "--working-set", "16M", "--rate", 1000, "--first-write-rate", 20]
     options += ["--warmup", 1, "--duration", 5, "--threads", 2]
     run_command(FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *options, timeout=400)
