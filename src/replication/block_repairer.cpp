@@ -7,55 +7,63 @@ namespace fencevol {
 namespace {
 
 // Each fetch opens a connection.
-constexpr size_t max_active_fetch_count = 8;
+constexpr size_t max_active_repair_count = 8;
 // A peer can hold another version for one tick, until the next commit mark arrives.
 constexpr int max_attempt_count = 4;
 
 }  // namespace
 
-Task<BlockMask> BlockRepairer::find_corrupt_blocks(BlockSet blocks) {
-  co_return co_await await_callback<BlockMask>([&](auto done) {
-    core_.store.read(blocks, [done](const StoreReadResult& result) { done(result.corrupt); });
+Task<> BlockRepairer::read_missing_blocks(std::shared_ptr<Recovered> recovered) {
+  co_await await_callback([&](auto done) {
+    core_.store.read(recovered->missing, [recovered, done](const StoreReadResult& result) {
+      ByteView data = result.blocks.data;
+      result.blocks.mapped.for_each_block([&](uint32_t offset) {
+        recovered->blocks[offset].assign(data.begin(), data.begin() + block_size);
+        data = data.subspan(block_size);
+      });
+      recovered->missing.mask = result.corrupt;
+      done();
+    });
   });
 }
 
-Task<BlockMask> BlockRepairer::repair_blocks(BlockSet blocks) {
-  for (int attempt_count = 0; attempt_count < max_attempt_count;) {
-    blocks.mask = co_await find_corrupt_blocks(blocks);
-    if (blocks.mask.is_empty()) {
-      co_return blocks.mask;
+// The result is assembled in memory, because a failing disk may not read the repaired copy either.
+Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const StoreReadResult&> done) {
+  const auto recovered = std::make_shared<Recovered>(Recovered{blocks});
+  const BlockMask& missing = recovered->missing.mask;
+  for (int attempt_count = 0; attempt_count < max_attempt_count && !missing.is_empty();) {
+    while (active_repair_count_ == max_active_repair_count) {
+      co_await repair_finished_.wait();
     }
-    while (active_fetch_count_ == max_active_fetch_count) {
-      co_await fetch_finished_.wait();
-    }
-    ++active_fetch_count_;
-    const FetchOutcome outcome = co_await fetch_from_peers(blocks);
-    --active_fetch_count_;
-    fetch_finished_.notify_all();
-    attempt_count += outcome == FetchOutcome::peer_unavailable ? 0 : 1;
-    if (outcome == FetchOutcome::repaired) {
-      co_await await_callback([&](auto done) { core_.store.wait_until_durable(std::move(done)); });
-    } else if (attempt_count < max_attempt_count) {
+    ++active_repair_count_;
+    co_await read_missing_blocks(recovered);
+    const FetchOutcome outcome =
+        missing.is_empty() ? FetchOutcome::repaired : co_await fetch_from_peers(*recovered);
+    --active_repair_count_;
+    repair_finished_.notify_all();
+    attempt_count += outcome == FetchOutcome::no_match ? 1 : 0;
+    if (outcome != FetchOutcome::repaired && attempt_count < max_attempt_count) {
       co_await sleep_for(core_.context.loop, core_.timeouts.get_tick_interval());
     }
   }
-  blocks.mask = co_await find_corrupt_blocks(blocks);
-  if (!blocks.mask.is_empty()) {
+  if (!missing.is_empty()) {
     increment_counter<"replication.repair_failed">();
-    core_.statistics.unrepaired_block_count += blocks.mask.count_blocks();
+    core_.statistics.unrepaired_block_count += missing.count_blocks();
     core_.record_event("corruption", core_.get_self(),
                        fmt::format("{} blocks of extent {} have no readable copy",
-                                   blocks.mask.count_blocks(), blocks.extent));
+                                   missing.count_blocks(), blocks.extent));
   }
-  co_return blocks.mask;
+  BlockMask mapped;
+  Bytes data;
+  for (const auto& [offset, contents] : recovered->blocks) {
+    mapped.set(offset);
+    data.insert(data.end(), contents.begin(), contents.end());
+  }
+  done({{mapped, data}, missing});
 }
 
-Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const StoreReadResult&> done) {
-  co_await repair_blocks(blocks);
-  core_.store.read(blocks, std::move(done));
-}
-
-Task<BlockRepairer::FetchOutcome> BlockRepairer::fetch_from_peers(BlockSet corrupt) {
+Task<BlockRepairer::FetchOutcome> BlockRepairer::fetch_from_peers(Recovered& recovered) {
+  const BlockSet corrupt = recovered.missing;
   const ViewPointer view = core_.view;
   const ShardEntry& entry = view->get_shard(core_.shard);
   FetchOutcome outcome = FetchOutcome::no_match;
@@ -70,7 +78,7 @@ Task<BlockRepairer::FetchOutcome> BlockRepairer::fetch_from_peers(BlockSet corru
       if (is_in_sync(entry, peer) && core_.is_self_in_sync()) {
         outcome = FetchOutcome::peer_unavailable;
       }
-    } else if (const uint32_t block_count = install_copies(corrupt, *copies); block_count != 0) {
+    } else if (const uint32_t block_count = install_copies(*copies, recovered); block_count != 0) {
       increment_counter<"replication.block_repaired">();
       core_.statistics.repaired_block_count += block_count;
       core_.record_event("repair", core_.get_self(),
@@ -82,7 +90,8 @@ Task<BlockRepairer::FetchOutcome> BlockRepairer::fetch_from_peers(BlockSet corru
   co_return outcome;
 }
 
-uint32_t BlockRepairer::install_copies(const BlockSet& corrupt, const FetchedBlocks& copies) {
+uint32_t BlockRepairer::install_copies(const FetchedBlocks& copies, Recovered& recovered) {
+  BlockSet& corrupt = recovered.missing;
   if (!corrupt.mask.contains(copies.mapped) ||
       copies.data.size() != size_t{copies.mapped.count_blocks()} * block_size) {
     return 0;
@@ -91,7 +100,11 @@ uint32_t BlockRepairer::install_copies(const BlockSet& corrupt, const FetchedBlo
   ByteView data = copies.data;
   copies.mapped.for_each_block([&](uint32_t offset) {
     const BlockIndex block = corrupt.extent * blocks_per_extent + offset;
-    repaired_count += core_.store.repair_block(block, data.first(block_size)) ? 1 : 0;
+    if (core_.store.repair_block(block, data.first(block_size))) {
+      recovered.blocks[offset].assign(data.begin(), data.begin() + block_size);
+      corrupt.mask.reset(offset);
+      ++repaired_count;
+    }
     data = data.subspan(block_size);
   });
   return repaired_count;

@@ -1,6 +1,8 @@
 // Reads that replace corrupt blocks with a peer's copy (P8).
 #pragma once
 
+#include <map>
+
 #include "replication/replica_core.h"
 #include "runtime/task.h"
 
@@ -27,21 +29,23 @@ class BlockRepairer {
                      });
   }
 
-  // Returns the blocks that could not be repaired.
-  Task<BlockMask> repair_blocks(BlockSet blocks);
-  // Returns the blocks that are corrupt now.
-  Task<BlockMask> find_corrupt_blocks(BlockSet blocks);
-
  private:
+  // The blocks of one read that have been obtained so far.
+  struct Recovered {
+    BlockSet missing;
+    std::map<uint32_t, Bytes> blocks;  // By offset in the extent.
+  };
+
   enum class FetchOutcome : uint8_t { repaired, no_match, peer_unavailable };
 
   Task<> repair_and_read(BlockSet blocks, Callback<const StoreReadResult&> done);
-  Task<FetchOutcome> fetch_from_peers(BlockSet corrupt);
-  uint32_t install_copies(const BlockSet& corrupt, const FetchedBlocks& copies);
+  Task<> read_missing_blocks(std::shared_ptr<Recovered> recovered);
+  Task<FetchOutcome> fetch_from_peers(Recovered& recovered);
+  uint32_t install_copies(const FetchedBlocks& copies, Recovered& recovered);
 
   ReplicaCore& core_;
-  size_t active_fetch_count_ = 0;
-  Condition fetch_finished_;
+  size_t active_repair_count_ = 0;
+  Condition repair_finished_;
   TaskScope tasks_;
 };
 

@@ -8,49 +8,62 @@ namespace fencevol {
 
 DiskProof::DiskProof(const ShardStore& store, PositionMarker marker)
     : store_(store), marker_(std::move(marker)) {
-  const std::optional<LogPosition> position = marker_.read_position();
-  if (!position) {
+  const std::optional<MarkerContents> contents = marker_.read_contents();
+  if (!contents) {
     return;
   }
-  initial_marker_ = *position;
-  if (contains_position(store_.get_appended_state(), *position)) {
+  if (contains_position(store_.get_appended_state(), contents->position)) {
     increment_counter<"replication.proven_by_marker">();
-    mark_proven();
-    is_proven_by_marker_ = true;
+    write_proof(contents->vouched_revision);
   } else {
     increment_counter<"replication.stale_by_marker">();
     state_ = DiskState::stale;
+    lost_position_ = contents->position;
   }
+}
+
+void DiskProof::write_proof(std::optional<uint64_t> vouched_revision) {
+  state_ = DiskState::proven;
+  contents_ = {get_position_at(store_.get_appended_state(), store_.get_durable_lsn()),
+               vouched_revision};
+  marker_.write_contents(contents_);
 }
 
 void DiskProof::mark_proven() {
-  if (state_ == DiskState::proven) {
-    return;
+  lost_position_.reset();
+  write_proof(std::nullopt);
+}
+
+void DiskProof::mark_vouched(uint64_t revision) {
+  if (state_ != DiskState::proven) {
+    write_proof(revision);
   }
-  state_ = DiskState::proven;
-  const ShardState& state = store_.get_appended_state();
-  recorded_lsn_ = std::min(store_.get_durable_lsn(), state.position.lsn);
-  marker_.write_position(get_position_at(state, recorded_lsn_));
 }
 
 void DiskProof::mark_unproven() {
-  marker_.erase_position();
+  marker_.erase_contents();
   state_ = DiskState::unproven;
-  is_proven_by_marker_ = false;
+  lost_position_.reset();
 }
 
-void DiskProof::revoke_peer_proof() {
-  if (state_ == DiskState::proven && !is_proven_by_marker_) {
-    increment_counter<"replication.peer_proof_revoked">();
+void DiskProof::revoke_vouching_before(uint64_t revision) {
+  if (state_ != DiskState::proven || contents_.vouched_revision.value_or(revision) >= revision) {
+    return;
+  }
+  increment_counter<"replication.vouching_revoked">();
+  if (lost_position_) {
+    marker_.write_contents({*lost_position_});
+    state_ = DiskState::stale;
+  } else {
     mark_unproven();
   }
 }
 
 void DiskProof::record_durable_lsn(Lsn lsn) {
   FENCEVOL_CHECK(state_ == DiskState::proven, "state={}", state_);
-  if (lsn > recorded_lsn_) {
-    recorded_lsn_ = lsn;
-    marker_.write_position(get_position_at(store_.get_appended_state(), lsn));
+  if (lsn > contents_.position.lsn) {
+    contents_.position = get_position_at(store_.get_appended_state(), lsn);
+    marker_.write_contents(contents_);
   }
 }
 

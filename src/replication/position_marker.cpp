@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t marker_magic = 0x4b4d5646;  // "FVMK"
 constexpr uint32_t marker_version = 1;
+constexpr uint64_t no_revision = UINT64_MAX;
 constexpr size_t region_size = 4096;
 
 }  // namespace
@@ -19,6 +20,7 @@ struct PositionMarker::Layout {
     uint32_t version;
     ClusterId cluster_id;
     LogPosition position;
+    uint64_t vouched_revision;  // Or no_revision.
   };
 
   std::atomic<uint64_t> selector;  // The index of the valid slot plus one; zero if there is none.
@@ -39,7 +41,7 @@ Result<PositionMarker> PositionMarker::open_marker(const NodeContext& context, S
   });
 }
 
-std::optional<LogPosition> PositionMarker::read_position() const {
+std::optional<MarkerContents> PositionMarker::read_contents() const {
   const uint64_t selector = layout_->selector.load(std::memory_order_acquire);
   if (selector == 0 || selector > layout_->slots.size()) {
     return std::nullopt;
@@ -49,16 +51,19 @@ std::optional<LogPosition> PositionMarker::read_position() const {
       slot.cluster_id != cluster_id_) {
     return std::nullopt;
   }
-  return slot.position;
+  return MarkerContents{slot.position, slot.vouched_revision == no_revision
+                                           ? std::nullopt
+                                           : std::optional(slot.vouched_revision)};
 }
 
-void PositionMarker::write_position(LogPosition position) {
+void PositionMarker::write_contents(const MarkerContents& contents) {
   const uint64_t index = layout_->selector.load(std::memory_order_relaxed) == 1 ? 1 : 0;
-  layout_->slots[index] = {marker_magic, marker_version, cluster_id_, position};
+  layout_->slots[index] = {marker_magic, marker_version, cluster_id_, contents.position,
+                           contents.vouched_revision.value_or(no_revision)};
   layout_->selector.store(index + 1, std::memory_order_release);
 }
 
-void PositionMarker::erase_position() {
+void PositionMarker::erase_contents() {
   layout_->selector.store(0, std::memory_order_release);
 }
 

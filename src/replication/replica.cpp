@@ -28,7 +28,7 @@ Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
               }),
       tick_timer_(context.loop.create_timer([this] { on_tick(); })),
       min_epoch_(std::max(store.get_appended_state().position.epoch,
-                          core_.proof.get_initial_marker().epoch)),
+                          core_.proof.get_lost_position().epoch)),
       last_primary_contact_(core_.get_time()) {
   store.set_durable_handler([this] {
     if (primary_) {
@@ -57,14 +57,12 @@ void Replica::adopt_view(ViewPointer view) {
     primary_.reset();
     end_session();
     last_primary_contact_ = core_.get_time();
-    // I16: an earlier process of this target was promoted, and may have committed alone. A peer
-    // that vouched for the disk under the previous view did not know that.
-    if (entry.primary == core_.get_self() &&
-        entry.primary_incarnation != core_.member.get_incarnation()) {
-      core_.proof.revoke_peer_proof();
-    }
   } else if (primary_) {
     primary_->on_view();
+  }
+  if (entry.primary == core_.get_self() &&
+      entry.primary_incarnation != core_.member.get_incarnation()) {
+    core_.proof.revoke_vouching_before(entry.revision);
   }
   update_role();
   core_.schedule_update();

@@ -61,11 +61,18 @@ Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& 
   if (mapped.is_empty()) {
     co_return {};
   }
-  const BlockMask corrupt = co_await repairer_.find_corrupt_blocks({extent, mapped});
+  const BlockMask corrupt = co_await await_callback<BlockMask>([&](auto done) {
+    core_.store.read({extent, mapped},
+                     [done](const StoreReadResult& result) { done(result.corrupt); });
+  });
   report.verified_block_count += mapped.count_blocks();
   if (!corrupt.is_empty()) {
     increment_counter<"replication.scrub_found_corruption">();
-    const BlockMask unrepaired = co_await repairer_.repair_blocks({extent, corrupt});
+    const BlockMask unrepaired = co_await await_callback<BlockMask>([&](auto done) {
+      repairer_.read_blocks({extent, corrupt},
+                            [done](const StoreReadResult& result) { done(result.corrupt); });
+    });
+    co_await await_callback([&](auto done) { core_.store.wait_until_durable(std::move(done)); });
     report.repaired_block_count += (corrupt - unrepaired).count_blocks();
     report.unrepaired_block_count += unrepaired.count_blocks();
   }

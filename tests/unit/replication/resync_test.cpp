@@ -185,6 +185,11 @@ TEST_F(Repair, ReadFetchesACorruptBlockFromTheBackup) {
   EXPECT_EQ(get_repaired_count(1), 1U);
 }
 
+TEST_F(Repair, PrimaryWhoseReadsAllFailServesTheBackupsCopies) {
+  cluster_.get_machine(1).get_disk().set_conditions({.read_failure_probability = 1});
+  cluster_.verify_blocks();
+}
+
 TEST_F(Repair, ReadFailsIfNoCopyIsReadable) {
   cluster_.corrupt_block(0, data_shard, 5);
   cluster_.corrupt_block(1, data_shard, 5);

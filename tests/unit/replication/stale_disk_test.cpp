@@ -135,6 +135,27 @@ TEST_F(StaleDisk, OnlyInSyncTargetWithAnOldCopyWaitsForItsDisk) {
   cluster_.verify_replicas();
 }
 
+TEST_F(StaleDisk, PeerWithAnObsoleteViewCannotVouchForAnOldCopy) {
+  SimulatedNetwork& network = cluster_.get_network();
+  network.isolate_machine(cluster_.get_machine(1));
+  EXPECT_TRUE(cluster_.wait_until([&] { return cluster_.get_entry(0).in_sync.size() == 1; }));
+  const DiskSnapshot disk_at_exclusion = get_disk(0).take_snapshot();
+  EXPECT_TRUE(cluster_.wait_for_commits());
+  cluster_.kill_target(0);
+  get_disk(0).restore_snapshot(disk_at_exclusion);
+
+  // Target 0 learns its first view from target 1, which believes that it is still in sync.
+  network.isolate_machine(cluster_.get_machine(0));
+  network.heal_link(cluster_.get_machine(0), cluster_.get_machine(1));
+  network.heal_link(cluster_.get_machine(1), cluster_.get_machine(0));
+  cluster_.start_target(0);
+  cluster_.run_for(5s);
+  const uint64_t revoked_count = get_counter("replication.vouching_revoked");
+  network.heal_all_links();
+  expect_waiting(0, "old copy");
+  EXPECT_GT(get_counter("replication.vouching_revoked"), revoked_count);
+}
+
 TEST_F(StaleDisk, OverrideReplacesTheHistoryOnEveryReplica) {
   leave_only_target_0_in_sync();
   cluster_.kill_target(0);
