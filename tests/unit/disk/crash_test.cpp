@@ -43,6 +43,7 @@ class Client {
   }
 
   size_t host = 0;
+  uint64_t flush_count = 0;
   bool is_stopping = false;
   bool is_stopped = false;
 
@@ -152,6 +153,7 @@ class Client {
   }
 
   void record_flush() {
+    ++flush_count;
     for (Cell& cell : cells_) {
       cell.recoverable_values = cell.readable_values;
     }
@@ -168,7 +170,13 @@ class Client {
 
 void inject_fault(DiskCluster& cluster, std::deque<Client>& clients) {
   Random& random = cluster.simulator.get_random();
-  const size_t host = random.draw_index(cluster.hosts.size());
+  const Client& victim = random.draw_element(clients);
+  const size_t host = victim.host;
+  // Directly after a flush, no other activity has yet committed what the flush omitted.
+  if (random.draw_chance(0.5)) {
+    ASSERT_TRUE(cluster.simulator.run_until(
+        [&victim, flush_count = victim.flush_count] { return victim.flush_count != flush_count; }));
+  }
   const bool crashes_host = random.draw_chance(0.8);
   if (crashes_host) {
     cluster.crash_host(host);
