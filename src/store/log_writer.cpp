@@ -159,7 +159,7 @@ bool LogWriter::place_batch(Batch& batch) {
   return true;
 }
 
-uint32_t LogWriter::encode_batch(Batch& batch) const {
+uint32_t LogWriter::encode_batch(Batch& batch) {
   BatchHeader& header = batch.header;
   const uint32_t metadata_block_count = header.get_metadata_block_count();
   if (metadata_block_count >= batch.buffer.data_start) {

@@ -60,7 +60,7 @@ class LogWriter {
   void write_next_batch();
   bool place_batch(Batch& batch);
   // Returns the index in the batch's buffer of the header block.
-  uint32_t encode_batch(Batch& batch) const;
+  uint32_t encode_batch(Batch& batch);
   void write_range(Location location, ByteView data);
   void finish_batch();
   void on_mark_timeout();
