@@ -1,6 +1,7 @@
 // The command line of fencevol-bench.
 #include <CLI/CLI.hpp>
 
+#include "base/units.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/tool/session.h"
 
@@ -15,9 +16,18 @@ const CLI::Range count_range(1, 1'000'000);
 
 template <class Integer>
 void add_size_option(CLI::App& app, const char* name, Integer& size, const char* description) {
+  const auto convert_to_bytes = [](std::string& text) -> std::string {
+    const Result<uint64_t> bytes = parse_size(text);
+    if (!bytes) {
+      return bytes.error().message;
+    }
+    text = std::to_string(*bytes);
+    return "";
+  };
   app.add_option(name, size, description)
-      ->transform(CLI::AsSizeValue(false).description(""))
-      ->type_name("SIZE");
+      ->transform(CLI::Validator(convert_to_bytes, ""))
+      ->type_name("SIZE")
+      ->default_str(format_size(size));
 }
 
 void add_seconds_option(CLI::App& app, const char* name, Duration& duration,

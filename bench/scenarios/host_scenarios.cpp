@@ -47,7 +47,7 @@ Json fill_journal(ScenarioRun& run) {
   for (uint64_t extent = options.lock_count;; extent += first_writes_per_step) {
     Json host = get_lost_host(run.cluster.fetch_status());
     if (host.at("lock_count") >= options.lock_count &&
-        host.at("journal_transaction_count") >= options.transaction_count) {
+        host.at("journal_pending_transactions") >= options.transaction_count) {
       return host;
     }
     if (extent + first_writes_per_step > count_auxiliary_extents(options)) {

@@ -20,13 +20,8 @@ constexpr double resync_copy_factor_target = 2;
 // Enough disks that every data shard is the home of some.
 constexpr uint32_t backlog_disk_count = 32;
 
-// Returns the sum of `field` over the shards of `target_name`.
-uint64_t sum_over_shards(const Json& status, const std::string& target_name, const char* field) {
-  uint64_t sum = 0;
-  for (const Json& shard : get_node_status(status, "targets", target_name).at("shards")) {
-    sum += shard.at(field).get<uint64_t>();
-  }
-  return sum;
+const Json& get_failing_target(const Json& status) {
+  return get_node_status(status, "targets", failing_target);
 }
 
 bool is_in_any_shard(const Json& status, const std::string& target_name) {
@@ -154,7 +149,7 @@ void run_primary_ahead(ScenarioRun& run) {
   const std::vector<Fleet::PendingCount> batches =
       start_backlog_writes(run, write_size, extent_size);
   const auto get_backlog = [](const Json& status) {
-    return sum_over_shards(status, failing_target, "uncommitted_bytes");
+    return get_failing_target(status).at("uncommitted_bytes").get<uint64_t>();
   };
   const uint64_t required = run.options.backlog_size + buffer_bound;
   const Json status =
@@ -250,10 +245,9 @@ void run_resync(ScenarioRun& run) {
   run.cluster.start_node(failing_target);
   uint64_t copied_bytes = 0;
   run.wait_for_status(failing_target + " to be in sync", [&](const Json& status) {
-    copied_bytes =
-        std::max({copied_bytes, sum_over_shards(status, failing_target, "resync_copied_bytes"),
-                  sum_over_shards(status, other_target, "resync_copied_bytes")});
-    return get_node_status(status, "targets", failing_target).at("state") == "in_sync";
+    const Json& target = get_failing_target(status);
+    copied_bytes = std::max(copied_bytes, target.at("resync_copied_bytes").get<uint64_t>());
+    return target.at("state") == "in_sync";
   });
   const Phase resync = run.recorder.end_phase();
 
