@@ -76,15 +76,14 @@ bool may_be_stale(const History& history, const ClientRecord& client, Duration t
 }
 
 bool is_outcome_justified(const History& history, Outcome outcome, const ClientRecord& client,
-                          const Interval& interval) {
+                          Duration time) {
   switch (outcome) {
     case Outcome::no_space:
       return history.is_space_limited;
     case Outcome::not_found:
       return history.disks[client.disk].is_deletion_requested;
     case Outcome::failure:
-      return may_be_stale(history, client, interval.end) ||
-             overlaps_any(history.media_failures, interval);
+      return may_be_stale(history, client, time);
     default:
       return true;
   }
@@ -169,8 +168,7 @@ std::optional<Violation> check_stale_clients(const History& history) {
          operation.start_time > failure_time)) {
       return report_operation(history, "P7", "a stale client succeeded", index);
     }
-    if (operation.outcome == Outcome::failure &&
-        !overlaps_any(history.media_failures, {operation.start_time, operation.end_time})) {
+    if (operation.outcome == Outcome::failure) {
       failure_time = std::min(failure_time, operation.end_time);
     }
   }
@@ -181,7 +179,7 @@ std::optional<Violation> check_errors(const History& history) {
   for (size_t index = 0; index < history.connections.size(); ++index) {
     const ConnectionRecord& connection = history.connections[index];
     if (!is_outcome_justified(history, connection.outcome, history.clients[connection.client],
-                              {connection.connect_time, connection.answer_time})) {
+                              connection.answer_time)) {
       return Violation{"error",
                        "an open failed without cause: " + history.describe_connection(index),
                        describe_client(history, connection.client)};
@@ -193,7 +191,7 @@ std::optional<Violation> check_errors(const History& history) {
         operation.kind == OperationKind::read || operation.kind == OperationKind::flush;
     if ((operation.outcome == Outcome::no_space && needs_no_space) ||
         !is_outcome_justified(history, operation.outcome, history.get_client(operation),
-                              {operation.start_time, operation.end_time})) {
+                              operation.end_time)) {
       return report_operation(history, "error", "a request failed without cause", index);
     }
   }

@@ -109,8 +109,6 @@ struct History {
   std::vector<Operation> operations;          // Ordered by start_time.
   // The store or the volume is smaller than what the workload can write.
   bool is_space_limited = false;
-  // While both replicas of a block can be unreadable.
-  std::vector<Interval> media_failures;
 };
 
 const char* get_outcome_name(Outcome outcome);

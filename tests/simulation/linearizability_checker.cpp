@@ -227,15 +227,15 @@ class CellChecker {
 
   // Names the promise that fits best; the same history can break several.
   std::string classify_conflict(const Group& older, const Group& newer) const {
-    if (older.write != no_index) {
-      const Operation& write = history_.operations[older.write];
-      if (write.outcome != Outcome::success) {
-        return history_.get_epoch(write).is_fenced ? "P3" : "I7";
+    for (const size_t write : {older.write, newer.write}) {
+      if (write != no_index && history_.operations[write].outcome != Outcome::success) {
+        return history_.get_epoch(history_.operations[write]).is_fenced ? "P3" : "I7";
       }
-      if (facts_[older.write].may_be_lost && newer.write != no_index &&
-          history_.operations[newer.write].start_time > history_.get_epoch(write).end_time) {
-        return "P5";
-      }
+    }
+    if (older.write != no_index && newer.write != no_index && facts_[older.write].may_be_lost &&
+        history_.operations[newer.write].start_time >
+            history_.get_epoch(history_.operations[older.write]).end_time) {
+      return "P5";
     }
     const bool is_any_fenced = std::ranges::any_of(history_.epochs, [&](const EpochRecord& epoch) {
       return epoch.fencing_time < older.latest_start;

@@ -13,10 +13,11 @@ namespace {
 
 class SimulatorSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
-  const Simulator* simulator = nullptr;
+  std::vector<const Simulator*> simulators;
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
+    const Simulator* simulator = simulators.empty() ? nullptr : simulators.back();
     const Duration time = simulator != nullptr ? simulator->get_time() : 0ns;
     const SimulatedLoop* loop = simulator != nullptr ? simulator->get_running_loop() : nullptr;
     fmt::print(stderr, "{:10.6f} {:<20} {} {}\n", time / 1.0s,
@@ -45,8 +46,12 @@ void set_simulator_log_level(const std::string& level) {
   spdlog::set_level(spdlog::level::from_str(level));
 }
 
-void attach_log_sink(const Simulator* simulator) {
-  get_sink().simulator = simulator;
+void attach_log_sink(const Simulator& simulator) {
+  get_sink().simulators.push_back(&simulator);
+}
+
+void detach_log_sink(const Simulator& simulator) {
+  std::erase(get_sink().simulators, &simulator);
 }
 
 }  // namespace fencevol

@@ -10,7 +10,8 @@ class Simulator;
 // `level` is debug, info, warning, error or off. It overrides FENCEVOL_SIMULATOR_LOG.
 void set_simulator_log_level(const std::string& level);
 
-// Sets the simulator whose time the lines show; null when it is destroyed.
-void attach_log_sink(const Simulator* simulator);
+// The lines show the time of the newest simulator that is attached.
+void attach_log_sink(const Simulator& simulator);
+void detach_log_sink(const Simulator& simulator);
 
 }  // namespace fencevol

@@ -30,14 +30,14 @@ ClusterConfig make_cluster_config(size_t monitor_count, size_t target_count, siz
 
 Simulator::Simulator(uint64_t seed)
     : scheduler_(seed), cluster_config_(make_cluster_config(0, 0, 0)), network_(scheduler_) {
-  attach_log_sink(this);
+  attach_log_sink(*this);
 }
 
 Simulator::~Simulator() {
   for (const auto& machine : machines_) {
     machine->destroy_process_objects();
   }
-  attach_log_sink(nullptr);
+  detach_log_sink(*this);
 }
 
 SimulatedMachine& Simulator::get_machine(const std::string& name) {

@@ -1,0 +1,192 @@
+#!/usr/bin/env python3
+"""Removes one invariant at a time from a copy of the sources, and requires that the simulator's
+checkers notice. Crashes, failed assertions and stalls do not count."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+COPIED_PATHS = ("CMakeLists.txt", "cmake", "src", "bench", "tests")
+WRONG_DATA = ("P1/P2", "P2/P6", "P3", "P5", "P6", "P8", "I7")
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    path: str
+    original: str  # Occurs exactly once in the file.
+    replacement: str
+    expected_violations: tuple[str, ...]  # Values of Violation::promise.
+
+
+MUTATIONS = (
+    Mutation(
+        "I1-no-lease-check",
+        "src/volume/volume.cpp",
+        "!is_closed_ && lease_->is_held(context_.loop.get_time())",
+        "!is_closed_",
+        ("P3", "P4"),
+    ),
+    Mutation(
+        "I4-no-epoch-check",
+        "src/shard/shard_server.cpp",
+        "Status check_epochs(HostIdentity host, ShardEpoch shard_epoch) const override {",
+        "Status check_epochs(HostIdentity host, ShardEpoch shard_epoch) const override {"
+        "if (view_->find_host(host.host) != nullptr) { return {}; }",
+        WRONG_DATA,
+    ),
+    Mutation(
+        "I5-locks-dropped-before-fenced",
+        "src/shard/shard_server.cpp",
+        "view_->find_host(host)->epoch > epoch",
+        "view_->find_host(host)->epoch > epoch ||"
+        "view_->find_host(host)->state == HostState::fencing",
+        WRONG_DATA,
+    ),
+    Mutation(
+        "I9-release-before-commit",
+        "src/lock/lock_client.cpp",
+        "blocks -= writeback.uncommitted;",
+        "blocks -= writeback.uncommitted - still_readable;",
+        WRONG_DATA,
+    ),
+    Mutation(
+        "I12-commit-without-backup",
+        "src/replication/primary.cpp",
+        "lsn = std::min(lsn, link->get_commit_limit());",
+        "static_cast<void>(link);",
+        WRONG_DATA,
+    ),
+    Mutation(
+        "I13-no-duplicate-check",
+        "src/shard/direct_executor.cpp",
+        "log_.get_state().find_duplicate(id)",
+        "nullptr",
+        WRONG_DATA,
+    ),
+    Mutation(
+        "I16-target-trusts-its-disk",
+        "src/replication/recovery_decision.cpp",
+        "return is_proven ? decide_with_proof",
+        "return is_proven || input.disk != DiskState::absent ? decide_with_proof",
+        WRONG_DATA,
+    ),
+    Mutation(
+        "I16-monitor-trusts-its-disk",
+        "src/membership/consensus.cpp",
+        "(report_count == peers_.size() && intact_disk_count >= majority)",
+        "(report_count >= majority && intact_disk_count > 0)",
+        ("I16",),
+    ),
+    Mutation(
+        "I19-replay-ignores-versions",
+        "src/transaction/replay.cpp",
+        "const uint64_t version = get_block_version(block);",
+        "const uint64_t version = delta.predecessor_version;",
+        WRONG_DATA + ("consistency",),
+    ),
+)
+
+
+def apply_mutation(mutation: Mutation) -> str:
+    """Returns the mutated text of the repository's file."""
+    text = (REPOSITORY / mutation.path).read_text()
+    match_count = text.count(mutation.original)
+    if match_count != 1:
+        sys.exit(
+            f"{mutation.name}: {mutation.path} has {match_count} occurrences of "
+            f"{mutation.original!r}; expected 1"
+        )
+    return text.replace(mutation.original, mutation.replacement)
+
+
+def copy_sources(work_directory: Path) -> None:
+    """Rewrites only the files that differ, so that an earlier build's objects stay valid."""
+    for name in COPIED_PATHS:
+        root = REPOSITORY / name
+        for source in [root, *root.rglob("*")]:
+            copy = work_directory / source.relative_to(REPOSITORY)
+            if source.is_file() and not (copy.exists() and copy.read_bytes() == source.read_bytes()):
+                copy.parent.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(source, copy)
+        for copy in (work_directory / name).rglob("*.cpp"):
+            if not (REPOSITORY / copy.relative_to(work_directory)).exists():
+                copy.unlink()
+
+
+def run_build_step(command: list[str], work_directory: Path) -> None:
+    result = subprocess.run(command, cwd=work_directory, capture_output=True, text=True)
+    if result.returncode != 0:
+        sys.exit(f"{' '.join(command)} failed:\n{result.stdout}{result.stderr}")
+
+
+def find_violation(
+    work_directory: Path, expected_violations: tuple[str, ...], seed_count: int, job_count: int
+) -> str | None:
+    """Builds the copy, and returns the first line that reports one of `expected_violations`."""
+    run_build_step(["ninja", "-C", "build", f"-j{job_count}", "simulate"], work_directory)
+    command = [
+        str(work_directory / "build/tests/simulate"),
+        f"--count={seed_count}",
+        f"--max-failures={seed_count}",
+        f"--jobs={job_count}",
+        "--seed-timeout=30",
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        for line in process.stdout:
+            match = re.match(r"seed \d+ FAILED ([^:]+):", line)
+            if match and match[1] in expected_violations:
+                process.kill()
+                return line.strip()
+    return None
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="mutations to run; default: all")
+    parser.add_argument("--seed-count", type=int, default=3000, help="seeds for each mutation")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--work-directory", type=Path, default=REPOSITORY / "build/mutations")
+    parser.add_argument(
+        "--check-snippets", action="store_true", help="only check that every mutation applies"
+    )
+    arguments = parser.parse_args()
+    unknown_names = set(arguments.names) - {mutation.name for mutation in MUTATIONS}
+    if unknown_names:
+        parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    mutated_texts = {
+        mutation: apply_mutation(mutation)
+        for mutation in MUTATIONS
+        if not arguments.names or mutation.name in arguments.names
+    }
+    if arguments.check_snippets:
+        return 0
+    work_directory = arguments.work_directory.resolve()
+    copy_sources(work_directory)
+    run_build_step(["cmake", "-B", "build", "-G", "Ninja"], work_directory)
+    missed_count = 0
+    for mutation, text in mutated_texts.items():
+        (work_directory / mutation.path).write_text(text)
+        line = find_violation(
+            work_directory, mutation.expected_violations, arguments.seed_count, arguments.jobs
+        )
+        copy_sources(work_directory)
+        missed_count += line is None
+        print(f"{mutation.name}: {line or f'NOT CAUGHT in {arguments.seed_count} seeds'}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

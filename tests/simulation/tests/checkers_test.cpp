@@ -1,0 +1,231 @@
+// The checkers must accept each legal history here and reject its illegal twin.
+#include "simulation/checkers.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace fencevol {
+namespace {
+
+// Hosts 0 and 1 each have one client, whose connection has the same index. Times are in seconds.
+class Checkers : public testing::Test {
+ protected:
+  Checkers() {
+    history.disks.push_back({"disk"});
+    for (size_t host = 0; host < 2; ++host) {
+      history.hosts.push_back({"host", {Interval{}}, {Interval{}}});
+      history.epochs.push_back({.host = host, .epoch = HostEpoch{1}});
+      history.clients.push_back({.host = host});
+      connect_client(host, host, 0);
+    }
+  }
+
+  size_t connect_client(size_t client, size_t epoch, int time) {
+    history.connections.push_back({client, time * 1s, time * 1s, never, Outcome::success, epoch});
+    return history.connections.size() - 1;
+  }
+
+  // Returns the index of the epoch under which host 0 rejoins.
+  size_t fence_first_host(int time) {
+    history.epochs[0].fencing_time = history.epochs[0].end_time = time * 1s;
+    history.epochs[0].is_fenced = true;
+    history.epochs.push_back({.host = 0, .epoch = HostEpoch{2}, .start_time = time * 1s + 1ms});
+    return history.epochs.size() - 1;
+  }
+
+  CellValue add_request(OperationKind kind, size_t connection, int start, int end,
+                        Outcome outcome = Outcome::success) {
+    history.operations.push_back(
+        {kind, connection, kind == OperationKind::flush ? CellRange{} : CellRange{0, 2}, false,
+         start * 1s, outcome == Outcome::unanswered ? never : end * 1s, outcome});
+    return history.operations.size() - 1;
+  }
+
+  void add_read(size_t connection, int start, int end, CellValue value) {
+    history.operations[add_request(OperationKind::read, connection, start, end)].values = {value,
+                                                                                           value};
+  }
+
+  std::string find_broken_promise() const {
+    return check_history(history).value_or(Violation{"none"}).promise;
+  }
+
+  History history;
+};
+
+TEST_F(Checkers, ConcurrentReadMayReturnEitherValueButALaterOneMayNot) {
+  const CellValue first = add_request(OperationKind::write, 0, 1, 2);
+  const CellValue second = add_request(OperationKind::write, 0, 3, 10);
+  add_read(1, 4, 5, first);
+  add_read(1, 6, 7, second);
+  EXPECT_EQ(find_broken_promise(), "none");
+  add_read(1, 8, 9, first);
+  EXPECT_EQ(find_broken_promise(), "P2/P6");
+}
+
+TEST_F(Checkers, UnflushedWriteMustBeVisibleOnOtherHosts) {
+  add_read(1, 1, 2, zero_value);
+  add_request(OperationKind::write, 0, 3, 4);
+  EXPECT_EQ(find_broken_promise(), "none");
+  add_read(1, 5, 6, zero_value);
+  EXPECT_EQ(find_broken_promise(), "P2/P6");
+}
+
+TEST_F(Checkers, TrimReplacesData) {
+  const CellValue value = add_request(OperationKind::write, 0, 1, 2);
+  add_request(OperationKind::trim, 0, 3, 4);
+  add_read(1, 5, 6, zero_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations.back().values = {value, value};
+  EXPECT_EQ(find_broken_promise(), "P2/P6");
+}
+
+TEST_F(Checkers, FenceMayLoseAWriteUnlessItWasFlushed) {
+  add_request(OperationKind::write, 0, 1, 2);
+  const CellValue flush_index = add_request(OperationKind::flush, 0, 3, 4, Outcome::unanswered);
+  fence_first_host(5);
+  add_read(1, 6, 7, zero_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations[flush_index].outcome = Outcome::success;
+  EXPECT_EQ(find_broken_promise(), "P1/P2");
+}
+
+TEST_F(Checkers, FenceMayNotLoseAWriteWithFua) {
+  history.operations[add_request(OperationKind::write, 0, 1, 2)].is_fua = true;
+  fence_first_host(5);
+  add_read(1, 6, 7, zero_value);
+  EXPECT_EQ(find_broken_promise(), "P1/P2");
+}
+
+TEST_F(Checkers, FenceMayNotLoseAWriteThatAnotherHostHasRead) {
+  const CellValue value = add_request(OperationKind::write, 0, 1, 2);
+  add_read(0, 3, 4, value);
+  fence_first_host(5);
+  add_read(1, 6, 7, zero_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations[1].connection = 1;
+  EXPECT_EQ(find_broken_promise(), "P1/P2");
+}
+
+TEST_F(Checkers, LossMayNotShowBeforeTheEpochBump) {
+  add_request(OperationKind::write, 0, 1, 2);
+  add_read(1, 3, 6, zero_value);
+  fence_first_host(5);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations.back().end_time = 4s;
+  EXPECT_EQ(find_broken_promise(), "P2/P6");
+}
+
+TEST_F(Checkers, LostWriteMayNotOverwriteNewerData) {
+  const CellValue lost = add_request(OperationKind::write, 0, 1, 2);
+  fence_first_host(3);
+  add_request(OperationKind::write, 1, 4, 5);
+  add_read(1, 6, 7, lost);
+  EXPECT_EQ(find_broken_promise(), "P5");
+}
+
+TEST_F(Checkers, UnansweredWriteMayLandOnlyBeforeTheEpochBump) {
+  const CellValue late = add_request(OperationKind::write, 0, 1, 0, Outcome::unanswered);
+  add_read(1, 4, 5, zero_value);
+  add_read(1, 6, 7, late);
+  EXPECT_EQ(find_broken_promise(), "none");
+  fence_first_host(3);
+  EXPECT_EQ(find_broken_promise(), "P3");
+}
+
+TEST_F(Checkers, WriteOfAClosedConnectionMayLandOnlyBeforeTheNextOpen) {
+  const CellValue late = add_request(OperationKind::write, 0, 1, 0, Outcome::unanswered);
+  history.connections[0].close_time = 2s;
+  add_request(OperationKind::write, 1, 4, 5);
+  add_read(1, 6, 7, late);
+  EXPECT_EQ(find_broken_promise(), "none");
+  connect_client(1, 1, 3);
+  EXPECT_EQ(find_broken_promise(), "I7");
+}
+
+TEST_F(Checkers, RequestAfterTheEpochBumpMayNotSucceed) {
+  fence_first_host(3);
+  add_request(OperationKind::flush, 0, 2, 4);
+  EXPECT_EQ(find_broken_promise(), "none");
+  add_request(OperationKind::flush, 0, 5, 6);
+  EXPECT_EQ(find_broken_promise(), "P3");
+}
+
+TEST_F(Checkers, RequestNeedsALease) {
+  history.hosts[0].possible_leases = {{0s, 2s}, {6s, 9s}};
+  add_request(OperationKind::flush, 0, 3, 7);
+  EXPECT_EQ(find_broken_promise(), "none");
+  add_request(OperationKind::flush, 0, 4, 5);
+  EXPECT_EQ(find_broken_promise(), "P4");
+}
+
+TEST_F(Checkers, StaleClientMayNotSucceedAfterReconnecting) {
+  const size_t connection = connect_client(0, fence_first_host(3), 4);
+  add_request(OperationKind::flush, connection, 5, 6, Outcome::failure);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations.back().outcome = Outcome::success;
+  EXPECT_EQ(find_broken_promise(), "P7");
+}
+
+TEST_F(Checkers, ClientThatSucceedsLaterMayNotHaveLostAWrite) {
+  add_request(OperationKind::write, 0, 1, 2);
+  history.connections[0].is_closed_by_client = true;
+  const size_t connection = connect_client(0, fence_first_host(3), 4);
+  add_read(1, 5, 6, zero_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  add_request(OperationKind::flush, connection, 7, 8);
+  EXPECT_EQ(find_broken_promise(), "P1/P2");
+}
+
+TEST_F(Checkers, ReadMayNotReturnDataThatNobodyWroteThere) {
+  add_read(0, 1, 2, zero_value);
+  const CellValue future_value = add_request(OperationKind::write, 0, 3, 4);
+  for (const CellValue value : {corrupt_value, foreign_value, future_value}) {
+    history.operations[0].values = {value, value};
+    EXPECT_EQ(find_broken_promise(), "P8");
+  }
+}
+
+TEST_F(Checkers, ConcurrentWritesMayNotMixInOneBlock) {
+  const CellValue first = add_request(OperationKind::write, 0, 1, 3);
+  const CellValue second = add_request(OperationKind::write, 1, 2, 4);
+  add_read(0, 5, 6, first);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations.back().values = {first, second};
+  EXPECT_EQ(find_broken_promise(), "P6");
+}
+
+TEST_F(Checkers, ErrorNeedsACause) {
+  add_request(OperationKind::write, 0, 1, 2, Outcome::no_space);
+  EXPECT_EQ(find_broken_promise(), "error");
+  history.is_space_limited = true;
+  EXPECT_EQ(find_broken_promise(), "none");
+  add_request(OperationKind::write, 0, 4, 5, Outcome::failure);
+  EXPECT_EQ(find_broken_promise(), "error");
+  fence_first_host(3);
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+TEST_F(Checkers, FenceNeedsAFaultOfThatHost) {
+  fence_first_host(3);
+  history.hosts[0].disruptions = {{4s, 5s}};
+  EXPECT_EQ(find_broken_promise(), "fencing");
+}
+
+TEST(Cells, DecodingDetectsForeignAndCorruptBytes) {
+  const CellRange range{7, 9};
+  Bytes data = encode_cells(1, range, 42);
+  EXPECT_EQ(decode_cells(1, range, data), (std::vector<CellValue>{42, 42}));
+  EXPECT_EQ(decode_cells(2, range, data).front(), foreign_value);
+  EXPECT_EQ(decode_cells(1, {15, 17}, data).front(), foreign_value);
+  EXPECT_EQ(decode_cells(1, range, Bytes(data.size())).front(), zero_value);
+  for (uint8_t& byte : data) {
+    byte ^= 2;
+    EXPECT_EQ(std::ranges::count(decode_cells(1, range, data), corrupt_value), 1);
+    byte ^= 2;
+  }
+}
+
+}  // namespace
+}  // namespace fencevol

@@ -1,0 +1,101 @@
+// I16: each role with storage returns with an empty disk, an old copy, or another cluster's disk.
+#include "simulation/tests/scenario.h"
+
+namespace fencevol {
+namespace {
+
+enum class DiskKind : uint8_t { empty, old_copy, foreign };
+
+class StaleDisk : public Scenario, public testing::WithParamInterface<DiskKind> {
+ protected:
+  // Returns what the node's disk will be replaced with.
+  DiskSnapshot make_replacement(const ClusterNode& node) {
+    if (GetParam() != DiskKind::foreign) {
+      return GetParam() == DiskKind::empty ? DiskSnapshot{}
+                                           : node.machine.get_disk().take_snapshot();
+    }
+    ClusterConfig config = cluster.get_config();
+    config.cluster_id = get_next(config.cluster_id);
+    return SimulatedCluster(2, config)
+        .get_node(node.role, node.index)
+        .machine.get_disk()
+        .take_snapshot();
+  }
+
+  void restart_with_disk(ClusterNode& node, const DiskSnapshot& replacement) {
+    node.machine.cut_power();
+    node.machine.get_disk().restore_snapshot(replacement);
+    cluster.start_node(node);
+    node.may_exit = GetParam() == DiskKind::foreign;
+  }
+
+  // Another cluster's data is never overwritten, so the operator has to erase it.
+  void erase_foreign_disk(ClusterNode& node) {
+    if (GetParam() == DiskKind::foreign) {
+      restart_with_disk(node, {});
+    }
+  }
+};
+
+TEST_P(StaleDisk, TargetWaitsForItsPeerAndThenCatchesUp) {
+  Client& writer = open_client(0);
+  Client& reader = open_client(1);
+  const DiskSnapshot replacement = make_replacement(get_target(0));
+  const CellValue value = save_blocks(writer, 0, 16);
+  get_target(1).machine.cut_power();
+  restart_with_disk(get_target(0), replacement);
+
+  const PendingRequest pending_read =
+      send_request(reader, OperationKind::read, CellRange::make_blocks(0));
+  simulator.run_for(20s);
+  EXPECT_FALSE(*pending_read);
+  for (const ShardStatus& shard : fetch_status().shards) {
+    EXPECT_FALSE(shard.is_serving);
+    EXPECT_NE(shard.waiting_reason, "");
+  }
+
+  erase_foreign_disk(get_target(0));
+  cluster.start_node(get_target(1));
+  EXPECT_EQ(wait_for_answer(pending_read), Outcome::success);
+  wait_until_healthy();
+  get_target(1).machine.cut_power();
+  EXPECT_EQ(read_block(open_client(2), 15), value);
+  cluster.start_node(get_target(1));
+}
+
+TEST_P(StaleDisk, MonitorDoesNotVoteUntilItHasCaughtUp) {
+  const DiskSnapshot replacement = make_replacement(get_monitor(0));
+  // Only monitors 0 and 1 learn of the fence, and then monitor 0 forgets it.
+  get_monitor(2).process->kill_process();
+  allow_fence(0);
+  const HostEpoch epoch =
+      simulator.run_task(fence_host(cluster.get_controller_loop(), cluster.get_config(), "host-0"))
+          .value();
+  get_monitor(1).process->kill_process();
+  restart_with_disk(get_monitor(0), replacement);
+  cluster.start_node(get_monitor(2));
+
+  simulator.run_for(20s);
+  const ClusterStatus status = fetch_status();
+  EXPECT_FALSE(status.has_quorum);
+  if (GetParam() != DiskKind::foreign) {
+    EXPECT_EQ(status.monitors[0].state, MonitorState::waiting);
+    EXPECT_NE(status.monitors[0].waiting_reason, "");
+  }
+
+  erase_foreign_disk(get_monitor(0));
+  cluster.start_node(get_monitor(1));
+  wait_until_healthy();
+  EXPECT_EQ(fetch_status().hosts.at(get_host_id(0)).epoch, epoch);
+}
+
+std::string get_disk_kind_name(const testing::TestParamInfo<DiskKind>& parameter) {
+  return std::array{"Empty", "OldCopy", "Foreign"}.at(static_cast<size_t>(parameter.param));
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, StaleDisk,
+                         testing::Values(DiskKind::empty, DiskKind::old_copy, DiskKind::foreign),
+                         get_disk_kind_name);
+
+}  // namespace
+}  // namespace fencevol
