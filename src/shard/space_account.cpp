@@ -106,6 +106,7 @@ void SpaceAccount::rebalance() {
     }
   }
   is_quota_refused_ = false;
+  has_served_waiter_ = false;
   serve_waiters();
 }
 
@@ -137,7 +138,7 @@ void SpaceAccount::update_quota() {
       is_scarce() ? 0 : std::min(log_.get_unassigned_block_count() / 16, max_headroom_blocks);
   const uint64_t quota = log_.get_quota();
   const bool is_low = quota < needed + headroom / 2 && !is_quota_refused_;
-  const bool is_high = quota > needed + 2 * headroom && !is_recovering_;
+  const bool is_high = quota > needed + 2 * headroom && !is_recovering_ && !has_served_waiter_;
   if (is_low || is_high) {
     is_quota_requested_ = true;
     requested_quota_ = needed + headroom;
@@ -153,6 +154,7 @@ void SpaceAccount::serve_waiters() {
     }
     Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
+    has_served_waiter_ = true;
     waiter.done();
     awaited_blocks_ -= waiter.block_count;
   }

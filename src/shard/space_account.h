@@ -65,6 +65,8 @@ class SpaceAccount {
   uint64_t uncommitted_blocks_ = 0;
   std::deque<Waiter> waiters_;
   uint64_t awaited_blocks_ = 0;
+  // A served waiter allocates later, so the quota is not lowered before the next rebalance().
+  bool has_served_waiter_ = false;
   bool is_quota_requested_ = false;
   uint64_t requested_quota_ = 0;
   bool is_quota_refused_ = false;           // The last request for more was not granted in full.

@@ -18,7 +18,7 @@ class Scenario : public testing::Test {
   // A request that was sent and may not have been answered yet.
   using PendingRequest = std::shared_ptr<std::optional<Outcome>>;
 
-  explicit Scenario(uint64_t store_size = 32 * mebibyte);
+  explicit Scenario(uint64_t store_size = 1 * gibibyte);
   void SetUp() override;
   void TearDown() override;
 

@@ -158,7 +158,7 @@ TEST_F(TargetFailure, CorruptBlocksAreRepairedFromThePeer) {
 
 class FullStore : public Scenario {
  protected:
-  FullStore() : Scenario(8 * mebibyte) {}
+  FullStore() : Scenario(8 * mebibyte) { history.is_space_limited = true; }
 };
 
 TEST_F(FullStore, WriterGetsNoSpaceAndDeletionRecovers) {
