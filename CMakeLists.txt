@@ -48,4 +48,5 @@ add_module(node fencevol_nbd fencevol_shard)
 
 add_subdirectory(src/cli)
 add_subdirectory(bench)
+enable_testing()
 add_subdirectory(tests)

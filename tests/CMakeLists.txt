@@ -18,3 +18,11 @@ target_link_libraries(disk_test fencevol_shard)
 
 add_subdirectory(simulation)
 add_subdirectory(store_benchmark)
+
+target_compile_definitions(base_test PRIVATE FENCEVOL_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+
+include(GoogleTest)
+foreach(name ${modules} simulator simulation)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES)
+endforeach()

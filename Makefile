@@ -1,0 +1,20 @@
+# Each target first installs the Debian packages that it needs and that are missing.
+.PHONY: build test demo lint clean
+
+build:
+	@scripts/install-packages build
+	@scripts/build release fencevol fencevol-bench
+
+# STAGES selects some of the stages of scripts/run-tests, as in `make test STAGES="unit cluster"`.
+test:
+	@scripts/install-packages build test
+	@scripts/run-tests $(STAGES)
+
+demo: build
+	@scripts/demo
+
+lint:
+	@$(MAKE) --no-print-directory test STAGES=lint
+
+clean:
+	rm -rf build

@@ -1,0 +1,141 @@
+#include <absl/strings/str_replace.h>
+#include <gtest/gtest.h>
+
+#include "base/config_loader.h"
+#include "base/posix.h"
+#include "base/units.h"
+
+namespace fencevol {
+namespace {
+
+constexpr const char* example = R"(cluster_id = "00000000000000ab"
+lease_timeout = "2s"
+[host]
+cache_size = "1G"
+[[hosts]]
+name = "hv1.rack"
+address = "hv1:7400"
+host.cache_size = 67108864
+peer_address.t0 = "[::1]:7401"
+[[monitors]]
+name = "m0"
+address = "10.0.0.1:7400"
+data_directory = "../monitor/"
+[[targets]]
+name = "t0"
+address = "10.0.0.2:7400"
+store_path = "/dev/vdb"
+[[targets]]
+name = "t1"
+address = "10.0.0.3:7400"
+)";
+
+Result<ClusterConfig> resolve_example(const std::vector<std::string>& assignments = {}) {
+  ConfigDocument document = parse_config_document(example).value();
+  for (const std::string& assignment : assignments) {
+    if (const Status status = apply_config_assignment(document, assignment); !status) {
+      return forward_error(status);
+    }
+  }
+  return resolve_config(document, "/etc/fencevol");
+}
+
+TEST(UnitsTest, SizesAreBinaryAndExact) {
+  for (const char* text :
+       {"1536M", "1536m", "1.5G", "1.5 GiB", "1.5gb", "1610612736", "1572864Ki"}) {
+    EXPECT_EQ(parse_size(text).value_or(0), 1536 * mebibyte) << text;
+  }
+  for (const char* text : {"", "G", "-1", "1.1K", "1,5G", "1X", "1e3", "8192P", "1G1",
+                           "9999999999999999999T", "99999999999999999999"}) {
+    EXPECT_FALSE(parse_size(text)) << text;
+  }
+  EXPECT_EQ(format_size(1536 * mebibyte), "1536M");
+  EXPECT_EQ(format_size(0), "0");
+}
+
+TEST(UnitsTest, DurationsNeedAUnit) {
+  for (const char* text : {"90s", "90 S", "1.5min", "90000MS"}) {
+    EXPECT_EQ(parse_duration(text).value_or(0s), 90s) << text;
+  }
+  for (const char* text : {"", "5", "5m", "-1s", "0.5ns", "999999d"}) {
+    EXPECT_FALSE(parse_duration(text)) << text;
+  }
+  EXPECT_EQ(format_duration(1500ms), "1500ms");
+}
+
+TEST(ConfigTest, AppliesDefaultsOverridesAndRelativePaths) {
+  const ClusterConfig cluster = resolve_example({"t1:TARGET.Direct_Mode=False"}).value();
+  const NodeConfig& host = cluster.hosts.at(0);
+  EXPECT_EQ(cluster.key_file, "/etc/fencevol/cluster.key");
+  EXPECT_EQ(cluster.monitors.at(0).data_directory, "/etc/monitor");
+  EXPECT_EQ(cluster.monitors.at(0).settings.fence_timeout, 3s);
+  EXPECT_EQ(cluster.targets.at(0).store_path, "/dev/vdb");
+  EXPECT_EQ(cluster.targets.at(1).store_path, "/etc/fencevol/t1/data/store");
+  EXPECT_TRUE(cluster.targets.at(0).settings.target.direct_mode);
+  EXPECT_FALSE(cluster.targets.at(1).settings.target.direct_mode);
+  EXPECT_EQ(host.settings.host.cache_size, 64 * mebibyte);
+  EXPECT_EQ(host.settings.host.dirty_limit, 32 * mebibyte);
+  EXPECT_EQ(host.peer_addresses.at("t0"), "[::1]:7401");
+  EXPECT_EQ(host.runtime_directory, "/dev/shm/fencevol-00000000000000ab/hv1.rack");
+  EXPECT_EQ(resolve_example({"hv1.rack:host.cache_size="})->hosts[0].settings.host.cache_size,
+            gibibyte);
+}
+
+TEST(ConfigTest, ErrorNamesTheKey) {
+  for (const auto& [assignment, expected] : std::map<std::string, std::string>{
+           {"host.cache=1G", "host.cache: unknown key"},
+           {"host.cache_size=big", "host.cache_size: \"big\" is not a size"},
+           {"host.cache_size=1K", "host.cache_size: 1K is not between"},
+           {"host.dirty_limit=128M", "hv1.rack: host.dirty_limit: 128M exceeds"},
+           {"fence_timeout=1s", "fence_timeout: 1s is less than lease_timeout"},
+           {"idle_fence_timeout=2s", "idle_fence_timeout: 2s is less than fence_timeout"},
+           {"heartbeat_interval=1s", "lease_timeout: 2s is less than 3 * heartbeat_interval"},
+           {"t0:lease_timeout=5s", "t0: lease_timeout: this key can be set only for the whole"},
+           {"address=a:1", "address: this key can be set only for one node"},
+           {"cluster_id=", "cluster_id: this key is required"},
+           {"t0:address=10.0.0.3:7400", "t0 and t1 both have"},
+           {"t0:address=10.0.0.3:65536", "t0: address: "},
+           {"t0:name=m0", "two nodes are called m0"},
+           {"t1:name=../x", "name: \"../x\" is not a name"},
+           {"t0:peer_address.x=a:1", "t0: peer_address.x: "},
+           {"t0:runtime_directory=t0/data/run", "is inside data_directory"},
+           {"m0:store_path=/x", "only a target has a store"},
+           {"t9:target_timeout=1s", "no node named \"t9\""},
+           {"lease_timeout", "expected [NODE:]KEY=VALUE"}}) {
+    const Result<ClusterConfig> cluster = resolve_example({assignment});
+    ASSERT_FALSE(cluster) << assignment;
+    EXPECT_NE(cluster.error().message.find(expected), std::string::npos) << cluster.error().message;
+  }
+}
+
+TEST(ConfigTest, MalformedFileIsRejectedWithItsLine) {
+  for (const char* text :
+       {"\nvolume_size = 8T", "a = 1\nhosts = [1]", "A = 1\na = 2", "\nb = [1]"}) {
+    EXPECT_TRUE(parse_config_document(text).error().message.starts_with("line 2")) << text;
+  }
+}
+
+TEST(ConfigTest, ByteOrderMarkLineEndingsAndKeyCaseDoNotMatter) {
+  const std::string variant = absl::StrReplaceAll(
+      example,
+      {{"\n", "\r\n"}, {"[host]", "[HOST]"}, {"[[targets]]", "[[Targets]]"}, {"name", "Name"}});
+  EXPECT_TRUE(parse_config_document("\xEF\xBB\xBF" + variant).value() ==
+              parse_config_document(example).value());
+}
+
+TEST(ConfigTest, FormattedDocumentParsesToTheSameValues) {
+  ConfigDocument document = parse_config_document(example).value();
+  ASSERT_TRUE(apply_config_assignment(document, "key_file=a \"b\" \\ ü\n'c'"));
+  EXPECT_TRUE(parse_config_document(format_config_document(document)).value() == document);
+}
+
+TEST(ConfigTest, EveryKeyIsDocumented) {
+  const std::string page =
+      read_text_file(FENCEVOL_SOURCE_DIRECTORY "/docs/configuration.md").value();
+  for (const std::string& key : list_config_keys()) {
+    EXPECT_NE(page.find("| `" + key + "` |"), std::string::npos) << key;
+  }
+}
+
+}  // namespace
+}  // namespace fencevol

@@ -1,0 +1,96 @@
+#include "unit/runtime/system_fixture.h"
+
+namespace fencevol {
+namespace {
+
+class FileTest : public SystemTest {
+ public:
+  static constexpr size_t file_size = 4 * mebibyte;
+
+  void SetUp() override {
+    ASSERT_TRUE(runtime->create_file(path, file_size));
+    file = std::move(loop->open_file(path).value());
+  }
+
+  Status read_file(uint64_t offset) {
+    std::optional<Status> result;
+    file->read(offset, buffer.get_bytes(), [&](Status status) { result = std::move(status); });
+    wait_until([&] { return result.has_value(); });
+    return *result;
+  }
+
+  const std::string path = get_path("new/directory/file");
+  const AlignedBuffer buffer{file_size};
+  std::unique_ptr<File> file;
+};
+
+TEST_F(FileTest, NewFileIsZeroAndIsNotReplaced) {
+  EXPECT_EQ(file->get_size(), file_size);
+  ASSERT_TRUE(read_file(0));
+  EXPECT_EQ(std::ranges::count(buffer.get_bytes(), 0), file_size);
+  EXPECT_EQ(runtime->create_file(path, file_size).error().code, ErrorCode::already_exists);
+  EXPECT_EQ(loop->open_file(get_path("missing")).error().code, ErrorCode::not_found);
+}
+
+TEST_F(FileTest, MoreRequestsThanTheQueuesHoldComplete) {
+  const Bytes data = make_random_bytes(file_size);
+  std::ranges::copy(data, buffer.get_bytes().data());
+  size_t pending_count = 0;
+  const auto count_completion = [&](const Status& status) {
+    EXPECT_TRUE(status);
+    --pending_count;
+  };
+  for (size_t offset = 0; offset < file_size; offset += file_alignment, ++pending_count) {
+    file->write(offset, buffer.get_bytes().subspan(offset, file_alignment),
+                pending_count % 16 == 0 ? WriteMode::durable : WriteMode::unsynced,
+                count_completion);
+  }
+  ++pending_count;
+  file->sync(count_completion);
+  wait_until([&] { return pending_count == 0; });
+
+  std::ranges::fill(buffer.get_bytes(), 0);
+  ASSERT_TRUE(read_file(0));
+  EXPECT_TRUE(std::ranges::equal(buffer.get_bytes(), data));
+}
+
+TEST_F(FileTest, ReadThatCrossesTheEndFails) {
+  EXPECT_EQ(read_file(file_alignment).error().code, ErrorCode::io_error);
+}
+
+TEST_F(FileTest, DestructionInACallbackDropsTheOtherCallbacks) {
+  int callback_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    AlignedBuffer owned(64 * kibibyte);
+    const MutableByteView bytes = owned.get_bytes();
+    file->read(0, bytes, [&, owned = std::move(owned)](Status) {
+      file.reset();
+      ++callback_count;
+    });
+  }
+  wait_until([&] { return callback_count != 0; });
+  run_for(20ms);
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST_F(FileTest, FileIsSharedWithinARuntimeAndExclusiveBetweenRuntimes) {
+  EXPECT_TRUE(loop->open_file(path));
+  const auto other = std::move(create_system_runtime().value());
+  EXPECT_EQ(other->get_main_loop().open_file(path).error().code, ErrorCode::busy);
+  file.reset();
+  EXPECT_TRUE(other->get_main_loop().open_file(path));
+}
+
+TEST_F(FileTest, VolatileRegionPersistsUntilAReboot) {
+  const std::string region_path = get_path("run/region");
+  runtime->map_volatile_region(region_path, 100).value()->get_bytes()[99] = 7;
+  EXPECT_EQ(runtime->map_volatile_region(region_path, 100).value()->get_bytes()[99], 7);
+
+  std::string content = read_text_file(region_path).value();
+  content[0] = '?';  // The first character of the boot id.
+  ASSERT_TRUE(write_text_file(region_path, content));
+  EXPECT_EQ(runtime->map_volatile_region(region_path, 100).value()->get_bytes()[99], 0);
+}
+
+}  // namespace
+}  // namespace fencevol
