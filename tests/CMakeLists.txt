@@ -17,6 +17,7 @@ target_link_libraries(transaction_test fencevol_shard)
 target_link_libraries(disk_test fencevol_shard)
 
 add_subdirectory(simulation)
+add_subdirectory(runtime_benchmark)
 add_subdirectory(store_benchmark)
 
 target_compile_definitions(base_test PRIVATE FENCEVOL_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
