@@ -1,6 +1,7 @@
 #include "membership/evidence.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace fencevol {
 namespace {
@@ -110,8 +111,10 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
   }
   for (const auto& [incarnation, record] : registry.get_records()) {
     const HostHeartbeat* host = record.heartbeat.find_host();
+    // A host that could get no lease would only make the others wait for it.
+    const size_t unreachable_count = std::popcount(record.heartbeat.unreachable_monitors);
     if (host != nullptr && !host->identity && !host->is_leaving &&
-        registry.is_recent(record, now)) {
+        unreachable_count < get_majority(monitor_count) && registry.is_recent(record, now)) {
       evidence.joiners.push_back(&record.heartbeat);
     }
   }

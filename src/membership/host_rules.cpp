@@ -115,6 +115,7 @@ class HostRules {
       case HostState::stopped:
         if (successor != nullptr) {
           start_epoch(round_.draft.edit_view().hosts[index], *successor);
+          round_.timers.join_times[index] = evidence_.now;
         }
         break;
     }
@@ -155,15 +156,18 @@ class HostRules {
       increment_counter<"membership.fence_restarted">();
       return "a new process has started";
     }
-    return is_service_up_ ? find_timeout_reason(host, mentions_[index]) : std::nullopt;
+    return is_service_up_ ? find_timeout_reason(index) : std::nullopt;
   }
 
   // A timer runs only while the shards serve and some host holds a lease without interruption.
   // That host is the proof that the monitors and the network were up for all that time.
-  std::optional<std::string> find_timeout_reason(const HostEvidence& host,
-                                                 const Mentions& mentions) const {
-    const auto get_service_duration = [this](TimePoint outage_time) {
-      return std::min(evidence_.now - outage_time, longest_lease_);
+  std::optional<std::string> find_timeout_reason(uint32_t index) const {
+    const HostEvidence& host = evidence_.hosts[index];
+    const Mentions& mentions = mentions_[index];
+    // The observations of the other monitors can be older than a rejoin of the same process.
+    const auto get_service_duration = [this, index](TimePoint outage_time) {
+      return std::min(evidence_.now - std::max(outage_time, round_.timers.join_times[index]),
+                      longest_lease_);
     };
     const Duration silence =
         std::min(host.presence.silence, get_service_duration(round_.timers.long_outage_time));

@@ -58,6 +58,7 @@ bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
 
 std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
                                          const Settings& settings, PolicyTimers& timers) {
+  timers.join_times.resize(view.hosts.size());
   timers.shards.resize(view.shards.size());
   timers.penalties.resize(view.targets.size());
   PolicyRound round{view, evidence, settings, timers};

@@ -63,6 +63,7 @@ struct PolicyTimers {
   TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
   TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.
   TimePoint floor_update_time;
+  std::vector<TimePoint> join_times;  // Indexed by HostId; zero for a join before this term.
   std::vector<ShardTimers> shards;
   std::vector<TargetPenalty> penalties;  // Indexed by TargetId.
 };

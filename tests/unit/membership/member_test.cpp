@@ -81,6 +81,26 @@ TEST_F(MemberTest, IdleSilentHostIsFencedAfterIdleFenceTimeout) {
   EXPECT_TRUE(wait_for_epoch("host-1", 2, 2s));
 }
 
+TEST_F(MemberTest, HostThatWakesAfterALongPauseIsFencedOnce) {
+  get_process("host-1").pause_process();
+  simulator.run_for(30s);
+  get_process("host-1").resume_process();
+  simulator.run_for(5s);
+  EXPECT_TRUE(get_host("host-1").has_lease());
+  EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{2});
+}
+
+TEST_F(MemberTest, HostThatReachesOnlyTheLeaderDoesNotRejoin) {
+  for (const NodeConfig& monitor : config.monitors) {
+    if (monitor.name != find_leader()) {
+      simulator.get_network().cut_both_links(get_machine(monitor.name), get_machine("host-1"));
+    }
+  }
+  simulator.run_for(60s);
+  EXPECT_EQ(get_entry("host-1").state, HostState::fenced);
+  EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{2});
+}
+
 TEST_F(MemberTest, FencingOfAnIsolatedHostWaitsForItsLease) {
   simulator.get_network().isolate_machine(get_machine("host-1"));
   find_monitor(find_leader())->request_fence(*get_host("host-1").identity);

@@ -123,6 +123,16 @@ TEST_F(PolicyTest, OldJoinRequestDoesNotReviveAnEndedEpoch) {
   EXPECT_EQ(view.hosts[0].state, HostState::active);
 }
 
+TEST_F(PolicyTest, SilenceBeforeARejoinDoesNotCount) {
+  view.hosts[0].state = HostState::fenced;
+  view.hosts[0].epoch = HostEpoch{2};
+  get_host(0).ended_epoch = HostEpoch{1};
+  evidence.joiners = {evidence.hosts[0].heartbeat};
+  evidence.hosts[0].presence.silence = 30s;
+  ASSERT_TRUE(run_policy());
+  EXPECT_FALSE(run_policy(1s));
+}
+
 TEST_F(PolicyTest, FencedNeedsEveryShardAndTheLease) {
   view.hosts[0].state = HostState::fencing;
   evidence.hosts[0].is_lease_over = true;

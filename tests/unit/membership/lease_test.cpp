@@ -1,0 +1,60 @@
+#include <gtest/gtest.h>
+
+#include "membership/lease_grantor.h"
+#include "membership/renewable_lease.h"
+
+namespace fencevol {
+namespace {
+
+constexpr TimePoint start_time{100s};
+constexpr HostIdentity identity{HostId{0}, HostEpoch{2}};
+constexpr Incarnation incarnation{7};
+
+View make_view(HostState state, uint64_t epoch, Incarnation entry_incarnation = incarnation) {
+  return {.hosts = {{"host-0", "", state, HostEpoch{epoch}, entry_incarnation}},
+          .max_lease_timeout = 1s};
+}
+
+Duration request_lease(LeaseGrantor& grantor, const View& accepted, TimePoint now = start_time) {
+  const Heartbeat heartbeat{.incarnation = incarnation,
+                            .lease_timeout = 1s,
+                            .member = HostHeartbeat{.identity = identity}};
+  return grantor.grant_lease(heartbeat, accepted, accepted, now);
+}
+
+TEST(LeaseGrantorTest, RenewsOnlyAnEpochThatItDoesNotKnowToBeEnding) {
+  LeaseGrantor grantor(1s, start_time);
+  EXPECT_EQ(request_lease(grantor, make_view(HostState::active, 2)), 1s);
+  EXPECT_EQ(request_lease(grantor, make_view(HostState::fencing, 1)), 1s);
+  EXPECT_EQ(request_lease(grantor, make_view(HostState::fenced, 2, Incarnation{8})), 1s);
+  EXPECT_EQ(request_lease(grantor, make_view(HostState::active, 2, Incarnation{8})), 0s);
+  EXPECT_EQ(request_lease(grantor, make_view(HostState::fencing, 2)), 0s);
+  EXPECT_EQ(request_lease(grantor, make_view(HostState::fenced, 3)), 0s);
+}
+
+TEST(LeaseGrantorTest, ReportsAGrantThatItMadeWhileItWasBehind) {
+  LeaseGrantor grantor(1s, start_time);
+  const TimePoint grant_time = start_time + 10s;
+  ASSERT_EQ(request_lease(grantor, View{.max_lease_timeout = 1s}, grant_time), 1s);
+  const View fencing = make_view(HostState::fencing, 2);
+  EXPECT_TRUE(grantor.list_expired_leases(fencing, grant_time + 1110ms).empty());
+  EXPECT_EQ(grantor.list_expired_leases(fencing, grant_time + 1125ms), std::vector{identity});
+}
+
+TEST(RenewableLeaseTest, RunsUntilTheGrantsOfAMajorityExpire) {
+  RenewableLease lease(identity.epoch, 3);
+  lease.add_grant(MonitorId{0}, start_time + 5s, start_time);
+  EXPECT_FALSE(lease.is_held(start_time));
+  lease.add_grant(MonitorId{2}, start_time + 1s, start_time);
+  EXPECT_EQ(lease.get_held_duration(start_time + 999ms), 999ms);
+  EXPECT_FALSE(lease.is_held(start_time + 1s));
+
+  lease.add_grant(MonitorId{1}, start_time + 3s, start_time + 2s);
+  EXPECT_EQ(lease.get_held_duration(start_time + 2500ms), 500ms);
+  lease.revoke();
+  lease.add_grant(MonitorId{1}, start_time + 4s, start_time + 2500ms);
+  EXPECT_FALSE(lease.is_held(start_time + 2500ms));
+}
+
+}  // namespace
+}  // namespace fencevol
