@@ -162,6 +162,18 @@ TEST_F(JournalTest, TransactionsAreWrittenInPlaceAfterTheDirtyTimeout) {
   EXPECT_EQ(StorageCopy(*logs[0]).get_counter(0), 5);
 }
 
+TEST_F(JournalTest, ASlotIsNotReusedBeforeItsBlocksAreCommittedInPlace) {
+  constexpr uint64_t ring_capacity = 4 * journal_payload_size;
+  open_journal({.cache_size = 256 * kibibyte});
+  logs[0]->hold_commits(true);
+  tasks.spawn(append_transactions(1000, 0));
+  simulator.run_for(100ms);
+  EXPECT_GT(position, ring_capacity - journal_payload_size);
+  EXPECT_LE(position, ring_capacity);
+  logs[0]->hold_commits(false);
+  EXPECT_TRUE(simulator.run_until([&] { return tasks.is_empty(); }));
+}
+
 TEST_F(JournalTest, EveryCommittedStateOfAWrappingRingReplaysAtomically) {
   open_journal({.cache_size = 256 * kibibyte, .writeback_window = block_size});
   tasks.spawn(append_transactions(300, 500));
