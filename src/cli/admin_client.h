@@ -25,7 +25,7 @@ template <class Response>
 Task<Result<Response>> call_target(EventLoop& loop, std::string address, TargetAdminRequest request,
                                    Duration timeout) {
   Result<TargetAdminResponse> response = co_await call_remote<TargetAdminResponse>(
-      loop, Endpoint{address, admin_channel}, std::move(request), timeout);
+      loop, Endpoint{address, admin_channel}, request, timeout);
   if (!response) {
     co_return forward_error(response);
   }

@@ -1,3 +1,3 @@
 add_executable(runtime_benchmark main.cpp)
-set_target_properties(runtime_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+set_target_properties(runtime_benchmark PROPERTIES OUTPUT_NAME fencevol-stream-bench)
 target_link_libraries(runtime_benchmark fencevol_runtime CLI11::CLI11)
