@@ -100,13 +100,8 @@ std::vector<DiskState> make_backlog_disks(uint64_t total_size, uint32_t host_cou
   return disks;
 }
 
-// Starts to write `size` bytes at the start of each extent of each backlog disk, and to flush.
-std::vector<Fleet::PendingCount> start_backlog_writes(ScenarioRun& run, uint64_t total_size,
-                                                      uint64_t size) {
-  std::vector<Operation> operations = make_strided_operations(
-      Command::write, 0, divide_round_up(total_size, backlog_disk_count * extent_size), size,
-      extent_size);
-  operations.push_back({.command = Command::flush});
+std::vector<Fleet::PendingCount> start_on_backlog_disks(ScenarioRun& run,
+                                                        const std::vector<Operation>& operations) {
   std::vector<Fleet::PendingCount> batches;
   batches.reserve(backlog_disk_count);
   for (uint32_t index = 0; index < backlog_disk_count; ++index) {
@@ -121,6 +116,14 @@ void wait_for_batches(ScenarioRun& run, const std::vector<Fleet::PendingCount>& 
   }
 }
 
+// Fills the backlog disks, which hold `total_size` bytes, without a flush.
+void fill_backlog_disks(ScenarioRun& run, uint64_t total_size) {
+  const uint64_t extent_count = divide_round_up(total_size, backlog_disk_count * extent_size);
+  wait_for_batches(
+      run, start_on_backlog_disks(run, make_strided_operations(Command::write, 0, extent_count,
+                                                               extent_size, extent_size)));
+}
+
 // About half of the writes go to the shards of the failing target, and socket buffers take some.
 uint64_t compute_primary_ahead_write_size(const ScenarioOptions& options) {
   return 3 * (options.backlog_size + 128 * mebibyte);
@@ -132,22 +135,23 @@ ScenarioPlan make_primary_ahead_plan(const ScenarioOptions& options, uint32_t ho
   std::vector<DiskState> disks =
       make_backlog_disks(compute_primary_ahead_write_size(options), host_count);
   const uint64_t size_per_host = disks.front().size * divide_round_up(disks.size(), host_count);
-  return {.settings = {"target_timeout=1h", fmt::format("host.writeback_window={}", size_per_host),
-                       fmt::format("host.cache_size={}", 3 * size_per_host + 256 * mebibyte)},
+  return {.settings = {"target_timeout=1h", "host.dirty_timeout=1h",
+                       fmt::format("host.writeback_window={}", size_per_host),
+                       fmt::format("host.cache_size={}", 4 * size_per_host + 256 * mebibyte)},
           .auxiliary_disks = std::move(disks)};
 }
 
 void run_primary_ahead(ScenarioRun& run) {
-  const uint64_t write_size = compute_primary_ahead_write_size(run.options);
-  // Nothing can be allocated or locked while the backup is stopped.
-  wait_for_batches(run, start_backlog_writes(run, write_size, extent_size));
   run.measure_baseline();
+  // Hosts get no extents and no space credit while the backup is stopped, so the data is first
+  // written to their caches. The flushes then send it to the primary.
+  fill_backlog_disks(run, compute_primary_ahead_write_size(run.options));
 
   run.recorder.begin_phase("backlog", true);
   const uint64_t buffer_bound = compute_socket_buffer_bound(run.initial_status);
   run.pause_node(other_target);
   const std::vector<Fleet::PendingCount> batches =
-      start_backlog_writes(run, write_size, extent_size);
+      start_on_backlog_disks(run, {{.command = Command::flush}});
   const auto get_backlog = [](const Json& status) {
     return get_failing_target(status).at("uncommitted_bytes").get<uint64_t>();
   };
@@ -191,7 +195,8 @@ void run_backup_behind(ScenarioRun& run) {
   run.recorder.begin_phase("backlog", true);
   run.kill_node(other_target);
   wait_for_exclusion(run, other_target);
-  wait_for_batches(run, start_backlog_writes(run, options.backlog_size, extent_size));
+  fill_backlog_disks(run, options.backlog_size);
+  wait_for_batches(run, start_on_backlog_disks(run, {{.command = Command::flush}}));
 
   run.recorder.begin_phase("fault", true);
   const auto assert_not_promoted = [&run] {
