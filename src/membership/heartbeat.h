@@ -66,6 +66,7 @@ struct HeartbeatAcknowledgement {
   Duration lease_duration{};  // Counted from send_time. Zero if the lease is not renewed.
   // From a waiting monitor: the member's view is newer than its own, and an override would use it.
   bool is_view_requested = false;
+  std::optional<uint64_t> accepted_version;  // Of the view, from a monitor that is current.
 };
 
 struct HeartbeatRejection {

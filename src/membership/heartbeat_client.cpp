@@ -29,7 +29,7 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content)
 void HeartbeatClient::serve_loop(EventLoop& loop, Callback<ViewPointer> on_view) {
   const std::scoped_lock lock(mutex_);
   ServedLoop& served = served_loops_.emplace_back(loop, std::move(on_view));
-  if (view_) {
+  if (is_view_fresh_) {
     post_view(served);
   }
 }
@@ -173,7 +173,11 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
     link.offered_view_version = view_->version;
     link.connection->send(*view_);
   }
+  link.accepted_version = acknowledgement.accepted_version;
   const std::scoped_lock lock(mutex_);
+  if (!is_view_fresh_) {
+    publish_view_if_fresh();
+  }
   if (content_.lease && content_.lease->get_epoch() == acknowledgement.epoch) {
     // I1: counted from the sending of the heartbeat, so no delay can lengthen the lease.
     content_.lease->add_grant(monitor,
@@ -196,10 +200,22 @@ Status HeartbeatClient::handle_view_update(ViewUpdate update) {
   }
   const std::scoped_lock lock(mutex_);
   view_ = std::make_shared<const View>(std::move(*view));
-  for (ServedLoop& served : served_loops_) {
-    post_view(served);
-  }
+  publish_view_if_fresh();
   return {};
+}
+
+// I16: a majority had accepted every view that was committed before this process started.
+void HeartbeatClient::publish_view_if_fresh() {
+  const auto is_covered = [this](const MonitorLink& link) {
+    return view_ && link.accepted_version && *link.accepted_version <= view_->version;
+  };
+  const auto covered_count = static_cast<size_t>(std::ranges::count_if(links_, is_covered));
+  is_view_fresh_ = is_view_fresh_ || covered_count >= get_majority(links_.size());
+  if (is_view_fresh_) {
+    for (ServedLoop& served : served_loops_) {
+      post_view(served);
+    }
+  }
 }
 
 }  // namespace fencevol

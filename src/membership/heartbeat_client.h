@@ -53,6 +53,7 @@ class HeartbeatClient {
     uint32_t silent_tick_count = 0;
     bool is_answering = true;
     uint64_t offered_view_version = 0;
+    std::optional<uint64_t> accepted_version;
     std::string logged_error;
   };
 
@@ -65,6 +66,7 @@ class HeartbeatClient {
   void handle_acknowledgement(MonitorId monitor, const HeartbeatAcknowledgement& acknowledgement);
   Status handle_view_update(ViewUpdate update);
   void post_view(ServedLoop& served);  // Requires mutex_.
+  void publish_view_if_fresh();        // Requires mutex_.
   uint32_t count_ticks(Duration duration) const;
 
   const NodeContext context_;  // Of the heartbeat thread.
@@ -75,6 +77,7 @@ class HeartbeatClient {
   bool is_urgent_ = false;
   std::list<ServedLoop> served_loops_;
   ViewPointer view_;  // Written by the heartbeat thread only, which reads it without the mutex.
+  bool is_view_fresh_ = false;
 
   // Of the heartbeat thread.
   std::vector<MonitorLink> links_;

@@ -61,6 +61,7 @@ class TargetMember {
   virtual Incarnation get_incarnation() const = 0;
   virtual const Lease& get_lease() const = 0;
   // Calls `on_view` on `loop` with the current view, once there is one, and with each newer view.
+  // The first is at least as new as every view that was committed before the process started.
   virtual void subscribe(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
   // A change of `role`, `change` or `fencing` is sent at once, the rest with the next heartbeat.
   virtual void set_shard_report(ShardReport report) = 0;

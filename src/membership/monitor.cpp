@@ -142,6 +142,9 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
     acknowledgement.epoch = host->identity->epoch;
   }
   const View& accepted = *consensus_.get_accepted_view();
+  if (consensus_.is_current()) {
+    acknowledgement.accepted_version = accepted.version;
+  }
   if (!consensus_.is_current()) {  // I16
     acknowledgement.is_view_requested =
         now - start_time_ > view_request_delay &&

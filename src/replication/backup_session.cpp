@@ -94,7 +94,7 @@ Status BackupSession::resume_streaming() {
   if (core_.proof.get_state() != DiskState::proven) {
     increment_counter<"replication.proven_by_primary">();
   }
-  core_.proof.mark_vouched(core_.get_entry().revision);
+  core_.proof.mark_proven();
   state_ = State::streaming;
   core_.schedule_update();
   return {};

@@ -18,7 +18,7 @@ enum class DiskState : uint8_t {
   proven,    // Has every record that it acknowledged since it last joined the in-sync set.
 };
 
-// `view` is committed, so the receiver adopts it without waiting for the monitors.
+// `view` is committed, so a receiver that has an older one adopts it at once.
 struct Sender {
   TargetId target{};
   Incarnation incarnation{};

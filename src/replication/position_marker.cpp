@@ -8,7 +8,6 @@ namespace {
 
 constexpr uint32_t marker_magic = 0x4b4d5646;  // "FVMK"
 constexpr uint32_t marker_version = 1;
-constexpr uint64_t no_revision = UINT64_MAX;
 constexpr size_t region_size = 4096;
 
 }  // namespace
@@ -20,7 +19,6 @@ struct PositionMarker::Layout {
     uint32_t version;
     ClusterId cluster_id;
     LogPosition position;
-    uint64_t vouched_revision;  // Or no_revision.
   };
 
   std::atomic<uint64_t> selector;  // The index of the valid slot plus one; zero if there is none.
@@ -41,7 +39,7 @@ Result<PositionMarker> PositionMarker::open_marker(const NodeContext& context, S
   });
 }
 
-std::optional<MarkerContents> PositionMarker::read_contents() const {
+std::optional<LogPosition> PositionMarker::read_position() const {
   const uint64_t selector = layout_->selector.load(std::memory_order_acquire);
   if (selector == 0 || selector > layout_->slots.size()) {
     return std::nullopt;
@@ -51,19 +49,16 @@ std::optional<MarkerContents> PositionMarker::read_contents() const {
       slot.cluster_id != cluster_id_) {
     return std::nullopt;
   }
-  return MarkerContents{slot.position, slot.vouched_revision == no_revision
-                                           ? std::nullopt
-                                           : std::optional(slot.vouched_revision)};
+  return slot.position;
 }
 
-void PositionMarker::write_contents(const MarkerContents& contents) {
+void PositionMarker::write_position(LogPosition position) {
   const uint64_t index = layout_->selector.load(std::memory_order_relaxed) == 1 ? 1 : 0;
-  layout_->slots[index] = {marker_magic, marker_version, cluster_id_, contents.position,
-                           contents.vouched_revision.value_or(no_revision)};
+  layout_->slots[index] = {marker_magic, marker_version, cluster_id_, position};
   layout_->selector.store(index + 1, std::memory_order_release);
 }
 
-void PositionMarker::erase_contents() {
+void PositionMarker::erase_position() {
   layout_->selector.store(0, std::memory_order_release);
 }
 

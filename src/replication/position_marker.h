@@ -10,21 +10,15 @@
 
 namespace fencevol {
 
-struct MarkerContents {
-  LogPosition position;
-  // Set while the proof rests on a peer's word, given at this revision of the shard.
-  std::optional<uint64_t> vouched_revision;
-};
-
 class PositionMarker {
  public:
   static Result<PositionMarker> open_marker(const NodeContext& context, ShardId shard);
 
-  // Returns nothing after a reboot, after erase_contents(), and for another cluster's marker.
-  std::optional<MarkerContents> read_contents() const;
+  // Returns nothing after a reboot, after erase_position(), and for another cluster's marker.
+  std::optional<LogPosition> read_position() const;
   // Atomic with respect to the death of the process.
-  void write_contents(const MarkerContents& contents);
-  void erase_contents();
+  void write_position(LogPosition position);
+  void erase_position();
 
  private:
   struct Layout;

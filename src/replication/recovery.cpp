@@ -50,7 +50,7 @@ void Recovery::decide(TimePoint last_contact, ShardReport& report) {
                        .has_timed_out = core_.timeouts.is_peer_silent(wait_start)});
   if (decision.is_proven && core_.proof.get_state() != DiskState::proven) {
     increment_counter<"replication.proven_by_comparison">();
-    core_.proof.mark_vouched(revision_);
+    core_.proof.mark_proven();
   }
   const bool is_backup = decision.is_proven && core_.get_entry().primary != core_.get_self();
   report.role = is_backup ? ReplicaRole::backup : ReplicaRole::waiting;

@@ -27,8 +27,6 @@ Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
                 }
               }),
       tick_timer_(context.loop.create_timer([this] { on_tick(); })),
-      min_epoch_(std::max(store.get_appended_state().position.epoch,
-                          core_.proof.get_lost_position().epoch)),
       last_primary_contact_(core_.get_time()) {
   store.set_durable_handler([this] {
     if (primary_) {
@@ -47,7 +45,7 @@ Status Replica::start_listening() {
 
 void Replica::adopt_view(ViewPointer view) {
   const ShardEntry& entry = view->get_shard(core_.shard);
-  if ((core_.view && view->version <= core_.view->version) || entry.epoch < min_epoch_) {
+  if (core_.view && view->version <= core_.view->version) {
     return;
   }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
@@ -59,10 +57,6 @@ void Replica::adopt_view(ViewPointer view) {
     last_primary_contact_ = core_.get_time();
   } else if (primary_) {
     primary_->on_view();
-  }
-  if (entry.primary == core_.get_self() &&
-      entry.primary_incarnation != core_.member.get_incarnation()) {
-    core_.proof.revoke_vouching_before(entry.revision);
   }
   update_role();
   core_.schedule_update();
@@ -133,10 +127,12 @@ Status Replica::adopt_sender_view(Sender& sender) {
       !status) {
     return status;
   }
-  adopt_view(std::make_shared<const View>(std::move(sender.view)));
+  // I16: a peer's view may be older than one that an earlier process of this target acted on, and
+  // the peer could then vouch for an old copy of this disk. The monitors' first view never is.
   if (!core_.view) {
-    return make_error(ErrorCode::stale, "the view is older than shard epoch {}", min_epoch_);
+    return make_error(ErrorCode::unavailable, "no view from the monitors yet");
   }
+  adopt_view(std::make_shared<const View>(std::move(sender.view)));
   return {};
 }
 
@@ -251,8 +247,7 @@ void Replica::publish_report() {
   } else if (core_.view) {
     fill_backup_report(report);
   } else {
-    report.waiting_reason =
-        fmt::format("waiting for a view of shard epoch {} or later from the monitors", min_epoch_);
+    report.waiting_reason = "waiting for a view from a majority of the monitors";
   }
   // When all targets stop together, they all stay in sync.
   if (core_.is_stopping && report.change && report.change->kind != ShardChangeKind::hand_over) {

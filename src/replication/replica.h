@@ -22,7 +22,7 @@ class Replica {
 
   // Starts to accept the connections of peers.
   Status start_listening();
-  // Ignores a view that is not newer than the adopted one.
+  // Ignores a view that is not newer than the adopted one. The first comes from TargetMember.
   void adopt_view(ViewPointer view);
   // Drains the shard and hands it over if a peer can take it. `done` may be delayed indefinitely by
   // a stalled disk or by unreachable monitors; stopping without it is as safe as a crash.
@@ -57,8 +57,6 @@ class Replica {
   PeerServer server_;
   std::unique_ptr<Timer> tick_timer_;
 
-  // Views of earlier epochs were obsolete before this process started.
-  ShardEpoch min_epoch_;
   TimePoint last_primary_contact_;
   bool has_primary_contact_ = false;  // Since the last tick; spares the data path a clock read.
   bool had_session_ = false;

@@ -42,7 +42,7 @@ Task<Status> format_replicas(NodeContext context) {
     if (!marker) {
       co_return forward_error(marker);
     }
-    marker->erase_contents();
+    marker->erase_position();
   }
   co_return {};
 }

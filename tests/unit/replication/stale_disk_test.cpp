@@ -144,16 +144,18 @@ TEST_F(StaleDisk, PeerWithAnObsoleteViewCannotVouchForAnOldCopy) {
   cluster_.kill_target(0);
   get_disk(0).restore_snapshot(disk_at_exclusion);
 
-  // Target 0 learns its first view from target 1, which believes that it is still in sync.
+  // Target 0 reaches only target 1, which believes that it is still in sync.
   network.isolate_machine(cluster_.get_machine(0));
   network.heal_link(cluster_.get_machine(0), cluster_.get_machine(1));
   network.heal_link(cluster_.get_machine(1), cluster_.get_machine(0));
   cluster_.start_target(0);
   cluster_.run_for(5s);
-  const uint64_t revoked_count = get_counter("replication.vouching_revoked");
+  for (const ReplicaStatistics& statistics : cluster_.collect_statistics(0)) {
+    EXPECT_EQ(statistics.report.role, ReplicaRole::waiting);
+    EXPECT_FALSE(statistics.report.change);
+  }
   network.heal_all_links();
   expect_waiting(0, "old copy");
-  EXPECT_GT(get_counter("replication.vouching_revoked"), revoked_count);
 }
 
 TEST_F(StaleDisk, OverrideReplacesTheHistoryOnEveryReplica) {
