@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "membership/disk_proof.h"
 #include "membership/policy_round.h"
 
 namespace fencevol {
@@ -109,6 +110,30 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
                       "every shard that {} reports has a serving primary", name);
   }
   return *draft.take_decision();
+}
+
+std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard) {
+  const ShardEntry& entry = view.get_shard(shard);
+  const std::string& name = view.get_target(entry.primary).name;
+  const TargetEvidence& primary = evidence.get_target(entry.primary);
+  const ShardReport* report = primary.find_report(shard);
+  if (!primary.is_recent) {
+    return fmt::format("primary {} is down, and {}", name,
+                       entry.in_sync.size() == 1 ? "no other target is in sync"
+                                                 : "no other target is proven current");
+  }
+  if (report == nullptr) {
+    return fmt::format("primary {} is starting", name);
+  }
+  std::optional<std::string> reason;
+  if (report->last_position < entry.committed_floor ||
+      (report->change && report->change->kind == ShardChangeKind::restart_unproven_primary)) {
+    reason = find_proof_obstacle(view, evidence, entry.primary);
+  }
+  if (!reason && !report->waiting_reason.empty()) {
+    reason = report->waiting_reason;
+  }
+  return fmt::format("primary {}: {}", name, reason.value_or("it is starting the shard epoch"));
 }
 
 View make_initial_view(const ClusterConfig& cluster, Duration lease_timeout) {

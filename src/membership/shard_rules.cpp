@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/counters.h"
+#include "membership/disk_proof.h"
 #include "membership/policy_round.h"
 
 namespace fencevol {
@@ -25,25 +26,6 @@ std::string_view describe_reason(ExclusionReason reason) {
       return "is behind its peer";
   }
   return "was excluded by its peer";
-}
-
-// I16: returns what keeps the only in-sync target, at `last_position`, from being proven current
-// by the hosts. A host that has adopted the new epoch learns of no further commit of an older one.
-std::optional<std::string> find_proof_obstacle(const View& view, const Evidence& evidence,
-                                               ShardId shard, LogPosition last_position) {
-  for (size_t index = 0; index < view.hosts.size(); ++index) {
-    const HostEntry& host = view.hosts[index];
-    const HostShardReport* report = evidence.hosts[index].find_report(shard);
-    if (report != nullptr && report->committed_position > last_position) {
-      return fmt::format("its disk is stale: {} has seen position {}:{} committed", host.name,
-                         report->committed_position.epoch, report->committed_position.lsn);
-    }
-    if (host.state == HostState::active &&
-        (report == nullptr || report->adopted_epoch < view.get_shard(shard).epoch)) {
-      return fmt::format("its disk is unproven until {} reports or is fenced", host.name);
-    }
-  }
-  return std::nullopt;
 }
 
 class ShardRules {
@@ -145,8 +127,7 @@ class ShardRules {
   }
 
   bool apply_proof_by_hosts() {
-    if (find_proof_obstacle(round_.view, evidence_, shard_,
-                            find_eligible_report(entry_.primary)->last_position)) {
+    if (find_proof_obstacle(round_.view, evidence_, entry_.primary)) {
       return false;
     }
     increment_counter<"membership.primary_proven_by_hosts">();
@@ -399,34 +380,6 @@ class ShardRules {
 
 void apply_shard_rules(PolicyRound& round, ShardId shard) {
   ShardRules(round, shard).apply();
-}
-
-std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard) {
-  const ShardEntry& entry = view.get_shard(shard);
-  const std::string& name = view.get_target(entry.primary).name;
-  const TargetEvidence& primary = evidence.get_target(entry.primary);
-  const ShardReport* report = primary.find_report(shard);
-  if (!primary.is_recent) {
-    return fmt::format("primary {} is down, and {}", name,
-                       entry.in_sync.size() == 1 ? "no other target is in sync"
-                                                 : "no other target is proven current");
-  }
-  if (report == nullptr) {
-    return fmt::format("primary {} is starting", name);
-  }
-  if (report->last_position < entry.committed_floor) {
-    return fmt::format("primary {}: its disk is stale: it ends at {}:{}, and {}:{} is committed",
-                       name, report->last_position.epoch, report->last_position.lsn,
-                       entry.committed_floor.epoch, entry.committed_floor.lsn);
-  }
-  std::optional<std::string> reason;
-  if (report->change && report->change->kind == ShardChangeKind::restart_unproven_primary) {
-    reason = find_proof_obstacle(view, evidence, shard, report->last_position);
-  }
-  if (!reason && !report->waiting_reason.empty()) {
-    reason = report->waiting_reason;
-  }
-  return fmt::format("primary {}: {}", name, reason.value_or("it is starting the shard epoch"));
 }
 
 }  // namespace fencevol

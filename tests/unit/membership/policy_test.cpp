@@ -225,6 +225,10 @@ TEST_F(PolicyTest, UnprovenPrimaryWaitsForEveryActiveHost) {
   get_host(2).report.shards[0] = {ShardEpoch{2}, {log_end.epoch, 101}};
   EXPECT_FALSE(run_policy(5s));
   get_host(2).report.shards[0].committed_position = log_end;
+
+  get_host(2).report.shards[1].committed_position.lsn = 101;
+  EXPECT_FALSE(run_policy(5s)) << "another shard of the same disk is stale";
+  get_host(2).report.shards[1].committed_position = log_end;
   ASSERT_TRUE(run_policy());
   expect_only_replica(primary, 2);
 }

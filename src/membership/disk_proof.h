@@ -1,0 +1,18 @@
+// I16 for a target without an in-sync peer: its disk is compared with what the monitors and the
+// hosts know to be committed.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "membership/evidence.h"
+
+namespace fencevol {
+
+// Returns why the disk of `target` is not proven current, or nothing if it is. All of its in-sync
+// shards that do not serve must pass: if the unchanged shards of an old copy served, neither that
+// copy nor the current disk would be complete afterwards.
+std::optional<std::string> find_proof_obstacle(const View& view, const Evidence& evidence,
+                                               TargetId target);
+
+}  // namespace fencevol
