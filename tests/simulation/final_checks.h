@@ -5,6 +5,8 @@
 
 namespace fencevol {
 
+// Waits until every shard is served by its preferred primary.
+Task<Status> wait_for_fail_back(SimulatedCluster& cluster, Duration timeout);
 // Fails unless a complete scrub of every replica leaves no block unrepaired.
 Task<Status> scrub_targets(SimulatedCluster& cluster);
 Task<Status> compare_replicas(SimulatedCluster& cluster);

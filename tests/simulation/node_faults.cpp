@@ -11,6 +11,11 @@ std::string describe_fault(const ClusterNode& node, Duration duration) {
   return fmt::format("{} for {} s", node.get_name(), format_time(duration));
 }
 
+bool is_active_host(const View& view, const ClusterNode& node) {
+  const auto entry = std::ranges::find(view.hosts, node.get_name(), &HostEntry::name);
+  return entry != view.hosts.end() && entry->state == HostState::active;
+}
+
 // Takes a claimed node down for `downtime`, and releases it.
 Task<Status> crash_node(FaultContext& context, ClusterNode& node, bool loses_power,
                         Duration downtime) {
@@ -78,15 +83,20 @@ Task<> restart_node_cleanly(FaultContext& context) {
   }
   const Duration downtime = context.draw_fault_duration();
   context.record_fault("clean_restart", describe_fault(*node, downtime));
+  // A host that stops while it joins, or that cannot finish, leaves an epoch to fence.
+  if (!is_active_host(context.cluster.get_observer().get_view(), *node)) {
+    context.record_disruption(*node, stop_timeout + downtime);
+  }
   context.cluster.request_stop(*node);
-  // A host that stops before its epoch has started, or cannot finish, leaves an epoch to fence.
-  context.record_disruption(*node, stop_timeout + downtime);
-  node->may_exit = true;
   const Duration deadline = context.cluster.get_time() + stop_timeout;
   while (node->is_running() && context.cluster.get_time() < deadline) {
     co_await context.cluster.sleep(20ms);
   }
-  node->process->kill_process();
+  if (node->is_running()) {
+    context.record_fault("kill_after_stop_timeout", node->get_name());
+    context.record_disruption(*node, downtime);
+    node->process->kill_process();
+  }
   co_await context.sleep_until_burst(downtime);
   context.release_node(*node);
 }

@@ -31,8 +31,11 @@ Task<Status> Workload::start_clients() {
   if (random.draw_chance(0.6)) {
     starts.push_back(start_slots(host_count, 2, 2, 1h));  // Hot.
   }
+  const uint64_t store_size = cluster_.get_config().targets[0].settings.target.store_size;
   if (fills_store_) {
-    starts.push_back(start_filling_slot());
+    starts.push_back(start_bulk_slot(store_size / extent_size + 2, 32));
+  } else if (store_size >= 32 * mebibyte && random.draw_chance(0.1)) {
+    starts.push_back(start_bulk_slot(3, blocks_per_extent));
   }
   const Status status = co_await run_concurrently(std::move(starts));
   if (random.draw_chance(0.6)) {
@@ -100,9 +103,7 @@ Task<Status> Workload::start_slots(size_t slot_count, uint64_t max_extent_count,
   co_return Status{};
 }
 
-Task<Status> Workload::start_filling_slot() {
-  const uint64_t extent_count =
-      cluster_.get_config().targets[0].settings.target.store_size / extent_size + 2;
+Task<Status> Workload::start_bulk_slot(uint64_t extent_count, uint64_t max_request_block_count) {
   const size_t disk = co_await cluster_.create_disk(0, extent_count * extent_size, admin_timeout);
   if (!cluster_.get_history().disks[disk].is_created) {
     co_return make_error(ErrorCode::unavailable, "disk creation failed in a healthy cluster");
@@ -110,7 +111,7 @@ Task<Status> Workload::start_filling_slot() {
   tasks_.spawn(run_slot({.disk = {.disk = disk,
                                   .extent_count = extent_count,
                                   .span = blocks_per_extent,
-                                  .max_request_block_count = 32,
+                                  .max_request_block_count = max_request_block_count,
                                   .flush_probability = 0.1,
                                   .zero_probability = 0.03,
                                   .write_probability = 0.9},

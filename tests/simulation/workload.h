@@ -50,7 +50,7 @@ class Workload {
   Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span);
   Task<Status> start_slots(size_t slot_count, uint64_t max_extent_count, uint64_t max_span,
                            Duration max_client_lifetime);
-  Task<Status> start_filling_slot();
+  Task<Status> start_bulk_slot(uint64_t extent_count, uint64_t max_request_block_count);
   // A slot is a VM: it replaces its client when that ends, fails, or stalls for too long.
   Task<> run_slot(SlotPlan plan);
   Task<> supervise_client(SlotPlan plan);
