@@ -131,7 +131,9 @@ Task<Status> access_ranges(SimulatedCluster& cluster, size_t host, size_t disk, 
 
 Task<Status> wait_for_fail_back(SimulatedCluster& cluster, Duration timeout) {
   const Duration deadline = cluster.get_time() + timeout;
-  const auto is_preferred = [](const ShardEntry& shard) { return shard.primary == shard.replicas.front(); };
+  const auto is_preferred = [](const ShardEntry& shard) {
+    return shard.primary == shard.replicas.front();
+  };
   while (!std::ranges::all_of(cluster.get_observer().get_view().shards, is_preferred)) {
     if (cluster.get_time() > deadline) {
       co_return make_error(ErrorCode::timeout, "a shard has not returned to its preferred primary");

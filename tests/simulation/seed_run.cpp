@@ -26,7 +26,8 @@ Settings draw_settings(Random& random, bool fills_store) {
   settings.host.writeback_window = random.draw_one_of({16 * kibibyte, 1 * mebibyte});
   settings.host.max_locks = random.draw_one_of<uint64_t>({16, 64, 262144});
   settings.host.max_hold_time = random.draw_one_of<Duration>({0ms, 1ms});
-  settings.target.store_size = (fills_store ? 4 : random.draw_one_of({8, 8, 32, 1024, 1024})) * mebibyte;
+  settings.target.store_size =
+      (fills_store ? 4 : random.draw_one_of({8, 8, 32, 1024, 1024})) * mebibyte;
   settings.target.scrub_interval = random.draw_one_of<Duration>({7s, 1h, 1h});
   settings.target.direct_mode = random.draw_chance(0.8);
   return settings;
@@ -106,7 +107,7 @@ class SeedRun {
                              is_ok("read-back", read_back_disks(cluster_, last_host)) &&
                              is_ok("metadata check", check_metadata(cluster_)) &&
                              is_ok("replica comparison", compare_replicas(cluster_)) &&
-        is_ok("fail-back", wait_for_fail_back(cluster_, recovery_timeout));
+                             is_ok("fail-back", wait_for_fail_back(cluster_, recovery_timeout));
     if (is_complete && cluster_.get_random().draw_chance(0.3)) {
       is_ok("power cycle", cycle_power()) && is_ok("read-back", read_back_disks(cluster_, 0)) &&
           is_ok("metadata check", check_metadata(cluster_));
