@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/bytes.h"
+#include "base/units.h"
 
 namespace fencevol {
 namespace {
@@ -119,6 +120,17 @@ Status create_directories(const std::string& path) {
     return make_system_error("cannot create directory", path);
   }
   return sync_directory(parent);
+}
+
+Status check_free_space(const std::string& directory, uint64_t size) {
+  std::error_code error;
+  const uint64_t available_size = std::filesystem::space(directory, error).available;
+  if (!error && available_size < size) {
+    return make_error(ErrorCode::no_space,
+                      "not enough space in {}: {} is needed and {} is available", directory,
+                      format_rounded_size(size), format_rounded_size(available_size));
+  }
+  return {};
 }
 
 std::string get_parent_directory(const std::string& path) {

@@ -48,6 +48,10 @@ Status write_text_file(const std::string& path, std::string_view text, mode_t mo
 // Durably creates the directory and its ancestors, if they are missing, with mode 0750.
 Status create_directories(const std::string& path);
 
+// Fails unless the file system of `directory` has `size` bytes available. An allocation that is too
+// large takes all free space before it fails, which harms other programs.
+Status check_free_space(const std::string& directory, uint64_t size);
+
 std::string get_parent_directory(const std::string& path);
 Status sync_directory(const std::string& path);
 

@@ -111,6 +111,16 @@ Status check_directory_is_unused(const std::string& directory, const ClusterConf
   return {};
 }
 
+uint64_t sum_local_store_sizes(const ClusterConfig& config) {
+  uint64_t size = 0;
+  for (const NodeConfig& target : config.targets) {
+    if (target.store_path.starts_with(target.data_directory)) {
+      size += target.settings.target.store_size;
+    }
+  }
+  return size;
+}
+
 Status format_cluster(const std::string& directory, const LocalClusterOptions& options) {
   remove_interrupted_format(directory);
   const Result<ConfigDocument> document = create_local_config(options);
@@ -123,9 +133,12 @@ Status format_cluster(const std::string& directory, const LocalClusterOptions& o
   if (Status status = check_directory_is_unused(directory, *config); !status) {
     return status;
   }
-  const uint64_t store_size = config->targets.front().settings.target.store_size;
-  if (store_size > gibibyte) {
-    print_note(fmt::format("formatting two stores of {}", format_size(store_size)));
+  const uint64_t store_size = sum_local_store_sizes(*config);
+  if (Status status = check_free_space(directory, store_size); !status) {
+    return add_error_context("--store-size is too large for two targets", status);
+  }
+  if (store_size > 2 * gibibyte) {
+    print_note(fmt::format("formatting {} of stores", format_size(store_size)));
   }
   const std::string pending_path = get_pending_config_path(directory);
   Status status = write_text_file(pending_path, format_config_document(*document))

@@ -54,7 +54,7 @@ Result<std::string> find_free_address(const ConfigDocument& document) {
     // Another program may listen on this port of all addresses.
     const Result<FileDescriptor> probe = listen_on_tcp(address);
     if (probe || probe.error().code != ErrorCode::busy) {
-      return probe.map([&address](const FileDescriptor&) { return address; });
+      return probe.map([&entry](const FileDescriptor&) { return std::string(entry.second); });
     }
   }
   return make_error(ErrorCode::busy, "{} has no free port from {} to {}", host, first_port,

@@ -126,9 +126,8 @@ Status run_node(const ClusterConfig& cluster, NodeReference node) {
 
   log_info("starting as process {} on {}", ::getpid(), node.config->address);
   running_node = start_node(node.role, context);
-  if (const Status status = runtime.run(); !status) {
+  if (!runtime.run()) {
     // The destructors would wait for disk requests, which a failed disk may never complete.
-    log_error("{}", status.error().message);
     std::_Exit(EXIT_FAILURE);
   }
   log_info("stopped");

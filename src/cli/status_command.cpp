@@ -219,7 +219,7 @@ ClusterStatus make_unreachable_status(const ClusterConfig& cluster, const Error&
 
 Task<Status> print_status(AdminContext context, OutputFormat format) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
-  if (!status && status.error().code == ErrorCode::unauthenticated) {
+  if (!status && format == OutputFormat::text) {
     co_return forward_error(status);
   }
   const Json output = convert_status(

@@ -5,8 +5,8 @@
 
 namespace fencevol {
 
-// Succeeds with or without quorum. If no monitor answers, it prints a status without quorum and
-// fails.
+// Succeeds with or without quorum. If no monitor answers, it fails, and in JSON also prints a
+// status without quorum.
 Task<Status> print_status(AdminContext context, OutputFormat format);
 
 // Prints the statistics and counters of each target as JSON.

@@ -232,8 +232,10 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
   }
   const std::string directory = get_parent_directory(path);
   const std::string partial_path = path + ".partial";
+  ::unlink(partial_path.c_str());
   Status status =
       create_directories(directory)
+          .and_then([&] { return check_free_space(directory, size); })
           .and_then([&] { return open_for_direct_io(partial_path, O_WRONLY | O_CREAT | O_TRUNC); })
           .and_then([&](const FileDescriptor& file) { return fill_with_zeros(file, path, size); });
   if (status && ::link(partial_path.c_str(), path.c_str()) != 0) {

@@ -131,6 +131,8 @@ class UringRuntime final : public SystemRuntime {
     {
       const std::scoped_lock lock(mutex_);
       if (exit_status_) {
+        // Logged here, because a failed disk can keep run() from returning.
+        log_error("{}", error.message);
         exit_status_ = tl::unexpected(error);
       }
     }

@@ -29,7 +29,7 @@ struct RuntimeOptions {
 class SystemRuntime : public Runtime {
  public:
   // Runs the main loop until stop() or exit_with_error(), then stops and joins the other loops.
-  // Returns the first error that was passed to exit_with_error().
+  // Returns the first error that was passed to exit_with_error(), which has logged it.
   virtual Status run() = 0;
 
   // Makes run() return once each loop has finished its iteration. Thread-safe and permanent.

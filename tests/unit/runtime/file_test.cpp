@@ -32,6 +32,11 @@ TEST_F(FileTest, NewFileIsZeroAndIsNotReplaced) {
   EXPECT_EQ(loop->open_file(get_path("missing")).error().code, ErrorCode::not_found);
 }
 
+TEST_F(FileTest, FileLargerThanTheFreeSpaceIsRefused) {
+  EXPECT_EQ(runtime->create_file(get_path("large"), uint64_t{1} << 62).error().code,
+            ErrorCode::no_space);
+}
+
 TEST_F(FileTest, MoreRequestsThanTheQueuesHoldComplete) {
   const Bytes data = make_random_bytes(file_size);
   std::ranges::copy(data, buffer.get_bytes().data());
