@@ -47,7 +47,9 @@ void CreditBalance::settle(uint64_t committed_count, uint64_t granted_count) {
 
 void CreditBalance::handle_grant(const CreditGrant& grant) {
   available_ += grant.block_count;
-  if (grant.block_count < std::exchange(requested_, 0)) {
+  requested_ = 0;
+  // A grant that cannot cover the largest write means that space is short.
+  if (grant.block_count < blocks_per_extent) {
     increment_counter<"volume.credit_refused">();
     next_request_time_ = loop_.get_time() + refusal_backoff;
   }
