@@ -82,6 +82,9 @@ void SpaceAccount::commit_blocks(uint64_t block_count) {
 uint64_t SpaceAccount::grant_credit(HostId host, uint64_t block_count) {
   block_count = is_scarce() ? 0 : std::min(block_count, get_free_blocks());
   set_credit(host, credits_[host] + block_count);
+  if (block_count > 0) {
+    refusal_start_.reset();  // This credit can be recalled before a writer is refused.
+  }
   return block_count;
 }
 
