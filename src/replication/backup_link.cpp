@@ -10,6 +10,10 @@ namespace {
 
 // The lost connection and one immediate reconnect.
 constexpr int unreachable_failure_count = 2;
+// A peer whose disk works may delay commits for this many timeouts, while it compacts for example.
+constexpr int busy_timeout_count = 10;
+constexpr Duration min_resync_delay = 250ms;
+constexpr Duration max_resync_delay = 8s;
 
 }  // namespace
 
@@ -27,6 +31,16 @@ BackupLink::BackupLink(ReplicaCore& core, BlockRepairer& repairer, const Shippin
   open_connection();
 }
 
+BackupLink::~BackupLink() {
+  fail_digest_requests({ErrorCode::unavailable, "the shard's primary has changed"});
+}
+
+void BackupLink::fail_digest_requests(const Error& error) {
+  for (auto& handler : std::exchange(digest_handlers_, {})) {
+    handler(tl::unexpected(error));
+  }
+}
+
 Lsn BackupLink::get_commit_limit() const {
   if (is_required_) {
     return acknowledged_lsn_;
@@ -41,8 +55,11 @@ std::optional<ExclusionReason> BackupLink::get_failure() const {
   if (failure_count_ >= unreachable_failure_count) {
     return ExclusionReason::peer_unreachable;
   }
+  const Duration timeout = core_.timeouts.get_timeout();
+  const Duration extension =
+      peer_disk_stall_ >= timeout / 2 ? Duration::zero() : (busy_timeout_count - 1) * timeout;
   if (core_.timeouts.is_peer_silent(last_contact_) ||
-      core_.timeouts.is_peer_stalled(last_progress_)) {
+      core_.timeouts.is_peer_stalled(last_progress_ + extension)) {
     return ExclusionReason::peer_silent;
   }
   return std::nullopt;
@@ -95,15 +112,14 @@ void BackupLink::close_connection(const Error& error) {
   }
   if (resync_) {
     increment_counter<"replication.resync_interrupted">();
-    next_resync_time_ = core_.get_time() + core_.timeouts.get_timeout();
+    resync_delay_ = std::clamp(2 * resync_delay_, min_resync_delay, max_resync_delay);
+    next_resync_time_ = core_.get_time() + resync_delay_;
   }
   state_ = State::disconnected;
   connection_.reset();
   resync_.reset();
   core_.schedule_update();
-  for (auto& handler : std::exchange(digest_handlers_, {})) {
-    handler(tl::unexpected(error));
-  }
+  fail_digest_requests(error);
 }
 
 void BackupLink::on_connection_failure(const Error& error) {
@@ -231,6 +247,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   }
   failure_count_ = 0;
   is_peer_stopping_ = acknowledgement.is_stopping;
+  peer_disk_stall_ = acknowledgement.disk_stall;
   unassigned_block_count_ = acknowledgement.unassigned_block_count;
   quota_answer_.sequence = std::max(quota_answer_.sequence, acknowledgement.quota.sequence);
   if (acknowledgement.quota.sequence >= lowering_sequence_) {
@@ -249,6 +266,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
       increment_counter<"replication.resync_completed">();
       core_.record_event("resynced", peer_, fmt::format("{} bytes", resync_->get_sent_bytes()));
       resync_.reset();
+      resync_delay_ = {};
       is_required_ = true;
     }
   }

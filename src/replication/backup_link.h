@@ -29,6 +29,8 @@ class BackupLink {
   BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
              TargetId peer, Callback<> on_acknowledgement);
 
+  ~BackupLink();
+
   TargetId get_peer() const { return peer_; }
   Incarnation get_peer_incarnation() const { return peer_incarnation_; }
 
@@ -63,6 +65,7 @@ class BackupLink {
   void open_connection();
   void close_connection(const Error& error);
   void on_connection_failure(const Error& error);
+  void fail_digest_requests(const Error& error);
   void on_reply(const PeerReply& reply);
   void on_status(const ReplicaStatus& status);
   void on_acknowledgement(const Acknowledgement& acknowledgement);
@@ -92,6 +95,7 @@ class BackupLink {
   uint64_t unassigned_block_count_ = 0;
   uint64_t requested_quota_ = 0;
   uint64_t lowering_sequence_ = 0;  // Answers to earlier requests overstate the peer's quota.
+  Duration peer_disk_stall_{};
   bool is_peer_stopping_ = false;
 
   int failure_count_ = 0;  // Connections lost since the last acknowledgement.
@@ -101,6 +105,7 @@ class BackupLink {
   TimePoint last_progress_;
   TimePoint stable_since_;
   TimePoint next_resync_time_;
+  Duration resync_delay_{};  // Doubles with each interrupted resync.
 };
 
 }  // namespace fencevol

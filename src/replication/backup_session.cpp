@@ -289,6 +289,7 @@ void BackupSession::send_acknowledgement() {
                                      .progress = durable_progress_,
                                      .quota = quota_answer_,
                                      .unassigned_block_count = store_.get_unassigned_block_count(),
+                                     .disk_stall = store_.get_write_stall(),
                                      .is_stopping = core_.is_stopping});
 }
 

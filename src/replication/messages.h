@@ -110,6 +110,7 @@ struct Acknowledgement {
   CopyProgress progress;
   QuotaRequest quota;  // The last request, with the granted block count.
   uint64_t unassigned_block_count = 0;
+  Duration disk_stall{};
   bool is_stopping = false;
 };
 

@@ -46,14 +46,14 @@ void Recovery::decide(TimePoint last_contact, ShardReport& report) {
                        .disk = core_.get_disk_state(),
                        .position = core_.store.get_appended_state().position,
                        .peers = peers_,
+                       .has_stale_shard = !core_.stale_shards.is_empty(),
                        .had_session = had_session_,
                        .has_timed_out = core_.timeouts.is_peer_silent(wait_start)});
   if (decision.is_proven && core_.proof.get_state() != DiskState::proven) {
     increment_counter<"replication.proven_by_comparison">();
     core_.proof.mark_proven();
   }
-  const bool is_backup = decision.is_proven && core_.get_entry().primary != core_.get_self();
-  report.role = is_backup ? ReplicaRole::backup : ReplicaRole::waiting;
+  report.role = decision.is_promotable ? ReplicaRole::backup : ReplicaRole::waiting;
   report.change = decision.change;
   report.waiting_reason = std::move(decision.waiting_reason);
 }

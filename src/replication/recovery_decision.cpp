@@ -7,6 +7,9 @@
 namespace fencevol {
 namespace {
 
+constexpr std::string_view stale_disk_remedy =
+    "waiting for the current disk, or for an operator to force a primary";
+
 // A newly formatted store vouches for nothing but another one.
 bool can_vouch(const ReplicaStatus& peer, LogPosition position) {
   return peer.disk == DiskState::unproven && (peer.position.lsn != 0 || position.lsn == 0);
@@ -44,8 +47,7 @@ RecoveryDecision decide_without_proof(const RecoveryInput& input, const ShardEnt
     }
   }
   if (input.disk == DiskState::stale) {
-    return {.waiting_reason =
-                state + "; waiting for the current disk, or for an operator to force a primary"};
+    return {.waiting_reason = fmt::format("{}; {}", state, stale_disk_remedy)};
   }
   return {.change = ShardChange{.kind = ShardChangeKind::restart_unproven_primary,
                                 .revision = entry.revision},
@@ -76,7 +78,8 @@ std::optional<ExclusionReason> find_exclusion_reason(const RecoveryInput& input,
 }
 
 RecoveryDecision decide_with_proof(const RecoveryInput& input, const ShardEntry& entry) {
-  RecoveryDecision decision{.is_proven = true};
+  RecoveryDecision decision{.is_proven = true,
+                            .is_promotable = entry.primary != input.self && !input.has_stale_shard};
   for (const PeerObservation& peer : input.peers) {
     // A backup leaves the other backups to the primary.
     if (entry.primary != input.self && entry.primary != peer.target) {
@@ -104,13 +107,27 @@ RecoveryDecision decide_with_proof(const RecoveryInput& input, const ShardEntry&
   return decision;
 }
 
+// The change follows from a comparison with a peer, not from its absence.
+bool is_backed_by_peer(const ShardChange& change, const RecoveryInput& input) {
+  return change.kind == ShardChangeKind::exclude_peer
+             ? change.reason == ExclusionReason::peer_behind
+             : change.kind == ShardChangeKind::restart_primary && !input.peers.empty();
+}
+
 }  // namespace
 
 RecoveryDecision decide_recovery(const RecoveryInput& input) {
   const ShardEntry& entry = input.view.get_shard(input.shard);
   const bool is_proven = input.position >= entry.committed_floor &&
                          (input.disk == DiskState::proven || is_proven_by_peers(input));
-  return is_proven ? decide_with_proof(input, entry) : decide_without_proof(input, entry);
+  RecoveryDecision decision =
+      is_proven ? decide_with_proof(input, entry) : decide_without_proof(input, entry);
+  if (input.has_stale_shard && decision.change && !is_backed_by_peer(*decision.change, input)) {
+    decision.change.reset();
+    decision.waiting_reason =
+        fmt::format("the disk holds an old copy of another shard; {}", stale_disk_remedy);
+  }
+  return decision;
 }
 
 }  // namespace fencevol

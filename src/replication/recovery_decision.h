@@ -26,12 +26,14 @@ struct RecoveryInput {
   DiskState disk{};
   LogPosition position;
   std::vector<PeerObservation> peers;
-  bool had_session = false;    // A refusal means that the primary died, not that it is starting.
-  bool has_timed_out = false;  // The peers have had target_timeout to act.
+  bool has_stale_shard = false;  // See StaleShardSet.
+  bool had_session = false;      // A refusal means that the primary died, not that it is starting.
+  bool has_timed_out = false;    // The peers have had target_timeout to act.
 };
 
 struct RecoveryDecision {
   bool is_proven = false;
+  bool is_promotable = false;
   std::optional<ShardChange> change;
   std::string waiting_reason;
 };

@@ -7,12 +7,13 @@
 namespace fencevol {
 
 Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
-                 PositionMarker marker, TargetMember& member, FailBackGate& fail_back_gate,
-                 ShardServiceFactory create_service)
+                 PositionMarker marker, TargetMember& member, StaleShardSet& stale_shards,
+                 FailBackGate& fail_back_gate, ShardServiceFactory create_service)
     : core_{.context = context,
             .shard = shard,
             .store = store,
             .member = member,
+            .stale_shards = stale_shards,
             .proof = DiskProof(store, std::move(marker)),
             .timeouts = PeerTimeouts(context, member.get_lease()),
             .update_timer = context.loop.create_timer([this] { update_state(); })},
@@ -210,13 +211,14 @@ void Replica::fill_backup_report(ShardReport& report) {
   }
   if (!core_.is_self_in_sync()) {
     report.role = session_ ? ReplicaRole::resyncing : ReplicaRole::waiting;
-    if (session_) {
-      report.resync_remaining_bytes = session_->get_resync_remaining_bytes();
-    } else {
+    report.resync_remaining_bytes = session_ ? session_->get_resync_remaining_bytes() : 0;
+    if (!last_session_error_.empty()) {
+      report.waiting_reason = fmt::format("the last resync from {} failed: {}",
+                                          core_.get_target_name(primary), last_session_error_);
+    } else if (!session_) {
       report.waiting_reason =
-          fmt::format("not in sync, so it is never promoted; waiting to catch up from {}{}{}",
-                      core_.get_target_name(primary),
-                      last_session_error_.empty() ? "" : "; last error: ", last_session_error_);
+          fmt::format("not in sync, so it is never promoted; waiting to catch up from {}",
+                      core_.get_target_name(primary));
     }
   } else if (recovery_) {
     recovery_->decide(last_primary_contact_, report);
@@ -233,6 +235,9 @@ void Replica::fill_backup_report(ShardReport& report) {
 }
 
 void Replica::publish_report() {
+  core_.stale_shards.set_stale(
+      core_.shard,
+      !core_.view || (core_.is_self_in_sync() && core_.get_disk_state() == DiskState::stale));
   const ShardState& state = core_.store.get_appended_state();
   ShardReport report{.shard = core_.shard,
                      .revision = core_.view ? core_.get_entry().revision : 0,

@@ -18,7 +18,8 @@ class Replica {
  public:
   // The arguments that are references outlive the replica.
   Replica(const NodeContext& context, ShardId shard, ShardStore& store, PositionMarker marker,
-          TargetMember& member, FailBackGate& fail_back_gate, ShardServiceFactory create_service);
+          TargetMember& member, StaleShardSet& stale_shards, FailBackGate& fail_back_gate,
+          ShardServiceFactory create_service);
 
   // Starts to accept the connections of peers.
   Status start_listening();

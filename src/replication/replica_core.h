@@ -4,6 +4,7 @@
 #include "replication/disk_proof.h"
 #include "replication/peer_timeouts.h"
 #include "replication/replica_reports.h"
+#include "replication/stale_shard_set.h"
 
 namespace fencevol {
 
@@ -45,6 +46,7 @@ struct ReplicaCore {
   ShardId shard;
   ShardStore& store;
   TargetMember& member;
+  StaleShardSet& stale_shards;
   DiskProof proof;
   PeerTimeouts timeouts;
   std::unique_ptr<Timer> update_timer;

@@ -22,7 +22,8 @@ LogWriter::LogWriter(GroupContext& context, LogWriterHandler& handler)
       mark_timer_(context.loop.create_timer([this] { on_mark_timeout(); })) {}
 
 Duration LogWriter::get_write_stall() const {
-  return batches_.empty() ? Duration::zero() : context_.loop.get_time() - progress_time_;
+  const TimePoint start = std::max(progress_time_, context_.file->get_last_write_time());
+  return batches_.empty() ? Duration::zero() : context_.loop.get_time() - start;
 }
 
 void LogWriter::append_entry(ShardId shard, LogEntryBody body, ByteView data) {

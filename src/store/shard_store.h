@@ -35,7 +35,8 @@ class ShardStore {
   virtual const ShardState& get_committed_state() const = 0;
   virtual const ShardState& get_appended_state() const = 0;  // Includes the tail.
   virtual Lsn get_durable_lsn() const = 0;
-  // For how long appended data has waited without any of it becoming durable.
+  // For how long appended data has waited while the disk completed no write. Waiting for a
+  // compaction that progresses is overload, not a stall.
   virtual Duration get_write_stall() const = 0;
   // Sets the function that is called after get_durable_lsn() has advanced.
   virtual void set_durable_handler(Callback<> on_durable) = 0;

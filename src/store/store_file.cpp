@@ -78,6 +78,7 @@ void StoreFile::write(Location location, ByteView data, Callback<> done) {
       uint64_t{location} * block_size, data, WriteMode::durable,
       [this, location, done = std::move(done)](const Status& status) mutable {
         if (status) {
+          last_write_time_ = context_.loop.get_time();
           done();
           return;
         }

@@ -56,6 +56,7 @@ class StoreFile {
   // then, or until this object is destroyed.
   void write(Location location, ByteView data, Callback<> done);
   Task<> write_blocks(Location location, ByteView data);
+  TimePoint get_last_write_time() const { return last_write_time_; }
 
   // Unlike write(), these leave a failure to the caller.
   Task<Status> try_write_blocks(Location location, AlignedBuffer buffer);
@@ -70,6 +71,7 @@ class StoreFile {
   std::unique_ptr<File> file_;
   uint64_t unreadable_block_count_ = 0;
   std::string last_read_error_;
+  TimePoint last_write_time_;
 };
 
 }  // namespace fencevol

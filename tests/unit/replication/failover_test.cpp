@@ -170,6 +170,15 @@ TEST(Failover, TargetsThatStopTogetherRestartAfterARebootWithoutResync) {
   EXPECT_EQ(get_counter("replication.resync_completed"), resync_count);
 }
 
+TEST(Failover, ComparisonEndsIfThePeerIsLost) {
+  TestCluster cluster;
+  cluster.get_network().cut_link(cluster.get_machine(0), cluster.get_machine(1));
+  const auto comparisons =
+      cluster.get_simulator().run_task(cluster.get_replicas(1).compare_replicas()).value();
+  ASSERT_EQ(comparisons.size(), 1U);
+  EXPECT_EQ(comparisons[0].outcome, ComparisonOutcome::unavailable);
+}
+
 TEST(Failover, StopEndsEvenIfTheDiskIsStalled) {
   TestCluster cluster;
   cluster.get_machine(0).get_disk().set_conditions({.is_stalled = true});

@@ -135,6 +135,24 @@ TEST_F(StaleDisk, OnlyInSyncTargetWithAnOldCopyWaitsForItsDisk) {
   cluster_.verify_replicas();
 }
 
+TEST_F(StaleDisk, UnchangedShardsOfAnOldCopyDoNotContinueAlone) {
+  leave_only_target_0_in_sync();
+  cluster_.set_writing(false);
+  cluster_.run_for(1s);
+  const DiskSnapshot partly_current_disk = get_disk(0).take_snapshot();
+  cluster_.get_oracle(1).service->write_blocks({0});
+  cluster_.run_for(100ms);
+  cluster_.kill_target(0);
+  const DiskSnapshot current_disk = get_disk(0).take_snapshot();
+  get_disk(0).restore_snapshot(partly_current_disk);
+  cluster_.start_target(0);
+  expect_waiting(0, "old copy");
+  cluster_.kill_target(0);
+  get_disk(0).restore_snapshot(current_disk);
+  cluster_.start_target(0);
+  cluster_.verify_blocks();
+}
+
 TEST_F(StaleDisk, PeerWithAnObsoleteViewCannotVouchForAnOldCopy) {
   SimulatedNetwork& network = cluster_.get_network();
   network.isolate_machine(cluster_.get_machine(1));
