@@ -1,0 +1,51 @@
+# Bugs in membership
+
+The Spin model and the module's own random test (10,000 seeds) found none of these: they check
+safety, and the first two are needless fences. The whole-cluster simulator checks that too.
+
+## A delayed heartbeat proved a lease that had lapsed
+
+- Symptom: all hosts are cut off for 6 to 8 s, and one is fenced at the moment the links heal.
+  `simulate --faults sequential`, seeds 68, 144 and 270 at ca2a806.
+- Cause: the fence timers run only while some host holds a lease, and the leader took the age of
+  that lease from the host's heartbeat. TCP delivered a heartbeat from before the cut, which claimed
+  an old, unbroken lease, while the other hosts were still silent.
+- Fix: a monitor believes a lease for no longer than it has heard the holder without a gap.
+
+## A host that woke was fenced 33 times in 100 ms
+
+- Symptom: scenario S3. After a pause of 30 s the host rejoins and is fenced again, "silent for
+  31514 ms".
+- Cause: silence is tracked per process, and the process is the same after a rejoin. The leader had
+  heard it; the followers' observations, a majority, were older.
+- Fix: silence counts from the join. A host that reaches no majority is also no longer admitted,
+  since it would be fenced again after every timeout.
+
+## The shards of an old disk were proven one by one
+
+- Symptom: scenario `OnlyInSyncTargetWithAnOldDiskWaitsForTheCurrentOne`. The shards that had not
+  changed since the copy started new epochs on it. When the current disk came back, it was stale for
+  those, so neither disk was complete.
+- Fix: the proof by the hosts covers all in-sync shards of the target at once.
+
+## A backup whose report lagged was never promoted
+
+- Found by reading the code, then reproduced in a unit test.
+- Cause: a backup had to report a position at or after the primary's last reported commit. Under
+  load the two periodic reports are out of phase, so the condition kept failing and restarted the
+  timer of "most hosts cannot reach the primary".
+- Fix: the comparison is with the committed floor of the view.
+
+## What the tests catch
+
+Seven rules were removed from the code, one at a time.
+
+| rule removed | random test, 200 seeds | other test |
+|---|---|---|
+| a restarted monitor assumes that it granted every lease | seed 39 | scripted |
+| drift margin | seed 42 | |
+| a commit needs a majority | seed 50 | |
+| recovery needs all other monitors | seed 16 | scripted |
+| no renewal after accepting `fencing` | missed: a host that is renewed also sees the view, and confirms | unit test, added for this; model |
+| slots alternate | missed: a torn slot looks like an empty disk, which recovers | unit test, added for this |
+| lease reports of older terms do not count | missed | the model only |
