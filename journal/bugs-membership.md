@@ -1,6 +1,6 @@
 # Bugs in membership
 
-The Spin model and the module's own random test (10,000 seeds) found none of these: they check
+The Spin model of leases and the module's own random test (10,000 seeds) found none of these: they check
 safety, and the first two are needless fences. The whole-cluster simulator checks that too.
 
 ## A delayed heartbeat proved a lease that had lapsed
@@ -35,6 +35,12 @@ safety, and the first two are needless fences. The whole-cluster simulator check
   load the two periodic reports are out of phase, so the condition kept failing and restarted the
   timer of "most hosts cannot reach the primary".
 - Fix: the comparison is with the committed floor of the view.
+
+## A restarted target acted on an obsolete view
+
+- Found by the Spin model of failover. A monitor that is behind gave a rebooted target its first
+  view, and the target acknowledged the records of a primary that had been replaced.
+- Fix: the first view waits until a majority of the monitors has accepted nothing newer.
 
 ## What the tests catch
 

@@ -11,6 +11,8 @@
 
 namespace fencevol {
 
+inline constexpr size_t max_monitor_count = 9;
+
 struct HostSettings {
   uint64_t cache_size = 4 * gibibyte;
   uint64_t dirty_limit = 2 * gibibyte;  // Half of cache_size unless it is set.

@@ -14,7 +14,6 @@ namespace fencevol {
 namespace {
 
 constexpr size_t target_count = 2;
-constexpr size_t max_monitor_count = 9;
 
 template <class... Arguments>
 tl::unexpected<Error> make_config_error(fmt::format_string<Arguments...> format,

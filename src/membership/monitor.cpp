@@ -18,9 +18,10 @@ constexpr Duration view_request_delay = 1s;
 
 Result<MonitorIdentity> find_identity(const NodeContext& context) {
   const std::vector<NodeConfig>& monitors = context.cluster.monitors;
-  if (monitors.size() != 1 && monitors.size() != 3 && monitors.size() != 5) {
+  if (monitors.size() % 2 == 0 || monitors.size() > max_monitor_count) {
     return make_error(ErrorCode::invalid_argument,
-                      "the cluster has {} monitors; expected 1, 3 or 5", monitors.size());
+                      "the cluster has {} monitors; expected an odd number up to {}",
+                      monitors.size(), max_monitor_count);
   }
   const auto found = std::ranges::find(monitors, context.node.name, &NodeConfig::name);
   if (found == monitors.end()) {
@@ -142,15 +143,15 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
     acknowledgement.epoch = host->identity->epoch;
   }
   const View& accepted = *consensus_.get_accepted_view();
-  if (consensus_.is_current()) {
-    acknowledgement.accepted_version = accepted.version;
-  }
   if (!consensus_.is_current()) {  // I16
     acknowledgement.is_view_requested =
         now - start_time_ > view_request_delay &&
         heartbeat.view_version >
             std::max(accepted.version, offered_view_ ? offered_view_->version : 0);
-  } else if (const ViewPointer& committed = consensus_.get_committed_view()) {
+    return acknowledgement;
+  }
+  acknowledgement.accepted_version = accepted.version;
+  if (const ViewPointer& committed = consensus_.get_committed_view()) {
     acknowledgement.lease_duration = grantor_.grant_lease(heartbeat, accepted, *committed, now);
   }
   return acknowledgement;

@@ -15,7 +15,7 @@ uint64_t read_environment(const char* name, uint64_t default_value) {
 class FaultRun : private TestCluster {
  public:
   explicit FaultRun(uint64_t seed)
-      : TestCluster(std::array{3, 5, 3, 1}[seed % 4], 3, seed),
+      : TestCluster(std::array{3, 5, 3, 1, 3, 5, 3, 7}[seed % 8], 3, seed),
         random_(simulator.get_random()),
         names_(list_node_names()) {}
 
