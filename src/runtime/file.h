@@ -19,8 +19,8 @@ class AlignedBuffer {
   AlignedBuffer() = default;
   explicit AlignedBuffer(size_t size) : AlignedBuffer(size, file_alignment) {}
 
-  // For long-lived buffers. Asks for huge pages, which a device transfers with few descriptors,
-  // and touches them, which can take milliseconds.
+  // For long-lived buffers; zero-filled. Asks for huge pages, which a device transfers with few
+  // descriptors, and touches them, which can take milliseconds.
   static AlignedBuffer make_contiguous(size_t size);
 
   MutableByteView get_bytes() const { return {data_.get(), data_ ? size_ : 0}; }
@@ -55,6 +55,9 @@ class File {
   virtual ~File() = default;
 
   virtual uint64_t get_size() const = 0;
+  // Returns the first offset from `start` on that is known never to have been written, or else the
+  // size. The first write there is slower, because the file system must record it.
+  virtual uint64_t find_unwritten_offset(uint64_t /*start*/) const { return get_size(); }
   virtual void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) = 0;
   virtual void sync(Callback<Status> done) = 0;

@@ -18,7 +18,6 @@ namespace {
 
 constexpr Duration lock_timeout = 3s;
 constexpr size_t max_transfer_size = 1 * gibibyte;
-constexpr size_t zero_fill_size = 8 * mebibyte;
 
 class RingFile final : public File {
  public:
@@ -37,6 +36,11 @@ class RingFile final : public File {
   }
 
   uint64_t get_size() const override { return size_; }
+
+  uint64_t find_unwritten_offset(uint64_t start) const override {
+    const off_t hole = ::lseek(descriptor_->get(), static_cast<off_t>(start), SEEK_HOLE);
+    return hole < 0 ? size_ : hole;
+  }
 
   void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) override {
     add_request({IORING_OP_READ, offset, buffer, 0}, std::move(done));
@@ -146,23 +150,13 @@ Result<FileDescriptor> open_for_direct_io(const std::string& path, int flags) {
   return file;
 }
 
-Status fill_with_zeros(const FileDescriptor& file, const std::string& path, uint64_t size) {
-  if (size != 0 && ::fallocate(file.get(), 0, 0, static_cast<off_t>(size)) != 0 &&
-      errno != EOPNOTSUPP) {
+// A file system that cannot preallocate gets a sparse file.
+Status allocate_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
+  const auto length = static_cast<off_t>(size);
+  if (size != 0 && ::fallocate(file.get(), 0, 0, length) != 0 &&
+      (errno != EOPNOTSUPP || ::ftruncate(file.get(), length) != 0)) {
     const int error_number = errno;
     return make_system_error(fmt::format("cannot allocate {} bytes for", size), path, error_number);
-  }
-  const AlignedBuffer buffer(std::min(size, zero_fill_size));
-  const MutableByteView zeros = buffer.get_bytes();
-  std::ranges::fill(zeros, 0);
-  for (uint64_t offset = 0; offset < size;) {
-    const ssize_t written_size =
-        ::pwrite(file.get(), zeros.data(), std::min(zeros.size(), size - offset),
-                 static_cast<off_t>(offset));
-    if (written_size < 0) {
-      return make_system_error("cannot write", path);
-    }
-    offset += written_size;
   }
   if (::fsync(file.get()) != 0) {
     return make_system_error("cannot sync", path);
@@ -237,7 +231,7 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
       create_directories(directory)
           .and_then([&] { return check_free_space(directory, size); })
           .and_then([&] { return open_for_direct_io(partial_path, O_WRONLY | O_CREAT | O_TRUNC); })
-          .and_then([&](const FileDescriptor& file) { return fill_with_zeros(file, path, size); });
+          .and_then([&](const FileDescriptor& file) { return allocate_file(file, path, size); });
   if (status && ::link(partial_path.c_str(), path.c_str()) != 0) {
     status = make_system_error("cannot create", path);
   }

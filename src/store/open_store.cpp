@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "store/segment_prewriter.h"
 #include "store/shard_group.h"
 #include "store/store.h"
 
@@ -8,14 +9,15 @@ namespace {
 class GroupedStore final : public Store {
  public:
   GroupedStore(const NodeContext& context, const Superblock& superblock,
-               std::vector<EventLoop*> group_loops)
+               std::unique_ptr<StoreFile> file, std::vector<EventLoop*> group_loops)
       : context_(context),
+        file_(std::move(file)),
         shared_(superblock),
         loops_(std::move(group_loops)),
         groups_(loops_.size()) {}
 
   Task<Status> open(std::vector<LogSegments> log_segments) {
-    const Status status = co_await run_on_groups([&](uint32_t group, Callback<Status> done) {
+    Status status = co_await run_on_groups([&](uint32_t group, Callback<Status> done) {
       groups_[group] =
           std::make_shared<ShardGroup>(context_.with_loop(*loops_[group]), shared_, group);
       groups_[group]->recover(std::move(log_segments[group]), std::move(done));
@@ -27,9 +29,13 @@ class GroupedStore final : public Store {
       }));
       co_return status;
     }
-    shared_.pool.finish_claims([this] { notify_groups(); });
-    co_return co_await run_on_groups(
+    const StoreLayout& layout = shared_.superblock.layout;
+    shared_.pool.finish_claims(file_->find_unwritten_segments(layout), [this] { notify_groups(); });
+    status = co_await run_on_groups(
         [this](uint32_t group, Callback<Status> done) { groups_[group]->start(std::move(done)); });
+    tasks_.spawn(prewrite_segments(context_.loop, *file_, layout, shared_.pool,
+                                   [this] { return get_statistics().log_write_count; }));
+    co_return status;
   }
 
   ShardStore& get_shard(ShardId shard) override {
@@ -88,10 +94,12 @@ class GroupedStore final : public Store {
   }
 
   NodeContext context_;
+  std::unique_ptr<StoreFile> file_;
   SharedStoreState shared_;
   const std::vector<EventLoop*> loops_;
   std::vector<std::shared_ptr<ShardGroup>> groups_;
   const std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  TaskScope tasks_;
 };
 
 }  // namespace
@@ -108,7 +116,7 @@ Task<Result<StoreParameters>> read_store_parameters(NodeContext context) {
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
                                                 std::vector<EventLoop*> group_loops) {
   const std::string& path = context.node.store_path;
-  const auto file = StoreFile::open(context);
+  auto file = StoreFile::open(context);
   if (!file) {
     co_return forward_error(file);
   }
@@ -134,7 +142,8 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   if (!log_segments) {
     co_return forward_error(log_segments);
   }
-  auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(group_loops));
+  auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(*file),
+                                              std::move(group_loops));
   const Status status = co_await store->open(std::move(*log_segments));
   if (!status) {
     co_return make_error(status.error().code, "cannot recover store {}: {}", path,

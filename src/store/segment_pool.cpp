@@ -18,14 +18,19 @@ bool SegmentPool::claim_segment(SegmentIndex segment, SegmentUse use) {
   return true;
 }
 
-void SegmentPool::finish_claims(Callback<> on_change) {
+void SegmentPool::finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change) {
   const std::lock_guard lock(mutex_);
   on_change_ = std::move(on_change);
-  for (SegmentIndex segment = layout_.segment_count; segment-- > layout_.get_first_segment();) {
-    if (!is_claimed_[segment]) {
-      free_segments_.push_back(segment);
+  const auto add_segments = [&](bool are_unwritten) {
+    for (SegmentIndex segment = layout_.segment_count; segment-- > layout_.get_first_segment();) {
+      if (!is_claimed_[segment] && is_unwritten[segment] == are_unwritten) {
+        free_segments_.push_back(segment);
+      }
     }
-  }
+  };
+  add_segments(true);
+  unwritten_count_ = free_segments_.size();
+  add_segments(false);
   update_deficit();
 }
 
@@ -38,6 +43,7 @@ std::vector<SegmentIndex> SegmentPool::allocate_segments(SegmentUse use, uint32_
     }
     segments.assign(free_segments_.rbegin(), free_segments_.rbegin() + count);
     free_segments_.resize(free_segments_.size() - count);
+    unwritten_count_ = std::min(unwritten_count_, free_segments_.size());
     checkpoint_segment_count_ += use == SegmentUse::checkpoint ? count : 0;
     clock_ += count;
     update_deficit();
@@ -64,6 +70,22 @@ void SegmentPool::release_segments(std::span<const SegmentIndex> segments, Segme
 bool SegmentPool::can_allocate_segment(SegmentUse use) const {
   const std::lock_guard lock(mutex_);
   return free_segments_.size() > get_reserve(use);
+}
+
+std::optional<SegmentIndex> SegmentPool::allocate_unwritten_segment() {
+  const std::lock_guard lock(mutex_);
+  if (unwritten_count_ == 0 || get_deficit() > 0) {
+    return std::nullopt;
+  }
+  const auto position = free_segments_.begin() + static_cast<ptrdiff_t>(--unwritten_count_);
+  const SegmentIndex segment = *position;
+  free_segments_.erase(position);
+  return segment;
+}
+
+uint32_t SegmentPool::get_unwritten_count() const {
+  const std::lock_guard lock(mutex_);
+  return unwritten_count_;
 }
 
 uint32_t SegmentPool::get_free_count() const {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,14 +24,19 @@ class SegmentPool {
   bool claim_segment(SegmentIndex segment, SegmentUse use);
   // Ends recovery: the unclaimed segments are free. `on_change` is called, on any thread, when a
   // refused allocation may succeed or a group should reconsider compaction.
-  void finish_claims(Callback<> on_change);
+  void finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change);
 
   // Returns `count` segments, or none.
   std::vector<SegmentIndex> allocate_segments(SegmentUse use, uint32_t count);
   void release_segments(std::span<const SegmentIndex> segments, SegmentUse use);
   bool can_allocate_segment(SegmentUse use) const;
 
+  // Returns a free segment that has never been written, unless there is none or space is short. The
+  // caller releases it as SegmentUse::log.
+  std::optional<SegmentIndex> allocate_unwritten_segment();
+
   uint32_t get_free_count() const;
+  uint32_t get_unwritten_count() const;  // Of the free segments.
   // The number of further free segments that compaction aims for. From
   // StoreLayout::get_compaction_margin() on, the log may have to wait.
   uint32_t get_deficit() const { return deficit_.load(std::memory_order_relaxed); }
@@ -51,8 +57,9 @@ class SegmentPool {
 
   mutable std::mutex mutex_;
   std::vector<bool> is_claimed_;
-  // A stack, because a device overwrites a recently used segment faster than it writes a new one.
+  // A stack with the unwritten segments at the bottom, because writing those is slower.
   std::vector<SegmentIndex> free_segments_;
+  size_t unwritten_count_ = 0;
   uint32_t checkpoint_segment_count_ = 0;
   std::vector<double> victim_scores_;
 };

@@ -30,6 +30,18 @@ Result<std::unique_ptr<StoreFile>> StoreFile::open(const NodeContext& context) {
   return std::make_unique<StoreFile>(context, std::move(*file));
 }
 
+std::vector<bool> StoreFile::find_unwritten_segments(const StoreLayout& layout) const {
+  const uint64_t segment_size = uint64_t{layout.segment_block_count} * block_size;
+  std::vector<bool> is_unwritten(layout.segment_count);
+  for (uint64_t segment = 0; segment < layout.segment_count; ++segment) {
+    segment = file_->find_unwritten_offset(segment * segment_size) / segment_size;
+    if (segment < layout.segment_count) {
+      is_unwritten[segment] = true;
+    }
+  }
+  return is_unwritten;
+}
+
 void StoreFile::read(const ReadPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done) {
   const auto read = std::make_shared<PendingRead>(std::move(buffer), std::move(done));
   size_t index = 0;

@@ -43,6 +43,8 @@ class StoreFile {
       : context_(context), file_(std::move(file)) {}
 
   uint64_t get_size() const { return file_->get_size(); }
+  // Returns, for each segment, whether any part of it has never been written.
+  std::vector<bool> find_unwritten_segments(const StoreLayout& layout) const;
 
   // Fills `buffer` by the nonempty `plan` and passes it to `done`. An unreadable block is returned
   // as zeros, so that the caller's checksum treats it like any other damaged block.

@@ -27,6 +27,11 @@ class SimulatedFile final : public File {
 
   uint64_t get_size() const override { return image_->get_size(); }
 
+  uint64_t find_unwritten_offset(uint64_t start) const override {
+    return disk_.conditions_.reports_unwritten_space ? std::max(start, image_->get_written_end())
+                                                     : get_size();
+  }
+
   void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) override {
     check_range(offset, buffer);
     ++disk_.statistics_.read_count;

@@ -103,6 +103,7 @@ FileImage::Page FileImage::find_page(uint64_t page_index) const {
 }
 
 void FileImage::store_page(uint64_t page_index, Page page) {
+  written_end_ = std::max(written_end_, (page_index + 1) * file_alignment);
   if (page) {
     pages_[page_index] = std::move(page);
   } else {

@@ -37,6 +37,7 @@ class FileImage {
   // Returns the offsets of the pages that are not all zeros, in ascending order.
   std::vector<uint64_t> list_nonzero_pages() const;
 
+  uint64_t get_written_end() const { return written_end_; }
   uint64_t get_write_count() const { return write_count_; }
   // Makes the first `write_count` writes durable.
   void sync_writes(uint64_t write_count);
@@ -58,6 +59,7 @@ class FileImage {
 
   uint64_t size_;
   uint64_t write_count_ = 0;
+  uint64_t written_end_ = 0;
   boost::unordered_flat_map<uint64_t, Page> pages_;
   // For each page with unsynced writes: its durable version, then the later ones.
   std::map<uint64_t, std::vector<Version>> unsynced_versions_;

@@ -67,7 +67,8 @@ class ModelRun {
       crash_target();
     }
     const Duration max_latency = random_.draw_one_of<Duration>({50us, 400us, 5ms});
-    harness_.get_disk().set_conditions({.max_latency = max_latency});
+    harness_.get_disk().set_conditions(
+        {.max_latency = max_latency, .reports_unwritten_space = true});
     Status status = harness_.open();
     if (!status && status.error().code == ErrorCode::corruption && is_metadata_damaged_) {
       ASSERT_TRUE(harness_.format(FormatMode::reinitialize));

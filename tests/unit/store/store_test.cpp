@@ -230,6 +230,19 @@ TEST_F(StoreTest, StalledDiskIsReported) {
   EXPECT_EQ(get_data_shard().get_write_stall(), 0s);
 }
 
+TEST_F(StoreTest, IdleStorePrewritesOnlyFreeSegments) {
+  write_block(1, 7);
+  get_disk().set_conditions({.reports_unwritten_space = true});
+  ASSERT_TRUE(open());
+  const uint64_t free_count = get_store().get_statistics().free_segment_count;
+  ASSERT_TRUE(simulator.run_until([&] {
+    return get_file().get_written_end() == get_file().get_size() &&
+           get_store().get_statistics().free_segment_count == free_count;
+  }));
+  ASSERT_TRUE(open());
+  EXPECT_EQ(get_data_shard().get_durable_lsn(), 1);
+}
+
 TEST_F(StoreTest, LargeStateSpansSegments) {
   ShardState state{.position = {ShardEpoch{3}, 90}};
   for (uint32_t host = 0; host < 8; ++host) {
