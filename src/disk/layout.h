@@ -33,7 +33,7 @@ constexpr uint32_t get_disk_slot(uint64_t disk_id) {
   return disk_id % disk_slot_count;
 }
 
-struct Superblock {
+struct VolumeSuperblock {
   uint64_t magic = 0;
   uint32_t format_version = 0;
   ClusterId cluster_id{};

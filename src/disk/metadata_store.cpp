@@ -48,12 +48,13 @@ Task<Status> MetadataStore::open() {
 Task<Status> MetadataStore::open_superblock() {
   for (const LockMode mode : {LockMode::shared, LockMode::exclusive}) {
     Transaction transaction =
-        co_await journal_.start_transaction(get_transaction_size(1, sizeof(Superblock)));
-    Result<Pinned<Superblock>> pinned = co_await pin_value<Superblock>(superblock_index, mode);
+        co_await journal_.start_transaction(get_transaction_size(1, sizeof(VolumeSuperblock)));
+    Result<Pinned<VolumeSuperblock>> pinned =
+        co_await pin_value<VolumeSuperblock>(superblock_index, mode);
     if (!pinned) {
       co_return forward_error(pinned);
     }
-    Superblock& superblock = pinned->value;
+    VolumeSuperblock& superblock = pinned->value;
     const View& view = volume_.get_view();
     if (get_block_version(pinned->pin.get_bytes()) == 0) {
       superblock = {.magic = superblock_magic,
@@ -74,7 +75,7 @@ Task<Status> MetadataStore::open_superblock() {
   co_return {};
 }
 
-Status MetadataStore::validate_superblock(const Superblock& superblock) const {
+Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) const {
   const ClusterId cluster_id = volume_.get_view().cluster_id;
   if (superblock.magic != superblock_magic || superblock.host_count > max_host_count) {
     return make_error(ErrorCode::corruption, "superblock has magic {:#x} and host count {}",

@@ -79,7 +79,7 @@ class MetadataStore {
 
  private:
   Task<Status> open_superblock();
-  Status validate_superblock(const Superblock& superblock) const;
+  Status validate_superblock(const VolumeSuperblock& superblock) const;
 
   NodeContext context_;
   Volume& volume_;

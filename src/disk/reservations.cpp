@@ -133,7 +133,7 @@ Task<Status> Reservations::return_host_batches(HostId host, HostEpoch epoch_limi
 
 Task<Status> Reservations::for_each_batch(BatchVisitor visit) {
   // The view may not show the newest hosts yet.
-  const auto superblock = co_await store_.read_value<Superblock>(superblock_index);
+  const auto superblock = co_await store_.read_value<VolumeSuperblock>(superblock_index);
   if (!superblock) {
     co_return forward_error(superblock);
   }

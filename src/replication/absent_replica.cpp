@@ -24,8 +24,8 @@ Status AbsentReplica::start_listening() {
 }
 
 void AbsentReplica::on_request(PeerConnectionId id, const PeerRequest& request) {
-  const auto* hello = std::get_if<Hello>(&request);
-  const auto* probe = std::get_if<Probe>(&request);
+  const auto* hello = std::get_if<PeerHello>(&request);
+  const auto* probe = std::get_if<PeerProbe>(&request);
   if (hello == nullptr && probe == nullptr) {
     server_.send_reply(id, FetchedBlocks{});
     return;

@@ -102,7 +102,7 @@ void BackupLink::open_connection() {
         }
       },
       [this](const Error& error) { on_connection_failure(error); });
-  connection_->send(Hello{core_.make_sender()});
+  connection_->send(PeerHello{core_.make_sender()});
 }
 
 void BackupLink::close_connection(const Error& error) {

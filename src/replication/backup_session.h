@@ -12,7 +12,7 @@ namespace fencevol {
 // to a replaced primary (I12).
 class BackupSession {
  public:
-  // Answers the Hello that arrived on `connection_id`.
+  // Answers the PeerHello that arrived on `connection_id`.
   BackupSession(ReplicaCore& core, PeerServer& server, PeerConnectionId connection_id);
   ~BackupSession();
 
@@ -71,7 +71,7 @@ class BackupSession {
 
   bool is_suspended_ = false;
   std::deque<Bytes> queued_requests_;  // Bounded by the source's window and backlog.
-  Lifetime lifetime_;
+  LifetimeToken lifetime_;
 };
 
 }  // namespace fencevol

@@ -1,5 +1,5 @@
-// The protocol on a shard's replication channel. The first request of a connection is Hello, which
-// opens a session of the primary, or a single Probe or FetchBlocks.
+// The protocol on a shard's replication channel. The first request of a connection is PeerHello,
+// which opens a session of the primary, or a single PeerProbe or FetchBlocks.
 #pragma once
 
 #include <variant>
@@ -26,12 +26,12 @@ struct Sender {
 };
 
 // Answered by ReplicaStatus. The primary continues with ResumeStreaming or BeginResync.
-struct Hello {
+struct PeerHello {
   Sender sender;
 };
 
 // Answered by ReplicaStatus.
-struct Probe {
+struct PeerProbe {
   Sender sender;
 };
 
@@ -126,7 +126,7 @@ struct ReplicaDigest {
   bool operator==(const ReplicaDigest&) const = default;
 };
 
-using PeerRequest = std::variant<Hello, Probe, FetchBlocks, ResumeStreaming, BeginResync,
+using PeerRequest = std::variant<PeerHello, PeerProbe, FetchBlocks, ResumeStreaming, BeginResync,
                                  CopyBlocks, InstallState, AppendRecord, Keepalive, CompareDigest>;
 using PeerReply = std::variant<ReplicaStatus, Acknowledgement, FetchedBlocks, ReplicaDigest>;
 

@@ -13,7 +13,7 @@ inline Endpoint get_peer_endpoint(const View& view, ShardId shard, TargetId targ
   return {view.get_target(target).address, get_replication_channel(shard)};
 }
 
-// Sends a Probe or FetchBlocks, and returns the reply if it has the type `Reply`.
+// Sends a PeerProbe or FetchBlocks, and returns the reply if it has the type `Reply`.
 template <class Reply>
 Task<Result<Reply>> call_peer(EventLoop& loop, Endpoint endpoint, PeerRequest request,
                               Duration timeout) {

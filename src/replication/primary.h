@@ -78,7 +78,7 @@ class Primary final : public PrimaryLog {
   bool has_tried_final_hand_over_ = false;
   bool is_paused_ = false;
   FencingReport fencing_report_;
-  std::optional<Lifetime> service_lifetime_{std::in_place};
+  std::optional<LifetimeToken> service_lifetime_{std::in_place};
   std::unique_ptr<ShardService> service_;
 };
 

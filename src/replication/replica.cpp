@@ -109,9 +109,9 @@ void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
     return;
   }
   Status status;
-  if (auto* hello = std::get_if<Hello>(&request)) {
+  if (auto* hello = std::get_if<PeerHello>(&request)) {
     status = on_hello(id, hello->sender);
-  } else if (auto* probe = std::get_if<Probe>(&request)) {
+  } else if (auto* probe = std::get_if<PeerProbe>(&request)) {
     status = on_probe(id, probe->sender);
   } else if (const auto* fetch = std::get_if<FetchBlocks>(&request)) {
     send_blocks(id, fetch->blocks);

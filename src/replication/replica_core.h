@@ -12,7 +12,7 @@ bool is_replica(const ShardEntry& entry, TargetId target);
 bool is_in_sync(const ShardEntry& entry, TargetId target);
 
 // Guards callbacks that cannot be cancelled: they capture get_observer() and test expired().
-class Lifetime {
+class LifetimeToken {
  public:
   std::weak_ptr<void> get_observer() const { return token_; }
 

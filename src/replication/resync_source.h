@@ -59,7 +59,7 @@ class ResyncSource {
   CopyProgress sent_;
   CopyProgress durable_;
   std::unique_ptr<Timer> copy_timer_;
-  Lifetime lifetime_;
+  LifetimeToken lifetime_;
 };
 
 }  // namespace fencevol

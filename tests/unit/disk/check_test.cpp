@@ -86,8 +86,8 @@ TEST_F(CheckTest, AnInvalidMapEntryIsAnErrorAndNotData) {
 }
 
 TEST_F(CheckTest, AHostRefusesAVolumeWithAnUnknownRequiredFeature) {
-  modify_block<Superblock>(superblock_index,
-                           [](Superblock& value) { value.required_features = 4; });
+  modify_block<VolumeSuperblock>(superblock_index,
+                                 [](VolumeSuperblock& value) { value.required_features = 4; });
   cluster.stop_host(1);
   cluster.start_host(1);
   EXPECT_EQ(get_error_code(cluster.create_disks(1, {"b"}, mebibyte)), ErrorCode::unavailable);
