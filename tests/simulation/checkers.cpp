@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace fencevol {
 namespace {
@@ -37,15 +38,16 @@ Violation report_operation(const History& history, const char* promise, std::str
 
 // Returns whether `read` shows write `first` in one cell and, in another cell of that write, data
 // that cannot be newer than it.
-bool is_torn(const History& history, const Operation& read, CellIndex first, CellIndex second) {
+bool is_torn(const History& history, const OperationRecord& read, CellIndex first,
+             CellIndex second) {
   const CellValue first_value = read.values[first - read.cells.begin];
   const CellValue second_value = read.values[second - read.cells.begin];
   if (first_value == second_value ||
       std::max(first_value, second_value) >= history.operations.size()) {
     return false;
   }
-  const Operation& first_write = history.operations[first_value];
-  const Operation& second_write = history.operations[second_value];
+  const OperationRecord& first_write = history.operations[first_value];
+  const OperationRecord& second_write = history.operations[second_value];
   return first_write.cells.contains(second) &&
          (second_write.cells.contains(first) || (second_write.outcome == Outcome::success &&
                                                  second_write.end_time < first_write.start_time));
@@ -93,7 +95,7 @@ bool is_outcome_justified(const History& history, Outcome outcome, const ClientR
 
 std::optional<Violation> check_data_origin(const History& history) {
   for (size_t index = 0; index < history.operations.size(); ++index) {
-    const Operation& operation = history.operations[index];
+    const OperationRecord& operation = history.operations[index];
     for (size_t offset = 0; offset < operation.values.size(); ++offset) {
       const CellValue value = operation.values[offset];
       if (value == corrupt_value || value == foreign_value) {
@@ -110,7 +112,7 @@ std::optional<Violation> check_data_origin(const History& history) {
 
 std::optional<Violation> check_block_atomicity(const History& history) {
   for (size_t index = 0; index < history.operations.size(); ++index) {
-    const Operation& read = history.operations[index];
+    const OperationRecord& read = history.operations[index];
     for (CellIndex first = read.cells.begin; first < read.cells.begin + read.values.size();
          ++first) {
       const CellIndex block_end = CellRange::make_blocks(first / cells_per_block).end;
@@ -130,7 +132,7 @@ std::optional<Violation> check_block_atomicity(const History& history) {
 
 std::optional<Violation> check_leases(const History& history) {
   for (size_t index = 0; index < history.operations.size(); ++index) {
-    const Operation& operation = history.operations[index];
+    const OperationRecord& operation = history.operations[index];
     if (operation.outcome != Outcome::success) {
       continue;
     }
@@ -160,7 +162,7 @@ std::optional<Violation> check_stale_clients(const History& history) {
   }
   std::vector<Duration> failure_times(history.clients.size(), never);
   for (size_t index = 0; index < history.operations.size(); ++index) {
-    const Operation& operation = history.operations[index];
+    const OperationRecord& operation = history.operations[index];
     const ConnectionRecord& connection = history.connections[operation.connection];
     Duration& failure_time = failure_times[connection.client];
     if (operation.outcome == Outcome::success &&
@@ -186,7 +188,7 @@ std::optional<Violation> check_errors(const History& history) {
     }
   }
   for (size_t index = 0; index < history.operations.size(); ++index) {
-    const Operation& operation = history.operations[index];
+    const OperationRecord& operation = history.operations[index];
     const bool needs_no_space =
         operation.kind == OperationKind::read || operation.kind == OperationKind::flush;
     if ((operation.outcome == Outcome::no_space && needs_no_space) ||
@@ -199,13 +201,17 @@ std::optional<Violation> check_errors(const History& history) {
 }
 
 std::optional<Violation> check_fences(const History& history) {
-  // A fault that ended just before the host rejoined can still delay its first messages.
+  // A fault that ended shortly before can still delay the host's messages.
   constexpr Duration margin = 1s;
+  // The join of an epoch can be requested, by a process that then dies, as soon as the previous
+  // epoch has ended.
+  std::vector<Duration> previous_end_times(history.hosts.size());
   for (size_t index = 0; index < history.epochs.size(); ++index) {
     const EpochRecord& epoch = history.epochs[index];
+    const Duration join_time = std::exchange(previous_end_times[epoch.host], epoch.end_time);
     if (epoch.is_fenced &&
         !overlaps_any(history.hosts[epoch.host].disruptions,
-                      {epoch.start_time - margin, std::min(epoch.fencing_time, epoch.end_time)})) {
+                      {join_time - margin, std::min(epoch.fencing_time, epoch.end_time)})) {
       return Violation{"fencing", "no fault justifies a fence: " + history.describe_epoch(index)};
     }
   }

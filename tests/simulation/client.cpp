@@ -74,7 +74,7 @@ Task<Outcome> Client::execute_request(OperationKind kind, CellRange cells, bool 
                       kind == OperationKind::write ? encode_cells(disk_, cells, index) : Bytes{},
                       std::move(done));
   });
-  Operation& operation = history_.operations[index];
+  OperationRecord& operation = history_.operations[index];
   operation.outcome = reply.outcome;
   operation.end_time = reply.outcome == Outcome::unanswered ? never : get_true_time();
   if (kind == OperationKind::read && reply.outcome == Outcome::success) {
@@ -98,7 +98,7 @@ void Client::record_close(bool is_closed_by_client) {
   }
 }
 
-nbd::RequestHeader Client::make_header(const Operation& operation) const {
+nbd::RequestHeader Client::make_header(const OperationRecord& operation) const {
   static constexpr std::array commands{nbd::command_read, nbd::command_write,
                                        nbd::command_write_zeroes, nbd::command_trim,
                                        nbd::command_flush};

@@ -30,7 +30,7 @@ class Client {
   Duration get_true_time() const { return process_.get_simulator().get_time(); }
   void log_request(size_t index) const;
   void record_close(bool is_closed_by_client);
-  nbd::RequestHeader make_header(const Operation& operation) const;
+  nbd::RequestHeader make_header(const OperationRecord& operation) const;
 
   SimulatedProcess& process_;
   History& history_;

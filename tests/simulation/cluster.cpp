@@ -30,7 +30,7 @@ std::vector<std::string> describe_outstanding_requests(const History& history) {
     }
   }
   for (size_t index = 0; index < history.operations.size(); ++index) {
-    const Operation& operation = history.operations[index];
+    const OperationRecord& operation = history.operations[index];
     if (operation.end_time == never &&
         history.connections[operation.connection].close_time == never) {
       lines.push_back(history.describe_operation(index));

@@ -89,7 +89,7 @@ bool is_listed(const std::vector<DiskInfo>& disks, const DiskRecord& disk) {
 // Returns the runs of blocks of `disk` to which some client sent data.
 std::vector<CellRange> find_written_ranges(const History& history, size_t disk) {
   std::set<uint64_t> blocks;
-  for (const Operation& operation : history.operations) {
+  for (const OperationRecord& operation : history.operations) {
     if (operation.kind == OperationKind::write && history.get_client(operation).disk == disk) {
       for (uint64_t block = operation.cells.begin / cells_per_block;
            block * cells_per_block < operation.cells.end; ++block) {
@@ -185,7 +185,7 @@ Task<Status> read_back_disks(SimulatedCluster& cluster, size_t host) {
                                     find_written_ranges(history, disk)));
     }
   }
-  return run_concurrently(std::move(reads));
+  co_return co_await run_concurrently(std::move(reads));
 }
 
 Task<Status> empty_and_reuse_volume(SimulatedCluster& cluster) {

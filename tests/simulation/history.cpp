@@ -35,7 +35,7 @@ std::string format_value(CellValue value) {
 }
 
 std::string History::describe_operation(size_t index) const {
-  const Operation& operation = operations[index];
+  const OperationRecord& operation = operations[index];
   const std::string cells = operation.kind == OperationKind::flush
                                 ? ""
                                 : fmt::format(" {}-{}", format_cell(operation.cells.begin),

@@ -69,7 +69,7 @@ struct ConnectionRecord {
 
 enum class OperationKind : uint8_t { read, write, zero, trim, flush };
 
-struct Operation {
+struct OperationRecord {
   OperationKind kind{};
   size_t connection = 0;
   CellRange cells;
@@ -87,13 +87,13 @@ struct Violation {
 };
 
 struct History {
-  const ClientRecord& get_client(const Operation& operation) const {
+  const ClientRecord& get_client(const OperationRecord& operation) const {
     return clients[connections[operation.connection].client];
   }
-  size_t get_epoch_index(const Operation& operation) const {
+  size_t get_epoch_index(const OperationRecord& operation) const {
     return connections[operation.connection].epoch;
   }
-  const EpochRecord& get_epoch(const Operation& operation) const {
+  const EpochRecord& get_epoch(const OperationRecord& operation) const {
     return epochs[get_epoch_index(operation)];
   }
 
@@ -106,7 +106,7 @@ struct History {
   std::vector<DiskRecord> disks;
   std::vector<ClientRecord> clients;
   std::vector<ConnectionRecord> connections;  // Ordered by connect_time.
-  std::vector<Operation> operations;          // Ordered by start_time.
+  std::vector<OperationRecord> operations;    // Ordered by start_time.
   // The store or the volume is smaller than what the workload can write.
   bool is_space_limited = false;
 };

@@ -26,7 +26,7 @@ struct WriteFacts {
 std::vector<WriteFacts> compute_write_facts(const History& history) {
   std::map<std::pair<size_t, size_t>, Duration> last_flush_starts;  // By epoch and disk.
   std::vector<size_t> last_successful_epochs(history.clients.size());
-  for (const Operation& operation : history.operations) {
+  for (const OperationRecord& operation : history.operations) {
     if (operation.outcome == Outcome::success) {
       const ConnectionRecord& connection = history.connections[operation.connection];
       last_successful_epochs[connection.client] = connection.epoch;
@@ -38,7 +38,7 @@ std::vector<WriteFacts> compute_write_facts(const History& history) {
   }
   std::vector<WriteFacts> facts;
   facts.reserve(history.operations.size());
-  for (const Operation& operation : history.operations) {
+  for (const OperationRecord& operation : history.operations) {
     const ConnectionRecord& connection = history.connections[operation.connection];
     const size_t disk = history.get_client(operation).disk;
     const EpochRecord& epoch = history.get_epoch(operation);
@@ -103,7 +103,7 @@ class CellChecker {
   }
 
  private:
-  CellValue get_read_value(const Operation& read) const {
+  CellValue get_read_value(const OperationRecord& read) const {
     return read.values[cell_ - read.cells.begin];
   }
 
@@ -111,7 +111,7 @@ class CellChecker {
     if (write == no_index) {
       return {};
     }
-    const Operation& operation = history_.operations[write];
+    const OperationRecord& operation = history_.operations[write];
     return {
         .write = write,
         .earliest_end = facts_[write].latest_effect_time,
@@ -120,7 +120,7 @@ class CellChecker {
   }
 
   void add_read(Group& group, size_t read) const {
-    const Operation& operation = history_.operations[read];
+    const OperationRecord& operation = history_.operations[read];
     group.reads.push_back(read);
     group.earliest_end = std::min(group.earliest_end, operation.end_time);
     group.latest_start = std::max(group.latest_start, operation.start_time);
@@ -140,7 +140,7 @@ class CellChecker {
       }
     }
     for (const size_t index : operations_) {
-      const Operation& read = history_.operations[index];
+      const OperationRecord& read = history_.operations[index];
       if (read.kind != OperationKind::read) {
         continue;
       }
@@ -182,7 +182,7 @@ class CellChecker {
     }
     // I5: only after the epoch bump may another epoch miss a lost write.
     return std::ranges::any_of(second.reads, [&](size_t index) {
-      const Operation& read = history_.operations[index];
+      const OperationRecord& read = history_.operations[index];
       return first.earliest_end < read.start_time &&
              (history_.get_epoch_index(read) == first.losing_epoch ||
               read.end_time < history_.epochs[first.losing_epoch].end_time);
@@ -260,7 +260,7 @@ class CellChecker {
     const size_t last_index = std::max(last_read == older.reads.end() ? 0 : *last_read,
                                        newer.reads.empty() ? newer.write : newer.reads.front());
     for (const size_t index : select_context(older, newer, last_index)) {
-      const Operation& operation = history_.operations[index];
+      const OperationRecord& operation = history_.operations[index];
       epochs.insert(history_.get_epoch_index(operation));
       violation.details.push_back(history_.describe_operation(index));
       if (operation.kind == OperationKind::read) {
@@ -303,7 +303,7 @@ using BlockOperations = std::map<std::pair<size_t, uint64_t>, std::vector<size_t
 BlockOperations group_by_block(const History& history) {
   BlockOperations blocks;
   for (size_t index = 0; index < history.operations.size(); ++index) {
-    const Operation& operation = history.operations[index];
+    const OperationRecord& operation = history.operations[index];
     if (operation.kind != OperationKind::read || operation.outcome == Outcome::success) {
       for (uint64_t block = operation.cells.begin / cells_per_block;
            block * cells_per_block < operation.cells.end; ++block) {

@@ -11,9 +11,13 @@ std::string describe_fault(const ClusterNode& node, Duration duration) {
   return fmt::format("{} for {} s", node.get_name(), format_time(duration));
 }
 
-bool is_active_host(const View& view, const ClusterNode& node) {
-  const auto entry = std::ranges::find(view.hosts, node.get_name(), &HostEntry::name);
-  return entry != view.hosts.end() && entry->state == HostState::active;
+// Returns whether `node` is a host that may not know its epoch yet.
+bool is_joining_host(SimulatedCluster& cluster, const ClusterNode& node) {
+  return node.role == Role::host &&
+         std::ranges::none_of(cluster.get_history().epochs, [&](const EpochRecord& epoch) {
+           return epoch.host == node.index && epoch.fencing_time == never &&
+                  epoch.end_time == never && epoch.start_time < cluster.get_time() - 500ms;
+         });
 }
 
 // Takes a claimed node down for `downtime`, and releases it.
@@ -84,7 +88,7 @@ Task<> restart_node_cleanly(FaultContext& context) {
   const Duration downtime = context.draw_fault_duration();
   context.record_fault("clean_restart", describe_fault(*node, downtime));
   // A host that stops while it joins, or that cannot finish, leaves an epoch to fence.
-  if (!is_active_host(context.cluster.get_observer().get_view(), *node)) {
+  if (is_joining_host(context.cluster, *node)) {
     context.record_disruption(*node, stop_timeout + downtime);
   }
   context.cluster.request_stop(*node);

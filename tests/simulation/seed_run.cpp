@@ -8,7 +8,7 @@ namespace fencevol {
 namespace {
 
 constexpr Duration recovery_timeout = 60s;
-constexpr Duration final_check_timeout = 600s;
+constexpr Duration phase_timeout = 600s;
 
 struct RunPlan {
   ClusterConfig config;
@@ -94,25 +94,23 @@ class SeedRun {
   }
 
   RunResult run_phases(FaultProfile profile, Duration fault_duration) {
-    const auto is_ok = [&](const char* name, Task<Status> phase) {
-      return run_phase(name, std::move(phase), fault_duration + final_check_timeout);
-    };
-    const size_t last_host = cluster_.get_config().hosts.size() - 1;
-    const bool is_complete = is_ok("start", cluster_.wait_until_healthy(recovery_timeout)) &&
-                             is_ok("disk creation", workload_.start_clients()) &&
-                             is_ok("faults", run_faults(profile, fault_duration)) &&
-                             is_ok("recovery", recover_cluster()) &&
-                             is_ok("client completion", workload_.stop_clients(recovery_timeout)) &&
-                             is_ok("final health", cluster_.wait_until_healthy(recovery_timeout)) &&
-                             is_ok("read-back", read_back_disks(cluster_, last_host)) &&
-                             is_ok("metadata check", check_metadata(cluster_)) &&
-                             is_ok("replica comparison", compare_replicas(cluster_)) &&
-                             is_ok("fail-back", wait_for_fail_back(cluster_, recovery_timeout));
-    if (is_complete && cluster_.get_random().draw_chance(0.3)) {
-      is_ok("power cycle", cycle_power()) && is_ok("read-back", read_back_disks(cluster_, 0)) &&
-          is_ok("metadata check", check_metadata(cluster_));
-    } else if (is_complete) {
-      is_ok("deletion", empty_and_reuse_volume(cluster_));
+    run_phase("start", cluster_.wait_until_healthy(recovery_timeout));
+    run_phase("disk creation", workload_.start_clients());
+    run_phase("faults", run_faults(profile, fault_duration), fault_duration + phase_timeout);
+    run_phase("recovery", recover_cluster());
+    run_phase("client completion", workload_.stop_clients(recovery_timeout));
+    run_phase("read-back", read_back_disks(cluster_, cluster_.get_config().hosts.size() - 1));
+    run_phase("metadata check", check_metadata(cluster_));
+    if (is_resync_waiting_for_space_ || cluster_.get_random().draw_chance(0.3)) {
+      run_phase("deletion", empty_and_reuse_volume(cluster_));
+    }
+    run_phase("final health", cluster_.wait_until_healthy(recovery_timeout));
+    run_phase("replica comparison", compare_replicas(cluster_));
+    run_phase("fail-back", wait_for_fail_back(cluster_, recovery_timeout));
+    if (cluster_.get_random().draw_chance(0.3)) {
+      run_phase("power cycle", cycle_power());
+      run_phase("second read-back", read_back_disks(cluster_, 0));
+      run_phase("second metadata check", check_metadata(cluster_));
     }
     return {.violation = cluster_.find_violation(),
             .trace_hash = cluster_.get_simulator().get_scheduler().get_trace_hash(),
@@ -121,8 +119,11 @@ class SeedRun {
   }
 
  private:
-  // Returns whether the run can continue.
-  bool run_phase(const char* name, Task<Status> phase, Duration timeout) {
+  // Does nothing after a violation.
+  void run_phase(const char* name, Task<Status> phase, Duration timeout = phase_timeout) {
+    if (cluster_.get_violation()) {
+      return;
+    }
     log_info("phase: {}", name);
     std::optional<Status> status;
     phase_scope_.spawn(std::move(phase), [&](Status result) { status = std::move(result); });
@@ -135,7 +136,6 @@ class SeedRun {
            fmt::format("phase '{}': {}", name, status->error().message)});
     }
     phase_scope_.cancel_all();
-    return !cluster_.get_violation();
   }
 
   Task<Status> run_faults(FaultProfile profile, Duration duration) {
@@ -147,6 +147,11 @@ class SeedRun {
     Status status = co_await cluster_.wait_until_healthy(recovery_timeout);
     if (!status && co_await override_stale_target()) {
       status = co_await cluster_.wait_until_healthy(recovery_timeout);
+    }
+    if (!status && co_await are_both_resyncs_out_of_space()) {
+      faults_.record_fault("operator_deletion", "all disks, after the read-back");
+      is_resync_waiting_for_space_ = true;
+      status = {};
     }
     co_await faults_.sleep_until_burst(10ms);
     co_await cluster_.sleep(200ms);
@@ -175,6 +180,25 @@ class SeedRun {
         .has_value();
   }
 
+  // Each target can be the only copy of some shards, which together exceed one store. The resyncs
+  // must then say so, and wait until the operator deletes data.
+  Task<bool> are_both_resyncs_out_of_space() {
+    const auto is_out_of_space = [](const TargetStatus& target) {
+      return std::ranges::any_of(target.shards, [](const ShardReport& report) {
+        return report.waiting_reason.find("the store is full") != std::string::npos;
+      });
+    };
+    // A retry replaces the reason while it runs.
+    for (int attempt = 0; attempt < 10 && cluster_.get_history().is_space_limited; ++attempt) {
+      const Result<ClusterStatus> status = co_await cluster_.fetch_status();
+      if (status && std::ranges::all_of(status->targets, is_out_of_space)) {
+        co_return true;
+      }
+      co_await cluster_.sleep(300ms);
+    }
+    co_return false;
+  }
+
   Task<Status> cycle_power() {
     faults_.record_fault("final_power_cycle", "all nodes");
     for (ClusterNode& node : cluster_.get_all_nodes()) {
@@ -192,7 +216,7 @@ class SeedRun {
   std::map<std::string, uint64_t> count_events() {
     std::map<std::string, uint64_t> counts = faults_.fault_counts;
     std::map<Outcome, uint64_t> outcome_counts;
-    for (const Operation& operation : cluster_.get_history().operations) {
+    for (const OperationRecord& operation : cluster_.get_history().operations) {
       ++outcome_counts[operation.outcome];
     }
     for (const auto& [outcome, count] : outcome_counts) {
@@ -208,6 +232,7 @@ class SeedRun {
   SimulatedCluster cluster_;
   Workload workload_;
   FaultContext faults_{cluster_, workload_};
+  bool is_resync_waiting_for_space_ = false;
   TaskScope phase_scope_;
 };
 
