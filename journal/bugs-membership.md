@@ -36,6 +36,13 @@ safety, and the first two are needless fences. The whole-cluster simulator check
   timer of "most hosts cannot reach the primary".
 - Fix: the comparison is with the committed floor of the view.
 
+## The end of a common disk stall excluded a target
+
+- Found by reading the code, after targets excluded each other under a saturated shared disk.
+- Cause: a dispute was held while both disks stalled, and decided as soon as one report showed the
+  stall over, although the other was merely up to 100 ms older.
+- Fix: no decision for `target_timeout` after a common stall.
+
 ## A restarted target acted on an obsolete view
 
 - Found by the Spin model of failover. A monitor that is behind gave a rebooted target its first

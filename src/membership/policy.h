@@ -46,6 +46,7 @@ struct ShardTimers {
   ConditionTimer primary_replaced;
   ConditionTimer primary_unreachable;
   ConditionTimer primary_disk_stalled;
+  std::optional<TimePoint> common_stall_time;  // When all in-sync disks last stalled at once.
 };
 
 // Keeps shards from returning at once to a target that most hosts could not reach.

@@ -42,6 +42,10 @@ class ShardRules {
     if (timers_.revision != entry_.revision) {
       timers_ = {.revision = entry_.revision};
     }
+    if (std::ranges::all_of(entry_.in_sync,
+                            [this](TargetId target) { return is_disk_stalling(target); })) {
+      timers_.common_stall_time = evidence_.now;
+    }
     if (!apply_primary_request() && !apply_exclusion_requests() && !apply_unproven_requests()) {
       replace_failed_primary();
     }
@@ -217,8 +221,7 @@ class ShardRules {
     const TargetId peer = request.peer;
     const ShardChange* counter_request = find_exclusion_request(peer);
     const bool is_mutual = counter_request != nullptr && counter_request->peer == requester;
-    if ((!is_mutual && dispute_duration < get_arbitration_window()) ||
-        (is_disk_stalling(requester) && is_disk_stalling(peer))) {
+    if ((!is_mutual && dispute_duration < get_arbitration_window()) || is_common_stall_recent()) {
       return false;
     }
     const bool is_peer_kept =
@@ -266,7 +269,9 @@ class ShardRules {
     const Duration replaced_duration =
         timers_.primary_replaced.update(backup && is_replaced_primary(primary), now);
     const Duration stalled_duration = timers_.primary_disk_stalled.update(
-        backup && is_disk_stalling(primary) && !is_disk_stalling(*backup), now);
+        backup && is_disk_stalling(primary) && !is_disk_stalling(*backup) &&
+            !is_common_stall_recent(),
+        now);
     const Duration unreachable_duration = timers_.primary_unreachable.update(
         backup && is_settled && is_unreachable_for_most_hosts(round_, shard_) &&
             !is_unreachable_for_hosts(*backup) && !is_penalized(*backup),
@@ -313,6 +318,12 @@ class ShardRules {
   bool is_disk_stalling(TargetId target) const {
     const TargetEvidence& evidence = evidence_.get_target(target);
     return evidence.is_recent && evidence.get_disk_stall() >= settings_.target_timeout / 2;
+  }
+
+  // Disks that stall together are overloaded, and one of them reports the end of that first.
+  bool is_common_stall_recent() const {
+    return timers_.common_stall_time &&
+           evidence_.now - *timers_.common_stall_time < settings_.target_timeout;
   }
 
   bool is_unreachable_for_hosts(TargetId target) const {

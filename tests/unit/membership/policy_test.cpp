@@ -253,6 +253,10 @@ TEST_F(PolicyTest, TwoStalledDisksExcludeNobody) {
     get_report(target).disk_stall = 5s;
   }
   EXPECT_FALSE(run_policy(60s));
+  get_report(backup).disk_stall = {};
+  EXPECT_FALSE(run_policy(500ms)) << "the two reports of the stall's end are out of phase";
+  ASSERT_TRUE(run_policy(500ms));
+  expect_only_replica(backup, 2);
 }
 
 TEST_F(PolicyTest, MutualExclusionKeepsTheTargetThatIsAhead) {
