@@ -36,6 +36,7 @@ Task<Result<std::vector<Response>>> call_all_monitors(EventLoop& loop, const Clu
   std::vector<Response> responses;
   Error error{ErrorCode::unavailable, "no monitor answered"};
   size_t pending_count = cluster.monitors.size();
+  size_t unauthenticated_count = 0;
   Condition finished;
   TaskScope calls;
   for (const NodeConfig& monitor : cluster.monitors) {
@@ -46,6 +47,10 @@ Task<Result<std::vector<Response>>> call_all_monitors(EventLoop& loop, const Clu
             responses.push_back(std::move(*response));
           } else {
             error.message += fmt::format("; {}: {}", monitor.name, response.error().message);
+            if (response.error().code == ErrorCode::unauthenticated &&
+                ++unauthenticated_count > cluster.monitors.size() / 2) {
+              error.code = ErrorCode::unauthenticated;
+            }
           }
           finished.notify_all();
         });
@@ -186,7 +191,8 @@ Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster
   std::optional<HostIdentity> host;
   while (true) {
     Result<HostEpoch> epoch = co_await attempt_fence(loop, cluster, host_name, host);
-    if (epoch || epoch.error().code == ErrorCode::not_found) {
+    if (epoch || epoch.error().code == ErrorCode::not_found ||
+        epoch.error().code == ErrorCode::unauthenticated) {
       co_return epoch;
     }
     if (loop.get_time() >= deadline) {
