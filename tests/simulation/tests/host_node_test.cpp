@@ -1,0 +1,148 @@
+// The host's administration requests and its clean stop, at the start and the end of an epoch.
+#include <gtest/gtest.h>
+
+#include "node/host_admin.h"
+#include "simulation/cluster.h"
+
+namespace fencevol {
+namespace {
+
+ClusterConfig make_small_config() {
+  ClusterConfig config = make_cluster_config(3, 2, 1);
+  config.volume_size = gibibyte;
+  for (NodeConfig& target : config.targets) {
+    target.settings.target.store_size = 8 * mebibyte;
+  }
+  config.hosts[0].settings.host = {.cache_size = mebibyte, .dirty_limit = mebibyte / 2};
+  return config;
+}
+
+class HostNodeTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(simulator.run_task(cluster.wait_until_healthy(30s))); }
+
+  template <class Request>
+  auto send_request(Request request) {
+    return call_host(cluster.get_controller_loop(), cluster.get_config().hosts[0].address,
+                     std::move(request), 50s);
+  }
+
+  HostReadiness fetch_readiness() {
+    return simulator.run_task(send_request(HostReadinessRequest{})).value();
+  }
+
+  void set_paused(Role role, bool is_paused) {
+    for (ClusterNode* node : cluster.get_nodes(role)) {
+      is_paused ? node->process->pause_process() : node->process->resume_process();
+    }
+  }
+
+  // The request cannot complete until the targets resume.
+  void start_stalled_request() {
+    set_paused(Role::target, true);
+    tasks.spawn(send_request(CreateDisksRequest{{"disk"}, mebibyte}),
+                [this](Result<std::monostate> result) { stalled_result = std::move(result); });
+    simulator.run_for(100ms);
+  }
+
+  void start_fencing() {
+    tasks.spawn(fence_host(cluster.get_controller_loop(), cluster.get_config(), "host-0", 50s),
+                [](const Result<HostEpoch>&) {});
+  }
+
+  void restart_host_without_monitors() {
+    set_paused(Role::monitor, true);
+    host.process->kill_process();
+    cluster.start_node(host);
+    simulator.run_for(100ms);
+  }
+
+  [[nodiscard]] bool wait_for_exit() {
+    return simulator.run_until([this] { return !host.is_running(); }) &&
+           !host.process->get_exit_error();
+  }
+
+  SimulatedCluster cluster{1, make_small_config()};
+  Simulator& simulator = cluster.get_simulator();
+  ClusterNode& host = cluster.get_node(Role::host, 0);
+  std::optional<Result<std::monostate>> stalled_result;
+  TaskScope tasks;
+};
+
+TEST_F(HostNodeTest, ReadinessFollowsTheLease) {
+  EXPECT_TRUE(fetch_readiness().is_ready);
+  set_paused(Role::monitor, true);
+  simulator.run_for(2s);
+  const HostReadiness readiness = fetch_readiness();
+  EXPECT_FALSE(readiness.is_ready);
+  EXPECT_NE(readiness.waiting_reason.find("lease"), std::string::npos);
+}
+
+TEST_F(HostNodeTest, RequestWaitsForAnEpochForALimitedTime) {
+  restart_host_without_monitors();
+  const auto result = simulator.run_task(send_request(CreateDisksRequest{{"disk"}, mebibyte}));
+  ASSERT_FALSE(result);
+  EXPECT_NE(result.error().message.find("epoch"), std::string::npos);
+  set_paused(Role::monitor, false);
+  EXPECT_TRUE(simulator.run_task(send_request(ListDisksRequest{})).value().empty());
+}
+
+TEST_F(HostNodeTest, FencingFailsARequestInProgress) {
+  start_stalled_request();
+  start_fencing();
+  ASSERT_TRUE(simulator.run_until([this] { return stalled_result.has_value(); }));
+  ASSERT_FALSE(*stalled_result);
+  EXPECT_NE(stalled_result->error().message.find("was fenced"), std::string::npos);
+  set_paused(Role::target, false);
+  EXPECT_TRUE(simulator.run_task(send_request(CreateDisksRequest{{"other"}, mebibyte})));
+}
+
+TEST_F(HostNodeTest, CleanStopFinishesRequestsInProgressAndRefusesNewOnes) {
+  start_stalled_request();
+  cluster.request_stop(host);
+  simulator.run_for(100ms);
+  const auto refused = simulator.run_task(send_request(ListDisksRequest{}));
+  ASSERT_FALSE(refused);
+  EXPECT_NE(refused.error().message.find("stopping"), std::string::npos);
+  set_paused(Role::target, false);
+  ASSERT_TRUE(wait_for_exit());
+  EXPECT_TRUE(stalled_result.value());
+  EXPECT_EQ(simulator.run_task(cluster.fetch_status())->view.hosts[0].state, HostState::stopped);
+}
+
+TEST_F(HostNodeTest, CleanStopWithoutAnEpochFinishes) {
+  restart_host_without_monitors();
+  cluster.request_stop(host);
+  EXPECT_TRUE(wait_for_exit());
+}
+
+// The parameter selects what the stop waits for: a client's flush, or the metadata's.
+class FencedStopTest : public HostNodeTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Steps, FencedStopTest, testing::Bool());
+
+TEST_P(FencedStopTest, FinishesAndMakesOnlyAnUnflushedClientStale) {
+  const bool has_unflushed_write = GetParam();
+  Client& client =
+      cluster.start_client(0, simulator.run_task(cluster.create_disk(0, mebibyte, 30s)));
+  ASSERT_EQ(simulator.run_task(client.open_disk()), Outcome::success);
+  ASSERT_EQ(simulator.run_task(client.execute_request(OperationKind::write, {0, 8})),
+            Outcome::success);
+  if (!has_unflushed_write) {
+    ASSERT_EQ(simulator.run_task(client.execute_request(OperationKind::flush)), Outcome::success);
+  }
+  set_paused(Role::target, true);
+  cluster.request_stop(host);
+  simulator.run_for(200ms);
+  ASSERT_TRUE(host.is_running());
+  start_fencing();
+  simulator.run_for(200ms);
+  set_paused(Role::target, false);
+  ASSERT_TRUE(wait_for_exit());
+  cluster.start_node(host);
+  ASSERT_TRUE(simulator.run_task(cluster.wait_until_healthy(30s)));
+  EXPECT_EQ(fetch_readiness().stale_client_count, has_unflushed_write ? 1 : 0);
+}
+
+}  // namespace
+}  // namespace fencevol
