@@ -32,6 +32,7 @@ class BackupLink {
   ~BackupLink();
 
   TargetId get_peer() const { return peer_; }
+  TimePoint get_last_contact() const { return last_contact_; }
   Incarnation get_peer_incarnation() const { return peer_incarnation_; }
 
   // I12, I15: the peer is in sync, or may become so by a request that no view has settled.

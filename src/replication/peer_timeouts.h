@@ -21,6 +21,12 @@ class PeerTimeouts {
   Duration get_timeout() const { return timeout_; }
   Duration get_tick_interval() const { return tick_interval_; }
 
+  // The tick interval, or less if the timeout after `last_contact` expires sooner.
+  Duration get_tick_delay(TimePoint last_contact) const {
+    const Duration remaining = last_contact + timeout_ - loop_.get_time();
+    return remaining > Duration::zero() ? std::min(remaining, tick_interval_) : tick_interval_;
+  }
+
   void record_tick(Duration disk_stall) {
     const TimePoint now = loop_.get_time();
     if (was_paused(now)) {

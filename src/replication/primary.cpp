@@ -200,6 +200,16 @@ void Primary::on_tick() {
   }
 }
 
+TimePoint Primary::get_oldest_contact() const {
+  TimePoint oldest = core_.get_time();
+  for (const auto& link : links_) {
+    if (link->is_required()) {
+      oldest = std::min(oldest, link->get_last_contact());
+    }
+  }
+  return oldest;
+}
+
 void Primary::advance_change_floor() {
   const ShardEntry& entry = core_.get_entry();
   if (shipping_.is_log_committed && entry.in_sync.size() == entry.replicas.size()) {
@@ -226,9 +236,9 @@ void Primary::update_state() {
 
 void Primary::start_service() {
   core_.record_event(
-      "failover", core_.get_self(),
-      fmt::format("serving as primary from {} with {} targets in sync",
-                  format_position(get_committed_position()), core_.get_entry().in_sync.size()));
+      "serving", core_.get_self(),
+      fmt::format("primary from {}; in-sync targets: {}", format_position(get_committed_position()),
+                  core_.get_entry().in_sync.size()));
   service_ = create_service_(core_.shard, *this, core_.member.get_lease(), core_.view);
 }
 

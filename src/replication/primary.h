@@ -21,6 +21,8 @@ class Primary final : public PrimaryLog {
   // Takes the steps that ReplicaCore::schedule_update() was called for.
   void update_state();
   void fill_report(ShardReport& report) const;
+  // The earliest of the times at which each required peer was last heard.
+  TimePoint get_oldest_contact() const;
   // While stopping: nothing is left to drain or to hand over.
   bool is_ready_to_stop() const;
   void compare_replicas(Callback<ReplicaComparison> done);

@@ -100,11 +100,7 @@ void Replica::end_session() {
 
 void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
   if (session_ && session_->get_connection_id() == id) {
-    if (std::holds_alternative<AppendRecord>(request)) {
-      has_primary_contact_ = true;
-    } else {
-      last_primary_contact_ = core_.get_time();
-    }
+    last_primary_contact_ = core_.get_time();
     session_->on_request(request);
     return;
   }
@@ -182,11 +178,9 @@ void Replica::send_blocks(PeerConnectionId id, const BlockSet& blocks) {
 }
 
 void Replica::on_tick() {
-  tick_timer_->start(core_.timeouts.get_tick_interval());
   core_.timeouts.record_tick(core_.store.get_write_stall());
-  if (std::exchange(has_primary_contact_, false)) {
-    last_primary_contact_ = core_.get_time();
-  }
+  tick_timer_->start(core_.timeouts.get_tick_delay(primary_ ? primary_->get_oldest_contact()
+                                                            : last_primary_contact_));
   if (primary_) {
     primary_->on_tick();
   }
@@ -225,8 +219,7 @@ void Replica::fill_backup_report(ShardReport& report) {
   } else if (session_) {
     report.role = ReplicaRole::backup;
     last_session_error_.clear();
-    if (session_->is_primary_stalled() ||
-        (!has_primary_contact_ && core_.timeouts.is_peer_silent(last_primary_contact_))) {
+    if (session_->is_primary_stalled() || core_.timeouts.is_peer_silent(last_primary_contact_)) {
       report.change = core_.make_exclusion(primary, ExclusionReason::peer_silent);
     }
   } else {

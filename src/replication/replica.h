@@ -59,7 +59,6 @@ class Replica {
   std::unique_ptr<Timer> tick_timer_;
 
   TimePoint last_primary_contact_;
-  bool has_primary_contact_ = false;  // Since the last tick; spares the data path a clock read.
   bool had_session_ = false;
   std::string last_session_error_;
   Callback<> on_stopped_;

@@ -1,0 +1,12 @@
+# Bugs found in replication
+
+A seed is valid only for the commit that is named with it.
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| `simulate --faults sequential --seed 7` at ca2a806 | EIO although the peer was healthy, with 10% of one target's reads failing | After a repair the block was read from the failing disk again | The verified copy from the peer is returned from memory |
+| Spin, `models/failover.pml` | A committed record was replaced | A rebooted old disk adopted an obsolete view and acknowledged to the replaced primary | The first view is confirmed by a majority; see replication-disk-proof.md |
+| Simulated scenario: the only in-sync target returns with an old disk | Neither the old nor the current disk could serve every shard | Unchanged shards continued on the old disk | `StaleShardSet` |
+| `simulate --seed 663` at 5549be4 | A comparison of replicas was never answered | A hand-over destroyed the link with its pending request | The link fails its requests when it is destroyed |
+| `simulate --seed 178` at 5549be4 | Two resyncs repeated without end | Each target held the only copy of a different shard, and together they exceeded one store | Not fixed: a documented limit. The status gives the reason, and retries back off |
+| The first fleet run | Targets excluded each other once the stores had been filled | Probably waiting for compaction, which counted as a disk stall. Links were also silent, which this does not explain | A stall now means that the disk completes no write; a busy backup gets ten timeouts |
