@@ -1,6 +1,7 @@
 """Fixtures of the cluster tests. A failed test's report includes the end of each node's log."""
 
 import faulthandler
+import os
 import sys
 import threading
 
@@ -9,7 +10,7 @@ import pytest
 from harness import Cluster, create_cluster
 
 # libnbd's calls have no timeout of their own.
-TEST_TIMEOUT = 600
+TEST_TIMEOUT = float(os.environ.get("FENCEVOL_TEST_TIMEOUT", 600))
 
 
 @pytest.fixture
@@ -61,7 +62,7 @@ def pytest_runtest_call(item):
     def abort_test():
         faulthandler.dump_traceback(sys.__stderr__)
         for cluster in clusters:
-            cluster.destroy_cluster()
+            cluster.kill_nodes()
 
     timer = threading.Timer(TEST_TIMEOUT, abort_test)
     timer.start()

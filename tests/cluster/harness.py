@@ -3,6 +3,7 @@
 Environment variables:
     FENCEVOL_BIN_DIRECTORY   the directory of the binaries; default build/bin
     FENCEVOL_TEST_DIRECTORY  where clusters are created, on a real disk; default /var/tmp
+    FENCEVOL_TEST_TIMEOUT    seconds until a test's clusters are killed; default 600
 """
 
 import contextlib
@@ -10,7 +11,6 @@ import itertools
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -158,7 +158,6 @@ class Cluster:
     """A local cluster in a new directory. create_cluster() creates and removes it."""
 
     def __init__(self, root: Path) -> None:
-        self.scratch_directory = root
         self.directory = root / "cluster"
         self.config_path = self.directory / "cluster.toml"
         self._disk_numbers = itertools.count()
@@ -238,14 +237,10 @@ class Cluster:
     def format_log_tails(self) -> str:
         return "\n".join(f"--- {node.name}\n{node.read_log()[-2500:]}" for node in self.nodes)
 
-    def destroy_cluster(self) -> None:
-        """Kills the remaining processes, and removes the runtime directories."""
+    def kill_nodes(self) -> None:
         for node in self.nodes:
             if node.get_pid() is not None:
                 node.kill_process()
-        if self.config_path.exists():
-            cluster_id = self.read_config()["cluster_id"]
-            shutil.rmtree(f"/dev/shm/fencevol-{cluster_id}", ignore_errors=True)
 
     def _find_nodes(self, role: str) -> list[Node]:
         node_count = len(list(self.directory.glob(f"{role}-*/")))
@@ -256,10 +251,17 @@ class Cluster:
 def create_cluster() -> Iterator[Cluster]:
     """Yields a cluster that is not started. On exit, removes it and checks its logs."""
     parent = os.environ.get("FENCEVOL_TEST_DIRECTORY", "/var/tmp")
-    with tempfile.TemporaryDirectory(prefix="fencevol-test-", dir=parent) as root:
-        cluster = Cluster(Path(root))
+    root = Path(tempfile.mkdtemp(prefix="fencevol-test-", dir=parent))
+    cluster = Cluster(root)
+    # Runs at the end of its input, so the cluster is removed even if this process is killed.
+    script = 'read -r _; "$0" cluster destroy --dir "$1" >/dev/null 2>&1; rm -rf "$2"'
+    with subprocess.Popen(
+        ["sh", "-c", script, FENCEVOL, cluster.directory, root],
+        stdin=subprocess.PIPE,
+        start_new_session=True,
+    ):
         try:
             yield cluster
         finally:
-            cluster.destroy_cluster()
+            cluster.kill_nodes()
             cluster.check_logs()

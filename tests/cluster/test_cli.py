@@ -157,7 +157,7 @@ def test_format_refuses_to_overwrite_data(cluster):
     run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 1M")
     cluster.stop_cluster()
     for name in ("monitor-0", "target-0"):
-        assert "already" in cluster.run_failing_cli("format", name)
+        assert f"cannot format {name}" in cluster.run_failing_cli("format", name)
     cluster.reopen_cluster()
     run_qemu_io(cluster.hosts[1], disk, "read -P 1 0 1M")
 
