@@ -16,6 +16,7 @@ const std::string auxiliary_disk_suffix = "auxiliary";
 constexpr double unrelated_stall_target_ms = 50;
 constexpr double takeover_target_ms = 2000;
 constexpr uint64_t first_writes_per_step = 250;
+constexpr uint32_t max_dirtying_pass_count = 20;
 constexpr uint64_t sampled_lock_count = 256;
 
 const Json& get_lost_host(const Json& status) {
@@ -210,13 +211,20 @@ void run_host_paused(ScenarioRun& run) {
     throw CheckError("{} refused a second connection to a disk", lost_host);
   }
   run.measure_baseline();
-  write_extents(extent_count, extent_size, extent_size);
-  const Json status =
-      run.wait_for_status(fmt::format("the precondition of {} dirty bytes", options.dirty_size),
-                          [&](const Json& status) {
-                            return get_lost_host(status).at("dirty_bytes") >= options.dirty_size;
-                          });
-  run.session.add_finding({"dirty_bytes", get_lost_host(status).at("dirty_bytes")});
+  Json host;
+  const auto has_dirty_data = [&] {
+    host = get_lost_host(run.cluster.fetch_status());
+    return host.at("dirty_bytes") >= options.dirty_size;
+  };
+  // A host writes through while it waits for space credit, so one pass may leave some blocks clean.
+  for (uint32_t pass = 0; !run.fleet.wait_until(has_dirty_data, 300ms, 50ms); ++pass) {
+    if (pass == max_dirtying_pass_count) {
+      throw CheckError("precondition of {} dirty bytes not reached: {}", options.dirty_size,
+                       host.dump());
+    }
+    write_extents(extent_count, extent_size, extent_size);
+  }
+  run.session.add_finding({"dirty_bytes", host.at("dirty_bytes")});
 
   run.recorder.begin_phase("fault", true);
   run.fleet.begin_host_loss();

@@ -174,8 +174,8 @@ Json ScenarioRun::wait_for_status(const std::string& description,
     return condition(status);
   };
   if (!fleet.wait_until(is_satisfied, options.timeout, status_poll_interval)) {
-    throw CheckError("waited {} s for {}; the last status was {:.4000}",
-                     to_seconds(options.timeout), description, status.dump());
+    throw CheckError("waited {} s for {}; the last status was {}", to_seconds(options.timeout),
+                     description, status.dump());
   }
   return status;
 }

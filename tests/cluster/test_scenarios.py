@@ -1,0 +1,54 @@
+"""The failure scenarios of fencevol-bench, which make their own assertions.
+
+With FENCEVOL_FULL_SIZE=1 they run at the size of the requirements: 64 hosts, 150,000 ops/s and two
+stores of 16 GiB.
+"""
+
+import json
+import os
+
+import pytest
+
+from harness import FENCEVOL_BENCH, run_command
+
+SCENARIOS = [
+    "host-killed",
+    "host-stopped",
+    "host-paused",
+    "primary-ahead",
+    "backup-behind",
+    "target-killed",
+    "target-silent",
+    "resync",
+    "monitor-killed",
+]
+REDUCED_FLEET = "--disks 24 --working-set 16M --rate 1000 --first-write-rate 20".split()
+REDUCED_FAULTS = (
+    "--hosts 4 --store-size 1G --warmup 0 --duration 1 --outage 1 --locks 2000 --transactions 200"
+    " --dirty-size 32M --pause 3 --backlog 16M"
+).split()
+IS_FULL_SIZE = os.environ.get("FENCEVOL_FULL_SIZE") == "1"
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_scenario(unstarted_cluster, name):
+    report_path = unstarted_cluster.scratch_directory / "report.json"
+    options = [] if IS_FULL_SIZE else REDUCED_FLEET + REDUCED_FAULTS
+    command = [FENCEVOL_BENCH, "scenario", name, "--dir", unstarted_cluster.directory]
+    print(run_command(*command, *options, "--json", report_path, timeout=550).stdout)
+    phases = {phase["name"]: phase for phase in json.loads(report_path.read_text())["phases"]}
+    assert phases["baseline"]["completed_count"] > 0
+    assert phases["recovered"]["completed_count"] > 0
+
+
+def test_fleet_reads_back_after_a_cluster_restart(cluster):
+    run_fleet = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *REDUCED_FLEET]
+    run_fleet += ["--warmup", 0, "--duration", 2]
+    run_command(*run_fleet)
+    cluster.stop_cluster()
+    cluster.reopen_cluster()
+    run_command(FENCEVOL_BENCH, "verify", "--dir", cluster.directory)
+    # The second run continues on the same data. The third has another layout, and new disks.
+    run_command(*run_fleet, "--read-back")
+    run_command(*run_fleet, "--read-back", "--disk-size", "1G")
+    cluster.run_cli("check")
