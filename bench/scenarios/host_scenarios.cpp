@@ -16,6 +16,8 @@ const std::string auxiliary_disk_suffix = "auxiliary";
 constexpr double unrelated_stall_target_ms = 50;
 constexpr double takeover_target_ms = 2000;
 constexpr uint64_t first_writes_per_step = 250;
+// A journal far above the required length may be half full, and its checkpoint under way.
+constexpr uint64_t max_excess_transaction_count = 4000;
 constexpr uint32_t max_dirtying_pass_count = 20;
 constexpr uint64_t sampled_lock_count = 256;
 
@@ -23,9 +25,9 @@ const Json& get_lost_host(const Json& status) {
   return get_node_status(status, "hosts", lost_host);
 }
 
-// The journal is emptied whenever it is half full, which can happen once while it is being filled.
+// Leaves room to fill the journal until its next checkpoint, and then again.
 uint64_t count_auxiliary_extents(const ScenarioOptions& options) {
-  return options.lock_count + 3 * uint64_t{options.transaction_count} + 4 * first_writes_per_step;
+  return options.lock_count + uint64_t{options.transaction_count} + 50'000;
 }
 
 void flush_disk(ScenarioRun& run) {
@@ -47,8 +49,9 @@ Json fill_journal(ScenarioRun& run) {
   const ScenarioOptions& options = run.options;
   for (uint64_t extent = options.lock_count;; extent += first_writes_per_step) {
     Json host = get_lost_host(run.cluster.fetch_status());
-    if (host.at("lock_count") >= options.lock_count &&
-        host.at("journal_pending_transactions") >= options.transaction_count) {
+    const uint64_t pending_count = host.at("journal_pending_transactions");
+    if (host.at("lock_count") >= options.lock_count && pending_count >= options.transaction_count &&
+        pending_count <= options.transaction_count + max_excess_transaction_count) {
       return host;
     }
     if (extent + first_writes_per_step > count_auxiliary_extents(options)) {
