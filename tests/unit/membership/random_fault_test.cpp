@@ -154,14 +154,22 @@ class FaultRun : private TestCluster {
   std::map<std::string, DiskSnapshot> snapshots_;
 };
 
-TEST(RandomFaultTest, ViewsAgreeAndNoLeaseOutlivesItsEpoch) {
+constexpr uint64_t batch_count = 8;
+
+// The parameter selects every batch_count-th seed, so that the batches can run in parallel.
+class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaultTest, ViewsAgreeAndNoLeaseOutlivesItsEpoch) {
   const uint64_t first_seed = read_environment("FENCEVOL_FIRST_SEED", 1);
   const uint64_t seed_count = read_environment("FENCEVOL_SEED_COUNT", 200);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count;
+       seed += batch_count) {
     FaultRun(seed).run_faults();
     ASSERT_FALSE(HasFailure()) << "seed " << seed;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Batches, RandomFaultTest, testing::Range<uint64_t>(0, batch_count));
 
 }  // namespace
 }  // namespace fencevol
