@@ -145,8 +145,11 @@ Status format_node(const ClusterConfig& cluster, NodeReference node) {
                                              ? format_monitor_node(context)
                                              : format_target_node(context));
   };
-  return add_error_context("cannot format " + node.config->name,
-                           create_environment(cluster, *node.config).and_then(run_format));
+  const Status status = create_environment(cluster, *node.config).and_then(run_format);
+  const bool has_data = !status && status.error().code == ErrorCode::already_exists;
+  return add_error_context(fmt::format("cannot format {}{}", node.config->name,
+                                       has_data ? ", which already has data" : ""),
+                           status);
 }
 
 Result<FileDescriptor> lock_directory(const std::string& path) {
