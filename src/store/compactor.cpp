@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint32_t max_write_block_count = 128;
 constexpr uint32_t max_read_block_count = 512;
+// A log write waits behind a read, so reads are short while compaction keeps up.
+constexpr uint32_t paced_read_block_count = 96;
 // Reading this many dead blocks costs less than another request.
 constexpr uint32_t max_read_gap = 8;
 // Bounds the memory of a pass to 128 MiB.
@@ -33,7 +35,8 @@ Compactor::Compactor(GroupContext& context, GroupContents& contents, CheckpointW
     : context_(context),
       contents_(contents),
       checkpoints_(checkpoints),
-      buffer_(context.allocate_buffer(max_read_block_count)),
+      read_buffer_(context.allocate_buffer(max_read_block_count)),
+      write_buffer_(context.allocate_buffer(max_write_block_count)),
       garbage_timer_(context.loop.create_timer([this] { has_changed_.notify_all(); })) {}
 
 void Compactor::on_references_dropped() {
@@ -188,40 +191,48 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
       context_.segments.set_state(next_segment.front(), SegmentState::open);
       write_location_ = context_.layout.get_start(next_segment.front());
     }
-    const TimePoint start_time = context_.loop.get_time();
     remaining = remaining.subspan(co_await copy_blocks(remaining));
-    if (const Duration pause = get_pause(context_.loop.get_time() - start_time); pause > 0ns) {
-      co_await sleep_for(context_.loop, pause);
-    }
   }
   context_.segments.remove_reference(get_location(blocks.front()));
   co_return true;
 }
 
-Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
+Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableByteView output) {
   ReadPlan plan;
   std::vector<uint32_t> buffer_indexes;
-  const size_t max_count =
-      std::min<size_t>({blocks.size(), max_write_block_count, get_write_room()});
-  while (buffer_indexes.size() < max_count &&
-         plan.get_block_count() + max_read_gap < max_read_block_count) {
+  const uint32_t max_count = get_slack() > 0 ? paced_read_block_count : max_read_block_count;
+  while (buffer_indexes.size() < blocks.size() &&
+         plan.get_block_count() + max_read_gap < max_count) {
     buffer_indexes.push_back(
         plan.add_block(blocks[buffer_indexes.size()].reference.stored.location, max_read_gap));
   }
-  blocks = blocks.first(buffer_indexes.size());
-  buffer_ = co_await await_callback<AlignedBuffer>(
-      [&](auto done) { context_.file->read(plan, std::move(buffer_), std::move(done)); });
+  const TimePoint start_time = context_.loop.get_time();
+  read_buffer_ = co_await await_callback<AlignedBuffer>(
+      [&](auto done) { context_.file->read(plan, std::move(read_buffer_), std::move(done)); });
 
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    const ByteView data = get_blocks(buffer_, buffer_indexes[index], 1);
+  for (size_t index = 0; index < buffer_indexes.size(); ++index) {
+    const ByteView data = get_blocks(read_buffer_, buffer_indexes[index], 1);
     // A damaged block keeps its checksum, so it remains corrupt until it is repaired.
     if (compute_crc32c(data) != blocks[index].reference.stored.checksum) {
       increment_counter<"store.corrupt_block_compacted">();
       ++context_.statistics.corrupt_block_count;
     }
-    std::memmove(get_blocks(buffer_, index, 1).data(), data.data(), block_size);
+    std::ranges::copy(data, &output[index * block_size]);
   }
-  co_await context_.file->write_blocks(write_location_, get_blocks(buffer_, 0, blocks.size()));
+  co_await pause_after_io(start_time);
+  co_return buffer_indexes.size();
+}
+
+Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
+  blocks = blocks.first(std::min<size_t>({blocks.size(), max_write_block_count, get_write_room()}));
+  for (size_t index = 0; index < blocks.size();) {
+    index += co_await read_blocks(blocks.subspan(index),
+                                  get_blocks(write_buffer_, index, blocks.size() - index));
+  }
+  const TimePoint start_time = context_.loop.get_time();
+  co_await context_.file->write_blocks(write_location_,
+                                       get_blocks(write_buffer_, 0, blocks.size()));
+  co_await pause_after_io(start_time);
   context_.statistics.compaction_bytes += blocks.size() * block_size;
 
   const Location first_location = write_location_;
@@ -243,12 +254,19 @@ uint32_t Compactor::get_write_room() const {
                                         : context_.layout.count_remaining_blocks(write_location_);
 }
 
-// Compaction uses the disk a quarter of the time at first, and all the time once half of the margin
-// is used. It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
-Duration Compactor::get_pause(Duration step_time) const {
-  const int64_t full_speed_deficit = context_.layout.get_compaction_margin() / 2;
-  const int64_t slack = std::max<int64_t>(0, full_speed_deficit - context_.pool.get_deficit());
-  return std::min<Duration>(step_time, 10ms) * 3 * slack / full_speed_deficit;
+double Compactor::get_slack() const {
+  return 1 -
+         std::min(1.0, 2.0 * context_.pool.get_deficit() / context_.layout.get_compaction_margin());
+}
+
+// Compaction uses the disk a quarter of the time at first, and all the time once no slack is left.
+// It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
+Task<> Compactor::pause_after_io(TimePoint start_time) {
+  const Duration io_time = std::min<Duration>(context_.loop.get_time() - start_time, 10ms);
+  if (const auto pause = std::chrono::duration_cast<Duration>(io_time * 3 * get_slack());
+      pause > 0ns) {
+    co_await sleep_for(context_.loop, pause);
+  }
 }
 
 }  // namespace fencevol

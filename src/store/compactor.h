@@ -43,14 +43,19 @@ class Compactor {
   Task<bool> evacuate_victim(std::vector<LiveBlock> blocks);
   // Copies a prefix of `blocks` with one write, and returns its length.
   Task<size_t> copy_blocks(std::span<const LiveBlock> blocks);
+  // Reads a prefix of `blocks` into `output`, and returns its length.
+  Task<size_t> read_blocks(std::span<const LiveBlock> blocks, MutableByteView output);
   uint32_t get_write_room() const;
-  Duration get_pause(Duration step_time) const;
+  // Falls from 1, when compaction starts, to 0 when half of the margin is used.
+  double get_slack() const;
+  Task<> pause_after_io(TimePoint start_time);
 
   GroupContext& context_;
   GroupContents& contents_;
   CheckpointWriter& checkpoints_;
   Location write_location_ = no_location;
-  AlignedBuffer buffer_;
+  AlignedBuffer read_buffer_;
+  AlignedBuffer write_buffer_;
   Condition has_changed_;
   std::unique_ptr<Timer> garbage_timer_;
   TaskScope tasks_;

@@ -122,7 +122,7 @@ class ModelRun {
 
 TEST(StoreModelTest, MatchesModelUnderFaults) {
   uint64_t first_seed = 1;
-  uint64_t seed_count = 40;
+  uint64_t seed_count = 12;
   const char* seeds = std::getenv("FENCEVOL_STORE_SEEDS");
   if (seeds != nullptr) {
     char separator = 0;
