@@ -4,6 +4,12 @@
 #include "base/counters.h"
 
 namespace fencevol {
+namespace {
+
+// Bounds the memory and the journal space that one client's flood of large requests can take.
+constexpr uint32_t max_large_zero_count = 2;
+
+}  // namespace
 
 ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
                            std::unique_ptr<OpenDiskTable::Reference> reference,
@@ -49,7 +55,20 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
 }
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
-  run_task(io_.zero(write_state_, offset, length, deallocate), std::move(done));
+  Task<Status> task = io_.zero(write_state_, offset, length, deallocate);
+  run_task(length > extent_size ? run_large_zero(std::move(task)) : std::move(task),
+           std::move(done));
+}
+
+Task<Status> ClientHandle::run_large_zero(Task<Status> task) {
+  while (large_zero_count_ == max_large_zero_count) {
+    co_await large_zero_finished_.wait();
+  }
+  ++large_zero_count_;
+  Status status = co_await task;
+  --large_zero_count_;
+  large_zero_finished_.notify_all();
+  co_return status;
 }
 
 void ClientHandle::flush(Callback<Status> done) {

@@ -41,6 +41,7 @@ class ClientHandle final : public DiskHandle {
   void run_task(Task<Result<Value>> task, Callback<Result<Value>> done);
   template <class Value>
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
+  Task<Status> run_large_zero(Task<Status> task);
   void finish_close();
 
   Volume& volume_;
@@ -50,6 +51,8 @@ class ClientHandle final : public DiskHandle {
   std::unique_ptr<OpenDiskTable::Reference> reference_;
   DiskWriteState& write_state_;
   uint64_t operation_count_ = 0;
+  uint32_t large_zero_count_ = 0;
+  Condition large_zero_finished_;
   bool is_closing_ = false;
   Callback<> on_closed_;
   std::deque<Request> requests_;

@@ -15,10 +15,12 @@ constexpr size_t free_concurrency = 8;
 constexpr uint64_t max_allocation_query_size = 4 * gibibyte;
 
 // Each extent changes a map entry, a byte of a bitmap and at worst that bitmap's free count.
-constexpr uint32_t free_transaction_size = get_transaction_size(
-    3 * extents_per_free_transaction,
-    (sizeof(MapEntry) + 1 + sizeof(GroupBitmap::free_count)) * extents_per_free_transaction);
-static_assert(free_transaction_size <= max_transaction_size);
+constexpr uint32_t get_free_transaction_size(uint64_t extent_count) {
+  const size_t count = std::min<uint64_t>(extent_count, extents_per_free_transaction);
+  return get_transaction_size(3 * count,
+                              (sizeof(MapEntry) + 1 + sizeof(GroupBitmap::free_count)) * count);
+}
+static_assert(get_free_transaction_size(UINT64_MAX) <= max_transaction_size);
 
 void write_map_entry(Transaction& transaction, BlockPin& pin, uint64_t disk_extent,
                      MapEntry entry) {
@@ -134,7 +136,8 @@ Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, u
 // supersedes what those requests left in any cache.
 Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64_t begin,
                                                     uint64_t end) {
-  Transaction transaction = co_await store_.get_journal().start_transaction(free_transaction_size);
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(get_free_transaction_size(end - begin));
   Result<BlockPin> pin =
       co_await pin_metadata_block(volume_, get_map_block(disk.disk_id, begin), LockMode::exclusive);
   if (!pin) {

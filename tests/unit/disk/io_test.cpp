@@ -56,6 +56,22 @@ TEST(DiskIoTest, ZeroAllocatesOrFreesTheExtentsThatItCovers) {
   EXPECT_EQ(get_runs(cluster, disk, 5, 6 * mebibyte), expected);
 }
 
+TEST(DiskIoTest, CloseDrainsQueuedLargeZeroRequests) {
+  constexpr uint64_t request_count = 200;
+  DiskCluster cluster;
+  DiskHandle& disk = cluster.create_and_open_disk(0, "a", gibibyte);
+  ASSERT_TRUE(cluster.write_extents(disk, 0, 2 * request_count, 1));
+  cluster.flush_disk(disk);
+  uint64_t completed_count = 0;
+  for (uint64_t index = 0; index < request_count; ++index) {
+    disk.zero(index * 2 * mebibyte, 2 * mebibyte, true,
+              [&](const Status& status) { completed_count += status ? 1 : 0; });
+  }
+  cluster.close_disk(disk);
+  EXPECT_EQ(completed_count, request_count);
+  EXPECT_EQ(cluster.count_data_blocks(), 0);
+}
+
 TEST(DiskIoTest, FirstWritesAndEmptyFlushesNeedNoRoundTrip) {
   DiskCluster cluster;
   DiskHandle& disk = cluster.create_and_open_disk(0, "a", gibibyte);
