@@ -10,6 +10,7 @@ namespace {
 
 // A flush of another disk waits behind at most this much in the connection and in the store.
 constexpr size_t max_write_block_count = 64;
+constexpr Duration slow_commit_time = 20ms;
 
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
@@ -43,10 +44,16 @@ WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& send
       credit_(credit),
       options_(options) {}
 
+bool WritePipeline::has_room(SendWindow& window) const {
+  return window.count_blocks(committed_sequence_) < options_.window_blocks &&
+         (uncommitted_block_count_ < options_.window_blocks ||
+          loop_.get_time() - uncommitted_.front().send_time < slow_commit_time);
+}
+
 // Sends the blocks at the front of `list` for which `is_due` holds, as far as `window` allows.
 template <class List, class Predicate>
 void WritePipeline::send_prefix(List& list, SendWindow* window, Predicate is_due) {
-  while (window == nullptr || window->count_blocks(committed_sequence_) < options_.window_blocks) {
+  while (window == nullptr || has_room(*window)) {
     BlockBatch batch;
     for (CachedBlock& block : list) {
       if (batch.size() == max_write_block_count || !is_due(block)) {
@@ -95,7 +102,7 @@ void WritePipeline::zero_blocks(const BlockSet& blocks, Callback<> done) {
       });
   cache_.drop_blocks(shard_, blocks);
   cache_.add_zero_blocks(shard_, blocks);
-  send_write(uncommitted_.emplace_back(UncommittedWrite{.sequence = sequence, .zeroed = blocks}));
+  start_write({.sequence = sequence, .zeroed = blocks});
   commit_waiters_.emplace(sequence, CommitWaiter{nullptr, std::move(done)});
 }
 
@@ -161,6 +168,7 @@ void WritePipeline::handle_commit(const CommitNotice& notice) {
     }
     block_count += write.blocks.size();
   }
+  uncommitted_block_count_ -= block_count;
   budget_.release(block_count);
   if (credit_ != nullptr) {
     credit_->settle(block_count, notice.credit);
@@ -224,13 +232,19 @@ void WritePipeline::send_blocks(std::span<CachedBlock* const> blocks, SendWindow
   if (window != nullptr) {
     window->add_write(write.sequence, write.blocks.size());
   }
-  send_write(uncommitted_.emplace_back(std::move(write)));
+  start_write(std::move(write));
 }
 
 void WritePipeline::send_group(GroupWrites& group) {
   if (group.dirty_count_ > 0) {
     send_prefix(group.dirty_blocks_, nullptr, [](const CachedBlock&) { return true; });
   }
+}
+
+void WritePipeline::start_write(UncommittedWrite write) {
+  write.send_time = loop_.get_time();
+  uncommitted_block_count_ += write.blocks.size();
+  send_write(uncommitted_.emplace_back(std::move(write)));
 }
 
 void WritePipeline::send_write(const UncommittedWrite& write) {

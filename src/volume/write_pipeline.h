@@ -2,7 +2,8 @@
 //
 // Writes are numbered in the order in which they are sent, commit in that order, and are kept for
 // resending until they have (I13). Each flush and the background write-back have a window of their
-// own, so none of them queues behind another's backlog.
+// own, so none of them queues behind another's backlog. While commits are slow they share one
+// window, so an overload stays in the hosts' caches, where rewrites of a block coalesce.
 #pragma once
 
 #include <deque>
@@ -95,6 +96,7 @@ class WritePipeline {
     std::vector<BlockIndex> blocks;
     Bytes data;
     BlockSet zeroed;  // Used if `blocks` is empty.
+    TimePoint send_time;
   };
 
   struct CommitWaiter {
@@ -102,10 +104,12 @@ class WritePipeline {
     Callback<> done;
   };
 
+  bool has_room(SendWindow& window) const;
   template <class List, class Predicate>
   void send_prefix(List& list, SendWindow* window, Predicate is_due);
   void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window);
   void send_group(GroupWrites& group);
+  void start_write(UncommittedWrite write);
   void send_write(const UncommittedWrite& write);
   void mark_clean(CachedBlock& block, uint64_t sequence);
   void advance_flushes(GroupWrites& group);
@@ -123,6 +127,7 @@ class WritePipeline {
   CachedBlockList<&CachedBlock::age_hook> dirty_blocks_;  // Oldest first.
   SendWindow background_window_;
   std::deque<UncommittedWrite> uncommitted_;
+  uint64_t uncommitted_block_count_ = 0;
   std::vector<GroupWrites*> flushing_groups_;  // Those whose window holds a flush back.
   std::multimap<uint64_t, CommitWaiter> commit_waiters_;
 };
