@@ -56,9 +56,13 @@ void Operation::start_poll(int descriptor, unsigned events) {
   io_uring_prep_poll_add(start(), descriptor, events);
 }
 
-void Operation::start_multishot_receive(int socket) {
+void Operation::start_receive(int socket, bool is_multishot) {
   io_uring_sqe* entry = start();
-  io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
+  if (is_multishot) {
+    io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
+  } else {
+    io_uring_prep_recv(entry, socket, nullptr, buffer_size, 0);
+  }
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = buffer_group;
 }

@@ -37,7 +37,7 @@ class Operation : public UnlinkingListHook {
   // Returns the entry that the caller prepares at once.
   io_uring_sqe* start();
   void start_poll(int descriptor, unsigned events);
-  void start_multishot_receive(int socket);
+  void start_receive(int socket, bool is_multishot);
   // Asks for the final completion, which follows those that are already on their way.
   void request_cancellation();
 

@@ -30,6 +30,7 @@ SocketStream::SocketStream(Reactor& reactor, std::string peer_name)
       wire_output_(reactor.get_buffer_pool()),
       receive_(reactor.get_ring(),
                [this](int result, ByteView data) { handle_receive(result, data); }),
+      hangup_poll_(reactor.get_ring(), [this](int, ByteView) { handle_hangup(); }),
       writability_poll_(reactor.get_ring(),
                         [this](int, ByteView) { output_timer_.start_in_output_phase(); }),
       connect_timer_(reactor, [this] { connect_local(); }),
@@ -81,8 +82,18 @@ void SocketStream::start_receiving() {
   if (!receive_.is_pending() && state_ != State::connecting && !close_error_ &&
       !(is_paused_ && input_.get_size() >= paused_input_limit)) {
     has_received_since_start_ = false;
-    receive_.start_multishot_receive(socket_.get());
+    receive_.start_receive(socket_.get(), !has_peer_hung_up_);
+    if (!has_peer_hung_up_ && !hangup_poll_.is_pending()) {
+      hangup_poll_.start_poll(socket_.get(), POLLRDHUP);
+    }
   }
+}
+
+// A multishot receive that finds more than 32 buffers of input before a reset, or before the close
+// of a Unix socket, delivers them and then never completes. Single receives report the end.
+void SocketStream::handle_hangup() {
+  has_peer_hung_up_ = true;
+  receive_.request_cancellation();
 }
 
 void SocketStream::handle_receive(int result, ByteView data) {

@@ -37,6 +37,7 @@ class SocketStream final : public Stream {
   enum class State : uint8_t { connecting, awaiting_reply, handshaking, open };
 
   void start_receiving();
+  void handle_hangup();
   void handle_receive(int result, ByteView data);
   void handle_receive_end(int result);
   Status decode_input(ByteView data);
@@ -62,6 +63,7 @@ class SocketStream final : public Stream {
   ByteQueue input_;  // Plaintext that the handler has not consumed.
   bool has_unpresented_input_ = false;
   bool is_paused_ = false;
+  bool has_peer_hung_up_ = false;
   bool has_received_since_start_ = false;  // Of the current multishot receive.
   std::optional<Error> close_error_;       // Set once no more input can arrive.
   bool is_close_reported_ = false;
@@ -76,6 +78,7 @@ class SocketStream final : public Stream {
 
   std::unique_ptr<TlsSession> tls_;
   Operation receive_;
+  Operation hangup_poll_;
   Operation writability_poll_;
   ReactorTimer connect_timer_;
   ReactorTimer delivery_timer_;

@@ -105,6 +105,26 @@ TEST_P(StreamTest, PausedStreamWithBlockedOutputReportsTheClose) {
   wait_until([this] { return server.close_error.has_value(); });
 }
 
+TEST_P(StreamTest, ReportsAResetThatFollowsMuchUnreadInput) {
+  // The first transfer makes the kernel enlarge the receive buffer.
+  const Bytes data = make_random_bytes(16 * mebibyte);
+  client.send(data);
+  wait_until([&] { return server.received.size() == data.size(); });
+  client.stream->pause_input();
+  server.stream->pause_input();
+  client.send(data);
+  run_for(200ms);
+  // Input that the client has not read turns its close into a reset.
+  for (int count = 0; count < 2; ++count) {
+    server.send(ByteView(data).first(80 * kibibyte));
+    run_for(50ms);
+  }
+  client.stream.reset();
+  run_for(50ms);
+  server.stream->resume_input();
+  wait_until([this] { return server.close_error.has_value(); });
+}
+
 TEST_P(StreamTest, HandlerMayDestroyTheStreamWhileInputIsQueued) {
   server.on_data_hook = [this](ByteView input) {
     server.stream.reset();
