@@ -12,7 +12,7 @@ namespace fencevol::bench {
 namespace {
 
 constexpr uint64_t state_magic = 0x48434e4542564600;  // "\0FVBENCH"
-constexpr uint32_t state_format_version = 1;
+constexpr uint32_t state_format_version = 2;
 
 struct StateFile {
   uint64_t magic = state_magic;

@@ -34,6 +34,7 @@ struct DiskState {
 };
 
 struct FleetState {
+  std::string cluster_id;  // Empty unless the run created its disks in a fencevol cluster.
   uint64_t seed = 0;
   uint32_t run_count = 0;  // Zero until the working set is prefilled.
   FleetLayout layout;

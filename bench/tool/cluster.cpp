@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "base/posix.h"
 #include "bench/load/failure_log.h"
 
@@ -38,15 +36,15 @@ std::vector<std::string> ClusterCommands::make_command(std::vector<std::string> 
   return concatenate({find_fencevol(), "--config", config_path_}, arguments);
 }
 
-void ClusterCommands::delete_disks(const std::string& name_prefix,
-                                   const std::vector<std::string>& retained_names) const {
-  std::vector<std::string> names;
+std::set<std::string> ClusterCommands::list_disks() const {
+  std::set<std::string> names;
   for (const Json& disk : Json::parse(run_successfully(make_command({"disk", "list", "--json"})))) {
-    const std::string name = disk.at("name");
-    if (name.starts_with(name_prefix) && std::ranges::count(retained_names, name) == 0) {
-      names.push_back(name);
-    }
+    names.insert(disk.at("name").get<std::string>());
   }
+  return names;
+}
+
+void ClusterCommands::delete_disks(const std::vector<std::string>& names) const {
   if (!names.empty()) {
     run_successfully(make_command(concatenate({"disk", "delete"}, names)));
   }

@@ -3,7 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bench/load/fleet_state.h"
+#include <set>
+
 #include "bench/tool/process.h"
 
 namespace fencevol::bench {
@@ -16,9 +17,8 @@ class ClusterCommands {
   explicit ClusterCommands(std::filesystem::path config_path)
       : config_path_(std::move(config_path)) {}
 
-  // Deletes each disk whose name starts with `name_prefix` and which is not in `retained_names`.
-  void delete_disks(const std::string& name_prefix,
-                    const std::vector<std::string>& retained_names) const;
+  std::set<std::string> list_disks() const;
+  void delete_disks(const std::vector<std::string>& names) const;
   void create_disks(const std::vector<std::string>& names, uint64_t size) const;
 
   Json fetch_status() const;

@@ -34,18 +34,25 @@ FleetOptions make_fleet_options(const SessionOptions& options) {
 // carry load keep their data. Every other disk starts empty.
 void recreate_disks(const ClusterCommands& commands, const std::string& name_prefix,
                     const FleetState& state, bool is_reused) {
-  std::vector<std::string> retained_names;
   std::map<uint64_t, std::vector<std::string>> new_names_by_size;
+  std::set<std::string> obsolete_names = commands.list_disks();
+  std::erase_if(obsolete_names,
+                [&](const std::string& name) { return !name.starts_with(name_prefix); });
+  const auto add_disk = [&](const std::string& name, uint64_t size, bool is_retained) {
+    if (!is_retained) {
+      new_names_by_size[size].push_back(name);
+    } else if (obsolete_names.erase(name) == 0) {
+      throw SetupError("disk {} of the state file does not exist; remove that file", name);
+    }
+  };
   for (size_t index = 0; index < state.disks.size(); ++index) {
-    const DiskState& disk = state.disks[index];
-    const bool is_retained = is_reused && index < state.layout.disk_count;
-    (is_retained ? retained_names : new_names_by_size[disk.size]).push_back(disk.name);
+    add_disk(state.disks[index].name, state.disks[index].size,
+             is_reused && index < state.layout.disk_count);
   }
   if (!state.shared_disk_name.empty()) {
-    (is_reused ? retained_names : new_names_by_size[state.shared_disk_size])
-        .push_back(state.shared_disk_name);
+    add_disk(state.shared_disk_name, state.shared_disk_size, is_reused);
   }
-  commands.delete_disks(name_prefix, retained_names);
+  commands.delete_disks({obsolete_names.begin(), obsolete_names.end()});
   for (const auto& [size, names] : new_names_by_size) {
     commands.create_disks(names, size);
   }
@@ -108,14 +115,14 @@ std::string Session::get_disk_name(const std::string& suffix) const {
   return fmt::format("bench-{}.{}", options_.disk_prefix, suffix);
 }
 
-std::optional<FleetState> Session::load_reusable_state() const {
+std::optional<FleetState> Session::load_reusable_state(const std::string& cluster_id) const {
   if (!std::filesystem::exists(options_.state_path)) {
     return std::nullopt;
   }
   FleetState state = load_state(options_.state_path);
   const std::string& first_name =
       state.layout.disk_count == 0 ? state.shared_disk_name : state.disks.front().name;
-  if (state.layout != FleetLayout::from_workload(workload_) ||
+  if (state.cluster_id != cluster_id || state.layout != FleetLayout::from_workload(workload_) ||
       state.seed != options_.seed.value_or(state.seed) ||
       !first_name.starts_with(get_disk_name(""))) {
     return std::nullopt;
@@ -125,20 +132,25 @@ std::optional<FleetState> Session::load_reusable_state() const {
 }
 
 FleetState Session::prepare_disks(std::vector<DiskState> auxiliary_disks) {
-  std::optional<FleetState> state = load_reusable_state();
+  std::optional<ClusterCommands> commands;
+  std::string cluster_id;
+  if (!options_.config_path.empty()) {
+    cluster_id = commands.emplace(options_.config_path).fetch_status().at("cluster_id");
+  }
+  std::optional<FleetState> state = load_reusable_state(cluster_id);
   needs_prefill_ = !state;
   if (!state) {
     const uint64_t seed = options_.seed.value_or(std::random_device()());
     state = make_empty_state(workload_, get_disk_name(""), seed);
+    state->cluster_id = cluster_id;
   }
   for (DiskState& disk : auxiliary_disks) {
     disk.name = get_disk_name(disk.name);
     disk.content_index = static_cast<uint32_t>(state->disks.size());
     state->disks.push_back(std::move(disk));
   }
-  if (!options_.config_path.empty()) {
-    recreate_disks(ClusterCommands(options_.config_path), get_disk_name(""), *state,
-                   !needs_prefill_);
+  if (commands) {
+    recreate_disks(*commands, get_disk_name(""), *state, !needs_prefill_);
   }
   return std::move(*state);
 }

@@ -51,7 +51,7 @@ class Session {
 
  private:
   FleetState prepare_disks(std::vector<DiskState> auxiliary_disks);
-  std::optional<FleetState> load_reusable_state() const;
+  std::optional<FleetState> load_reusable_state(const std::string& cluster_id) const;
   void write_report(const std::string& error_message);
 
   SessionOptions options_;

@@ -9,7 +9,7 @@ import os
 
 import pytest
 
-from harness import FENCEVOL_BENCH, run_command
+from harness import FENCEVOL, FENCEVOL_BENCH, run_command
 
 SCENARIOS = [
     "host-killed",
@@ -52,3 +52,13 @@ def test_fleet_reads_back_after_a_cluster_restart(cluster):
     run_command(*run_fleet, "--read-back")
     run_command(*run_fleet, "--read-back", "--disk-size", "1G")
     cluster.run_cli("check")
+
+
+def test_state_file_of_another_cluster_is_not_reused(cluster):
+    state_path = cluster.scratch_directory / "state"
+    run_fleet = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *REDUCED_FLEET]
+    run_fleet += ["--warmup", 0, "--duration", 0.1, "--state", state_path, "--read-back"]
+    run_command(*run_fleet)
+    run_command(FENCEVOL, "cluster", "destroy", "--dir", cluster.directory)
+    cluster.start_cluster()
+    run_command(*run_fleet)
