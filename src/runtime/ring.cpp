@@ -1,6 +1,7 @@
 #include "runtime/ring.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/check.h"
 #include "base/posix.h"
@@ -18,6 +19,10 @@ constexpr size_t buffer_size = 16 * kibibyte;
 constexpr uint16_t buffer_group = 0;
 
 static_assert(buffer_count * sizeof(io_uring_buf) <= file_alignment);
+
+// liburing maps and unmaps a ring with raw system calls, which ThreadSanitizer does not see. This
+// mutex shows it that one thread's ring is gone before another's reuses the addresses.
+std::mutex ring_mapping_mutex;
 
 tl::unexpected<Error> make_setup_error(int error_number) {
   tl::unexpected<Error> error = make_system_error("cannot set up", "io_uring", error_number);
@@ -79,6 +84,7 @@ Result<std::unique_ptr<Ring>> Ring::create() {
 }
 
 Status Ring::initialize() {
+  const std::lock_guard lock(ring_mapping_mutex);
   io_uring_params parameters{.cq_entries = completion_entry_count,
                              .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL |
                                       IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN};
@@ -106,6 +112,7 @@ Status Ring::initialize() {
 Ring::~Ring() {
   if (ring_.ring_fd >= 0) {
     shut_down();
+    const std::lock_guard lock(ring_mapping_mutex);
     io_uring_queue_exit(&ring_);
   }
 }
