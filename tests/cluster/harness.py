@@ -158,6 +158,7 @@ class Cluster:
     """A local cluster in a new directory. create_cluster() creates and removes it."""
 
     def __init__(self, root: Path) -> None:
+        self.scratch_directory = root
         self.directory = root / "cluster"
         self.config_path = self.directory / "cluster.toml"
         self._disk_numbers = itertools.count()
