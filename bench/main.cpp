@@ -92,6 +92,8 @@ void add_traffic_options(CLI::App& app, Workload& workload) {
       ->check(rate_range);
   add_seconds_option(app, "--poll-time", workload.poll_time,
                      "A thread polls instead of sleeping if its next arrival is this near");
+  app.add_option("--max-queued", workload.max_queued_count,
+                 "Arrivals that wait in one thread; further ones are dropped and counted");
   app.add_option("--depth", workload.depth, "Queue depth of each client in a closed loop")
       ->check(CLI::Range(1, 4096));
   app.add_option("--write-fraction", workload.write_fraction, "Of reads and writes")
@@ -132,7 +134,7 @@ void add_workload_options(CLI::App& app, Workload& workload) {
   add_shared_disk_options(app, workload);
 }
 
-const Workload& check_workload(const Workload& workload) {
+Workload check_workload(const Workload& workload) {
   if (const Status status = validate_workload(workload); !status) {
     throw SetupError("{}", status.error().message);
   }

@@ -8,8 +8,6 @@ namespace {
 // The queue depth of a virtio disk. A larger --depth raises it.
 constexpr uint32_t max_in_flight_count = 128;
 constexpr uint64_t max_in_flight_bytes = 2 * mebibyte;
-// For each thread; 32 bytes each. Beyond it, open-loop arrivals are dropped and counted.
-constexpr size_t max_queued_count = 2'000'000;
 constexpr uint32_t recovery_depth = 32;
 
 }  // namespace
@@ -75,7 +73,8 @@ void Client::schedule_operation(Operation operation) {
     return;
   }
   ++context_.statistics.offered_count;
-  if (context_.queued_count >= max_queued_count && !queue_.empty()) {
+  if (context_.workload.is_open_loop() &&
+      context_.queued_count >= context_.workload.max_queued_count && !queue_.empty()) {
     ++context_.statistics.dropped_count;
     return;
   }

@@ -7,8 +7,9 @@ namespace {
 
 constexpr Duration client_poll_interval = 1ms;
 constexpr uint32_t max_sweep_sector_count = 256 * kibibyte / sector_size;
-// Requests in flight during a prefill or a read-back, over all disks.
-constexpr uint32_t total_sweep_depth = 4096;
+// A disk's depth in a prefill or a read-back grows with its data, so that all finish together.
+constexpr size_t sweep_ranges_per_slot = 512;
+constexpr size_t max_sweep_depth = 64;
 constexpr uint32_t shared_disk_index = std::numeric_limits<uint32_t>::max();
 
 std::unique_ptr<SystemRuntime> create_runtime() {
@@ -129,12 +130,12 @@ void Fleet::read_back_disks() {
 }
 
 void Fleet::sweep_private_disks(Command command, uint32_t disk_count) {
-  const uint32_t depth = std::max(1U, total_sweep_depth / std::max(disk_count, 64U));
   const PendingCount pending = make_pending_count();
   run_on_workers([&](Worker& worker) {
     for (PrivateDisk& disk : worker.get_private_disks()) {
       if (disk.index < disk_count) {
         const auto ranges = list_ranges(disk.model.take_snapshot(), max_sweep_sector_count);
+        const size_t depth = std::min(ranges.size() / sweep_ranges_per_slot + 1, max_sweep_depth);
         disk.client.run_batch(make_operations(command, ranges), depth, add_pending(pending));
       }
     }

@@ -83,12 +83,10 @@ size_t NbdConnection::on_data(ByteView data) {
 }
 
 void NbdConnection::on_close(const Error& error) {
-  const bool is_expected = phase_ == Phase::closed;
-  const Error cause = error;  // The stream may own `error`.
-  close();
-  if (!is_expected) {
-    handler_.on_disconnect(cause);
+  if (std::exchange(phase_, Phase::closed) != Phase::closed) {
+    handler_.on_disconnect(error);
   }
+  stream_.reset();
 }
 
 Result<size_t> NbdConnection::parse_greeting(ByteView data) {

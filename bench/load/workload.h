@@ -32,6 +32,9 @@ struct Workload {
   // In units of 4 KiB per second. Zero selects the closed loop, which uses `depth`.
   double rate = 150'000;
   uint32_t depth = 1;
+  uint32_t max_queued_count = 2'000'000;  // For each thread; 32 bytes each.
+  // Polling removes the generator's wake-ups from the latencies, but takes one core for each thread
+  // from the servers. Use it if cores are idle (journal/benchmark-verifier.md).
   Duration poll_time{};
   double write_fraction = 0.7;
   uint32_t writes_per_flush = 5;  // Zero: no flushes.

@@ -147,8 +147,8 @@ void print_progress(const Json& interval) {
                           latencies["saved_write"]["p50"].get<double>(),
                           latencies["saved_write"]["p99"].get<double>());
     }
-    line += fmt::format("  longest stall {:7.1f} ms", interval["longest_stall_ms"].get<double>());
   }
+  line += fmt::format("  longest stall {:7.1f} ms", interval["longest_stall_ms"].get<double>());
   if (interval["batch_bytes_per_second"] > 0) {
     line += fmt::format("  bulk transfer {:.0f} MB/s",
                         interval["batch_bytes_per_second"].get<double>() / 1e6);

@@ -1,6 +1,7 @@
 #include "bench/verify/private_disk_model.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 
@@ -34,9 +35,10 @@ template <class Visitor>
 void PrivateDiskModel::for_each_sector(const SectorRange& range, Visitor visit) {
   for (uint64_t sector = range.first; sector < range.get_end();) {
     BlockState& block = blocks_[sector / sectors_per_block];
-    do {
+    const uint64_t block_end = (sector / sectors_per_block + 1) * sectors_per_block;
+    for (; sector < std::min(range.get_end(), block_end); ++sector) {
       visit(block, block.versions[sector % sectors_per_block], sector - range.first);
-    } while (++sector < range.get_end() && sector % sectors_per_block != 0);
+    }
   }
 }
 
@@ -126,15 +128,15 @@ std::vector<SectorRange> PrivateDiskModel::begin_recovery(std::vector<Access> un
     }
   }
   writes_in_flight_.clear();
-  std::vector<SectorRange> ranges;
+  std::set<SectorRange> ranges;
   for (; !unsaved_writes_.empty(); unsaved_writes_.pop_back()) {
     const Access& write = unsaved_writes_.back();
     for_each_sector(write.range, [&](BlockState&, Version& version, size_t index) {
       version = write.initial_versions[index];
     });
-    ranges.push_back(write.range);
+    ranges.insert(write.range);
   }
-  return ranges;
+  return {ranges.begin(), ranges.end()};
 }
 
 void PrivateDiskModel::complete_recovery() {

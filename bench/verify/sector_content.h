@@ -19,7 +19,7 @@ struct SectorRange {
   bool overlaps(const SectorRange& other) const {
     return first < other.get_end() && other.first < get_end();
   }
-  bool operator==(const SectorRange&) const = default;
+  auto operator<=>(const SectorRange&) const = default;
 
   uint64_t first = 0;
   uint32_t count = 0;

@@ -55,7 +55,7 @@ void SharedDiskModel::begin_read(Access& access) {
 Result<Version> SharedDiskModel::decode_register(const SectorRange& range, ByteView data) const {
   Version first_version = 0;
   for (size_t index = 0; index < range.count; ++index) {
-    const Result<Version> version = history_.content_.decode_version(
+    Result<Version> version = history_.content_.decode_version(
         range.first + index, data.subspan(index * sector_size, sector_size));
     if (!version) {
       return version;

@@ -110,6 +110,15 @@ def test_faulty_server_fails(server, fault, arguments, expected_message):
     assert not server.state_path.exists()
 
 
+def test_overload_drops_arrivals_and_says_so(server):
+    options = ["--disks", 4, "--working-set", "1M", "--rate", 500000, "--max-queued", 100]
+    result = server.run_workload("fleet", *options, duration=0.3)
+    assert result.returncode == 0, result.stderr
+    assert "OVERLOAD" in result.stdout
+    (phase,) = json.loads(server.report_path.read_text())["phases"]
+    assert phase["dropped_count"] > phase["completed_count"] > 0
+
+
 def test_stalled_server_fails(server):
     server.fault_path.write_text("stall")
     result = server.run_workload("fleet", *SMALL_FLEET, "--stall-timeout", 2)
