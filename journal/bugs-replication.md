@@ -10,3 +10,21 @@ A seed is valid only for the commit that is named with it.
 | `simulate --seed 663` at 5549be4 | A comparison of replicas was never answered | A hand-over destroyed the link with its pending request | The link fails its requests when it is destroyed |
 | `simulate --seed 178` at 5549be4 | Two resyncs repeated without end | Each target held the only copy of a different shard, and together they exceeded one store | Not fixed: a documented limit. The status gives the reason, and retries back off |
 | The first fleet run | Targets excluded each other once the stores had been filled | Probably waiting for compaction, which counted as a disk stall. Links were also silent, which this does not explain | A stall now means that the disk completes no write; a busy backup gets ten timeouts |
+
+## A scrub reported a repair that had no effect
+
+- Symptom: seed 15957 at f65a234. After bit flips, a scrub reported every block repaired. The peer
+  later lost its disk, and the resync found one block without a readable copy.
+- Cause (from the log and the code; the seed does not carry over to the fix): a repair applies only
+  if the block is still at the corrupt location when the repair becomes durable. Compaction had
+  moved the corrupt block in between.
+- Fix: the scrub reads each repaired block again, and repeats the repair. Applying a repair by
+  checksum alone was rejected, because a client can overwrite a block with data of equal CRC32C.
+
+## A resync refused data that its source held
+
+- Symptom: 11 of 20,000 seeds at f65a234, such as 693 and 3893. With a full store, one target never
+  returned to the in-sync set: "the store is full".
+- Cause: metadata is never refused, so it can outgrow its reserve and take the source beyond its
+  capacity. The joiner applied the capacity strictly.
+- Fix: a resync does not limit the metadata shard, and does not count its excess against data shards.

@@ -153,8 +153,8 @@ bool BackupSession::reserve_space(const CopyBlocks& copy) {
     new_blocks -= store_.get_mapped_blocks(copy.blocks.extent);
   }
   const uint64_t block_count = store_.get_live_block_count() + new_blocks.count_blocks();
-  return new_blocks.is_empty() ||
-         store_.request_quota(std::max(block_count, quota_request_.block_count)) >= block_count;
+  return new_blocks.is_empty() || store_.request_resync_quota(std::max(
+                                      block_count, quota_request_.block_count)) >= block_count;
 }
 
 Status BackupSession::copy_blocks(const CopyBlocks& copy) {

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration pause_per_extent = 10ms;
 constexpr Duration pause_per_block = 400us;
 constexpr size_t immediate_concurrency = 16;
+constexpr int max_repair_attempt_count = 8;
 
 }  // namespace
 
@@ -53,6 +54,27 @@ Task<ScrubReport> Scrubber::run_pass(Pace pace) {
   co_return report;
 }
 
+Task<BlockMask> Scrubber::find_corrupt_blocks(BlockSet blocks) {
+  co_return co_await await_callback<BlockMask>([&](auto done) {
+    core_.store.read(blocks, [done](const StoreReadResult& result) { done(result.corrupt); });
+  });
+}
+
+// A repair has no effect if compaction moves the corrupt block before the repair is durable, so
+// each one is verified.
+Task<BlockMask> Scrubber::repair_blocks(BlockSet blocks) {
+  BlockMask lost;
+  for (int attempt = 0; attempt < max_repair_attempt_count && !blocks.mask.is_empty(); ++attempt) {
+    lost |= co_await await_callback<BlockMask>([&](auto done) {
+      repairer_.read_blocks(blocks,
+                            [done](const StoreReadResult& result) { done(result.corrupt); });
+    });
+    co_await await_callback([&](auto done) { core_.store.wait_until_durable(std::move(done)); });
+    blocks.mask = co_await find_corrupt_blocks({blocks.extent, blocks.mask - lost});
+  }
+  co_return lost | blocks.mask;
+}
+
 Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& report) {
   if (!core_.is_self_in_sync()) {
     co_return make_error(ErrorCode::unavailable, "shard {} is not in sync", core_.shard);
@@ -61,18 +83,11 @@ Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& 
   if (mapped.is_empty()) {
     co_return {};
   }
-  const BlockMask corrupt = co_await await_callback<BlockMask>([&](auto done) {
-    core_.store.read({extent, mapped},
-                     [done](const StoreReadResult& result) { done(result.corrupt); });
-  });
+  const BlockMask corrupt = co_await find_corrupt_blocks({extent, mapped});
   report.verified_block_count += mapped.count_blocks();
   if (!corrupt.is_empty()) {
     increment_counter<"replication.scrub_found_corruption">();
-    const BlockMask unrepaired = co_await await_callback<BlockMask>([&](auto done) {
-      repairer_.read_blocks({extent, corrupt},
-                            [done](const StoreReadResult& result) { done(result.corrupt); });
-    });
-    co_await await_callback([&](auto done) { core_.store.wait_until_durable(std::move(done)); });
+    const BlockMask unrepaired = co_await repair_blocks({extent, corrupt});
     report.repaired_block_count += (corrupt - unrepaired).count_blocks();
     report.unrepaired_block_count += unrepaired.count_blocks();
   }

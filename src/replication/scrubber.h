@@ -17,6 +17,9 @@ class Scrubber {
 
   Task<> run_background_passes();
   Task<ScrubReport> run_pass(Pace pace);
+  Task<BlockMask> find_corrupt_blocks(BlockSet blocks);
+  // Returns the blocks that remain corrupt.
+  Task<BlockMask> repair_blocks(BlockSet blocks);
   Task<Status> scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& report);
 
   ReplicaCore& core_;

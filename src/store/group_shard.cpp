@@ -177,6 +177,11 @@ uint64_t GroupShard::request_quota(uint64_t block_count) {
   return quota_;
 }
 
+uint64_t GroupShard::request_resync_quota(uint64_t block_count) {
+  quota_ = context_.quotas.request_resync_quota(get_shard(), block_count, get_live_block_count());
+  return quota_;
+}
+
 uint64_t GroupShard::get_unassigned_block_count() const {
   return context_.quotas.get_unassigned_count();
 }

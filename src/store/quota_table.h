@@ -28,6 +28,23 @@ class QuotaTable {
     return quota;
   }
 
+  // Like request_quota(), for blocks that a peer already holds. Metadata is never refused, so the
+  // peer may hold more than the capacity: what metadata takes beyond its reserve is not counted.
+  uint64_t request_resync_quota(ShardId shard, uint64_t desired_count, uint64_t live_count) {
+    const std::lock_guard lock(mutex_);
+    uint64_t& quota = quotas_[to_integer(shard)];
+    quota = 0;
+    if (shard == metadata_shard) {
+      quota = std::max({live_count, desired_count, metadata_reserve_});
+    } else {
+      const uint64_t assigned_count =
+          std::reduce(quotas_.begin() + 1, quotas_.end(), metadata_reserve_);
+      quota = std::max(live_count,
+                       std::min(desired_count, capacity_ - std::min(capacity_, assigned_count)));
+    }
+    return quota;
+  }
+
   uint64_t get_unassigned_count() const {
     const std::lock_guard lock(mutex_);
     return count_unassigned_blocks();

@@ -65,6 +65,8 @@ class ShardStore {
   virtual uint64_t get_live_block_count() const = 0;
   // Raises or lowers the quota toward `block_count` and returns the new quota.
   virtual uint64_t request_quota(uint64_t block_count) = 0;
+  // The same for a resync, which must also fit if the metadata has outgrown its reserve.
+  virtual uint64_t request_resync_quota(uint64_t block_count) = 0;
   // The blocks that no shard's quota covers.
   virtual uint64_t get_unassigned_block_count() const = 0;
 

@@ -134,8 +134,18 @@ Task<> replace_disk(FaultContext& context) {
     node->process->kill_process();
   }
   disk.restore_snapshot(is_empty ? DiskSnapshot{} : context.old_disks[node->machine.get_index()]);
+  // The node is most dangerous if it returns while the peer that knows better is down.
+  ClusterNode* peer = context.random.draw_chance(0.4) ? context.claim_node(role) : nullptr;
+  if (peer != nullptr) {
+    context.record_fault("power_loss", peer->get_name() + " until after its peer has returned");
+    peer->machine.cut_power();
+  }
   co_await context.sleep_until_burst(downtime);
   context.release_node(*node);
+  if (peer != nullptr) {
+    co_await context.sleep_until_burst(context.draw_fault_duration());
+    context.release_node(*peer);
+  }
 }
 
 Task<> corrupt_disk(FaultContext& context) {

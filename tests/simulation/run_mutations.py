@@ -73,8 +73,8 @@ MUTATIONS = (
     Mutation(
         "I16-target-trusts-its-disk",
         "src/replication/recovery_decision.cpp",
-        "return is_proven ? decide_with_proof",
-        "return is_proven || input.disk != DiskState::absent ? decide_with_proof",
+        "is_proven ? decide_with_proof",
+        "is_proven || input.disk != DiskState::absent ? decide_with_proof",
         WRONG_DATA,
     ),
     Mutation(
