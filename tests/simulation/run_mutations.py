@@ -3,6 +3,7 @@
 checkers notice. Crashes, failed assertions and stalls do not count."""
 
 import argparse
+import filecmp
 import os
 import re
 import shutil
@@ -112,7 +113,7 @@ def copy_sources(work_directory: Path) -> None:
         root = REPOSITORY / name
         for source in [root, *root.rglob("*")]:
             copy = work_directory / source.relative_to(REPOSITORY)
-            if source.is_file() and not (copy.exists() and copy.read_bytes() == source.read_bytes()):
+            if source.is_file() and not (copy.exists() and filecmp.cmp(source, copy, False)):
                 copy.parent.mkdir(parents=True, exist_ok=True)
                 shutil.copyfile(source, copy)
         for copy in (work_directory / name).rglob("*.cpp"):
@@ -184,7 +185,8 @@ def main() -> int:
         )
         copy_sources(work_directory)
         missed_count += line is None
-        print(f"{mutation.name}: {line or f'NOT CAUGHT in {arguments.seed_count} seeds'}", flush=True)
+        result = line or f"NOT CAUGHT in {arguments.seed_count} seeds"
+        print(f"{mutation.name}: {result}", flush=True)
     return 1 if missed_count else 0
 
 
