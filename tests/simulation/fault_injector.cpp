@@ -67,11 +67,10 @@ Task<> inject_sequential_faults(FaultContext& context, Duration deadline) {
   }
 }
 
-Task<Status> run_counted_fault(Task<> fault, size_t& active_count) {
+Task<> run_counted_fault(Task<> fault, size_t& active_count) {
   ++active_count;
   co_await fault;
   --active_count;
-  co_return Status{};
 }
 
 Task<> inject_concurrent_faults(FaultContext& context, Duration deadline) {
@@ -89,11 +88,10 @@ Task<> inject_concurrent_faults(FaultContext& context, Duration deadline) {
           random.draw_duration(0ms, random.draw_chance(0.15) ? 20ms : max_interval));
     }
     if (active_count < max_concurrent_fault_count) {
-      active_faults.spawn(run_counted_fault(start_fault(context, faults), active_count),
-                          [](Status) {});
+      active_faults.spawn(run_counted_fault(start_fault(context, faults), active_count));
     }
   }
-  while (active_count > 0) {
+  while (!active_faults.is_empty()) {
     co_await context.cluster.sleep(100ms);
   }
 }
