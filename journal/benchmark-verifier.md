@@ -55,6 +55,23 @@ the expiry to be later than the group's own first end.
 `RegisterChecker.AgreesWithExhaustiveSearch` compares the verdict with a search by the definition, for
 every version that each read of 5,000 random histories could have returned.
 
+## Cost
+
+Single runs of 1.5 s against 8 hosts, reads only, every byte compared, while other work kept the
+32-core machine at a load of about 50. They bound the cost; the lag figures need a quiet machine.
+
+| Run | Threads | Achieved | Generator CPU | Scheduling lag p50 / p99 |
+|---|---|---|---|---|
+| Closed loop, depth 32 | 4 | 882,000 ops/s | 2.4 cores | |
+| Closed loop, depth 32 | 8 | 1,189,000 ops/s | 4.6 cores | |
+| Open loop at 300,000 ops/s | 4 | 298,000 ops/s | 3.5 cores | 0.05 / 1.4 ms |
+| The same with `--poll-time 1` | 4 | 316,000 ops/s (draining a backlog) | 3.1 cores | 0.12 / 16 ms |
+| Open loop at 300,000 ops/s | 8 | 299,000 ops/s | 4.1 cores | 0.06 / 4.5 ms |
+
+An open-loop operation costs four times a closed-loop one, presumably because it is rarely batched
+with another. Polling made the lag worse on the oversubscribed machine, so it is off by default; its
+gain with idle cores is not measured.
+
 ## What went wrong
 
 - **A false alarm on a lost write.** Writes through a host that will fail are tentative: they supersede
@@ -71,3 +88,5 @@ every version that each read of 5,000 random histories could have returned.
   count as well, and fills the journal to just above the required length, away from the checkpoint.
 - **S4's backlog cannot be written with the backup stopped**, since space credit beyond the current
   quota needs the backup. The data is first written to the hosts' caches, and flushed after the stop.
+- **A state file outlived its cluster.** `cluster destroy` leaves foreign files, and the next run in
+  that directory skipped the creation of its disks. The file now records the cluster identifier.

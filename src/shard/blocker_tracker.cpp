@@ -1,6 +1,7 @@
 #include "shard/blocker_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fencevol {
 namespace {
@@ -17,6 +18,7 @@ void BlockerTracker::record_ping(HostId host, const Ping& ping, TimePoint now) {
     history.established_since = now;
   }
   history.last_ping_time = now;
+  history.is_progressing = ping.is_progressing;
   if (ping.is_progressing) {
     history.last_progress_time = now;
   }
@@ -34,7 +36,11 @@ BlockerTracker::Blockers BlockerTracker::classify_hosts(std::set<HostId> awaited
   Blockers blockers;
   for (const HostId host : awaited) {
     const TimePoint since = awaited_since_.try_emplace(host, now).first->second;
-    if (now - std::max(since, pings_[host].last_progress_time) >= fence_timeout_) {
+    PingHistory& history = pings_[host];
+    if (std::exchange(history.has_new_message, false) && history.is_progressing) {
+      history.last_progress_time = now;
+    }
+    if (now - std::max(since, history.last_progress_time) >= fence_timeout_) {
       blockers.unresponsive.insert(host);
     }
   }

@@ -21,6 +21,13 @@ class BlockerTracker {
 
   void record_ping(HostId host, const Ping& ping, TimePoint now);
   void record_progress(HostId host, TimePoint now) { pings_[host].last_progress_time = now; }
+  // A ping waits behind the host's earlier messages, which after a failover can take seconds to
+  // process. While those keep arriving, the host's last ping remains valid.
+  void record_message(HostId host) {
+    if (awaited_since_.contains(host)) {
+      pings_[host].has_new_message = true;
+    }
+  }
   // The primary itself was not serving, so no host is to blame for the time until now.
   void restart_timers() { awaited_since_.clear(); }
 
@@ -35,6 +42,8 @@ class BlockerTracker {
     TimePoint last_ping_time;
     TimePoint last_progress_time;
     std::optional<TimePoint> established_since;
+    bool is_progressing = true;    // According to its last ping.
+    bool has_new_message = false;  // Since the last classify_hosts().
   };
 
   Duration fence_timeout_;

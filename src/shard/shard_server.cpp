@@ -198,6 +198,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   Status on_message(HostIdentity identity, HostMessageBody& body) override {
     const HostId host = identity.host;
+    blockers_.record_message(host);
     Status status;
     std::visit(
         Overloaded{
