@@ -40,7 +40,12 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
   } else if (std::holds_alternative<ShardState>(body) || std::holds_alternative<ClearEntry>(body)) {
     --pending_state_count_;
   }
+  const bool is_clear = std::holds_alternative<ClearEntry>(body);
   contents_.apply_entry(std::move(body), std::move(blocks));
+  if (is_clear) {
+    // A request since the call of clear() could not go below the blocks that are now dropped.
+    request_quota(std::min(quota_, requested_quota_));
+  }
   if (pending_state_count_ == 0 && contents_.get_last_lsn() > durable_lsn_) {
     durable_lsn_ = contents_.get_last_lsn();
     has_durable_lsn_advanced_ = true;
@@ -173,6 +178,7 @@ uint64_t GroupShard::get_live_block_count() const {
 }
 
 uint64_t GroupShard::request_quota(uint64_t block_count) {
+  requested_quota_ = block_count;
   quota_ = context_.quotas.request_quota(get_shard(), block_count, get_live_block_count());
   return quota_;
 }

@@ -72,6 +72,7 @@ class GroupShard final : public ShardStore {
   std::shared_ptr<Callback<>> on_durable_;
   bool has_durable_lsn_advanced_ = false;
   uint64_t quota_ = 0;
+  uint64_t requested_quota_ = 0;
 
   std::optional<Lsn> pending_truncation_lsn_;
   // The calls of install_state() and clear() that are not durable, and the state after the last.

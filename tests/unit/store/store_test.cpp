@@ -269,6 +269,15 @@ TEST_F(StoreTest, QuotasShareTheCapacityAndKeepTheMetadataReserve) {
   EXPECT_EQ(get_shard(2).get_unassigned_block_count(), capacity - reserve - 15);
 }
 
+TEST_F(StoreTest, ClearedShardGivesUpItsQuota) {
+  const uint64_t unassigned_count = get_data_shard().get_unassigned_block_count();
+  write_blocks(data_shard, 0, 5, 1);
+  get_data_shard().clear();
+  get_data_shard().request_quota(0);
+  ASSERT_TRUE(wait_until_durable(data_shard));
+  EXPECT_EQ(get_data_shard().get_unassigned_block_count(), unassigned_count);
+}
+
 TEST_F(StoreTest, FullStoreAcceptsOverwritesAndGivesItsSpaceToAnotherGroup) {
   const uint64_t record_count = get_store().get_statistics().capacity_block_count / 4;
   for (const uint32_t shard : {1, 2}) {
