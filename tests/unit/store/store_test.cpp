@@ -190,6 +190,21 @@ TEST_F(StoreTest, CorruptBlockSurvivesCompactionUntilItIsRepaired) {
   EXPECT_EQ(contents.versions, (VersionMap{{1, 101}, {2, 102}, {3, 103}}));
 }
 
+TEST_F(StoreTest, SlowReadKeepsItsSegment) {
+  write_block(1, 7);
+  std::optional<ExtentContents> contents;
+  get_disk().set_conditions({.min_latency = 30s, .max_latency = 30s});
+  get_data_shard().read(BlockSet::make_single(1), [&](const StoreReadResult& result) {
+    contents = parse_read_result(0, result);
+  });
+  get_disk().set_conditions({});
+  write_block(1, 8);
+  churn_segments();
+  ASSERT_FALSE(contents);
+  ASSERT_TRUE(simulator.run_until([&] { return contents.has_value(); }));
+  EXPECT_EQ(contents->versions, (VersionMap{{1, 7}}));
+}
+
 TEST_F(StoreTest, UnreadableBlocksAreCorrupt) {
   write_blocks(data_shard, 0, 5, 1);
   get_disk().set_conditions({.read_failure_probability = 1});
