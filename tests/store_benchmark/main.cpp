@@ -139,6 +139,9 @@ class Benchmark {
       worker.generator->set_engine(create_in_place_engine(loop, std::move(*file),
                                                           worker.group * size + mebibyte,
                                                           size - mebibyte, std::move(on_durable)));
+    } else if (get_shard(worker).request_quota(slot_count) < slot_count) {
+      co_return make_error(ErrorCode::no_space, "{} cannot hold {} blocks in each group",
+                           worker.target->node.store_path, slot_count);
     } else {
       worker.generator->set_engine(
           create_store_engine(get_shard(worker), options_.is_dense, std::move(on_durable)));
@@ -223,7 +226,7 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--store-size", options.store_size)->transform(CLI::AsSizeValue(false));
   app.add_option("--fill", options.fill_fraction, "Live fraction")->check(CLI::Range(0.01, 0.82));
   app.add_option("--rates", options.rates, "Blocks/s per target in each phase; 0 is closed loop");
-  app.add_option("--seconds", options.phase_seconds, "Of each phase")->check(CLI::Range(1, 3600));
+  app.add_option("--seconds", options.phase_seconds, "Of each phase")->check(CLI::Range(0.1, 3600.0));
   app.add_flag("--in-place", options.is_in_place, "Measure a write-ahead log and in-place updates");
   app.add_flag("--uniform", options.is_uniform, "Write all blocks equally often");
   app.add_flag("--dense", options.is_dense, "Fill extents, instead of one block in each");
