@@ -9,18 +9,16 @@
 namespace fencevol {
 namespace {
 
-constexpr uint32_t max_write_block_count = 64;
+constexpr uint32_t max_write_block_count = 128;
 constexpr uint32_t max_read_block_count = 512;
 // A log write waits behind a read, so reads are short while compaction keeps up.
-constexpr uint32_t min_read_block_count = 64;
-constexpr double min_time_share = 1.0 / 32;
-constexpr Duration max_pause = 10ms;
+constexpr uint32_t paced_read_block_count = 96;
 // Reading this many dead blocks costs less than another request.
 constexpr uint32_t max_read_gap = 8;
 // Bounds the memory of a pass to 128 MiB.
 constexpr uint64_t max_pass_block_count = 4 * mebibyte;
-// The entries and blocks in one uninterrupted part of the index scan.
-constexpr size_t scan_slice_cost = 16384;
+// The entries and blocks in one uninterrupted part of the index scan: about 100 us.
+constexpr size_t scan_slice_cost = 32768;
 constexpr Duration scan_slice_interval = 20us;
 // Bounds how often a group that is short of space examines all segments.
 constexpr Duration garbage_check_interval = 2ms;
@@ -202,7 +200,7 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
 Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableByteView output) {
   ReadPlan plan;
   std::vector<uint32_t> buffer_indexes;
-  const uint32_t max_count = get_read_block_count();
+  const uint32_t max_count = get_slack() > 0 ? paced_read_block_count : max_read_block_count;
   while (buffer_indexes.size() < blocks.size() &&
          plan.get_block_count() + max_read_gap < max_count) {
     buffer_indexes.push_back(
@@ -256,27 +254,19 @@ uint32_t Compactor::get_write_room() const {
                                         : context_.layout.count_remaining_blocks(write_location_);
 }
 
-double Compactor::get_urgency() const {
-  return std::min(1.0, static_cast<double>(context_.pool.get_deficit()) /
-                           context_.layout.get_compaction_margin());
+double Compactor::get_slack() const {
+  return 1 -
+         std::min(1.0, 2.0 * context_.pool.get_deficit() / context_.layout.get_compaction_margin());
 }
 
-// Over the first half of the margin, compaction's share of the time rises from almost none to all.
-// It thus settles at the lowest steady rate that keeps up, and yields more when the disk is slow.
+// Compaction uses the disk a quarter of the time at first, and all the time once no slack is left.
+// It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
 Task<> Compactor::pause_after_io(TimePoint start_time) {
-  const double share = std::max(min_time_share, 2 * get_urgency());
-  if (share < 1) {
-    const Duration io_time = context_.loop.get_time() - start_time;
-    const auto pause = std::chrono::duration_cast<Duration>(io_time * (1 / share - 1));
-    co_await sleep_for(context_.loop, std::min(pause, max_pause));
+  const Duration io_time = std::min<Duration>(context_.loop.get_time() - start_time, 10ms);
+  if (const auto pause = std::chrono::duration_cast<Duration>(io_time * 3 * get_slack());
+      pause > 0ns) {
+    co_await sleep_for(context_.loop, pause);
   }
-}
-
-// Over the second half, its reads grow, which gives it a larger share of a saturated disk.
-uint32_t Compactor::get_read_block_count() const {
-  const double growth = std::max(0.0, 2 * get_urgency() - 1);
-  return min_read_block_count +
-         static_cast<uint32_t>(growth * (max_read_block_count - min_read_block_count));
 }
 
 }  // namespace fencevol

@@ -46,9 +46,8 @@ class Compactor {
   // Reads a prefix of `blocks` into `output`, and returns its length.
   Task<size_t> read_blocks(std::span<const LiveBlock> blocks, MutableByteView output);
   uint32_t get_write_room() const;
-  // Rises from 0, when compaction starts, to 1, when the log may have to wait.
-  double get_urgency() const;
-  uint32_t get_read_block_count() const;
+  // Falls from 1, when compaction starts, to 0 when half of the margin is used.
+  double get_slack() const;
   Task<> pause_after_io(TimePoint start_time);
 
   GroupContext& context_;
