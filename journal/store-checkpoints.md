@@ -46,3 +46,5 @@ full. An extent with one block is stored inline in 40 bytes.
 | open after the run | 0.50 s |
 
 The restart of a full 8 TiB store has not been measured.
+It would read 21 to 42 GiB of stream and apply up to 290 million operations on two threads, so it
+probably misses the 30 s. More groups, or a higher sweep ratio for large indexes, would shorten it.

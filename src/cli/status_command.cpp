@@ -207,6 +207,22 @@ void print_status_text(const Json& status) {
                                   {"UNREACHABLE SHARDS", "unreachable_shards"}});
 }
 
+Json convert_store_statistics(const StoreStatistics& store) {
+  return {{"segment_size", store.segment_size},
+          {"segment_count", store.segment_count},
+          {"free_segment_count", store.free_segment_count},
+          {"capacity_block_count", store.capacity_block_count},
+          {"appended_bytes", store.appended_bytes},
+          {"log_bytes", store.log_bytes},
+          {"compaction_bytes", store.compaction_bytes},
+          {"checkpoint_bytes", store.checkpoint_bytes},
+          {"checkpoint_count", store.checkpoint_count},
+          {"log_write_count", store.log_write_count},
+          {"total_log_write_time_ns", store.total_log_write_time.count()},
+          {"max_log_write_time_ns", store.max_log_write_time.count()},
+          {"corrupt_block_count", store.corrupt_block_count}};
+}
+
 ClusterStatus make_unreachable_status(const ClusterConfig& cluster, const Error& error) {
   ClusterStatus status{.warnings = {error.message}};
   for (const NodeConfig& monitor : cluster.monitors) {
@@ -249,8 +265,10 @@ Task<Status> print_target_statistics(AdminContext context) {
                         {"repaired_block_count", shard.repaired_block_count},
                         {"unrepaired_block_count", shard.unrepaired_block_count}});
     }
-    targets.push_back(
-        {{"name", name}, {"shards", std::move(shards)}, {"counters", responses[index]->counters}});
+    targets.push_back({{"name", name},
+                       {"shards", std::move(shards)},
+                       {"store", convert_store_statistics(responses[index]->store)},
+                       {"counters", responses[index]->counters}});
   }
   print_json(targets);
   co_return status;
