@@ -226,7 +226,8 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--store-size", options.store_size)->transform(CLI::AsSizeValue(false));
   app.add_option("--fill", options.fill_fraction, "Live fraction")->check(CLI::Range(0.01, 0.82));
   app.add_option("--rates", options.rates, "Blocks/s per target in each phase; 0 is closed loop");
-  app.add_option("--seconds", options.phase_seconds, "Of each phase")->check(CLI::Range(0.1, 3600.0));
+  app.add_option("--seconds", options.phase_seconds, "Of each phase")
+      ->check(CLI::Range(0.1, 3600.0));
   app.add_flag("--in-place", options.is_in_place, "Measure a write-ahead log and in-place updates");
   app.add_flag("--uniform", options.is_uniform, "Write all blocks equally often");
   app.add_flag("--dense", options.is_dense, "Fill extents, instead of one block in each");
