@@ -16,6 +16,7 @@ endforeach()
 target_link_libraries(transaction_test fencevol_shard)
 target_link_libraries(disk_test fencevol_shard)
 
+add_subdirectory(faults)
 add_subdirectory(simulation)
 add_subdirectory(runtime_benchmark)
 add_subdirectory(store_benchmark)

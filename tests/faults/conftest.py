@@ -1,0 +1,62 @@
+"""Fixtures and options of the fault tests. They use the harness of tests/cluster."""
+
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+
+from harness import create_cluster  # noqa: E402
+from scenario import create_scenario  # noqa: E402
+
+
+def pytest_addoption(parser):
+    parser.addoption("--seeds", default="1:4", help="FIRST:COUNT for test_random_faults")
+    parser.addoption("--fault-duration", type=float, default=25, help="seconds for each seed")
+    parser.addoption("--save-failures", type=Path, help="directory for their logs and histories")
+
+
+def pytest_generate_tests(metafunc):
+    if "seed" in metafunc.fixturenames:
+        first_seed, count = map(int, metafunc.config.getoption("seeds").split(":"))
+        metafunc.parametrize("seed", range(first_seed, first_seed + count))
+
+
+@pytest.fixture
+def unstarted_scenario():
+    with create_cluster() as cluster, create_scenario(cluster) as scenario:
+        yield scenario
+        print("\n".join(scenario.timeline))
+
+
+@pytest.fixture
+def scenario(unstarted_scenario):
+    """A cluster under load."""
+    unstarted_scenario.start_cluster()
+    unstarted_scenario.start_load()
+    return unstarted_scenario
+
+
+@pytest.fixture
+def proxied_scenario(unstarted_scenario):
+    """A cluster under load whose links can be cut."""
+    unstarted_scenario.start_cluster(has_proxies=True)
+    unstarted_scenario.start_load()
+    return unstarted_scenario
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    scenario = (item.funcargs or {}).get("unstarted_scenario")
+    if not report.failed or scenario is None or report.when == "teardown":
+        return
+    report.sections.append(("faults", "\n".join(scenario.timeline)))
+    report.sections.append(("logs", scenario.cluster.format_log_tails()))
+    if directory := item.config.getoption("save_failures"):
+        ignore = shutil.ignore_patterns("data*", "*.sock")
+        shutil.copytree(scenario.root, directory / item.name, ignore=ignore, dirs_exist_ok=True)
+        (directory / item.name / "timeline").write_text("\n".join(scenario.timeline) + "\n")
+        (directory / item.name / "status").write_text(str(scenario.observer.poll_status()))

@@ -1,0 +1,140 @@
+// Injects disk and wall-clock faults into an unmodified node, through LD_PRELOAD.
+//
+// Disk requests make no library call, but they pass through liburing's submit functions. Those are
+// interposed here, and edit the submission queue before the kernel sees it. The faults of node NAME
+// are in the file $FENCEVOL_FAULT_DIRECTORY/NAME, which shim.py writes.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <liburing.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <chrono>
+#include <cstdlib>
+#include <deque>
+#include <string>
+#include <string_view>
+
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+struct Faults {
+  std::atomic<int64_t> disk_delay_ms;
+  std::atomic<int64_t> fails_writes;
+  std::atomic<int64_t> fails_reads;
+  std::atomic<int64_t> wall_clock_offset_seconds;
+};
+
+struct HeldRequest {
+  Clock::time_point submission_time;
+  io_uring_sqe entry;
+};
+
+const Faults* faults = nullptr;
+// A thread has one ring.
+thread_local std::deque<HeldRequest> held_requests;
+
+// The command line of a node ends with its role and its name.
+[[gnu::constructor]] void map_faults(int argument_count, char** arguments) {
+  const char* directory = ::secure_getenv("FENCEVOL_FAULT_DIRECTORY");
+  if (directory == nullptr || argument_count < 2) {
+    return;
+  }
+  const std::string_view role = arguments[argument_count - 2];
+  if (role != "monitor" && role != "target" && role != "host") {
+    return;
+  }
+  const std::string path = std::string(directory) + "/" + arguments[argument_count - 1];
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const void* mapping = ::mmap(nullptr, sizeof(Faults), PROT_READ, MAP_SHARED, descriptor, 0);
+  if (mapping == MAP_FAILED) {
+    std::abort();
+  }
+  ::close(descriptor);
+  faults = static_cast<const Faults*>(mapping);
+}
+
+template <class Function>
+Function* find_original(const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+}
+
+// The node also reads its timerfd and eventfd through the ring, 8 bytes at a time.
+bool is_disk_request(const io_uring_sqe& entry) {
+  return entry.opcode == IORING_OP_FSYNC ||
+         ((entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_READ) && entry.len >= 512);
+}
+
+void inject_faults(io_uring* ring) {
+  if (faults == nullptr) {
+    return;
+  }
+  const Clock::time_point now = Clock::now();
+  const std::chrono::milliseconds delay(faults->disk_delay_ms);
+  for (unsigned index = ring->sq.sqe_head; index != ring->sq.sqe_tail; ++index) {
+    io_uring_sqe& entry = ring->sq.sqes[index & ring->sq.ring_mask];
+    if (!is_disk_request(entry)) {
+      continue;
+    }
+    if ((entry.opcode == IORING_OP_READ ? faults->fails_reads : faults->fails_writes) != 0) {
+      entry.fd = -1;
+    } else if (delay.count() != 0) {
+      held_requests.push_back({now, entry});
+      // The node ignores a completion without user data.
+      entry = {};
+      entry.opcode = IORING_OP_NOP;
+    }
+  }
+  while (!held_requests.empty() && held_requests.front().submission_time + delay <= now) {
+    io_uring_sqe* entry = io_uring_get_sqe(ring);
+    if (entry == nullptr) {
+      break;
+    }
+    *entry = held_requests.front().entry;
+    held_requests.pop_front();
+  }
+}
+
+}  // namespace
+
+extern "C" {
+
+int io_uring_submit(io_uring* ring) {
+  static auto* const original = find_original<int(io_uring*)>("io_uring_submit");
+  inject_faults(ring);
+  return original(ring);
+}
+
+int io_uring_submit_and_get_events(io_uring* ring) {
+  static auto* const original = find_original<int(io_uring*)>("io_uring_submit_and_get_events");
+  inject_faults(ring);
+  return original(ring);
+}
+
+int io_uring_submit_and_wait(io_uring* ring, unsigned wait_nr) {
+  static auto* const original = find_original<int(io_uring*, unsigned)>("io_uring_submit_and_wait");
+  inject_faults(ring);
+  if (held_requests.empty()) {
+    return original(ring, wait_nr);
+  }
+  __kernel_timespec poll_interval{.tv_sec = 0, .tv_nsec = 5'000'000};
+  io_uring_cqe* completion = nullptr;
+  const int result =
+      io_uring_submit_and_wait_timeout(ring, &completion, wait_nr, &poll_interval, nullptr);
+  return result == -ETIME ? 0 : result;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.
+int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  static auto* const original = find_original<int(clockid_t, timespec*)>("clock_gettime");
+  const int result = original(clock, time);
+  if (clock == CLOCK_REALTIME && faults != nullptr) {
+    time->tv_sec += faults->wall_clock_offset_seconds;
+  }
+  return result;
+}
+
+}  // extern "C"

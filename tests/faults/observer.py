@@ -1,0 +1,65 @@
+"""Polls `fencevol status`, and records between which times each host's epoch was bumped."""
+
+import json
+import math
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from harness import FENCEVOL
+from history import EpochBump
+
+POLL_INTERVAL = 0.15
+# A leader that has lost its majority still answers for up to 400 ms.
+STATUS_AGE_LIMIT = 0.5
+
+
+class Observer:
+    def __init__(self, config_path: Path) -> None:
+        self.bumps: list[EpochBump] = []
+        self._config_path = config_path
+        self._view_version = 0
+        # For each host: its epoch, and when it was last seen active in it, if it was.
+        self._epochs: dict[str, tuple[int, float]] = {}
+        self._lock = threading.Lock()
+        self._is_stopped = threading.Event()
+        self._thread = threading.Thread(target=self._poll_until_stopped, daemon=True)
+
+    def start_polling(self) -> None:
+        self._thread.start()
+
+    def stop_polling(self) -> None:
+        self._is_stopped.set()
+        if self._thread.is_alive():
+            self._thread.join()
+
+    def poll_status(self) -> Any:
+        """Returns the status, or None if no monitor answers."""
+        start = time.monotonic()
+        command = [str(FENCEVOL), "--config", str(self._config_path), "status", "--json"]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode != 0:
+            return None
+        status = json.loads(result.stdout)
+        with self._lock:
+            if status["quorum"] and status["view_version"] >= self._view_version:
+                self._view_version = status["view_version"]
+                for host in status["hosts"]:
+                    self._record_host(host["name"], host["state"], host["epoch"], start)
+        return status
+
+    def _record_host(self, name: str, state: str, epoch: int, poll_start: float) -> None:
+        known_epoch, active_time = self._epochs.get(name, (epoch, -math.inf))
+        for ended_epoch in range(known_epoch, epoch):
+            is_clean = state == "stopped" and ended_epoch == epoch - 1
+            if not is_clean:
+                self.bumps.append(EpochBump(name, active_time, time.monotonic()))
+        if state == "active":
+            active_time = max(active_time, poll_start - STATUS_AGE_LIMIT)
+        self._epochs[name] = (epoch, active_time)
+
+    def _poll_until_stopped(self) -> None:
+        while not self._is_stopped.wait(POLL_INTERVAL):
+            self.poll_status()

@@ -1,0 +1,266 @@
+"""A local cluster under a recorded load, with the means to inject faults and check the outcome."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from checker import check_history
+from harness import FENCEVOL, MIB, Cluster, Node, run_command, wait_until
+from history import NO_SPACE, SUCCESS, History, Isolation
+from load import DiskLayout, Load
+from observer import Observer
+from proxy import Network
+from shim import STALL_DELAY_MS, FaultShim
+
+HOST_COUNT = 3
+LEASE_TIMEOUT = 1.0
+
+
+class Scenario:
+    """Each host has a client on a private disk and one on a shared disk. One client migrates."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.root = cluster.directory.parent
+        self.monitors = [Node(cluster.directory, f"monitor-{index}") for index in range(3)]
+        self.targets = [Node(cluster.directory, f"target-{index}") for index in range(2)]
+        self.hosts = [Node(cluster.directory, f"host-{index}") for index in range(HOST_COUNT)]
+        self.nodes = self.monitors + self.targets + self.hosts
+        self.private_disks = [DiskLayout(f"private-{index}", 16, 96) for index in range(HOST_COUNT)]
+        self.shared_disk = DiskLayout("shared", 8, 32)
+        self.migrating_disk = DiskLayout("migrating", 8, 32)
+        self.disks = [*self.private_disks, self.shared_disk, self.migrating_disk]
+        self.private_clients: list[str] = []
+        self.load = Load(self.root / "history")
+        self.observer = Observer(cluster.config_path)
+        self.shim = FaultShim(self.root / "faults", [node.name for node in self.nodes])
+        self.timeline: list[str] = []
+        self._network: Network | None = None
+        self._isolations: list[Isolation] = []
+        self._open_isolations: dict[str, float] = {}
+        self._paused_nodes: list[Node] = []
+
+    @property
+    def network(self) -> Network:
+        assert self._network is not None, "start_cluster was called without has_proxies"
+        return self._network
+
+    def start_cluster(
+        self,
+        has_proxies: bool = False,
+        volume_size: str = "8T",
+        store_size: str = "64M",
+        settings: Sequence[str] = (),
+    ) -> None:
+        settings = ["host.cache_size=4M", *settings]
+        if has_proxies:
+            links = itertools.product(self.nodes, self.monitors + self.targets)
+            names = [(source.name, peer.name) for source, peer in links if source is not peer]
+            self._network = Network(names, self._get_address)
+            settings += self._network.settings
+        with mock.patch.dict(os.environ, self.shim.environment):
+            self.cluster.start_cluster(HOST_COUNT, volume_size, store_size, settings)
+        for disk in self.disks:
+            self.cluster.run_cli("disk", "create", disk.name, "--size", disk.extent_count * MIB)
+        self.observer.poll_status()
+        self.observer.start_polling()
+
+    def start_load(self, shares_disks: bool = True) -> None:
+        for index, host in enumerate(self.hosts):
+            hosts = self.hosts[index:] + self.hosts[:index]
+            self.private_clients.append(self.load.start_client(self.private_disks[index], hosts))
+            if shares_disks:
+                self.load.start_client(self.shared_disk, [host], "--hot-fraction", "0.6")
+        if shares_disks:
+            self.load.start_client(self.migrating_disk, self.hosts, "--migrates")
+        self.run_load(1)
+
+    def run_load(self, duration: float) -> None:
+        """Every client must make progress before and after `duration`."""
+        self.load.wait_for_progress()
+        time.sleep(duration)
+        self.load.wait_for_progress()
+
+    def record_fault(self, action: str, nodes: Iterable[Node] = ()) -> None:
+        names = " ".join(node.name for node in nodes)
+        wall_time = time.strftime("%H:%M:%S") + f"{time.time() % 1:.3f}"[1:]
+        self.timeline.append(f"{time.monotonic():.3f} ({wall_time}) {action} {names}")
+
+    def kill_nodes(self, *nodes: Node) -> None:
+        self.record_fault("kill", nodes)
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
+        for node in nodes:
+            wait_until(lambda: node.get_pid() is None, f"{node.name} has exited")
+        self._paused_nodes = [node for node in self._paused_nodes if node not in nodes]
+
+    def pause_nodes(self, *nodes: Node) -> None:
+        self.record_fault("pause", nodes)
+        self._paused_nodes += nodes
+        for node in nodes:
+            node.pause_process()
+
+    def cut_power(self, *nodes: Node) -> None:
+        """Drops the disk requests in progress, and the memory-backed runtime directory."""
+        assert not set(nodes) & set(self.hosts), "a host's clients would lose power too"
+        self.stall_disks(*nodes)
+        time.sleep(0.02)
+        self.kill_nodes(*nodes)
+        for node in nodes:
+            shutil.rmtree(self._find_config(node.name)["runtime_directory"])
+            self.shim.set_faults(node.name)
+
+    def stall_disks(self, *nodes: Node) -> None:
+        self.record_fault("stall disk", nodes)
+        for node in nodes:
+            self.shim.set_faults(node.name, disk_delay_ms=STALL_DELAY_MS)
+
+    def start_nodes(self, *nodes: Node) -> None:
+        """Starts the nodes at the same time. They may still wait for others afterwards."""
+        self.record_fault("start", nodes)
+        command = [str(FENCEVOL), "cluster", "start", "--dir", str(self.cluster.directory)]
+        environment = os.environ | self.shim.environment
+        for process in [subprocess.Popen([*command, node.name], env=environment) for node in nodes]:
+            assert process.wait() == 0, f"{process.args!r} failed"
+
+    def stop_host(self, host: Node) -> None:
+        """Stops a host cleanly. The observer must see that, or it would record a fence."""
+        self.record_fault("stop", [host])
+        host.stop_process()
+        self.wait_for_state(host, "stopped")
+
+    def fence_host(self, host: Node) -> None:
+        self.record_fault("fence", [host])
+        self.cluster.run_cli("host", "fence", host.name)
+        self.observer.poll_status()
+
+    def cut_links(self, senders: Sequence[Node], receivers: Sequence[Node]) -> None:
+        self.record_fault(f"cut {' '.join(node.name for node in senders)} ->", receivers)
+        self.network.cut_links([node.name for node in senders], [node.name for node in receivers])
+
+    def partition_nodes(self, side: Sequence[Node], other_side: Sequence[Node] = ()) -> None:
+        """Cuts both directions. The default `other_side` is every other node."""
+        other_side = other_side or [node for node in self.nodes if node not in side]
+        self.cut_links(side, other_side)
+        self.cut_links(other_side, side)
+
+    def expect_no_service(self, *hosts: Node) -> None:
+        """Declares that `hosts` reach no monitor majority from now until heal_faults (P4)."""
+        for host in hosts:
+            self._open_isolations[host.name] = time.monotonic() + LEASE_TIMEOUT
+
+    def heal_faults(self) -> None:
+        """Ends every fault, and starts the nodes that are not running."""
+        self.record_fault("heal")
+        for name, start in self._open_isolations.items():
+            self._isolations.append(Isolation(name, start, time.monotonic()))
+        self._open_isolations.clear()
+        if self._network is not None:
+            self._network.heal_links()
+        for node in self.nodes:
+            self.shim.set_faults(node.name)
+        while self._paused_nodes:
+            self._paused_nodes.pop().resume_process()
+        self.start_nodes(*(node for node in self.nodes if node.get_pid() is None))
+
+    def wait_for_status(self, predicate: Callable[[Any], object], description: str) -> Any:
+        def poll_matching_status() -> Any:
+            status = self.observer.poll_status()
+            return status if status and predicate(status) else None
+
+        return wait_until(poll_matching_status, description)
+
+    def wait_for_state(self, node: Node, *states: str) -> Any:
+        def has_state(status: Any) -> bool:
+            return find_node_status(status, node)["state"] in states
+
+        return self.wait_for_status(has_state, f"{node.name} is {' or '.join(states)}")
+
+    def wait_for_fence(self, host: Node) -> None:
+        wait_until(lambda: host.name in self.list_fenced_hosts(), f"{host.name} has been fenced")
+
+    def wait_for_recovery(self) -> None:
+        self.load.wait_for_progress()
+        self.wait_for_status(is_healthy, "every node is healthy")
+
+    def list_fenced_hosts(self) -> set[str]:
+        return {bump.host for bump in self.observer.bumps}
+
+    def find_leader(self) -> Node:
+        status = self.wait_for_status(is_healthy, "every node is healthy")
+        return next(n for n in self.monitors if find_node_status(status, n)["state"] == "leader")
+
+    def check_promises(self, may_fence: Sequence[Node] = (), may_fill: bool = False) -> History:
+        """Heals all faults, requires recovery, reads everything back and checks the history."""
+        self.heal_faults()
+        self.wait_for_recovery()
+        self.run_load(0.5)
+        self.load.kill_clients()
+        # With an empty cache, the host must read what the targets have.
+        self.stop_host(self.hosts[0])
+        self.start_nodes(self.hosts[0])
+        self.load.read_disks(self.disks, self.hosts[0])
+        self.wait_for_status(is_healthy, "every node is healthy")
+        self.observer.stop_polling()
+        history = History(self.load.read_sessions(), self.observer.bumps, self._isolations)
+        violations = check_history(history)
+        assert not violations, f"{len(violations)} violations:\n" + "\n".join(
+            f"{violation.promise}: {violation.description}" for violation in violations[:10]
+        )
+        unexpected = self.list_fenced_hosts() - {host.name for host in may_fence}
+        assert not unexpected, f"{unexpected} fenced without cause: {self.observer.bumps}"
+        results = [request.result for session in history.sessions for request in session.requests]
+        assert may_fill or NO_SPACE not in results
+        run_command(FENCEVOL, "--config", self.cluster.config_path, "check")
+        self.record_fault(f"checked {len(results)} requests, {results.count(SUCCESS)} successful")
+        return history
+
+    def get_data_directory(self, node: Node) -> Path:
+        return node.directory / "data"
+
+    def _find_config(self, name: str) -> Any:
+        entries = self.cluster.read_config()[name.partition("-")[0] + "s"]
+        return next(entry for entry in entries if entry["name"] == name)
+
+    def _get_address(self, name: str) -> tuple[str, int]:
+        address, _, port = self._find_config(name)["address"].partition(":")
+        return address, int(port)
+
+    def stop_helpers(self) -> None:
+        self.load.kill_clients()
+        self.observer.stop_polling()
+        if self._network is not None:
+            self._network.stop_proxies()
+
+
+def find_node_status(status: Any, node: Node) -> Any:
+    entries = status["monitors"] + status["targets"] + status["hosts"]
+    return next((entry for entry in entries if entry["name"] == node.name), {"state": "unknown"})
+
+
+def is_healthy(status: Any) -> bool:
+    return (
+        status["quorum"]
+        and any(monitor["state"] == "leader" for monitor in status["monitors"])
+        and all(monitor["state"] in ("leader", "follower") for monitor in status["monitors"])
+        and all(target["state"] == "in_sync" for target in status["targets"])
+        and all(shard["is_serving"] for shard in status["shards"])
+        and all(host["state"] == "active" and host["has_lease"] for host in status["hosts"])
+    )
+
+
+@contextlib.contextmanager
+def create_scenario(cluster: Cluster) -> Iterator[Scenario]:
+    scenario = Scenario(cluster)
+    try:
+        yield scenario
+    finally:
+        scenario.stop_helpers()

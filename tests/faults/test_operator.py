@@ -1,0 +1,80 @@
+"""The procedures of docs/failures.md for a node that waits."""
+
+import shutil
+
+from scenario import find_node_status
+
+
+def wait_for_reason(scenario, node, text):
+    def has_reason(status):
+        reasons = [find_node_status(status, node), *status["shards"]]
+        return any(text in entry["waiting_reason"] for entry in reasons)
+
+    scenario.wait_for_status(has_reason, f"{node.name} waits with the reason '{text}'")
+
+
+def force_node(scenario, node):
+    scenario.record_fault("force", [node])
+    scenario.cluster.run_cli("force", node.name, "--accept-data-loss")
+
+
+def test_force_an_in_sync_target_whose_peer_is_lost(scenario):
+    survivor, lost = scenario.targets
+    scenario.cut_power(survivor, lost)
+    shutil.rmtree(scenario.get_data_directory(lost))
+    scenario.start_nodes(survivor)
+    wait_for_reason(scenario, survivor, "to compare logs")
+    force_node(scenario, survivor)
+    scenario.run_load(1)
+    scenario.check_promises()
+
+
+def test_force_a_monitor_whose_peer_is_lost(scenario):
+    scenario.cut_power(*scenario.monitors)
+    shutil.rmtree(scenario.get_data_directory(scenario.monitors[2]))
+    scenario.start_nodes(*scenario.monitors[:2])
+    wait_for_reason(scenario, scenario.monitors[0], "needs the state of monitor-2")
+    for monitor in scenario.monitors[:2]:
+        force_node(scenario, monitor)
+    scenario.run_load(1)
+    scenario.check_promises()
+
+
+def test_force_monitors_that_have_all_lost_their_disks(scenario):
+    scenario.cut_power(*scenario.monitors)
+    for monitor in scenario.monitors:
+        shutil.rmtree(scenario.get_data_directory(monitor))
+    scenario.start_nodes(*scenario.monitors)
+    wait_for_reason(scenario, scenario.monitors[0], "intact disk")
+    for monitor in scenario.monitors[:2]:
+        force_node(scenario, monitor)
+    scenario.run_load(1)
+    scenario.check_promises()
+
+
+def test_fence_the_host_that_an_unproven_target_waits_for(scenario):
+    host, (survivor, peer) = scenario.hosts[0], scenario.targets
+    scenario.kill_nodes(peer)
+    scenario.run_load(0.5)
+    scenario.cut_power(survivor)
+    scenario.kill_nodes(host)
+    scenario.start_nodes(survivor)
+    wait_for_reason(scenario, survivor, f"unproven until {host.name} reports or is fenced")
+    scenario.fence_host(host)
+    scenario.check_promises(may_fence=[host])
+
+
+def test_force_a_target_that_is_behind(scenario):
+    """Saved writes are lost, so only the return of service and redundancy is checked."""
+    behind, lost = scenario.targets
+    scenario.kill_nodes(behind)
+    scenario.run_load(1)
+    scenario.cut_power(lost)
+    shutil.rmtree(scenario.get_data_directory(lost))
+    scenario.start_nodes(behind)
+    wait_for_reason(scenario, behind, "not in sync")
+    force_node(scenario, behind)
+    scenario.run_load(1)
+    scenario.heal_faults()
+    scenario.wait_for_recovery()
+    scenario.cluster.run_cli("check")
