@@ -62,3 +62,13 @@ Seven rules were removed from the code, one at a time.
 | no renewal after accepting `fencing` | missed: a host that is renewed also sees the view, and confirms | unit test, added for this; model |
 | slots alternate | missed: a torn slot looks like an empty disk, which recovers | unit test, added for this |
 | lease reports of older terms do not count | missed | the model only |
+
+## An override for one stale shard discarded another shard's saved writes
+
+- Symptom: seed 2516 at 777472b passed, but it was the only one of 20,000 to reach
+  `shard.reject_lost_position`. The override had lowered shard 0's floor from LSN 116 to 92.
+- Cause: target-0 was the only in-sync copy of a stale shard and of a current one. After a restart
+  the stale shard held back the current one, so neither served, and forcing target-1 took both.
+  Forcing either target lost data.
+- Fix: shards with a newer running copy are forced only if no other shard is. The simulator now
+  fails a run whose override lowers a floor.

@@ -40,6 +40,35 @@ void raise_committed_floors(PolicyRound& round) {
   }
 }
 
+// Returns whether a running in-sync target reaches the committed floor and is ahead of `position`.
+bool has_newer_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard,
+                    LogPosition position) {
+  return std::ranges::any_of(entry.in_sync, [&](TargetId holder) {
+    const TargetEvidence& target = evidence.get_target(holder);
+    const ShardReport* report = target.find_report(shard);
+    return target.is_recent && report != nullptr && report->last_position > position &&
+           report->last_position >= entry.committed_floor;
+  });
+}
+
+// A shard with a newer copy may be waiting only because another shard of that disk is stale, so it
+// is forced only if no other shard is.
+std::vector<ShardId> select_forced_shards(const View& view, const Evidence& evidence,
+                                          const TargetEvidence& candidate) {
+  std::vector<ShardId> shards;
+  std::vector<ShardId> shards_with_newer_copy;
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const ShardReport* report = candidate.find_report(shard);
+    if (report != nullptr && !is_shard_serving(view, evidence, shard)) {
+      const bool is_behind =
+          has_newer_copy(view.get_shard(shard), evidence, shard, report->last_position);
+      (is_behind ? shards_with_newer_copy : shards).push_back(shard);
+    }
+  }
+  return shards.empty() ? shards_with_newer_copy : shards;
+}
+
 }  // namespace
 
 bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
@@ -86,12 +115,8 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
     return make_error(ErrorCode::unavailable, "{} sends no heartbeats", name);
   }
   ViewDraft draft(view);
-  for (uint32_t index = 0; index < view.shards.size(); ++index) {
-    const ShardId shard{index};
+  for (const ShardId shard : select_forced_shards(view, evidence, candidate)) {
     const ShardReport* report = candidate.find_report(shard);
-    if (report == nullptr || is_shard_serving(view, evidence, shard)) {
-      continue;
-    }
     increment_counter<"membership.primary_forced">();
     ShardEntry& entry = draft.edit_shard(shard);
     draft.add_event("override", name,

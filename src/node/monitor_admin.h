@@ -86,7 +86,8 @@ struct FenceHostRequest {
 struct ForceMonitorRequest {};
 
 // To the leader: `target` becomes the primary and the only in-sync target of each shard that has
-// no serving primary. Response: those shards, once the view is committed.
+// no serving primary, except that shards with a newer running copy are forced only if no other
+// shard is. Response: those shards, once the view is committed.
 struct ForcePrimaryRequest {
   TargetId target{};
 };

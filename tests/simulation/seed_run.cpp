@@ -176,8 +176,17 @@ class SeedRun {
     }
     const std::string& name = cluster_.get_node(Role::target, 1 - stale->index).get_name();
     faults_.record_fault("operator_override", name);
-    co_return (co_await force_primary(cluster_.get_controller_loop(), cluster_.get_config(), name))
-        .has_value();
+    const auto shards =
+        co_await force_primary(cluster_.get_controller_loop(), cluster_.get_config(), name);
+    co_await cluster_.sleep(10ms);
+    for (const ShardId shard : shards.value_or(std::vector<ShardId>{})) {
+      if (cluster_.get_observer().get_view().get_shard(shard).committed_floor.lsn <
+          status->view.get_shard(shard).committed_floor.lsn) {
+        cluster_.report_violation(
+            {"P1", fmt::format("the override discarded committed records of shard {}", shard)});
+      }
+    }
+    co_return shards.has_value();
   }
 
   // Each target can be the only copy of some shards, which together exceed one store. The resyncs

@@ -366,5 +366,17 @@ TEST_F(PolicyTest, OverrideAppliesOnlyToShardsThatDoNotServe) {
   EXPECT_EQ(view.shards[1].primary, primary);
 }
 
+TEST_F(PolicyTest, OverrideSparesANewerCopyWhileAnotherShardIsStale) {
+  for (const size_t shard : {0, 1}) {
+    view.shards[shard].in_sync = {primary};
+    get_reports(primary)[shard].role = ReplicaRole::waiting;
+    get_reports(backup)[shard].last_position.lsn = 50;
+  }
+  get_reports(primary)[1].last_position.lsn = 10;
+  view = decide_forced_primary(view, evidence, backup).value().view;
+  EXPECT_EQ(view.shards[0].primary, primary);
+  EXPECT_EQ(view.shards[1].primary, backup);
+}
+
 }  // namespace
 }  // namespace fencevol
