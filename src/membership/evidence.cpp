@@ -90,10 +90,15 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
                           std::span<const Observation* const> observations, size_t monitor_count,
                           TimePoint now) {
   MajorityJudge judge(observations, monitor_count);
+  const auto is_unanswered = [monitor_count](const Heartbeat& heartbeat) {
+    const size_t unreachable_count = std::popcount(heartbeat.unreachable_monitors);
+    return unreachable_count >= get_majority(monitor_count);
+  };
   const auto describe_member = [&](Incarnation incarnation, Presence presence) {
     const MemberRecord* record = registry.find_record(incarnation);
     return record != nullptr
-               ? MemberEvidence{presence, &record->heartbeat, registry.is_recent(*record, now)}
+               ? MemberEvidence{presence, &record->heartbeat, registry.is_recent(*record, now),
+                                is_unanswered(record->heartbeat)}
                : MemberEvidence{presence};
   };
   Evidence evidence{.now = now};
@@ -112,9 +117,8 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
   for (const auto& [incarnation, record] : registry.get_records()) {
     const HostHeartbeat* host = record.heartbeat.find_host();
     // A host that could get no lease would only make the others wait for it.
-    const size_t unreachable_count = std::popcount(record.heartbeat.unreachable_monitors);
     if (host != nullptr && !host->identity && !host->is_leaving &&
-        unreachable_count < get_majority(monitor_count) && registry.is_recent(record, now)) {
+        !is_unanswered(record.heartbeat) && registry.is_recent(record, now)) {
       evidence.joiners.push_back(&record.heartbeat);
     }
   }

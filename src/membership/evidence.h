@@ -13,6 +13,8 @@ struct MemberEvidence {
   Presence presence;
   const Heartbeat* heartbeat = nullptr;  // The last one, of any age; null if there is none.
   bool is_recent = false;                // The process was heard within a few heartbeat intervals.
+  // No majority of the monitors answers it, so any lease that it still reports is about to expire.
+  bool is_unanswered = false;
 
   Duration get_lease_held_duration() const {
     return is_recent ? heartbeat->lease_held_duration : Duration{};

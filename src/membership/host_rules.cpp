@@ -41,6 +41,7 @@ class HostRules {
     size_t fenced_shard_count = 0;
     std::optional<ShardId> awaiting_shard;
     std::optional<ShardId> unresponsive_shard;
+    std::optional<ShardId> diverged_shard;
   };
 
   // A shard that waits for a host's reclaim has the role `primary`, so that is no outage.
@@ -82,6 +83,8 @@ class HostRules {
                   [shard](Mentions& mentions) { mentions.awaiting_shard = shard; });
       visit_hosts(report->fencing.unresponsive_hosts,
                   [shard](Mentions& mentions) { mentions.unresponsive_shard = shard; });
+      visit_hosts(report->fencing.diverged_hosts,
+                  [shard](Mentions& mentions) { mentions.diverged_shard = shard; });
     }
   }
 
@@ -149,6 +152,11 @@ class HostRules {
     if (host.is_fence_requested) {
       increment_counter<"membership.fence_requested">();
       return "requested by the operator";
+    }
+    // No timeout would apply: a primary that refuses most hosts counts as an outage.
+    if (const std::optional<ShardId> shard = mentions_[index].diverged_shard) {
+      increment_counter<"membership.fence_diverged">();
+      return fmt::format("an override of shard {} has discarded commits that it has seen", *shard);
     }
     // A process that is still heard keeps its name, so two live ones do not fence each other.
     if (successor != nullptr &&

@@ -15,6 +15,7 @@ constexpr Duration tick_jitter = 20ms;
 constexpr uint64_t cleanup_tick_count = 100;
 // An ordinary recovery is over by then, and needs no views from members.
 constexpr Duration view_request_delay = 1s;
+constexpr Duration view_offer_timeout = 1s;
 
 Result<MonitorIdentity> find_identity(const NodeContext& context) {
   const std::vector<NodeConfig>& monitors = context.cluster.monitors;
@@ -120,6 +121,10 @@ void Monitor::propose_decision(Decision decision) {
   leadership_->proposed_events = std::move(decision.events);
   consensus_.propose(std::move(decision.view));
   schedule_step(false);
+}
+
+TimePoint Monitor::get_view_collection_time() const {
+  return start_time_ + view_request_delay + view_offer_timeout;
 }
 
 Status Monitor::force_recovery() {

@@ -36,6 +36,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void request_fence(HostIdentity host);
   // Requires Consensus::can_propose().
   void propose_decision(Decision decision);
+  // A waiting monitor has collected the views of the running members by this time.
+  TimePoint get_view_collection_time() const;
   Status force_recovery();
 
  private:

@@ -55,6 +55,9 @@ struct FencingReport {
   std::vector<HostIdentity> awaited_hosts;
   // The awaited hosts that have shown the primary no progress for fence_timeout.
   std::vector<HostIdentity> unresponsive_hosts;
+  // Hosts that have seen a commit which an operator override has discarded. They are refused for
+  // the rest of their epoch.
+  std::vector<HostIdentity> diverged_hosts;
   bool operator==(const FencingReport&) const = default;
 };
 

@@ -53,14 +53,15 @@ class ShardRules {
 
  private:
   // Returns the report of a running in-sync target that has adopted the current revision and whose
-  // log reaches the committed floor (I12, I16). Only such a target is acted on.
+  // log reaches the committed floor (I12, I16). Only such a target is acted on. One that
+  // receives nothing asks to exclude its "silent" peer, but could not serve in its place.
   const ShardReport* find_eligible_report(TargetId target) const {
     if (!contains_target(entry_.in_sync, target)) {
       return nullptr;
     }
     const TargetEvidence& evidence = evidence_.get_target(target);
     const ShardReport* report = evidence.find_report(shard_);
-    const bool is_eligible = report != nullptr && evidence.is_recent &&
+    const bool is_eligible = report != nullptr && evidence.is_recent && !evidence.is_unanswered &&
                              report->revision == entry_.revision &&
                              report->last_position >= entry_.committed_floor;
     return is_eligible ? report : nullptr;
@@ -156,8 +157,8 @@ class ShardRules {
     const TargetId peer = request.peer;
     if (peer != entry_.primary && contains_target(entry_.in_sync, peer) &&
         evidence_.get_target(peer).get_incarnation() == request.peer_incarnation &&
-        evidence_.get_target(peer).has_lease() && !is_disk_stalling(peer) && !is_penalized(peer) &&
-        has_every_host_a_lease()) {
+        evidence_.get_target(peer).has_lease() && !evidence_.get_target(peer).is_unanswered &&
+        !is_disk_stalling(peer) && !is_penalized(peer) && has_every_host_a_lease()) {
       increment_counter<"membership.hand_over">();
       start_epoch(peer, "hand_over", "handed over by its peer");
     } else {

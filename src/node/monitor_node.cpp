@@ -77,6 +77,10 @@ class MonitorNode final : public Node {
   }
 
   Response handle_request(ForceMonitorRequest /*request*/) {
+    // An earlier override would take an old disk's view although a member has a newer one.
+    while (context_.loop.get_time() < monitor_->get_view_collection_time()) {
+      co_await sleep_for(context_.loop, poll_interval);
+    }
     co_return monitor_->force_recovery().map([] { return MonitorResponse{}; });
   }
 

@@ -77,7 +77,7 @@ Status HostSessions::start_session(uint64_t peer_id, Peer& peer, const HostMessa
   }
   const HostIdentity host{hello->host, message.host_epoch};
   if (Status status = delegate_.check_epochs(host, message.shard_epoch).and_then([&] {
-        return delegate_.check_hello(*hello);
+        return delegate_.check_hello(host, *hello);
       });
       !status) {
     return status;

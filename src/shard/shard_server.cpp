@@ -165,16 +165,17 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return {};
   }
 
-  Status check_hello(const Hello& hello) const override {
+  Status check_hello(HostIdentity host, const Hello& hello) override {
     if (hello.cluster != view_->cluster_id || hello.shard != shard_) {
       return make_error(ErrorCode::protocol_violation,
                         "a host addressed shard {} of cluster {} at shard {} of cluster {}",
                         hello.shard, hello.cluster, shard_, view_->cluster_id);
     }
     // P7: after an operator has forced an outdated target into service, a host whose acknowledged
-    // writes are gone must not continue. It cannot reclaim, and is therefore fenced.
+    // writes are gone must not continue. The monitors fence it.
     if (!log_.get_state().contains(hello.committed_position)) {
       increment_counter<"shard.reject_lost_position">();
+      diverged_hosts_[host.host] = host.epoch;
       return make_error(ErrorCode::corruption,
                         "shard {} lacks record {}/{}, which host {} has seen", shard_,
                         hello.committed_position.epoch, hello.committed_position.lsn, hello.host);
@@ -319,8 +320,13 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
       }
     }
     const BlockerTracker::Blockers blockers = blockers_.classify_hosts(std::move(awaited), now);
+    std::vector<HostIdentity> diverged;
+    diverged.reserve(diverged_hosts_.size());
+    for (const auto& [host, epoch] : diverged_hosts_) {
+      diverged.push_back({host, epoch});
+    }
     log_.set_fencing_report({fencer_.list_fenced_hosts(), get_identities(blockers.awaited),
-                             get_identities(blockers.unresponsive)});
+                             get_identities(blockers.unresponsive), std::move(diverged)});
   }
 
   std::vector<HostIdentity> get_identities(const std::set<HostId>& hosts) const {
@@ -340,6 +346,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   bool is_paused_ = false;
   std::map<HostId, HostEpoch> host_epochs_;  // The hosts that have, or may have, state here.
   std::set<HostId> unreclaimed_hosts_;
+  std::map<HostId, HostEpoch> diverged_hosts_;  // The monitors ignore an epoch that has ended.
   TimePoint last_tick_time_;
   HostSessions sessions_;
   LockMaster locks_;

@@ -234,7 +234,9 @@ def find_cycles(versions: list[Version]) -> Iterator[tuple[Version, Version]]:
 
 
 def describe_cycle(first: Version, second: Version) -> Violation:
-    old, new = (first, second) if first.last_start > second.last_start else (second, first)
+    old, new = sorted(
+        (first, second), key=lambda version: (not version.reads, version.write.request.start)
+    )
     read = max(old.reads, key=lambda read: read.request.start, default=old.write)
     promise = name_broken_promise(new)
     if old.write.request.result != SUCCESS and old.first_end == old.write.facts.reopen_time:

@@ -247,6 +247,24 @@ TEST_F(PolicyTest, RequesterWithAStalledDiskLosesTheArbitration) {
   expect_only_replica(backup, 2);
 }
 
+TEST_F(PolicyTest, TargetThatReceivesNothingLosesTheArbitration) {
+  request_change(primary, ShardChangeKind::exclude_peer);
+  request_change(backup, ShardChangeKind::exclude_peer);
+  evidence.targets[to_integer(primary)].is_unanswered = true;
+  ASSERT_TRUE(run_policy(250ms));
+  expect_only_replica(backup, 2);
+}
+
+TEST_F(PolicyTest, DivergedHostIsFencedAlthoughMostHostsAreRefused) {
+  for (size_t index = 0; index < view.hosts.size(); ++index) {
+    get_host(index).report.shards[0].is_reachable = false;
+  }
+  get_report(primary).fencing.diverged_hosts = {first_host};
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+  EXPECT_EQ(view.hosts[1].state, HostState::active);
+}
+
 TEST_F(PolicyTest, TwoStalledDisksExcludeNobody) {
   for (const TargetId target : {primary, backup}) {
     request_change(target, ShardChangeKind::exclude_peer);
