@@ -22,11 +22,13 @@ struct HostSettings {
   uint64_t max_locks = 262144;
   // Upper bound of the adaptive time for which a contended lock is kept after its grant.
   Duration max_hold_time = 1ms;
+  Duration poll_time = 100us;  // See EventLoop::set_poll_time().
 };
 
 struct TargetSettings {
   uint64_t store_size = 12 * gibibyte;
   bool direct_mode = true;
+  Duration poll_time = 500us;    // See EventLoop::set_poll_time().
   Duration scrub_interval = 1h;  // The pause before each pass of the background scrub.
 };
 

@@ -17,6 +17,7 @@ class HostNode final : public Node, private HostMemberObserver {
       : context_(context),
         admin_(context, [this] { return get_readiness(); }),
         report_timer_(context.loop.create_timer([this] { publish_report(); })) {
+    context_.loop.set_poll_time(context_.node.settings.host.poll_time);
     if (const Status status = start_services(); !status) {
       context_.runtime.exit_with_error(status.error());
     }

@@ -96,8 +96,12 @@ Task<Status> ReplicaSet::open_existing_store() {
   }
   parameters_ = std::move(*parameters);
   while (group_loops_.size() < parameters_.get_group_count()) {
-    group_loops_.push_back(
-        &context_.runtime.create_loop(fmt::format("shard-group-{}", group_loops_.size())));
+    EventLoop& loop =
+        context_.runtime.create_loop(fmt::format("shard-group-{}", group_loops_.size()));
+    loop.post([&loop, poll_time = context_.node.settings.target.poll_time] {
+      loop.set_poll_time(poll_time);
+    });
+    group_loops_.push_back(&loop);
   }
   std::vector<EventLoop*> loops(group_loops_.begin(),
                                 group_loops_.begin() + parameters_.get_group_count());

@@ -44,6 +44,10 @@ class EventLoop {
   virtual Duration get_wall_time() const = 0;
   virtual uint64_t get_random() = 0;
 
+  // While most events arrive within `poll_time` of the last one, the loop polls for that long
+  // before it sleeps, which saves the wake-up. An idle loop does not poll. The default is zero.
+  virtual void set_poll_time(Duration /*poll_time*/) {}
+
   virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
 
   // Runs `callback` on this loop. Thread-safe, and FIFO for each calling thread.

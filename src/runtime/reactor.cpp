@@ -4,7 +4,9 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <bit>
 #include <ctime>
+#include <thread>
 
 namespace fencevol {
 namespace {
@@ -12,6 +14,8 @@ namespace {
 // A zero-delay timer that another one starts runs in the same iteration, up to this depth. The
 // bound keeps a chain of new timers from starving I/O.
 constexpr int max_batching_round_count = 4;
+// The loop polls if this many of its last 32 waits were short.
+constexpr int min_short_wait_count = 24;
 
 }  // namespace
 
@@ -95,11 +99,36 @@ void Reactor::run_iteration() {
 void Reactor::poll_ring() {
   arm_wakeup();
   arm_timeout();
-  // post() writes the two flags in the opposite order, so one side sees the other's write.
-  const bool is_idle = batching_timers_.empty() && output_timers_.empty();
-  is_sleeping_ = is_idle;
-  ring_->poll(is_idle && !has_posted_callbacks_);
-  is_sleeping_.store(false, std::memory_order_relaxed);
+  if (batching_timers_.empty() && output_timers_.empty()) {
+    wait_for_event();
+  } else {
+    ring_->poll(false);
+  }
+}
+
+void Reactor::wait_for_event() {
+  const TimePoint poll_deadline = read_boot_clock() + poll_time_;
+  if (std::popcount(short_waits_) < min_short_wait_count || !poll_until(poll_deadline)) {
+    // post() writes the two flags in the opposite order, so one side sees the other's write.
+    is_sleeping_ = true;
+    ring_->poll(!has_posted_callbacks_);
+    is_sleeping_.store(false, std::memory_order_relaxed);
+  }
+  short_waits_ = short_waits_ << 1 | (read_boot_clock() < poll_deadline ? 1 : 0);
+}
+
+// Returns whether an event arrived. Yields, so that it only uses a processor that would be idle.
+bool Reactor::poll_until(TimePoint deadline) {
+  while (true) {
+    ring_->poll(false);
+    if (ring_->get_completion_count() != 0 || has_posted_callbacks_) {
+      return true;
+    }
+    if (read_boot_clock() >= deadline) {
+      return false;
+    }
+    std::this_thread::yield();
+  }
 }
 
 void Reactor::arm_wakeup() {

@@ -99,6 +99,7 @@ class Reactor {
   BufferPool& get_buffer_pool() { return buffer_pool_; }
   bool has_failed() const { return has_failed_.load(std::memory_order_relaxed); }
 
+  void set_poll_time(Duration poll_time) { poll_time_ = poll_time; }
   void run_iteration();
   // Thread-safe.
   void post(Callback<> callback);
@@ -115,6 +116,8 @@ class Reactor {
           const std::atomic<bool>& has_failed);
 
   void poll_ring();
+  void wait_for_event();
+  bool poll_until(TimePoint deadline);
   void arm_wakeup();
   void arm_timeout();
   void run_posted_callbacks();
@@ -127,6 +130,8 @@ class Reactor {
   BufferPool buffer_pool_;
   uint64_t iteration_ = 0;
   bool is_early_submission_requested_ = false;
+  Duration poll_time_{};
+  uint32_t short_waits_ = 0;  // One bit for each recent wait: whether it ended within poll_time_.
 
   boost::intrusive::multiset<ReactorTimer, boost::intrusive::constant_time_size<false>> timers_;
   TimerList batching_timers_;
