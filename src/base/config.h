@@ -22,11 +22,14 @@ struct HostSettings {
   uint64_t max_locks = 262144;
   // Upper bound of the adaptive time for which a contended lock is kept after its grant.
   Duration max_hold_time = 1ms;
-  Duration poll_time = 100us;  // See EventLoop::set_poll_time().
+  // See EventLoop::set_poll_time(). Off, because it gained at most 15% of a saved write and doubled
+  // the hosts' processor time; try 500us where a host has a core to spare (journal/polling.md).
+  Duration poll_time{};
 };
 
 struct TargetSettings {
   uint64_t store_size = 12 * gibibyte;
+  uint64_t cache_size = 4 * gibibyte;
   bool direct_mode = true;
   Duration poll_time = 500us;    // See EventLoop::set_poll_time().
   Duration scrub_interval = 1h;  // The pause before each pass of the background scrub.

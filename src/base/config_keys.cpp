@@ -145,6 +145,8 @@ std::span<const ConfigKey> get_config_keys() {
                make_duration_parser(0s, 10ms)),
       make_key("target.store_size", overridable, &TargetSettings::store_size,
                make_size_parser(4 * mebibyte, 16 * tebibyte, mebibyte)),
+      make_key("target.cache_size", overridable, &TargetSettings::cache_size,
+               make_size_parser(0, tebibyte)),
       make_key("target.direct_mode", overridable, &TargetSettings::direct_mode, parse_boolean),
       make_key("target.scrub_interval", overridable, &TargetSettings::scrub_interval,
                make_duration_parser(100ms, 365 * 24h)),

@@ -27,12 +27,15 @@ uint64_t get_memory_size() {
              : physical_size;
 }
 
+std::string compute_memory_share(uint64_t divisor, uint64_t max_size) {
+  constexpr uint64_t granularity = 16 * mebibyte;
+  const uint64_t share = get_memory_size() / divisor;
+  return format_size(std::clamp(share / granularity * granularity, granularity, max_size));
+}
+
 // The caches of all hosts together take a quarter of the memory.
 std::string compute_cache_size(size_t host_count) {
-  constexpr uint64_t granularity = 16 * mebibyte;
-  const uint64_t share = get_memory_size() / 4 / std::max<size_t>(host_count, 1);
-  return format_size(
-      std::clamp(share / granularity * granularity, granularity, HostSettings{}.cache_size));
+  return compute_memory_share(4 * std::max<size_t>(host_count, 1), HostSettings{}.cache_size);
 }
 
 size_t count_nodes(const ConfigDocument& document, NodeRole role) {
@@ -96,6 +99,7 @@ Result<ConfigDocument> create_local_config(const LocalClusterOptions& options) {
       .values = {{"cluster_id", format_cluster_id(generate_cluster_id())},
                  {"key_file", "cluster.key"},
                  {"volume_size", format_size(ClusterConfig{}.volume_size)},
+                 {"target.cache_size", compute_memory_share(16, TargetSettings{}.cache_size)},
                  {"target.store_size", format_size(TargetSettings{}.store_size)}}};
   return add_nodes(document, NodeRole::monitor,
                    options.monitor_count.value_or(default_monitor_count))

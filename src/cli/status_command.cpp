@@ -215,6 +215,7 @@ Json convert_store_statistics(const StoreStatistics& store) {
           {"appended_bytes", store.appended_bytes},
           {"log_bytes", store.log_bytes},
           {"compaction_bytes", store.compaction_bytes},
+          {"compaction_read_bytes", store.compaction_read_bytes},
           {"checkpoint_bytes", store.checkpoint_bytes},
           {"checkpoint_count", store.checkpoint_count},
           {"log_write_count", store.log_write_count},

@@ -56,6 +56,7 @@ Task<ScrubReport> Scrubber::run_pass(Pace pace) {
 
 Task<BlockMask> Scrubber::find_corrupt_blocks(BlockSet blocks) {
   co_return co_await await_callback<BlockMask>([&](auto done) {
+    core_.store.drop_cached_blocks(blocks);
     core_.store.read(blocks, [done](const StoreReadResult& result) { done(result.corrupt); });
   });
 }

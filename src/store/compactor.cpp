@@ -198,6 +198,12 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
 }
 
 Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableByteView output) {
+  const StoredBlock first = blocks.front().reference.stored;
+  if (const uint8_t* cached = context_.cache.find_block(first.location);
+      cached != nullptr && compute_crc32c({cached, block_size}) == first.checksum) {
+    std::copy_n(cached, block_size, output.data());
+    co_return 1;
+  }
   ReadPlan plan;
   std::vector<uint32_t> buffer_indexes;
   const uint32_t max_count = get_slack() > 0 ? paced_read_block_count : max_read_block_count;
@@ -206,6 +212,7 @@ Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableBy
     buffer_indexes.push_back(
         plan.add_block(blocks[buffer_indexes.size()].reference.stored.location, max_read_gap));
   }
+  context_.statistics.compaction_read_bytes += size_t{plan.get_block_count()} * block_size;
   const TimePoint start_time = context_.loop.get_time();
   read_buffer_ = co_await await_callback<AlignedBuffer>(
       [&](auto done) { context_.file->read(plan, std::move(read_buffer_), std::move(done)); });

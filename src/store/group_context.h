@@ -15,6 +15,7 @@ struct GroupStatistics {
   std::atomic<uint64_t> appended_bytes = 0;
   std::atomic<uint64_t> log_bytes = 0;
   std::atomic<uint64_t> compaction_bytes = 0;
+  std::atomic<uint64_t> compaction_read_bytes = 0;
   std::atomic<uint64_t> checkpoint_bytes = 0;
   std::atomic<uint64_t> checkpoint_count = 0;
   std::atomic<uint64_t> log_write_count = 0;
@@ -37,14 +38,15 @@ struct SharedStoreState {
 
 // Shared by the components of one group, which it outlives.
 struct GroupContext {
-  GroupContext(EventLoop& loop, SharedStoreState& shared, uint32_t group)
+  GroupContext(EventLoop& loop, SharedStoreState& shared, uint32_t group, uint64_t cache_size)
       : loop(loop),
         layout(shared.superblock.layout),
         nonce(shared.superblock.nonce),
         group(group),
         pool(shared.pool),
         quotas(shared.quotas),
-        segments(layout) {}
+        cache(layout, cache_size / layout.group_count),
+        segments(layout, cache) {}
 
   // Returns a long-lived buffer for I/O. Small stores are not worth 2 MiB for each buffer.
   AlignedBuffer allocate_buffer(uint32_t block_count) const {
@@ -59,6 +61,7 @@ struct GroupContext {
   const uint32_t group;
   SegmentPool& pool;
   QuotaTable& quotas;
+  LogCache cache;
   SegmentTable segments;
   GroupStatistics statistics;
   std::unique_ptr<StoreFile> file;

@@ -133,10 +133,35 @@ void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> d
     read.done({.corrupt = read.corrupt});
     return;
   }
-  context_.file->read(plan, AlignedBuffer(size_t{plan.get_block_count()} * block_size),
+  AlignedBuffer output(size_t{plan.get_block_count()} * block_size);
+  if (copy_cached_blocks(read.blocks, output)) {
+    finish_read(read, output);
+    return;
+  }
+  context_.file->read(plan, std::move(output),
                       [this, read = std::move(read)](const AlignedBuffer& buffer) mutable {
                         finish_read(read, buffer);
                       });
+}
+
+// Returns false unless all of `blocks` are cached.
+bool GroupShard::copy_cached_blocks(std::span<const StoredBlock> blocks,
+                                    const AlignedBuffer& output) const {
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const uint8_t* cached = context_.cache.find_block(blocks[index].location);
+    if (cached == nullptr) {
+      return false;
+    }
+    std::copy_n(cached, block_size, get_blocks(output, index, 1).data());
+  }
+  return true;
+}
+
+void GroupShard::drop_cached_blocks(const BlockSet& blocks) {
+  const ExtentEntry& entry = contents_.get_index().get_extent(blocks.extent);
+  (entry.get_mapped_mask() & blocks.mask).for_each_block([&](uint32_t offset) {
+    context_.cache.drop_block(entry.find_block(offset)->location);
+  });
 }
 
 void GroupShard::finish_read(PendingRead& read, const AlignedBuffer& buffer) {

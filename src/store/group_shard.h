@@ -28,6 +28,7 @@ class GroupShard final : public ShardStore {
   void truncate(Lsn lsn, Callback<> done) override;
 
   void read(const BlockSet& blocks, Callback<const StoreReadResult&> done) override;
+  void drop_cached_blocks(const BlockSet& blocks) override;
   BlockMask get_mapped_blocks(ExtentIndex extent) const override;
   bool repair_block(BlockIndex block, ByteView data) override;
   uint64_t get_digest() const override { return contents_.get_index().get_digest(); }
@@ -56,6 +57,7 @@ class GroupShard final : public ShardStore {
     Callback<const StoreReadResult&> done;
   };
 
+  bool copy_cached_blocks(std::span<const StoredBlock> blocks, const AlignedBuffer& output) const;
   void finish_read(PendingRead& read, const AlignedBuffer& buffer);
   void replace_state(const ShardState& state, LogEntryBody entry);
   void rebuild_appended_state(Lsn last_lsn);

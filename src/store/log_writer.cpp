@@ -216,7 +216,11 @@ void LogWriter::finish_batch() {
 
   const StoreLayout& layout = context_.layout;
   auto entry_blocks = batch.placement.locate_blocks(layout, batch.header, batch.metadata);
+  uint32_t data_index = batch.buffer.data_start;
   for (size_t index = 0; index < entry_blocks.size(); ++index) {
+    for (const StoredBlock& block : entry_blocks[index]) {
+      context_.cache.insert_block(block.location, get_blocks(batch.buffer.memory, data_index++, 1));
+    }
     handler_.on_entry_durable(std::move(batch.metadata.entries[index]),
                               std::move(entry_blocks[index]));
   }

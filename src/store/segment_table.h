@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "store/log_cache.h"
 #include "store/store_layout.h"
 
 namespace fencevol {
@@ -16,8 +17,9 @@ enum class SegmentState : uint8_t {
 
 class SegmentTable {
  public:
-  explicit SegmentTable(const StoreLayout& layout)
+  SegmentTable(const StoreLayout& layout, LogCache& cache)
       : layout_(layout),
+        cache_(cache),
         reference_counts_(layout.segment_count),
         states_(layout.segment_count, SegmentState::unowned),
         close_clocks_(layout.segment_count) {}
@@ -25,10 +27,20 @@ class SegmentTable {
   // I17: the index, tail records and reads in flight each hold a reference to their blocks.
   void add_reference(Location location) { ++reference_counts_[layout_.get_segment(location)]; }
   void remove_reference(Location location) { --reference_counts_[layout_.get_segment(location)]; }
+  // The index no longer refers to the block.
+  void remove_index_reference(Location location) {
+    remove_reference(location);
+    cache_.drop_block(location);
+  }
   uint32_t get_reference_count(SegmentIndex segment) const { return reference_counts_[segment]; }
 
   SegmentState get_state(SegmentIndex segment) const { return states_[segment]; }
-  void set_state(SegmentIndex segment, SegmentState state) { states_[segment] = state; }
+  void set_state(SegmentIndex segment, SegmentState state) {
+    states_[segment] = state;
+    if (state == SegmentState::unowned) {
+      cache_.drop_segment(segment);
+    }
+  }
 
   // `clock` is SegmentPool::get_clock().
   void close_segment(SegmentIndex segment, uint64_t clock) {
@@ -43,6 +55,7 @@ class SegmentTable {
 
  private:
   const StoreLayout layout_;
+  LogCache& cache_;
   std::vector<uint32_t> reference_counts_;
   std::vector<SegmentState> states_;
   std::vector<uint64_t> close_clocks_;

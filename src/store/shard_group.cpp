@@ -14,7 +14,7 @@ constexpr uint64_t restart_sequence_gap = uint64_t{1} << 32;
 
 ShardGroup::ShardGroup(const NodeContext& node, SharedStoreState& shared, uint32_t group)
     : node_(node),
-      context_(node.loop, shared, group),
+      context_(node.loop, shared, group, node.node.settings.target.cache_size),
       log_(context_, *this),
       checkpoints_(context_, contents_,
                    [this] {
@@ -122,6 +122,7 @@ void ShardGroup::add_statistics(StoreStatistics& total) const {
   total.appended_bytes += own.appended_bytes;
   total.log_bytes += own.log_bytes;
   total.compaction_bytes += own.compaction_bytes;
+  total.compaction_read_bytes += own.compaction_read_bytes;
   total.checkpoint_bytes += own.checkpoint_bytes;
   total.checkpoint_count += own.checkpoint_count;
   total.log_write_count += own.log_write_count;

@@ -47,7 +47,7 @@ bool ShardIndex::unmap_blocks(const BlockSet& blocks, Lsn lsn, Lsn change_floor)
 
 void ShardIndex::move_block(BlockIndex block, Location location) {
   if (const auto previous = find_block(block)) {
-    segments_.remove_reference(previous->location);
+    segments_.remove_index_reference(previous->location);
     segments_.add_reference(location);
     get_or_create_extent(block / blocks_per_extent).move_block(block % blocks_per_extent, location);
   }
@@ -92,7 +92,7 @@ void ShardIndex::add_block(BlockIndex block, StoredBlock stored) {
 }
 
 void ShardIndex::remove_block(BlockIndex block, StoredBlock stored) {
-  segments_.remove_reference(stored.location);
+  segments_.remove_index_reference(stored.location);
   digest_ -= hash_block(block, stored.checksum);
   --block_count_;
 }

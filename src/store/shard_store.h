@@ -52,6 +52,8 @@ class ShardStore {
 
   // Reads the versions that are committed at the call. `done` may run inside the call.
   virtual void read(const BlockSet& blocks, Callback<const StoreReadResult&> done) = 0;
+  // Makes the next read of `blocks` go to the disk, so that a scrub verifies that copy.
+  virtual void drop_cached_blocks(const BlockSet& blocks) = 0;
   virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
   // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
   // that of the block's committed version. Reads return the new copy once it is durable.

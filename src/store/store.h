@@ -38,6 +38,7 @@ struct StoreStatistics {
   uint64_t log_bytes = 0;
   uint64_t compaction_bytes = 0;
   uint64_t checkpoint_bytes = 0;
+  uint64_t compaction_read_bytes = 0;  // From the disk.
   uint64_t checkpoint_count = 0;
   uint64_t log_write_count = 0;
   Duration total_log_write_time{};

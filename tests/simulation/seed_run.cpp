@@ -30,6 +30,7 @@ Settings draw_settings(Random& random, bool fills_store) {
       (fills_store ? 4 : random.draw_one_of({8, 8, 32, 1024, 1024})) * mebibyte;
   settings.target.scrub_interval = random.draw_one_of<Duration>({7s, 1h, 1h});
   settings.target.direct_mode = random.draw_chance(0.8);
+  settings.target.cache_size = random.draw_one_of<uint64_t>({0, 0, 256 * kibibyte, 4 * mebibyte});
   return settings;
 }
 

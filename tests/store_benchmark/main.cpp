@@ -14,6 +14,7 @@ struct Options {
   uint32_t target_count = 2;
   uint32_t group_count = 2;
   uint64_t store_size = 16 * gibibyte;
+  uint64_t cache_size = TargetSettings{}.cache_size;
   double fill_fraction = 0.5;
   std::vector<double> rates{105000};
   double phase_seconds = 10;
@@ -80,6 +81,7 @@ class Benchmark {
     Target& target = targets_.emplace_back();
     target.node.store_path = fmt::format("{}/benchmark-store-{}", options_.directory, id);
     target.node.settings.target.store_size = options_.store_size;
+    target.node.settings.target.cache_size = options_.cache_size;
     StoreParameters parameters{cluster_.cluster_id, id};
     for (uint32_t group = 0; group < options_.group_count; ++group) {
       parameters.shard_groups.push_back(group);
@@ -200,11 +202,12 @@ class Benchmark {
     };
     fmt::print(
         "{:.0f} blocks/s per target; p50 {} p99 {} p99.9 {} max {} us; {:.2f} cores; bytes per "
-        "byte: log {:.2f} compaction {:.2f} checkpoint {:.3f}; {} free segments\n",
+        "byte: log {:.2f} compaction {:.2f} checkpoint {:.3f} read {:.2f}; {} free segments\n",
         count * blocks_per_record / seconds / options_.target_count, get_percentile(0.5),
         get_percentile(0.99), get_percentile(0.999), get_percentile(1), cores,
         get_share(&StoreStatistics::log_bytes), get_share(&StoreStatistics::compaction_bytes),
-        get_share(&StoreStatistics::checkpoint_bytes), after.free_segment_count);
+        get_share(&StoreStatistics::checkpoint_bytes),
+        get_share(&StoreStatistics::compaction_read_bytes), after.free_segment_count);
   }
 
   Runtime& runtime_;
@@ -224,6 +227,7 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--targets", options.target_count)->check(CLI::Range(1, 16));
   app.add_option("--groups", options.group_count)->check(CLI::Range(1, 16));
   app.add_option("--store-size", options.store_size)->transform(CLI::AsSizeValue(false));
+  app.add_option("--cache-size", options.cache_size)->transform(CLI::AsSizeValue(false));
   app.add_option("--fill", options.fill_fraction, "Live fraction")->check(CLI::Range(0.01, 0.82));
   app.add_option("--rates", options.rates, "Blocks/s per target in each phase; 0 is closed loop");
   app.add_option("--seconds", options.phase_seconds, "Of each phase")

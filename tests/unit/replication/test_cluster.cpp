@@ -31,6 +31,7 @@ TestCluster::TestCluster(const ClusterOptions& options)
   }
   for (NodeConfig& node : config.targets) {
     node.settings.target.store_size = options.store_size;
+    node.settings.target.cache_size = 0;  // The tests delay and damage reads of the disk.
     node.settings.target.scrub_interval = options.scrub_interval;
     SimulatedProcess& process = simulator_.start_process(node.name);
     FENCEVOL_CHECK(simulator_.run_task(format_replicas(process.get_context())));

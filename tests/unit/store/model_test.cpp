@@ -21,7 +21,12 @@ class ModelRun {
         environment_{harness_},
         crash_probability_(random_.draw_one_of({0.0005, 0.003, 0.03})),
         flip_probability_(random_.draw_one_of({0.0, 0.0, 0.002})),
-        max_delay_(random_.draw_one_of<Duration>({20us, 300us, 3ms})) {}
+        max_delay_(random_.draw_one_of<Duration>({20us, 300us, 3ms})) {
+    // The model expects a read to notice a flipped bit, which a cached copy would hide.
+    if (flip_probability_ == 0) {
+      harness_.set_cache_size(random_.draw_one_of<uint64_t>({0, 256 * kibibyte, 16 * mebibyte}));
+    }
+  }
 
   void run_steps() {
     ASSERT_TRUE(harness_.format());

@@ -51,6 +51,7 @@ StoreHarness::StoreHarness(uint64_t seed, uint64_t store_size, std::vector<uint3
   ClusterConfig& config = simulator.get_cluster_config();
   config = make_cluster_config(1, 1, 0);
   config.targets.front().settings.target.store_size = store_size;
+  config.targets.front().settings.target.cache_size = 0;
   parameters = {config.cluster_id, TargetId{0}, std::move(shard_groups)};
 }
 

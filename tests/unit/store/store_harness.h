@@ -25,6 +25,11 @@ class StoreHarness {
  public:
   StoreHarness(uint64_t seed, uint64_t store_size, std::vector<uint32_t> shard_groups);
 
+  // Takes effect at the next open(). The default is 0.
+  void set_cache_size(uint64_t size) {
+    simulator.get_cluster_config().targets.front().settings.target.cache_size = size;
+  }
+
   Status format(FormatMode mode = FormatMode::preserve_data);
   // Starts a process, after killing the previous one, and begins to open the store.
   void begin_open();

@@ -190,6 +190,24 @@ TEST_F(StoreTest, CorruptBlockSurvivesCompactionUntilItIsRepaired) {
   EXPECT_EQ(contents.versions, (VersionMap{{1, 101}, {2, 102}, {3, 103}}));
 }
 
+TEST_F(StoreTest, CachedCopyServesReadsUntilItIsDropped) {
+  set_cache_size(mebibyte);
+  ASSERT_TRUE(open());
+  write_block(1, 7);
+  get_file().flip_bit(find_version_offset(7) + 100, 0);
+  EXPECT_EQ(read_extent(data_shard, 0).versions, (VersionMap{{1, 7}}));
+  get_data_shard().drop_cached_blocks(BlockSet::make_single(1));
+  EXPECT_EQ(read_extent(data_shard, 0).corrupt, BlockMask::make_single(1));
+}
+
+TEST_F(StoreTest, CompactionCopiesCachedBlocksWithoutReadingThem) {
+  set_cache_size(64 * mebibyte);
+  ASSERT_TRUE(open());
+  churn_segments();
+  const StoreStatistics statistics = get_store().get_statistics();
+  EXPECT_LT(statistics.compaction_read_bytes, statistics.compaction_bytes / 2);
+}
+
 TEST_F(StoreTest, SlowReadKeepsItsSegment) {
   write_block(1, 7);
   std::optional<ExtentContents> contents;

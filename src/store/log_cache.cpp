@@ -1,0 +1,78 @@
+#include "store/log_cache.h"
+
+#include <algorithm>
+
+namespace fencevol {
+namespace {
+
+constexpr uint32_t huge_page_block_count = 2 * mebibyte / block_size;
+
+}  // namespace
+
+LogCache::LogCache(const StoreLayout& layout, uint64_t size)
+    : layout_(layout),
+      chunk_block_count_(std::min(huge_page_block_count, layout.segment_block_count)),
+      max_chunk_count_(size / block_size / chunk_block_count_),
+      segments_(layout.segment_count) {}
+
+void LogCache::insert_block(Location location, ByteView data) {
+  if (!make_room()) {
+    return;
+  }
+  const SegmentIndex index = layout_.get_segment(location);
+  CachedSegment& segment = segments_[index];
+  if (segment.blocks.empty()) {
+    segment = {next_age_rank_++, std::vector<uint8_t*>(layout_.segment_block_count)};
+    segments_by_age_.emplace(segment.age_rank, index);
+  }
+  std::ranges::copy(data, free_blocks_.back());
+  segment.blocks[location - layout_.get_start(index)] = free_blocks_.back();
+  free_blocks_.pop_back();
+}
+
+const uint8_t* LogCache::find_block(Location location) const {
+  const SegmentIndex index = layout_.get_segment(location);
+  const std::vector<uint8_t*>& blocks = segments_[index].blocks;
+  return blocks.empty() ? nullptr : blocks[location - layout_.get_start(index)];
+}
+
+void LogCache::drop_block(Location location) {
+  if (find_block(location) != nullptr) {
+    const SegmentIndex index = layout_.get_segment(location);
+    free_blocks_.push_back(
+        std::exchange(segments_[index].blocks[location - layout_.get_start(index)], nullptr));
+  }
+}
+
+void LogCache::drop_segment(SegmentIndex segment) {
+  const CachedSegment dropped = std::exchange(segments_[segment], {});
+  if (!dropped.blocks.empty()) {
+    segments_by_age_.erase(dropped.age_rank);
+    std::ranges::copy_if(dropped.blocks, std::back_inserter(free_blocks_),
+                         [](const uint8_t* block) { return block != nullptr; });
+  }
+}
+
+bool LogCache::make_room() {
+  // The segments' tables cost memory even when their blocks are dead, so their number is bounded.
+  constexpr uint64_t max_span_factor = 16;
+  const uint64_t max_span = max_chunk_count_ * chunk_block_count_ * max_span_factor;
+  if (segments_by_age_.size() * layout_.segment_block_count > max_span) {
+    drop_segment(segments_by_age_.begin()->second);
+  }
+  if (free_blocks_.empty() && chunks_.size() < max_chunk_count_) {
+    const size_t size = size_t{chunk_block_count_} * block_size;
+    const AlignedBuffer& chunk = chunks_.emplace_back(chunk_block_count_ == huge_page_block_count
+                                                          ? AlignedBuffer::make_contiguous(size)
+                                                          : AlignedBuffer(size));
+    for (size_t offset = 0; offset < size; offset += block_size) {
+      free_blocks_.push_back(&chunk.get_bytes()[offset]);
+    }
+  }
+  while (free_blocks_.empty() && !segments_by_age_.empty()) {
+    drop_segment(segments_by_age_.begin()->second);
+  }
+  return !free_blocks_.empty();
+}
+
+}  // namespace fencevol
