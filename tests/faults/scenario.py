@@ -13,7 +13,8 @@ from typing import Any
 from unittest import mock
 
 from checker import check_history
-from harness import FENCEVOL, MIB, Cluster, Node, run_command, wait_until
+from client import Client
+from harness import FENCEVOL, MIB, Cluster, Node, wait_until
 from history import NO_SPACE, SUCCESS, History, Isolation
 from load import DiskLayout, Load
 from observer import Observer
@@ -131,6 +132,13 @@ class Scenario:
         for process in [subprocess.Popen([*command, node.name], env=environment) for node in nodes]:
             assert process.wait() == 0, f"{process.args!r} failed"
 
+    def stop_servers(self, *nodes: Node) -> None:
+        """Stops monitors and targets cleanly, except those that are paused."""
+        self.record_fault("stop", nodes)
+        for node in nodes:
+            if node not in self._paused_nodes:
+                node.stop_process()
+
     def stop_host(self, host: Node) -> None:
         """Stops a host cleanly. The observer must see that, or it would record a fence."""
         self.record_fault("stop", [host])
@@ -198,8 +206,8 @@ class Scenario:
         status = self.wait_for_status(is_healthy, "every node is healthy")
         return next(n for n in self.monitors if find_node_status(status, n)["state"] == "leader")
 
-    def check_promises(self, may_fence: Sequence[Node] = (), may_fill: bool = False) -> History:
-        """Heals all faults, requires recovery, reads everything back and checks the history."""
+    def finish_history(self) -> History:
+        """Heals all faults, requires recovery, stops the load and reads everything back."""
         self.heal_faults()
         self.wait_for_recovery()
         self.run_load(0.5)
@@ -210,7 +218,12 @@ class Scenario:
         self.load.read_disks(self.disks, self.hosts[0])
         self.wait_for_status(is_healthy, "every node is healthy")
         self.observer.stop_polling()
-        history = History(self.load.read_sessions(), self.observer.bumps, self._isolations)
+        self.cluster.run_cli("check")
+        return History(self.load.read_sessions(), self.observer.bumps, self._isolations)
+
+    def check_promises(self, may_fence: Sequence[Node] = (), may_fill: bool = False) -> History:
+        """Ends the scenario. Only the hosts in `may_fence` may have been fenced."""
+        history = self.finish_history()
         violations = check_history(history)
         assert not violations, f"{len(violations)} violations:\n" + "\n".join(
             f"{violation.promise}: {violation.description}" for violation in violations[:10]
@@ -219,9 +232,14 @@ class Scenario:
         assert not unexpected, f"{unexpected} fenced without cause: {self.observer.bumps}"
         results = [request.result for session in history.sessions for request in session.requests]
         assert may_fill or NO_SPACE not in results
-        run_command(FENCEVOL, "--config", self.cluster.config_path, "check")
         self.record_fault(f"checked {len(results)} requests, {results.count(SUCCESS)} successful")
         return history
+
+    def create_client(self, disk: str, host: Node) -> Client:
+        """Returns a client in this process, whose requests are part of the history."""
+        client = Client(self.load.directory, disk, disk, {host.name: str(host.socket_path)})
+        client.start_session(host.name)
+        return client
 
     def get_data_directory(self, node: Node) -> Path:
         return node.directory / "data"

@@ -2,6 +2,7 @@
 
 import shutil
 
+from checker import check_history
 from scenario import find_node_status
 
 
@@ -16,6 +17,14 @@ def wait_for_reason(scenario, node, text):
 def force_node(scenario, node):
     scenario.record_fault("force", [node])
     scenario.cluster.run_cli("force", node.name, "--accept-data-loss")
+
+
+def assert_only_data_loss(scenario):
+    """Service returns. Saved writes are lost, and the checker must report that."""
+    scenario.run_load(1)
+    promises = {violation.promise for violation in check_history(scenario.finish_history())}
+    assert "P1" in promises
+    assert not promises & {"P3", "P7", "P8"}
 
 
 def test_force_an_in_sync_target_whose_peer_is_lost(scenario):
@@ -65,7 +74,6 @@ def test_fence_the_host_that_an_unproven_target_waits_for(scenario):
 
 
 def test_force_a_target_that_is_behind(scenario):
-    """Saved writes are lost, so only the return of service and redundancy is checked."""
     behind, lost = scenario.targets
     scenario.kill_nodes(behind)
     scenario.run_load(1)
@@ -74,7 +82,29 @@ def test_force_a_target_that_is_behind(scenario):
     scenario.start_nodes(behind)
     wait_for_reason(scenario, behind, "not in sync")
     force_node(scenario, behind)
+    assert_only_data_loss(scenario)
+
+
+def test_start_the_lost_peers_with_empty_disks(scenario):
+    lost_nodes = [scenario.monitors[2], scenario.targets[1]]
+    scenario.cut_power(*scenario.monitors, *scenario.targets)
+    for node in lost_nodes:
+        shutil.rmtree(scenario.get_data_directory(node))
+    scenario.check_promises()
+
+
+def test_force_the_only_in_sync_target_with_an_old_disk(scenario):
+    target, peer = scenario.targets
+    directory = scenario.get_data_directory(target)
+    scenario.kill_nodes(peer)
     scenario.run_load(1)
-    scenario.heal_faults()
-    scenario.wait_for_recovery()
-    scenario.cluster.run_cli("check")
+    scenario.kill_nodes(target)
+    old_copy = shutil.copytree(directory, scenario.root / "data-old")
+    scenario.start_nodes(target)
+    scenario.run_load(2)
+    scenario.cut_power(target)
+    shutil.copytree(old_copy, directory, dirs_exist_ok=True)
+    scenario.start_nodes(target)
+    wait_for_reason(scenario, target, "its disk is stale")
+    force_node(scenario, target)
+    assert_only_data_loss(scenario)

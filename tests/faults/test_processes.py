@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from history import DISCONNECTED, SUCCESS
+from history import DISCONNECTED, REFUSED, SUCCESS
 from scenario import find_node_status
 
 
@@ -54,6 +54,27 @@ def test_host_restarts_quicker_than_any_timeout(scenario):
     scenario.check_promises(may_fence=scenario.hosts)
 
 
+@pytest.mark.parametrize("is_connected", [True, False], ids=["idle", "disconnected"])
+def test_client_that_lost_a_write_is_refused(unstarted_scenario, is_connected):
+    scenario = unstarted_scenario
+    scenario.start_cluster(settings=["host.dirty_timeout=1h"])
+    host = scenario.hosts[1]
+    client = scenario.create_client(scenario.shared_disk.name, host)
+    assert client.write_cells(0, 2, is_fua=True) == SUCCESS
+    scenario.pause_nodes(*scenario.targets)
+    assert client.write_cells(0, 2) == SUCCESS
+    if not is_connected:
+        client.handle = None
+        time.sleep(0.2)
+    scenario.kill_nodes(host, *scenario.targets)
+    scenario.heal_faults()
+    scenario.wait_for_fence(host)
+    scenario.wait_for_recovery()
+    assert client.flush_disk() != SUCCESS
+    assert client.flush_disk() == REFUSED
+    scenario.check_promises(may_fence=[host])
+
+
 def test_operator_fences_running_hosts(scenario):
     for host in scenario.hosts * 2:
         scenario.fence_host(host)
@@ -87,8 +108,7 @@ def test_clean_host_restart_loses_nothing(unstarted_scenario):
 
 def test_clean_restart_of_monitors_and_targets(scenario):
     for node in scenario.targets + scenario.monitors:
-        scenario.record_fault("stop", [node])
-        node.stop_process()
+        scenario.stop_servers(node)
         scenario.run_load(0.3)
         scenario.start_nodes(node)
         scenario.wait_for_recovery()

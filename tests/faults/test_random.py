@@ -13,7 +13,7 @@ def inject_random_fault(scenario, generator):
     others = [node for node in scenario.nodes if node not in nodes]
     some_others = generator.sample(scenario.nodes, generator.randint(1, 6))
     delay_ms = generator.choice([5, 100, 1000])
-    match generator.randrange(10):
+    match generator.randrange(11):
         case 0:
             scenario.kill_nodes(*running)
         case 1:
@@ -40,6 +40,8 @@ def inject_random_fault(scenario, generator):
         case 9:
             scenario.record_fault("delay and lose packets")
             scenario.network.conditions = Conditions(delay=0.01, loss_probability=0.05)
+        case 10:
+            scenario.stop_servers(*servers)
 
 
 def test_random_faults(unstarted_scenario, seed, pytestconfig):

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from client import EXTENT_CELL_COUNT, Client
+from client import EXTENT_CELL_COUNT
 from harness import FENCEVOL, MIB, create_cluster, run_command, wait_until
 from history import NO_SPACE, SUCCESS
 from scenario import find_node_status
@@ -43,13 +43,6 @@ def take_old_copy(scenario, node):
 def get_counter(scenario, name):
     statistics = json.loads(scenario.cluster.run_cli("statistics"))
     return sum(target["counters"][name] for target in statistics)
-
-
-def open_client(scenario, disk):
-    host = scenario.hosts[1]
-    client = Client(scenario.load.directory, disk, disk, {host.name: str(host.socket_path)})
-    client.start_session(host.name)
-    return client
 
 
 @pytest.mark.parametrize("fault", ["kill_nodes", "cut_power"])
@@ -186,7 +179,7 @@ def test_bits_flip_in_the_state_of_a_monitor(scenario):
 def test_block_corrupt_on_both_targets_is_an_error(unstarted_scenario):
     scenario = unstarted_scenario
     scenario.start_cluster()
-    client = open_client(scenario, scenario.shared_disk.name)
+    client = scenario.create_client(scenario.shared_disk.name, scenario.hosts[1])
     assert client.write_cells(0, 4, is_fua=True) == SUCCESS
     block = client.handle.pread(BLOCK_SIZE, 0)
     client.close_disk()
@@ -264,7 +257,7 @@ def test_full_cluster_recovers_when_a_disk_is_deleted(unstarted_scenario, resour
     scenario.start_cluster(volume_size="128M" if resource == "volume" else "8T")
     scenario.start_load()
     scenario.cluster.run_cli("disk", "create", "ballast", "--size", 128 * MIB)
-    client = open_client(scenario, "ballast")
+    client = scenario.create_client("ballast", scenario.hosts[1])
     cell_count = EXTENT_CELL_COUNT if resource == "store" else 1
     for extent in range(128):
         if (result := client.write_cells(extent * EXTENT_CELL_COUNT, cell_count)) != SUCCESS:
