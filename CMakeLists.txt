@@ -1,9 +1,10 @@
 cmake_minimum_required(VERSION 3.25)
 
 # g++ 12 destroys temporaries inside co_await expressions twice, so the compiler is clang.
+set(CMAKE_C_COMPILER clang-19 CACHE STRING "C compiler")
 set(CMAKE_CXX_COMPILER clang++-19 CACHE STRING "C++ compiler")
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
-project(fencevol VERSION 0.1.0 LANGUAGES CXX)
+project(fencevol VERSION 0.1.0 LANGUAGES C CXX)
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   message(FATAL_ERROR "fencevol requires clang; CMAKE_CXX_COMPILER is ${CMAKE_CXX_COMPILER}")
 endif()
@@ -27,6 +28,7 @@ else()
   set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
 endif()
 
+include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
@@ -46,7 +48,10 @@ add_module(disk fencevol_transaction)
 add_module(nbd fencevol_disk)
 add_module(node fencevol_nbd fencevol_shard)
 
+add_subdirectory(src/client)
 add_subdirectory(src/cli)
 add_subdirectory(bench)
+add_subdirectory(examples)
+install(TARGETS fencevol fencevol-bench)
 enable_testing()
 add_subdirectory(tests)

@@ -3,7 +3,7 @@
 
 build:
 	@scripts/install-packages build
-	@scripts/build release fencevol fencevol-bench
+	@scripts/build release fencevol fencevol-bench libfencevol
 
 # STAGES selects some of the stages of scripts/run-tests, as in `make test STAGES="unit cluster"`.
 test:

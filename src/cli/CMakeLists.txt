@@ -1,4 +1,4 @@
-add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_node
+add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_node fencevol_client
                       nlohmann_json::nlohmann_json)
 
 add_executable(fencevol program/main.cpp)

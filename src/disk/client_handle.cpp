@@ -86,6 +86,10 @@ void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
   run_task(io_.execute_atomic(write_state_, offset, std::move(operation)), std::move(done));
 }
 
+void ClientHandle::release_lock(RangeLockId id, Callback<Status> done) {
+  run_task(locks_.release_lock(id), std::move(done));
+}
+
 void ClientHandle::close(Callback<> done) {
   FENCEVOL_CHECK(!is_closing_);
   is_closing_ = true;
@@ -150,6 +154,7 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
 
 void ClientHandle::finish_close() {
   io_.flush(write_state_, [this] {
+    locks_.release_all_locks();
     reference_->release();
     volume_.wait_for_lease(std::move(on_closed_));
   });

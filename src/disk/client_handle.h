@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "disk/open_disk_table.h"
+#include "disk/range_locks.h"
 
 namespace fencevol {
 
@@ -24,6 +25,12 @@ class ClientHandle final : public DiskHandle {
                       Callback<Result<std::vector<AllocationRun>>> done) override;
   void execute_atomic(uint64_t offset, AtomicOperation operation,
                       Callback<Result<uint64_t>> done) override;
+  RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) override {
+    return locks_.acquire_lock(lock, wait, std::move(done));
+  }
+  void cancel_lock(RangeLockId id) override { locks_.cancel_lock(id); }
+  void release_lock(RangeLockId id, Callback<Status> done) override;
+  TimePoint promise_locks() override { return volume_.promise_lease_expiry(); }
   void close(Callback<> done) override;
 
  private:
@@ -50,6 +57,7 @@ class ClientHandle final : public DiskHandle {
   DiskInfo info_;
   std::unique_ptr<OpenDiskTable::Reference> reference_;
   DiskWriteState& write_state_;
+  RangeLocks locks_{volume_, io_, write_state_};
   uint64_t operation_count_ = 0;
   uint32_t large_zero_count_ = 0;
   Condition large_zero_finished_;

@@ -24,6 +24,15 @@ struct AllocationRun {
   bool is_allocated = false;  // An unallocated run reads as zeros.
 };
 
+// An application's advisory lock on bytes of a disk.
+struct RangeLock {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  LockMode mode{};
+};
+
+enum class RangeLockId : uint64_t {};
+
 // One client connection's use of a disk. The caller has checked that every range is nonempty and
 // within the disk; ranges have any alignment. Buffers stay valid until the callback.
 class DiskHandle {
@@ -47,8 +56,19 @@ class DiskHandle {
   virtual void execute_atomic(uint64_t offset, AtomicOperation operation,
                               Callback<Result<uint64_t>> done) = 0;
 
-  // Waits for the handle's operations, flushes, and gives up the host's open lock if this was the
-  // disk's last handle. `done` may destroy the handle. No operation may follow.
+  // `done` never runs inside the call. It receives false only if `wait` is false and the range is
+  // taken. Locks conflict even if one handle holds both.
+  virtual RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) = 0;
+  // Withdraws a request whose `done` has not run, and never will.
+  virtual void cancel_lock(RangeLockId id) = 0;
+  // Flushes, then releases a granted lock. Completes once the lock master has released it.
+  virtual void release_lock(RangeLockId id, Callback<Status> done) = 0;
+  // Returns a time before which fencing takes no granted lock away. It may be in the past.
+  virtual TimePoint promise_locks() = 0;
+
+  // Waits for the handle's operations, flushes, releases its locks, and gives up the host's open
+  // lock if this was the disk's last handle. Requires that no lock request waits. `done` may
+  // destroy the handle. No operation may follow.
   virtual void close(Callback<> done) = 0;
 };
 

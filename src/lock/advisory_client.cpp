@@ -1,5 +1,7 @@
 #include "lock/advisory_client.h"
 
+#include <algorithm>
+
 namespace fencevol {
 
 uint64_t AdvisoryClient::acquire_lock(const AdvisoryLock& lock, bool wait, Callback<bool> done) {
@@ -44,6 +46,17 @@ std::vector<AdvisoryRequest> AdvisoryClient::list_granted_locks() const {
     locks.push_back(request);
   }
   return locks;
+}
+
+bool AdvisoryClient::has_pending_requests() const {
+  const auto is_internal = [](const AdvisoryResource& resource) {
+    return resource.lock_namespace != AdvisoryNamespace::application;
+  };
+  return std::ranges::any_of(
+             waiting_,
+             [&](const auto& entry) { return is_internal(entry.second.request.lock.resource); }) ||
+         std::ranges::any_of(probes_,
+                             [&](const auto& entry) { return is_internal(entry.second.resource); });
 }
 
 void AdvisoryClient::resend_requests() {

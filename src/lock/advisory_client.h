@@ -22,7 +22,8 @@ class AdvisoryClient {
 
   std::vector<AdvisoryRequest> list_granted_locks() const;
   void resend_requests();
-  bool has_pending_requests() const { return !waiting_.empty() || !probes_.empty(); }
+  // Ignores application locks: their waits are unbounded, and no callback depends on them.
+  bool has_pending_requests() const;
 
  private:
   struct Waiter {

@@ -36,6 +36,8 @@ struct HostHeartbeat {
   HostEpoch ended_epoch{};  // The process completes no more I/O under this or an earlier epoch.
   bool is_leaving = false;  // Requests `stopped` for `identity`. Without one: does not rejoin.
   HostReport report;
+  // Clients rely on the lease of `ended_epoch` until it expires, so its fencing must wait for that.
+  bool has_promised_lease = false;
 };
 
 struct TargetHeartbeat {

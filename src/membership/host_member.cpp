@@ -65,6 +65,7 @@ class HeartbeatHostMember final : public HostMember {
       log_warning("epoch {} of this host is fenced", epoch);
       observer_.on_epoch_end();
     }
+    has_promised_lease_ = lease_->is_promised(context_.loop.get_time());
     identity_.reset();
     lease_.reset();
     ended_epoch_ = epoch;
@@ -103,6 +104,7 @@ class HeartbeatHostMember final : public HostMember {
   void start_epoch(HostIdentity identity, const ViewPointer& view) {
     identity_ = identity;
     lease_ = std::make_shared<RenewableLease>(identity.epoch, context_.cluster.monitors.size());
+    has_promised_lease_ = false;
     has_logged_obstacle_ = false;
     publish_state();
     observer_.on_epoch_start(identity, lease_, view);
@@ -126,6 +128,7 @@ class HeartbeatHostMember final : public HostMember {
       heartbeat.identity = identity_;
       heartbeat.ended_epoch = ended_epoch_;
       heartbeat.is_leaving = is_leaving_;
+      heartbeat.has_promised_lease = has_promised_lease_;
       content.lease = lease_;
       return true;
     });
@@ -136,6 +139,7 @@ class HeartbeatHostMember final : public HostMember {
   std::optional<HostIdentity> identity_;   // Of the epoch in progress.
   std::shared_ptr<RenewableLease> lease_;  // Set together with identity_.
   HostEpoch ended_epoch_{};
+  bool has_promised_lease_ = false;
   bool is_leaving_ = false;
   Callback<Status> on_left_;
   bool has_logged_obstacle_ = false;

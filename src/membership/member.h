@@ -21,6 +21,9 @@ class Lease {
   virtual bool is_held(TimePoint now) const = 0;
   // For how long the lease has been held without interruption; zero if it is not held.
   virtual Duration get_held_duration(TimePoint now) const = 0;
+  // Returns the time at which the lease ends unless it is renewed; the past if it is not held. The
+  // epoch is not `fenced` before that time, even if the host learns of its fencing earlier.
+  virtual TimePoint promise_expiry() const = 0;
 };
 
 // Called on the loop that the HostMember was created on.

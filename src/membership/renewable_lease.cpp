@@ -11,6 +11,15 @@ Duration RenewableLease::get_held_duration(TimePoint now) const {
   return is_held(now) ? std::max(now - held_since_.load(), Duration{1}) : Duration{};
 }
 
+TimePoint RenewableLease::promise_expiry() const {
+  if (is_revoked_.load()) {
+    return {};
+  }
+  const TimePoint expiry = expiry_.load();
+  promised_expiry_.store(expiry);
+  return expiry;
+}
+
 void RenewableLease::add_grant(MonitorId monitor, TimePoint expiry, TimePoint now) {
   TimePoint& grant = grants_.at(to_integer(monitor));
   grant = std::max(grant, expiry);

@@ -15,7 +15,9 @@ class RenewableLease final : public Lease {
 
   bool is_held(TimePoint now) const override { return now < expiry_.load() && !is_revoked_.load(); }
   Duration get_held_duration(TimePoint now) const override;
+  TimePoint promise_expiry() const override;
 
+  bool is_promised(TimePoint now) const { return now < promised_expiry_.load(); }
   HostEpoch get_epoch() const { return epoch_; }
   // Called from one thread only. The lease runs until the grants of a majority have expired.
   void add_grant(MonitorId monitor, TimePoint expiry, TimePoint now);
@@ -27,6 +29,7 @@ class RenewableLease final : public Lease {
   std::vector<TimePoint> grants_;  // The expiry of each monitor's grant.
   std::atomic<TimePoint> expiry_{};
   std::atomic<TimePoint> held_since_{};
+  mutable std::atomic<TimePoint> promised_expiry_{};
   std::atomic<bool> is_revoked_ = false;
 };
 

@@ -6,6 +6,8 @@
 namespace fencevol::nbd {
 namespace {
 
+constexpr Duration drain_poll_interval = 5ms;
+
 std::unique_ptr<Stream> attach_handler(std::unique_ptr<Stream> stream, StreamHandler& handler) {
   stream->set_handler(handler);
   return stream;
@@ -22,7 +24,7 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
       timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
       socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage),
       session_(*server.registry, client, [this] { return check_client_closed(); }) {
-  handshake_.emplace(static_cast<ConnectionControl&>(*this), socket_, session_);
+  handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, session_);
   timeout_timer_->start(server_.limits.handshake_timeout);
 }
 
@@ -104,8 +106,9 @@ void ClientConnection::enter_transmission_if_negotiated() {
   if (!handshake_ || !handshake_->get_result()) {
     return;
   }
-  transmission_.emplace(static_cast<ConnectionControl&>(*this), socket_, server_.pools,
-                        server_.limits, *handshake_->get_result(), session_.get_handle());
+  transmission_.emplace(server_.loop, static_cast<ConnectionControl&>(*this), socket_,
+                        server_.pools, server_.limits, *handshake_->get_result(),
+                        session_.get_handle());
   handshake_.reset();
   if (state_ == State::serving) {
     timeout_timer_->cancel();
@@ -141,8 +144,25 @@ void ClientConnection::continue_close() {
 }
 
 Task<> ClientConnection::close_disk() {
+  co_await wait_for_promise_end();
   co_await session_.close_disk(state_ == State::closing_for_clean_stop);
   schedule_progress();
+}
+
+// A client that is still connected relies on its locks until their promise ends. The close of the
+// socket tells it to stop.
+Task<> ClientConnection::wait_for_promise_end() {
+  const TimePoint end = transmission_ ? transmission_->get_promise_end() : TimePoint{};
+  if (server_.loop.get_time() >= end || (socket_.is_peer_closed() && !has_timed_out_)) {
+    co_return;
+  }
+  increment_counter<"nbd.close_waited_for_promise">();
+  while (server_.loop.get_time() < end) {
+    if (!socket_.has_queued_output()) {
+      socket_.close_stream();
+    }
+    co_await sleep_for(server_.loop, std::min(drain_poll_interval, end - server_.loop.get_time()));
+  }
 }
 
 void ClientConnection::abort_connection() {
@@ -158,6 +178,7 @@ void ClientConnection::on_timeout() {
     // Started requests may wait for the cluster without limit; only the client's part is timed.
     if (socket_.has_queued_output() || is_accepting_input()) {
       increment_counter<"nbd.close_timeout">();
+      has_timed_out_ = true;
       abort_connection();
     } else {
       timeout_timer_->start(server_.limits.close_timeout);

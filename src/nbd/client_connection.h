@@ -53,6 +53,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void make_progress();
   void continue_close();
   Task<> close_disk();
+  Task<> wait_for_promise_end();
   void abort_connection();
   void on_timeout();
   bool check_client_closed();
@@ -61,6 +62,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   const uint32_t client_pid_;  // Zero if it is unknown.
   Callback<> on_finished_;
   State state_ = State::serving;
+  bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
   std::unique_ptr<Timer> progress_timer_;
   std::unique_ptr<Timer> timeout_timer_;
   ClientSocket socket_;

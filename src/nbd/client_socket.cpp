@@ -49,7 +49,7 @@ void ClientSocket::send_bytes(std::initializer_list<ByteView> parts) {
 }
 
 bool ClientSocket::has_queued_output() const {
-  return stream_ && stream_->get_queued_bytes() > 0;
+  return get_queued_bytes() > 0;
 }
 
 bool ClientSocket::has_output_backlog() const {

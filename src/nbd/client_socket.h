@@ -32,6 +32,7 @@ class ClientSocket {
 
   // Appends the concatenation of `parts` to the output, and charges for it until it is sent.
   void send_bytes(std::initializer_list<ByteView> parts);
+  size_t get_queued_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
   bool has_queued_output() const;
   bool has_output_backlog() const;
   void release_sent_output();

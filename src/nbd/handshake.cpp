@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "nbd/application_wire.h"
 #include "nbd/message_text.h"
 #include "nbd/option_parser.h"
 #include "nbd/wire.h"
@@ -43,8 +44,9 @@ bool has_query(const MetaContextQuery& query, std::string_view text) {
 
 }  // namespace
 
-Handshake::Handshake(ConnectionControl& control, ClientSocket& socket, DiskSession& session)
-    : control_(control), socket_(socket), session_(session) {
+Handshake::Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+                     DiskSession& session)
+    : loop_(loop), control_(control), socket_(socket), session_(session) {
   socket_.send_bytes({get_wire_bytes(Greeting{.handshake_flags = handshake_flags})});
 }
 
@@ -133,6 +135,9 @@ void Handshake::start_option(DiskManager* disks) {
     case option_structured_reply:
       enable_structured_replies();
       break;
+    case option_applications:
+      enable_application_commands();
+      break;
     case option_list_meta_context:
     case option_set_meta_context:
       negotiate_meta_contexts();
@@ -147,6 +152,22 @@ void Handshake::start_option(DiskManager* disks) {
 void Handshake::enable_structured_replies() {
   has_structured_replies_ = true;
   send_reply(reply_ack);
+}
+
+void Handshake::enable_application_commands() {
+  if (!has_structured_replies_) {
+    send_error({ErrorCode::invalid_argument,
+                "application commands require an earlier NBD_OPT_STRUCTURED_REPLY"});
+  } else if (!std::ranges::equal(option_->data,
+                                 get_wire_bytes(Big32{application_protocol_version}))) {
+    send_error({ErrorCode::invalid_argument,
+                fmt::format("this host supports only version {} of the application protocol",
+                            application_protocol_version)});
+  } else {
+    has_application_commands_ = true;
+    send_reply(reply_host_time, get_wire_bytes(Big64(loop_.get_time().time_since_epoch().count())));
+    send_reply(reply_ack);
+  }
 }
 
 void Handshake::negotiate_meta_contexts() {
@@ -256,7 +277,8 @@ void Handshake::enter_transmission(const std::string& export_name) {
   state_ = State::ended;
   result_ = NegotiatedFeatures{.disk_size = session_.get_handle()->get_info().size,
                                .has_structured_replies = has_structured_replies_,
-                               .has_allocation_context = allocation_export_ == export_name};
+                               .has_allocation_context = allocation_export_ == export_name,
+                               .has_application_commands = has_application_commands_};
 }
 
 void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {

@@ -15,7 +15,8 @@ namespace fencevol::nbd {
 class Handshake {
  public:
   // Sends the greeting.
-  Handshake(ConnectionControl& control, ClientSocket& socket, DiskSession& session);
+  Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+            DiskSession& session);
 
   // Handles the start of `data` and returns its length. `disks` is null while the host has no
   // epoch; an option that needs it waits for a later call.
@@ -44,6 +45,7 @@ class Handshake {
   void start_option(DiskManager* disks);
 
   void enable_structured_replies();
+  void enable_application_commands();
   void negotiate_meta_contexts();
   Task<> run_disk_option(DiskManager& disks);
   Task<> list_exports(DiskManager& disks);
@@ -55,6 +57,7 @@ class Handshake {
   void send_error(const Error& error);
   void end_with_error(const Error& error);
 
+  EventLoop& loop_;
   ConnectionControl& control_;
   ClientSocket& socket_;
   DiskSession& session_;
@@ -62,6 +65,7 @@ class Handshake {
   std::optional<Option> option_;
   bool omits_padding_ = false;
   bool has_structured_replies_ = false;
+  bool has_application_commands_ = false;
   std::optional<std::string> allocation_export_;  // The export that base:allocation is set for.
   std::optional<NegotiatedFeatures> result_;
   TaskScope tasks_;

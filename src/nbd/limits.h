@@ -10,6 +10,7 @@ struct Limits {
   size_t max_connections = 8192;
   size_t max_connections_per_process = 4096;
   size_t max_requests_per_connection = 512;
+  size_t max_locks_per_connection = 256;  // Held or waiting.
 
   // Request buffers and unsent replies. A connection may always use `guaranteed_memory`. Beyond
   // that it is bounded by `connection_memory`, and all connections together by `host_memory`.
@@ -24,6 +25,11 @@ struct Limits {
   Duration handshake_timeout = 30s;
   // How long a closing connection waits for the client to send a payload or to read replies.
   Duration close_timeout = 2s;
+
+  // The server derives these two from the node's settings. A lock's holder is told a time that is
+  // `promise_margin` before the end of the lease, which leaves it that long to stop its work.
+  Duration promise_interval{};
+  Duration promise_margin{};
 };
 
 }  // namespace fencevol::nbd

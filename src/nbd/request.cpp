@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "nbd/application_wire.h"
 #include "nbd/message_text.h"
 
 namespace fencevol::nbd {
@@ -41,12 +42,16 @@ Status validate_range(uint16_t command, uint64_t offset, uint32_t length, uint64
   return {};
 }
 
-uint32_t get_error_value(ErrorCode code) {
+uint32_t get_error_value(ErrorCode code, const NegotiatedFeatures& features) {
   switch (code) {
     case ErrorCode::invalid_argument:
       return error_invalid;
     case ErrorCode::no_space:
       return error_no_space;
+    case ErrorCode::busy:
+      return features.has_application_commands ? error_lock_limit : error_io;
+    case ErrorCode::stale:
+      return features.has_application_commands ? error_stale : error_io;
     default:
       return error_io;
   }
@@ -62,6 +67,11 @@ void send_chunk(ClientSocket& socket, uint64_t cookie, uint16_t type, bool is_la
 }
 
 }  // namespace
+
+tl::unexpected<Error> make_stale_error() {
+  return make_error(ErrorCode::stale,
+                    "the host was fenced, and unflushed writes may be lost; restart the client");
+}
 
 Status validate_request(const RequestHeader& header, const NegotiatedFeatures& features) {
   const uint16_t command = header.command;
@@ -94,9 +104,9 @@ void send_success_reply(ClientSocket& socket, uint64_t cookie, ByteView data) {
 }
 
 void send_error_reply(ClientSocket& socket, uint64_t cookie, const Error& error,
-                      bool is_structured) {
-  const uint32_t value = get_error_value(error.code);
-  if (!is_structured) {
+                      const NegotiatedFeatures& features) {
+  const uint32_t value = get_error_value(error.code, features);
+  if (!features.has_structured_replies) {
     socket.send_bytes({get_wire_bytes(SimpleReply{.error = value, .cookie = cookie})});
     return;
   }

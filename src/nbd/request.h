@@ -15,14 +15,18 @@ struct NegotiatedFeatures {
   uint64_t disk_size = 0;
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  bool has_application_commands = false;
 };
+
+// The answer to every request of a connection whose epoch has ended (I6).
+tl::unexpected<Error> make_stale_error();
 
 // The error's code selects the error value of the reply.
 Status validate_request(const RequestHeader& header, const NegotiatedFeatures& features);
 
 void send_success_reply(ClientSocket& socket, uint64_t cookie, ByteView data = {});
 void send_error_reply(ClientSocket& socket, uint64_t cookie, const Error& error,
-                      bool is_structured);
+                      const NegotiatedFeatures& features);
 void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset, ByteView data,
                      bool is_last);
 // Merges adjacent runs of one status. If `is_single` is set, sends only the first of the results.

@@ -37,7 +37,10 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
 Server::Server(const NodeContext& context, const Limits& limits)
     : context_(context), state_{context.loop, limits, [this](std::string_view message) {
                                   log_client_message(message);
-                                }} {}
+                                }} {
+  state_.limits.promise_interval = context.node.settings.heartbeat_interval / 2;
+  state_.limits.promise_margin = context.node.settings.lease_timeout / 10;
+}
 
 void Server::on_epoch_start(DiskManager& disks) {
   state_.disks = &disks;

@@ -24,21 +24,21 @@ bool modifies_disk(uint16_t command) {
   return command == command_write || command == command_trim || command == command_write_zeroes;
 }
 
-tl::unexpected<Error> make_stale_error() {
-  return make_error(ErrorCode::stale,
-                    "the host was fenced, and unflushed writes may be lost; restart the client");
-}
-
 }  // namespace
 
-Transmission::Transmission(ConnectionControl& control, ClientSocket& socket, RequestPools& pools,
-                           const Limits& limits, NegotiatedFeatures features, DiskHandle* disk)
+Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+                           RequestPools& pools, const Limits& limits, NegotiatedFeatures features,
+                           DiskHandle* disk)
     : control_(control),
       socket_(socket),
       pools_(pools),
       limits_(limits),
       features_(features),
-      disk_(disk) {}
+      disk_(disk) {
+  if (features.has_application_commands) {
+    applications_ = std::make_unique<ApplicationSession>(loop, control, socket, limits, disk);
+  }
+}
 
 size_t Transmission::consume_input(ByteView data) {
   ByteView input = data;
@@ -46,6 +46,13 @@ size_t Transmission::consume_input(ByteView data) {
   while (current_request_ ? continue_request(input) : start_request(input)) {
   }
   return data.size() - input.size();
+}
+
+void Transmission::stop_requests() {
+  is_stopped_ = true;
+  if (applications_) {
+    applications_->stop_requests();
+  }
 }
 
 void Transmission::abort_requests() {
@@ -67,6 +74,9 @@ void Transmission::abort_requests() {
 
 void Transmission::fail_requests() {
   disk_ = nullptr;
+  if (applications_) {
+    applications_->fail_requests();
+  }
   for (auto next = operations_.begin(); next != operations_.end();) {
     const auto operation = next++;
     if (operation != receiving_operation_) {
@@ -88,6 +98,9 @@ bool Transmission::start_request(ByteView& input) {
     return false;
   }
   const auto header = load_structure<RequestHeader>(input);
+  if (applications_ && header.magic == request_magic && is_application_command(header.command)) {
+    return start_application_request(header, input);
+  }
   input = input.subspan(sizeof(header));
   if (header.magic != request_magic || header.command == command_disconnect) {
     if (header.magic != request_magic) {
@@ -117,6 +130,27 @@ bool Transmission::start_request(ByteView& input) {
   } else {
     current_request_ = request;
   }
+  return true;
+}
+
+bool Transmission::start_application_request(const RequestHeader& header, ByteView& input) {
+  const size_t length = header.length;
+  if (length > max_application_payload_size) {
+    control_.log_client_error(
+        {ErrorCode::protocol_violation,
+         fmt::format("command {:#x} has length {}; the maximum is {}", header.command.value(),
+                     length, max_application_payload_size)});
+    control_.start_close();
+    return false;
+  }
+  if (!applications_->can_start_request(length)) {
+    return block_input();
+  }
+  if (input.size() < sizeof(header) + length) {
+    return false;
+  }
+  applications_->start_request(header, input.subspan(sizeof(header), length));
+  input = input.subspan(sizeof(header) + length);
   return true;
 }
 
@@ -320,7 +354,7 @@ void Transmission::finish_request_if_complete(RequestIterator request) {
       increment_counter<"nbd.disconnect_after_partial_reply">();
       control_.start_close();
     } else if (request->error) {
-      send_error_reply(socket_, request->cookie, *request->error, features_.has_structured_replies);
+      send_error_reply(socket_, request->cookie, *request->error, features_);
     } else {
       send_success_reply(socket_, request->cookie);
     }

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "disk/disk_manager.h"
+#include "nbd/application_session.h"
 #include "nbd/client_socket.h"
 #include "nbd/connection_control.h"
 #include "nbd/pools.h"
@@ -51,17 +52,22 @@ struct RequestPools {
 class Transmission {
  public:
   // `disk` is null if the epoch has already ended.
-  Transmission(ConnectionControl& control, ClientSocket& socket, RequestPools& pools,
-               const Limits& limits, NegotiatedFeatures features, DiskHandle* disk);
+  Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+               RequestPools& pools, const Limits& limits, NegotiatedFeatures features,
+               DiskHandle* disk);
 
   // Continues the current request, handles the start of `data` and returns its length.
   size_t consume_input(ByteView data);
   bool is_accepting_input() const { return !is_blocked_ && (!is_stopped_ || current_request_); }
   // No request is in progress, so the disk can be closed.
-  bool is_idle() const { return requests_.empty(); }
+  bool is_idle() const { return requests_.empty() && (!applications_ || applications_->is_idle()); }
+  // See ApplicationSession.
+  TimePoint get_promise_end() const {
+    return applications_ ? applications_->get_promise_end() : TimePoint{};
+  }
 
   // No further request starts. The current one may still receive its payload.
-  void stop_requests() { is_stopped_ = true; }
+  void stop_requests();
   // Also drops, without a reply, the part of the current request that has not started (I7).
   void abort_requests();
   // For the end of the epoch, after Volume::close(): fails all unfinished and future requests (I6).
@@ -73,6 +79,7 @@ class Transmission {
 
   // Each returns false if it needs more input, or is blocked.
   bool start_request(ByteView& input);
+  bool start_application_request(const RequestHeader& header, ByteView& input);
   bool continue_request(ByteView& input);
   bool start_operation();
   bool receive_payload(ByteView& input);
@@ -93,6 +100,7 @@ class Transmission {
   const Limits& limits_;
   const NegotiatedFeatures features_;
   DiskHandle* disk_;
+  std::unique_ptr<ApplicationSession> applications_;  // Null unless the client negotiated it.
 
   std::list<Request> requests_;
   std::list<Operation> operations_;

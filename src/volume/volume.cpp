@@ -101,6 +101,8 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     }
   }
 
+  TimePoint promise_lease_expiry() override { return lease_->promise_expiry(); }
+
   std::unique_ptr<WriteGroup> create_write_group(WriteGroup* journal) override {
     auto group = std::make_unique<ShardedWriteGroup>();
     group->shards.resize(shards_.size());

@@ -99,6 +99,8 @@ class Volume {
   // not check the lease themselves.
   virtual bool is_lease_held() const = 0;
   virtual void wait_for_lease(Callback<> done) = 0;
+  // As Lease::promise_expiry().
+  virtual TimePoint promise_lease_expiry() = 0;
 
   // If `journal` is given, the dirty blocks of `journal` commit before any block of the new group
   // that is written back later (I19). Both groups then hold metadata blocks only.

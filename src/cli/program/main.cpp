@@ -2,10 +2,12 @@
 #include <CLI/CLI.hpp>
 
 #include "base/units.h"
+#include "cli/application_commands.h"
 #include "cli/disk_commands.h"
 #include "cli/local_cluster.h"
 #include "cli/maintenance_commands.h"
 #include "cli/node_process.h"
+#include "cli/program/options.h"
 #include "cli/status_command.h"
 #include "runtime/tls.h"
 
@@ -14,17 +16,6 @@ namespace {
 
 constexpr int usage_exit_status = 2;
 constexpr size_t max_local_host_count = 1024;
-
-// Lets an option of type uint64_t accept the text that `parse` does.
-template <class Parser>
-CLI::Validator make_unit_transformer(Parser parse) {
-  return {[parse](std::string& text) {
-            const Result<uint64_t> value = parse(text);
-            text = std::to_string(value.value_or(0));
-            return value ? std::string() : value.error().message;
-          },
-          ""};
-}
 
 class CommandLine {
  public:
@@ -37,6 +28,7 @@ class CommandLine {
     add_cluster_commands(*application_.add_subcommand("cluster", "Run a cluster on this machine"));
     add_disk_commands(*application_.add_subcommand("disk", "Manage thin disks"));
     add_inspection_commands();
+    add_application_commands();
     add_node_commands();
     add_setup_commands();
   }
@@ -62,7 +54,7 @@ class CommandLine {
     if (!status) {
       print_note(status.error().message);
     }
-    return status ? EXIT_SUCCESS : EXIT_FAILURE;
+    return status ? exit_status_ : EXIT_FAILURE;
   }
 
  private:
@@ -91,14 +83,8 @@ class CommandLine {
 
   void add_timeout_option(CLI::App& command, Duration default_timeout) {
     command.preparse_callback([this, default_timeout](size_t) { timeout_ = default_timeout; });
-    command
-        .add_option_function<uint64_t>(
-            "--timeout", [this](uint64_t ticks) { timeout_ = Duration(ticks); },
-            "How long to wait; default " + format_duration(default_timeout))
-        ->type_name("DURATION")
-        ->transform(make_unit_transformer([](const std::string& text) {
-          return parse_duration(text).map([](Duration value) -> uint64_t { return value.count(); });
-        }));
+    add_duration_option(command, "--timeout", timeout_,
+                        "How long to wait; default " + format_duration(default_timeout));
   }
 
   void add_size_option(CLI::App& command) {
@@ -200,6 +186,63 @@ class CommandLine {
         24h);
   }
 
+  // Adds a command that opens its first argument, DISK, through the socket of one host.
+  CLI::App& add_application_command(CLI::App& parent, const char* name, const char* description,
+                                    const std::function<Result<int>()>& action) {
+    CLI::App& command = add_command(parent, name, description, [this, action] {
+      Result<std::string> path = disk_.socket_path;
+      if (path->empty()) {
+        path = load_cluster_config().and_then(
+            [this](const ClusterConfig& cluster) { return find_host_socket(cluster, name_); });
+      }
+      return path.map([this](const std::string& value) { disk_.socket_path = value; })
+          .and_then(action)
+          .map([this](int exit_status) { exit_status_ = exit_status; });
+    });
+    command.add_option("DISK", disk_.disk_name)->required();
+    CLI::Option* host =
+        command
+            .add_option("--host", name_, "Default: the first host with a socket on this machine")
+            ->type_name("NODE");
+    command.add_option("--socket", disk_.socket_path, "A host's NBD socket; needs no --config")
+        ->type_name("PATH")
+        ->excludes(host);
+    return command;
+  }
+
+  void add_application_commands() {
+    const CLI::Validator size_transformer = make_unit_transformer(parse_size);
+    CLI::App& lock = add_application_command(
+        application_, "lock", "Run a command while holding a lock: lock DISK -- COMMAND...",
+        [this] { return run_under_lock(disk_, lock_options_); });
+    lock.add_option("COMMAND", lock_options_.command, "Killed if the lock is lost")->required();
+    lock.add_option("--offset", lock_options_.offset, "The start of the range; default 0")
+        ->type_name("SIZE")
+        ->transform(size_transformer);
+    lock.add_option("--length", lock_options_.length, "Default: to the end of the disk")
+        ->type_name("SIZE")
+        ->transform(size_transformer);
+    lock.add_flag("--shared", lock_options_.is_shared, "Default: exclusive");
+    add_duration_option(lock, "--timeout", lock_options_.timeout, "Default: wait without limit")
+        ->excludes(lock.add_flag("--try", lock_options_.is_try, "Fail if the range is taken"));
+
+    CLI::App& compare = add_application_command(
+        application_, "compare-and-write", "Atomically replace bytes that have an expected value",
+        [this] { return compare_and_write(disk_, position_, expected_, replacement_); });
+    compare.add_option("OFFSET", position_)->required()->transform(size_transformer);
+    compare.add_option("EXPECTED", expected_, "Bytes in hexadecimal")->required();
+    compare.add_option("REPLACEMENT", replacement_, "As many bytes in hexadecimal")->required();
+
+    CLI::App& bit = *application_.add_subcommand("bit", "Atomically change one bit of a disk");
+    for (const bool value : {true, false}) {
+      add_application_command(bit, value ? "set" : "clear", "Print the bit's old value",
+                              [this, value] { return assign_bit(disk_, position_, value); })
+          .add_option("INDEX", position_, "Bit INDEX % 8 of byte INDEX / 8; 0 is the lowest")
+          ->required()
+          ->transform(size_transformer);
+    }
+  }
+
   void add_node_commands() {
     for (const NodeRole role : node_roles) {
       const std::string role_name = get_node_role_name(role);
@@ -292,6 +335,13 @@ class CommandLine {
   Duration timeout_{};
   OutputFormat format_ = OutputFormat::text;
   bool may_shrink_ = false;
+  DiskLocation disk_;
+  LockOptions lock_options_;
+  uint64_t position_ = 0;
+  std::string expected_;
+  std::string replacement_;
+
+  int exit_status_ = EXIT_SUCCESS;  // Of a command that returns no error.
 };
 
 }  // namespace

@@ -18,6 +18,7 @@ struct DiskClusterOptions {
 
 class SwitchedLease final : public Lease {
  public:
+  TimePoint promise_expiry() const override { return TimePoint::max(); }
   bool is_held(TimePoint) const override { return is_on; }
   Duration get_held_duration(TimePoint) const override { return is_on ? 1h : 0h; }
 

@@ -36,6 +36,12 @@ class MemoryDiskManager::Handle final : public DiskHandle {
     });
   }
 
+  // tests/simulation tests application locks, with real lock masters.
+  RangeLockId acquire_lock(const RangeLock&, bool, Callback<bool>) override { abort(); }
+  void cancel_lock(RangeLockId) override { abort(); }
+  void release_lock(RangeLockId, Callback<Status>) override { abort(); }
+  TimePoint promise_locks() override { abort(); }
+
   void flush(Callback<Status> done) override {
     start_operation([this, done = std::move(done)]() mutable {
       disk_.has_unflushed_writes = false;

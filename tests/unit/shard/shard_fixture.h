@@ -14,6 +14,7 @@ namespace fencevol {
 
 class HeldLease final : public Lease {
  public:
+  TimePoint promise_expiry() const override { return TimePoint::max(); }
   bool is_held(TimePoint) const override { return true; }
   Duration get_held_duration(TimePoint) const override { return 1h; }
 };

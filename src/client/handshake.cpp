@@ -1,0 +1,131 @@
+#include "client/handshake.h"
+
+#include <poll.h>
+
+#include "client/failure.h"
+#include "nbd/application_wire.h"
+
+namespace fencevol::client {
+namespace {
+
+using nbd::get_wire_bytes;
+
+constexpr uint32_t max_option_reply_length = 64 * kibibyte;
+
+class ClientHandshake {
+ public:
+  ClientHandshake(Socket& socket, TimePoint deadline) : socket_(socket), deadline_(deadline) {}
+
+  void exchange_greeting() {
+    const auto greeting = parse_structure<nbd::Greeting>(receive_bytes(sizeof(nbd::Greeting)));
+    if (greeting.magic != nbd::greeting_magic || greeting.version_magic != nbd::option_magic) {
+      throw Failure(FENCEVOL_ERROR_PROTOCOL, "the socket does not belong to an NBD server");
+    }
+    send_bytes({get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle})});
+  }
+
+  // Promises are absolute times, so both processes must read the same clock.
+  void enable_application_commands() {
+    run_option(nbd::option_structured_reply, {}, 0);
+    const TimePoint start_time = read_clock();
+    const Bytes reply = run_option(nbd::option_applications,
+                                   get_wire_bytes(nbd::Big32{nbd::application_protocol_version}),
+                                   nbd::reply_host_time);
+    const TimePoint host_time{Duration(parse_structure<nbd::Big64>(reply).value())};
+    if (host_time < start_time || host_time > read_clock()) {
+      throw Failure(FENCEVOL_ERROR_PROTOCOL,
+                    "the host's CLOCK_BOOTTIME differs; run the client in its time namespace");
+    }
+  }
+
+  uint64_t open_disk(const std::string& name) {
+    const nbd::Big32 name_length = static_cast<uint32_t>(name.size());
+    const ByteView length_bytes = get_wire_bytes(name_length);
+    Bytes query(length_bytes.begin(), length_bytes.end());
+    query.insert(query.end(), name.begin(), name.end());
+    query.resize(query.size() + sizeof(nbd::Big16));  // No information requests.
+    const auto info =
+        parse_structure<nbd::ExportInfo>(run_option(nbd::option_go, query, nbd::reply_info));
+    if (info.type != nbd::info_export) {
+      throw Failure(FENCEVOL_ERROR_PROTOCOL, "the host did not send the size of the disk");
+    }
+    return info.size;
+  }
+
+ private:
+  template <class Type>
+  static Type parse_structure(ByteView bytes) {
+    if (bytes.size() < sizeof(Type)) {
+      throw Failure(FENCEVOL_ERROR_PROTOCOL, "an option reply is truncated");
+    }
+    return nbd::load_structure<Type>(bytes);
+  }
+
+  // Returns the data of the first reply of `reply_type`.
+  Bytes run_option(uint32_t option, ByteView data, uint32_t reply_type) {
+    const nbd::OptionHeader request{.option = option, .length = static_cast<uint32_t>(data.size())};
+    send_bytes({get_wire_bytes(request), data});
+    for (Bytes result;;) {
+      const auto header =
+          parse_structure<nbd::OptionReplyHeader>(receive_bytes(sizeof(nbd::OptionReplyHeader)));
+      if (header.magic != nbd::option_reply_magic || header.length > max_option_reply_length) {
+        throw Failure(FENCEVOL_ERROR_PROTOCOL, "an option reply is malformed");
+      }
+      Bytes reply = receive_bytes(header.length);
+      if ((header.type & nbd::reply_error_bit) != 0) {
+        throw make_option_failure(option, header.type, {reply.begin(), reply.end()});
+      }
+      if (header.type == nbd::reply_ack) {
+        return result;
+      }
+      if (header.type == reply_type && result.empty()) {
+        result = std::move(reply);
+      }
+    }
+  }
+
+  static Failure make_option_failure(uint32_t option, uint32_t type, const std::string& message) {
+    if (option == nbd::option_go && type == nbd::reply_error_unknown) {
+      return {FENCEVOL_ERROR_NOT_FOUND, message};
+    }
+    if (option == nbd::option_go && type == nbd::reply_error_policy) {
+      return {FENCEVOL_ERROR_STALE, message};
+    }
+    return {FENCEVOL_ERROR_PROTOCOL, "the server is not a compatible fencevol host: " + message};
+  }
+
+  void send_bytes(std::initializer_list<ByteView> parts) {
+    if (!socket_.send_bytes(parts)) {
+      throw Failure(FENCEVOL_ERROR_CONNECTION, "the host closed the connection in the handshake");
+    }
+  }
+
+  Bytes receive_bytes(size_t size) {
+    Bytes bytes(size);
+    for (MutableByteView missing = bytes; !missing.empty();) {
+      if (!socket_.wait_for_events(POLLIN, deadline_)) {
+        throw Failure(FENCEVOL_ERROR_TIMEOUT, "the host did not open the disk within the timeout");
+      }
+      missing = missing.subspan(socket_.receive_available(missing));
+    }
+    return bytes;
+  }
+
+  Socket& socket_;
+  TimePoint deadline_;
+};
+
+}  // namespace
+
+uint64_t run_handshake(Socket& socket, const std::string& disk_name, TimePoint deadline) {
+  if (disk_name.size() > nbd::max_string_length) {
+    throw Failure(FENCEVOL_ERROR_INVALID_ARGUMENT,
+                  "the disk name has " + std::to_string(disk_name.size()) + " bytes");
+  }
+  ClientHandshake handshake(socket, deadline);
+  handshake.exchange_greeting();
+  handshake.enable_application_commands();
+  return handshake.open_disk(disk_name);
+}
+
+}  // namespace fencevol::client
