@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "disk/client_handle.h"
+#include "disk/extent_search.h"
 #include "disk/metadata_check.h"
 #include "disk/recovery_cleanup.h"
 
@@ -52,6 +53,12 @@ class DiskManagerImpl final : public DiskManager {
 
   void check_metadata(Callback<Result<DiskCheckReport>> done) override {
     start_request(check_disk_metadata(store_, catalog_, reservations_), std::move(done));
+  }
+
+  void locate_extents(std::vector<ExtentAddress> extents,
+                      Callback<Result<ExtentSearchResult>> done) override {
+    start_request(search_cached_maps(store_, open_disks_.list_disks(), std::move(extents)),
+                  std::move(done));
   }
 
   uint64_t get_journal_transaction_count() const override {
@@ -161,7 +168,7 @@ class DiskManagerImpl final : public DiskManager {
     if (!entry) {
       co_return forward_error(entry);
     }
-    auto reference = std::make_unique<OpenDiskTable::Reference>(open_disks_, entry->id);
+    auto reference = std::make_unique<OpenDiskTable::Reference>(open_disks_, get_disk_info(*entry));
     co_await reference->wait_for_open_lock();
     entry = co_await catalog_.reload_entry(*entry);
     if (!entry) {

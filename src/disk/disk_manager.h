@@ -86,6 +86,17 @@ struct DiskCheckReport {
   std::vector<std::string> problems;
 };
 
+struct ExtentLocation {
+  ExtentAddress address;
+  uint64_t disk_id = 0;
+  uint64_t offset = 0;
+};
+
+struct ExtentSearchResult {
+  std::vector<DiskInfo> open_disks;
+  std::vector<ExtentLocation> locations;
+};
+
 class DiskManager {
  public:
   virtual ~DiskManager() = default;
@@ -109,6 +120,9 @@ class DiskManager {
 
   // Verifies the catalog, maps, bitmap and reservations against one another.
   virtual void check_metadata(Callback<Result<DiskCheckReport>> done) = 0;
+  // Finds those of `extents` that the cached maps of this host's open disks contain. Takes no lock.
+  virtual void locate_extents(std::vector<ExtentAddress> extents,
+                              Callback<Result<ExtentSearchResult>> done) = 0;
   virtual uint64_t get_journal_transaction_count() const = 0;
 
   // For a clean leave, after every handle is closed: returns the reservations and commits all

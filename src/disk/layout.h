@@ -166,6 +166,9 @@ struct VolumeGeometry {
   ExtentAddress get_address(VolumeExtent extent) const {
     return {ShardId{1 + extent % shard_count}, extent / shard_count};
   }
+  VolumeExtent get_volume_extent(ExtentAddress address) const {
+    return address.extent * shard_count + to_integer(address.shard) - 1;
+  }
   GroupIndex get_group(VolumeExtent extent) const {
     return extent / shard_count / extents_per_group * shard_count + extent % shard_count;
   }

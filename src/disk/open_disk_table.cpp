@@ -5,13 +5,14 @@
 
 namespace fencevol {
 
-OpenDiskTable::Reference::Reference(OpenDiskTable& table, uint64_t disk_id)
+OpenDiskTable::Reference::Reference(OpenDiskTable& table, const DiskInfo& info)
     : table_(table),
-      disk_(&table.disks_[disk_id]),
+      disk_(&table.disks_[info.id]),
       client_(disk_->clients.emplace(disk_->clients.end())) {
   if (disk_->clients.size() == 1) {
-    disk_->write_state = table.io_.create_write_state(disk_id);
+    disk_->write_state = table.io_.create_write_state(info.id);
   }
+  disk_->info = info;
 }
 
 Task<> OpenDiskTable::Reference::wait_for_open_lock() {
@@ -60,6 +61,15 @@ Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {
   co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
   co_await await_callback(
       [&](auto done) { volume_.probe_holders(get_open_resource(disk_id), std::move(done)); });
+}
+
+std::vector<DiskInfo> OpenDiskTable::list_disks() const {
+  std::vector<DiskInfo> disks;
+  disks.reserve(disks_.size());
+  for (const auto& [id, disk] : disks_) {
+    disks.push_back(disk.info);
+  }
+  return disks;
 }
 
 void OpenDiskTable::wait_for_closed_clients(uint64_t disk_id, Callback<> done) {

@@ -15,6 +15,7 @@ class OpenDiskTable {
   };
 
   struct OpenDisk {
+    DiskInfo info;  // As of the latest open.
     DiskWriteState write_state;
     AdvisoryLockGuard open_lock;
     bool is_locked = false;
@@ -26,7 +27,7 @@ class OpenDiskTable {
   // One client's share of an open disk. The last share gives up the open lock.
   class Reference {
    public:
-    Reference(OpenDiskTable& table, uint64_t disk_id);
+    Reference(OpenDiskTable& table, const DiskInfo& info);
     Reference(const Reference&) = delete;
     Reference& operator=(const Reference&) = delete;
     ~Reference() { remove_client(); }
@@ -53,6 +54,7 @@ class OpenDiskTable {
   // Completes when, on every host, each handle of the disk whose client has disconnected is closed,
   // or the host is fenced. Closing waits for no probe, so two probes cannot deadlock.
   Task<> probe_disk(uint64_t disk_id);
+  std::vector<DiskInfo> list_disks() const;
 
  private:
   void wait_for_closed_clients(uint64_t disk_id, Callback<> done);

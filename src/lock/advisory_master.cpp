@@ -92,6 +92,24 @@ void AdvisoryMaster::for_each_blocker(BlockerVisitor visit) const {
   }
 }
 
+void AdvisoryMaster::report_application_locks(ShardLockReport& report) const {
+  const auto add_entries = [&report](const std::list<Entry>& entries, bool is_granted) {
+    report.application_lock_count += entries.size();
+    for (const Entry& entry : entries) {
+      if (report.application_locks.size() == max_reported_application_lock_count) {
+        break;
+      }
+      report.application_locks.push_back({entry.host, entry.request.lock, is_granted});
+    }
+  };
+  for (const auto& [key, resource] : std::ranges::subrange(
+           resources_.lower_bound({AdvisoryNamespace::application, 0}),
+           resources_.upper_bound({AdvisoryNamespace::application, UINT64_MAX}))) {
+    add_entries(resource.granted, true);
+    add_entries(resource.waiting, false);
+  }
+}
+
 void AdvisoryMaster::remove_locks(HostId host, bool includes_granted, uint64_t first_id,
                                   uint64_t last_id) {
   std::set<AdvisoryResource> changed_resources;

@@ -28,6 +28,8 @@ class AdvisoryMaster {
   void for_each_blocker(BlockerVisitor visit) const;
   // Counts answered lock requests and probes.
   uint64_t get_served_count() const { return served_count_; }
+  // Lists the locks of each disk: the granted ones, then the waiting ones in their order.
+  void report_application_locks(ShardLockReport& report) const;
 
  private:
   using LockKey = std::pair<HostId, uint64_t>;

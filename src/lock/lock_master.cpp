@@ -51,6 +51,7 @@ void LockMaster::request_lock(HostId host, const LockRequest& request) {
 
 void LockMaster::request_direct(HostId host, const BlockSet& blocks, LockMode mode,
                                 Function<bool()> execute) {
+  sampler_.record_direct_operation(blocks);
   contention_.record_direct_operation(host, blocks, mode);
   enqueue_waiter({host, {.blocks = blocks, .mode = mode}, std::move(execute)});
 }
@@ -131,6 +132,7 @@ void LockMaster::enqueue_waiter(Waiter waiter) {
       (redirect_waiter(waiter) || serve_waiter(waiter, nullptr))) {
     return;
   }
+  waiter.start_time = loop_.get_time();
   queues_[extent].waiters.push_back(std::move(waiter));
   // Deferred, so that a burst of requests for a contended extent scans its queue once.
   retry_extent(extent);
@@ -265,6 +267,7 @@ void LockMaster::recall_conflicting_rights(const Waiter& waiter, Queue& queue) {
     needed = needed - recall->rights;
     if (!needed.is_empty()) {
       increment_counter<"lock.recall">();
+      sampler_.record_callback({request.blocks.extent, needed.get_readable()});
       recall->rights = recall->rights | needed;
       sender_.send_message(holder, LockRecall{{request.blocks.extent, needed}});
     }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "lock/activity_sampler.h"
 #include "lock/contention_tracker.h"
 #include "lock/lock_table.h"
 #include "runtime/event_loop.h"
@@ -64,11 +65,16 @@ class LockMaster {
   // Counts grants and executed direct operations.
   uint64_t get_served_count() const { return served_count_; }
 
+  void start_sample() { sampler_.start_sample(loop_.get_time()); }
+  // Sets the parts of `report` that concern cache locks and direct operations.
+  void finish_sample(ShardLockReport& report);
+
  private:
   struct Waiter {
     HostId host{};
     LockRequest request;
     Function<bool()> execute;  // Set for a direct operation.
+    TimePoint start_time;      // Set when the waiter is queued.
   };
 
   struct PendingRecall {
@@ -94,6 +100,7 @@ class LockMaster {
                                    std::optional<HostId> ignored_host) const;
   void grant_lock(const Waiter& waiter, const BlockMask& unavailable);
   void forget_recalls(HostId host);
+  void describe_range(ReportedRange& range) const;
 
   EventLoop& loop_;
   HostSender& sender_;
@@ -103,6 +110,7 @@ class LockMaster {
   uint64_t served_count_ = 0;
   LockTable table_;
   ContentionTracker contention_;
+  ActivitySampler sampler_;
   std::map<ExtentIndex, Queue> queues_;  // Only extents with a waiter or a pending recall.
   std::vector<ExtentIndex> retried_extents_;
   std::unique_ptr<Timer> retry_timer_;

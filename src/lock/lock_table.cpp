@@ -49,6 +49,14 @@ void LockTable::finish_reclaim(HostId host) {
   }
 }
 
+std::map<HostId, uint64_t> LockTable::count_records() const {
+  std::map<HostId, uint64_t> counts;
+  for (const auto& [host, owner] : owners_) {
+    counts[host] = owner->records.size();
+  }
+  return counts;
+}
+
 void LockTable::drop_host(HostId host) {
   if (const auto found = owners_.find(host); found != owners_.end()) {
     found->second->is_dropped = true;

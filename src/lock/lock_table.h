@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "protocol/shard_messages.h"
@@ -33,6 +34,8 @@ class LockTable {
       }
     }
   }
+
+  std::map<HostId, uint64_t> count_records() const;
 
   // finish_reclaim() removes the host's records that were not set since start_reclaim().
   void start_reclaim(HostId host);

@@ -42,6 +42,11 @@ struct CheckMetadataRequest {
   using Response = DiskCheckReport;
 };
 
+struct LocateExtentsRequest {
+  using Response = ExtentSearchResult;
+  std::vector<ExtentAddress> extents;
+};
+
 struct HostReadiness {
   // The host has an epoch and a lease, its NBD socket accepts connections, and it is not stopping.
   bool is_ready = false;
@@ -61,11 +66,11 @@ struct HostEventsRequest {
   using Response = std::vector<Event>;
 };
 
-using HostAdminRequest =
-    std::variant<CreateDisksRequest, DeleteDiskRequest, ResizeDiskRequest, ListDisksRequest,
-                 CheckMetadataRequest, HostReadinessRequest, HostEventsRequest>;
+using HostAdminRequest = std::variant<CreateDisksRequest, DeleteDiskRequest, ResizeDiskRequest,
+                                      ListDisksRequest, CheckMetadataRequest, HostReadinessRequest,
+                                      HostEventsRequest, LocateExtentsRequest>;
 using HostAdminResponse = std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport,
-                                       HostReadiness, std::vector<Event>>;
+                                       HostReadiness, std::vector<Event>, ExtentSearchResult>;
 
 // Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
 template <class Request>

@@ -93,6 +93,9 @@ void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCall
           },
           [&](ListDisksRequest&) { disks_->list_disks(finish); },
           [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
+          [&](LocateExtentsRequest& locate) {
+            disks_->locate_extents(std::move(locate.extents), finish);
+          },
           [](HostReadinessRequest&) {},
           [](HostEventsRequest&) {},
       },

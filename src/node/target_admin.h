@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/lock_report.h"
 #include "replication/replica_reports.h"
 #include "runtime/event_log.h"
 #include "store/store.h"
@@ -39,9 +40,20 @@ struct TargetStatisticsResponse {
   StoreStatistics store;
 };
 
+inline constexpr Duration max_lock_sample_time = 60s;
+
+// Answered after `sample_time`, for each shard that the target serves as primary.
+struct LockReportRequest {
+  Duration sample_time{};
+};
+struct LockReportResponse {
+  std::vector<ShardLockReport> shards;
+};
+
 using TargetAdminRequest = std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest,
-                                        TargetStatisticsRequest>;
-using TargetAdminResponse = std::variant<CompareReplicasResponse, ScrubResponse,
-                                         TargetEventsResponse, TargetStatisticsResponse>;
+                                        TargetStatisticsRequest, LockReportRequest>;
+using TargetAdminResponse =
+    std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
+                 TargetStatisticsResponse, LockReportResponse>;
 
 }  // namespace fencevol

@@ -50,6 +50,17 @@ class TargetNode final : public Node {
     });
   }
 
+  Answer answer_request(LockReportRequest request) {
+    if (request.sample_time < 0ns || request.sample_time > max_lock_sample_time) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "the interval is {} ms; the maximum is {} ms", request.sample_time / 1ms,
+                           max_lock_sample_time / 1ms);
+    }
+    co_return (co_await replicas_.sample_locks(request.sample_time)).map([](auto shards) {
+      return LockReportResponse{std::move(shards)};
+    });
+  }
+
   NodeContext context_;
   ReplicaSet replicas_;
   RpcServer<TargetAdminRequest, TargetAdminResponse> admin_server_;

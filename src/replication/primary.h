@@ -41,6 +41,8 @@ class Primary final : public PrimaryLog {
   uint64_t get_unassigned_block_count() const override;
   void set_desired_quota(uint64_t block_count) override;
   void set_fencing_report(FencingReport report) override;
+  // Null until the primary serves.
+  ShardService* get_service() const { return service_.get(); }
 
  private:
   // The service is paused from the start of a hand-over until a view answers it.

@@ -6,6 +6,7 @@
 #include "base/callback.h"
 #include "base/error.h"
 #include "membership/member.h"
+#include "protocol/lock_report.h"
 #include "protocol/record.h"
 
 namespace fencevol {
@@ -53,6 +54,10 @@ class ShardService {
   virtual void on_view(ViewPointer view) = 0;
   // For a hand-over. While paused, the service appends nothing.
   virtual void set_paused(bool is_paused) = 0;
+
+  // For an operator. The report's rates cover the time since the start of the sample.
+  virtual void start_lock_sample() = 0;
+  virtual ShardLockReport finish_lock_sample() = 0;
 };
 
 using ShardServiceFactory = Function<std::unique_ptr<ShardService>(

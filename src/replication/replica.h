@@ -35,6 +35,8 @@ class Replica {
     tasks_.spawn(scrubber_.scrub_now(), std::move(done));
   }
   const ReplicaStatistics& get_statistics() const { return core_.statistics; }
+  // Null unless this target serves the shard.
+  ShardService* get_service() const { return primary_ ? primary_->get_service() : nullptr; }
 
  private:
   void on_request(PeerConnectionId id, PeerRequest& request);

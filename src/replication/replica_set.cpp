@@ -22,6 +22,17 @@ StoreParameters make_store_parameters(const ClusterConfig& cluster, TargetId tar
   return parameters;
 }
 
+template <class Value>
+std::vector<Value> collect_present_values(std::vector<std::optional<Value>> results) {
+  std::vector<Value> values;
+  for (std::optional<Value>& result : results) {
+    if (result) {
+      values.push_back(std::move(*result));
+    }
+  }
+  return values;
+}
+
 }  // namespace
 
 Task<Status> format_replicas(NodeContext context) {
@@ -215,16 +226,7 @@ Task<Result<std::vector<Value>>> ReplicaSet::call_replicas(Operation operation) 
 Task<Result<std::vector<ReplicaComparison>>> ReplicaSet::compare_replicas() {
   const auto results = co_await call_replicas<std::optional<ReplicaComparison>>(
       [](Replica& replica, auto done) { replica.compare_replicas(std::move(done)); });
-  if (!results) {
-    co_return forward_error(results);
-  }
-  std::vector<ReplicaComparison> comparisons;
-  for (const std::optional<ReplicaComparison>& result : *results) {
-    if (result) {
-      comparisons.push_back(*result);
-    }
-  }
-  co_return comparisons;
+  co_return results.map(collect_present_values<ReplicaComparison>);
 }
 
 Task<Result<std::vector<ScrubReport>>> ReplicaSet::scrub_replicas() {
@@ -235,6 +237,25 @@ Task<Result<std::vector<ScrubReport>>> ReplicaSet::scrub_replicas() {
 Task<Result<std::vector<ReplicaStatistics>>> ReplicaSet::collect_statistics() {
   return call_replicas<ReplicaStatistics>(
       [](Replica& replica, auto done) { done(replica.get_statistics()); });
+}
+
+Task<Result<std::vector<ShardLockReport>>> ReplicaSet::sample_locks(Duration sample_time) {
+  const auto started = co_await call_replicas<std::monostate>([](Replica& replica, auto done) {
+    if (ShardService* service = replica.get_service()) {
+      service->start_lock_sample();
+    }
+    done({});
+  });
+  if (!started) {
+    co_return forward_error(started);
+  }
+  co_await sleep_for(context_.loop, sample_time);
+  auto reports =
+      co_await call_replicas<std::optional<ShardLockReport>>([](Replica& replica, auto done) {
+        ShardService* service = replica.get_service();
+        done(service == nullptr ? std::nullopt : std::optional(service->finish_lock_sample()));
+      });
+  co_return std::move(reports).map(collect_present_values<ShardLockReport>);
 }
 
 std::optional<StoreStatistics> ReplicaSet::get_store_statistics() const {

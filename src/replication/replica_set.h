@@ -29,6 +29,8 @@ class ReplicaSet {
   Task<Result<std::vector<ReplicaComparison>>> compare_replicas();
   Task<Result<std::vector<ScrubReport>>> scrub_replicas();
   Task<Result<std::vector<ReplicaStatistics>>> collect_statistics();
+  // Takes `sample_time`, and covers the shards that this target serves at its end.
+  Task<Result<std::vector<ShardLockReport>>> sample_locks(Duration sample_time);
   // Empty until the store is open.
   std::optional<StoreStatistics> get_store_statistics() const;
 

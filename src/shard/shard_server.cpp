@@ -89,6 +89,19 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     update_suspension();
   }
 
+  void start_lock_sample() override { locks_.start_sample(); }
+
+  ShardLockReport finish_lock_sample() override {
+    ShardLockReport report{.shard = shard_, .epoch = view_->get_shard(shard_).epoch};
+    for (const HostEntry& entry : view_->hosts) {
+      report.host_names.push_back(entry.name);
+    }
+    report.unreclaimed_hosts.assign(unreclaimed_hosts_.begin(), unreclaimed_hosts_.end());
+    locks_.finish_sample(report);
+    advisory_locks_.report_application_locks(report);
+    return report;
+  }
+
  private:
   bool is_data_shard() const { return shard_ != metadata_shard; }
 

@@ -214,6 +214,9 @@ class Cluster:
     def get_status(self) -> Any:
         return json.loads(self.run_cli("status", "--json"))
 
+    def get_locks(self) -> Any:
+        return json.loads(self.run_cli("locks", "--json"))
+
     def get_node_status(self, node: Node) -> Any:
         status = self.get_status()
         return {entry["name"]: entry for entry in status["hosts"] + status["targets"]}[node.name]

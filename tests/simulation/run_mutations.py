@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-COPIED_PATHS = ("CMakeLists.txt", "cmake", "src", "bench", "tests")
+COPIED_PATHS = ("CMakeLists.txt", "cmake", "src", "bench", "examples", "tests")
 WRONG_DATA = ("P1/P2", "P2/P6", "P3", "P5", "P6", "P8", "I7")
 
 

@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "simulation/application_workload.h"
 #include "simulation/final_checks.h"
 
 namespace fencevol {
@@ -15,6 +16,7 @@ struct RunPlan {
   FaultProfile profile{};
   bool fills_store = false;
   bool is_volume_small = false;
+  bool has_applications = false;
 };
 
 Settings draw_settings(Random& random, bool fills_store) {
@@ -51,6 +53,9 @@ RunPlan draw_plan(uint64_t seed, const RunOptions& options) {
       node.settings = settings;
     }
   }
+  // The applications' checks assume that no request fails for lack of space.
+  plan.has_applications = (random.draw_chance(0.5) || options.has_applications) &&
+                          !plan.fills_store && !plan.is_volume_small;
   return plan;
 }
 
@@ -61,19 +66,21 @@ std::string describe_plan(const RunPlan& plan) {
   return fmt::format(
       "faults={} monitors={} hosts={} data_shards={} volume={}M store={}M fills_store={} cache={}K "
       "dirty_limit={}K dirty_timeout={}ms writeback_window={}K max_locks={} direct_mode={} "
-      "idle_fence_timeout={}s",
+      "idle_fence_timeout={}s applications={}",
       profile_names.at(static_cast<size_t>(plan.profile)), config.monitors.size(),
       config.hosts.size(), config.data_shard_count, config.volume_size / mebibyte,
       settings.target.store_size / mebibyte, plan.fills_store, settings.host.cache_size / kibibyte,
       settings.host.dirty_limit / kibibyte, settings.host.dirty_timeout / 1ms,
       settings.host.writeback_window / kibibyte, settings.host.max_locks,
-      settings.target.direct_mode, settings.idle_fence_timeout / 1s);
+      settings.target.direct_mode, settings.idle_fence_timeout / 1s, plan.has_applications);
 }
 
 class SeedRun {
  public:
   SeedRun(uint64_t seed, const RunPlan& plan)
-      : cluster_(seed, plan.config), workload_(cluster_, plan.fills_store) {
+      : cluster_(seed, plan.config),
+        workload_(cluster_, plan.fills_store),
+        has_applications_(plan.has_applications) {
     cluster_.get_history().is_space_limited = plan.fills_store || plan.is_volume_small;
     Random& random = cluster_.get_random();
     NetworkOptions& network = cluster_.get_network().get_options();
@@ -97,8 +104,14 @@ class SeedRun {
   RunResult run_phases(FaultProfile profile, Duration fault_duration) {
     run_phase("start", cluster_.wait_until_healthy(recovery_timeout));
     run_phase("disk creation", workload_.start_clients());
+    if (has_applications_) {
+      run_phase("application start", applications_.start_applications());
+    }
     run_phase("faults", run_faults(profile, fault_duration), fault_duration + phase_timeout);
     run_phase("recovery", recover_cluster());
+    if (has_applications_) {
+      run_phase("application completion", applications_.stop_applications());
+    }
     run_phase("client completion", workload_.stop_clients(recovery_timeout));
     run_phase("read-back", read_back_disks(cluster_, cluster_.get_config().hosts.size() - 1));
     run_phase("metadata check", check_metadata(cluster_));
@@ -241,6 +254,8 @@ class SeedRun {
 
   SimulatedCluster cluster_;
   Workload workload_;
+  const bool has_applications_;
+  ApplicationWorkload applications_{cluster_, workload_};
   FaultContext faults_{cluster_, workload_};
   bool is_resync_waiting_for_space_ = false;
   TaskScope phase_scope_;

@@ -11,6 +11,7 @@ namespace fencevol {
 struct RunOptions {
   std::optional<FaultProfile> profile;  // By default the seed chooses it.
   Duration fault_duration = 30s;
+  bool has_applications = false;  // If it is false, the seed chooses.
 };
 
 struct RunResult {

@@ -29,6 +29,8 @@ class Workload {
   Task<Status> start_clients();
   // The next `request_count` requests are issued without think time.
   void start_burst(uint64_t request_count);
+  // Waits for a random think time, or until a burst.
+  Task<> wait_for_turn(EventLoop& loop);
   // Fails if some client still waits for an answer at the timeout.
   Task<Status> stop_clients(Duration timeout);
 
@@ -62,7 +64,6 @@ class Workload {
   Task<Outcome> track_request(ClientState& state, Task<Outcome> request);
   Task<Outcome> make_random_request(Client& client, const DiskPlan& plan);
   CellRange choose_cells(const DiskPlan& plan);
-  Task<> wait_for_turn(EventLoop& loop);
   bool should_stop(const ClientState& state) const;
 
   SimulatedCluster& cluster_;

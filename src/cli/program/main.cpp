@@ -5,6 +5,7 @@
 #include "cli/application_commands.h"
 #include "cli/disk_commands.h"
 #include "cli/local_cluster.h"
+#include "cli/locks_command.h"
 #include "cli/maintenance_commands.h"
 #include "cli/node_process.h"
 #include "cli/program/options.h"
@@ -34,6 +35,7 @@ class CommandLine {
   }
 
   int run(int argument_count, char** arguments) {
+    arguments_.assign(arguments, arguments + argument_count);
     try {
       application_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
@@ -172,6 +174,14 @@ class CommandLine {
     add_json_flag(
         add_admin_command(application_, "events", "Show recent fences, failovers and repairs",
                           [this](AdminContext context) { return print_events(context, format_); }));
+    CLI::App& locks = add_admin_command(
+        application_, "locks", "Show lock holders, waiters and the hottest ranges",
+        [this](AdminContext context) { return print_locks(context, report_options_, format_); });
+    add_json_flag(locks);
+    add_duration_option(locks, "--interval", report_options_.sample_time,
+                        "How long to measure the rates; default 500ms");
+    locks.add_option("--top", report_options_.range_count, "How many ranges to show; default 20")
+        ->check(CLI::Range(size_t{0}, max_reported_range_count));
     add_admin_command(application_, "statistics", "Print the targets' counters as JSON",
                       print_target_statistics);
     add_timeout_option(
@@ -210,11 +220,24 @@ class CommandLine {
     return command;
   }
 
+  // CLI11 would split an argument such as "[a,b]" into a list.
+  Status take_command_verbatim() {
+    const auto separator = std::ranges::find(arguments_, "--");
+    if (arguments_.end() - separator < 2 || separator[1] != lock_options_.command.at(0)) {
+      return make_error(ErrorCode::invalid_argument, "expected `--` between DISK and COMMAND");
+    }
+    lock_options_.command.assign(separator + 1, arguments_.end());
+    return {};
+  }
+
   void add_application_commands() {
     const CLI::Validator size_transformer = make_unit_transformer(parse_size);
     CLI::App& lock = add_application_command(
         application_, "lock", "Run a command while holding a lock: lock DISK -- COMMAND...",
-        [this] { return run_under_lock(disk_, lock_options_); });
+        [this] {
+          return take_command_verbatim().and_then(
+              [this] { return run_under_lock(disk_, lock_options_); });
+        });
     lock.add_option("COMMAND", lock_options_.command, "Killed if the lock is lost")->required();
     lock.add_option("--offset", lock_options_.offset, "The start of the range; default 0")
         ->type_name("SIZE")
@@ -326,6 +349,7 @@ class CommandLine {
   std::map<const CLI::App*, Function<Status()>> actions_;
 
   // The arguments of whichever command was given.
+  std::vector<std::string> arguments_;
   std::string config_path_;
   std::string directory_;
   LocalClusterOptions cluster_options_;
@@ -337,6 +361,7 @@ class CommandLine {
   bool may_shrink_ = false;
   DiskLocation disk_;
   LockOptions lock_options_;
+  LockReportOptions report_options_;
   uint64_t position_ = 0;
   std::string expected_;
   std::string replacement_;

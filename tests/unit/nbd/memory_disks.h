@@ -55,6 +55,9 @@ class MemoryDiskManager final : public DiskManager {
   void delete_disk(std::string, Callback<Status>) override { abort(); }
   void resize_disk(std::string, uint64_t, Callback<Status>) override { abort(); }
   void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }
+  void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
+    abort();
+  }
   uint64_t get_journal_transaction_count() const override { abort(); }
   void shut_down(Callback<>) override { abort(); }
 

@@ -72,6 +72,8 @@ class OracleService final : public ShardService {
   void on_quota_answer() override { ++quota_answer_count_; }
   void on_view(ViewPointer /*view*/) override {}
   void set_paused(bool is_paused) override { is_paused_ = is_paused; }
+  void start_lock_sample() override {}
+  ShardLockReport finish_lock_sample() override { return {}; }
 
  private:
   void run_operation();
