@@ -1,10 +1,40 @@
 #include "base/log.h"
 
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <thread>
+
+#include "base/time.h"
 
 namespace fencevol {
+namespace {
+
+constexpr size_t max_queued_message_count = 4096;
+constexpr Duration flush_timeout = 1s;
+constexpr Duration flush_poll_interval = 1ms;
+
+}  // namespace
+
+void start_background_log(const std::string& logger_name) {
+  spdlog::init_thread_pool(max_queued_message_count, 1);
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(logger_name));
+}
+
+void flush_log() {
+  const auto pool = spdlog::thread_pool();
+  if (!pool) {
+    return;
+  }
+  // The thread takes this request from the queue only after it has written the last message.
+  spdlog::default_logger()->flush();
+  for (Duration waited{}; pool->queue_size() > 0 && waited < flush_timeout;
+       waited += flush_poll_interval) {
+    std::this_thread::sleep_for(flush_poll_interval);
+  }
+}
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
   static constexpr std::array levels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,

@@ -3,11 +3,18 @@
 
 #include <fmt/core.h>
 
+#include <string>
 #include <utility>
 
 namespace fencevol {
 
 enum class LogLevel : uint8_t { debug, info, warning, error };
+
+// From here on a thread of its own writes the log to standard error, so that a saturated disk or a
+// full pipe blocks no event loop. If that thread falls behind, the oldest messages are dropped.
+void start_background_log(const std::string& logger_name);
+// Waits, for at most one second, until the background thread has written the earlier messages.
+void flush_log();
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 

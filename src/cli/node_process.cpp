@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <malloc.h>
 #include <spdlog/cfg/helpers.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -82,7 +81,7 @@ NodeContext make_context(const NodeEnvironment& environment, const ClusterConfig
 }
 
 void configure_process(const std::string& node_name) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
+  start_background_log(node_name);
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f%z %n %l: %v");
   if (const char* level = std::getenv("FENCEVOL_LOG_LEVEL")) {
     spdlog::cfg::helpers::load_levels(level);
@@ -128,6 +127,7 @@ Status run_node(const ClusterConfig& cluster, NodeReference node) {
   running_node = start_node(node.role, context);
   if (!runtime.run()) {
     // The destructors would wait for disk requests, which a failed disk may never complete.
+    flush_log();
     std::_Exit(EXIT_FAILURE);
   }
   log_info("stopped");
