@@ -35,8 +35,8 @@ These were decided by reasoning about failure cases; none has a measurable cost 
 - **A fenced host keeps its connections and answers EIO.** Closing them would make a QEMU with
   `reconnect-delay` hang for that delay before the guest learns anything.
 
-## Known cost
+## A cost of the first version
 
 Clients that share a disk across hosts make each other stale if two of those hosts are stopped at
-the same time, because the first reconnect is a foreign open for the second. Telling a resumed open
-from a new one needs a flag in the disk header's open history.
+the same time, because the first reconnect is a foreign open for the second. A reconnect therefore no
+longer counts as an open; see review.md.

@@ -44,7 +44,14 @@ class DiskManagerImpl final : public DiskManager {
 
   void open_disk(std::string name, Function<bool()> is_client_closed,
                  Callback<Result<std::unique_ptr<DiskHandle>>> done) override {
-    start_request(open_disk(std::move(name), std::move(is_client_closed)), std::move(done));
+    start_request(open_disk(std::move(name), std::nullopt, std::move(is_client_closed)),
+                  std::move(done));
+  }
+
+  void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
+                   Callback<Result<std::unique_ptr<DiskHandle>>> done) override {
+    start_request(open_disk(std::move(disk.name), disk.id, std::move(is_client_closed)),
+                  std::move(done));
   }
 
   void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) override {
@@ -163,6 +170,7 @@ class DiskManagerImpl final : public DiskManager {
 
   // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
   Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
+                                                      std::optional<uint64_t> reopened_id,
                                                       Function<bool()> is_client_closed) {
     Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
     if (!entry) {
@@ -179,8 +187,10 @@ class DiskManagerImpl final : public DiskManager {
     }
     allocator_.request_extents(map_.get_home_shard(entry->id, 0));
     co_await open_disks_.probe_disk(entry->id);
-    if (const Status status = co_await catalog_.record_open(entry->id); !status) {
-      co_return forward_error(status);
+    if (entry->id != reopened_id) {
+      if (const Status status = co_await catalog_.record_open(entry->id); !status) {
+        co_return forward_error(status);
+      }
     }
     if (is_shutting_down_) {
       co_return make_error(ErrorCode::unavailable, "the host is shutting down");

@@ -116,6 +116,10 @@ class DiskManager {
   // at every such probe; once it returns true, the caller must go on to close() the handle.
   virtual void open_disk(std::string name, Function<bool()> is_client_closed,
                          Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
+  // As open_disk(), for a client that already has `disk` open or had it open at a clean stop. It
+  // does not count in the OpenHistory, unless the name now belongs to another disk (I6).
+  virtual void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
+                           Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
   virtual void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) = 0;
 
   // Verifies the catalog, maps, bitmap and reservations against one another.

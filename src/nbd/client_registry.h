@@ -35,6 +35,9 @@ class ClientRegistry {
   // Fails with ErrorCode::stale if `client` is stale for `disk`, or if `disk` has taken the name of
   // a disk that the client would reconnect to.
   Status check_client(const ProcessIdentity& client, const DiskInfo& disk) const;
+  bool has_record(const ProcessIdentity& client, uint64_t disk_id) const {
+    return records_.contains({client, disk_id});
+  }
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
   // Makes a suspended client stale if `history` shows an open by another host since the clean stop.
   void apply_open_history(const ProcessIdentity& client, uint64_t disk_id,

@@ -32,8 +32,12 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   }
 
   auto handle = co_await await_callback<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
-    disks.open_disk(
-        name, [this] { return is_client_closed_(); }, std::move(done));
+    const auto is_client_closed = [this] { return is_client_closed_(); };
+    if (registry_.has_record(*client_, disk->id)) {
+      disks.reopen_disk(*disk, is_client_closed, std::move(done));
+    } else {
+      disks.open_disk(name, is_client_closed, std::move(done));
+    }
   });
   if (!handle) {
     co_return forward_error(handle);

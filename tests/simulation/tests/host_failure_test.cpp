@@ -125,6 +125,21 @@ TEST_F(HostFailure, CleanRestartLosesNothingAndKeepsItsClients) {
   EXPECT_EQ(read_block(client, 0), value);
 }
 
+TEST_F(HostFailure, CleanRestartOfAllHostsKeepsTheClientsOfASharedDisk) {
+  const std::array clients{&open_client(0), &open_client(1)};
+  const CellValue value = write_blocks(*clients[0], 0);
+  for (size_t host = 0; host < clients.size(); ++host) {
+    cluster.request_stop(get_host(host));
+    ASSERT_TRUE(simulator.run_until([&] { return !get_host(host).is_running(); }));
+    cluster.start_node(get_host(host));
+    wait_until_healthy();
+  }
+  for (Client* client : clients) {
+    ASSERT_EQ(simulator.run_task(client->open_disk()), Outcome::success);
+    EXPECT_EQ(read_block(*client, 0), value);
+  }
+}
+
 TEST_F(HostFailure, StalledWriteOfAReplacedClientNeverLandsLate) {
   Client& other_client = open_client(1);
   save_blocks(other_client, 0);

@@ -164,6 +164,14 @@ void MemoryDiskManager::open_disk(std::string name, Function<bool()> is_client_c
       });
 }
 
+void MemoryDiskManager::reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
+                                    Callback<Result<std::unique_ptr<DiskHandle>>> done) {
+  run_operation(
+      [this, disk, probe = std::move(is_client_closed), done = std::move(done)]() mutable {
+        done(std::make_unique<Handle>(*this, volume_.at(disk.name), std::move(probe)));
+      });
+}
+
 void MemoryDiskManager::get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) {
   run_operation([this, disk_id, done = std::move(done)]() mutable {
     done(std::ranges::find(volume_, disk_id, [](const auto& entry) {

@@ -48,6 +48,8 @@ class MemoryDiskManager final : public DiskManager {
   void find_disk(std::string name, Callback<Result<DiskInfo>> done) override;
   void open_disk(std::string name, Function<bool()> is_client_closed,
                  Callback<Result<std::unique_ptr<DiskHandle>>> done) override;
+  void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
+                   Callback<Result<std::unique_ptr<DiskHandle>>> done) override;
   void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) override;
 
   // The NBD server does not use these.
