@@ -12,7 +12,9 @@ Status HostSessions::listen(const Endpoint& endpoint) {
 
 void HostSessions::send_message(HostId host, const PrimaryMessage& message) {
   if (to_integer(host) < sessions_.size() && sessions_[to_integer(host)].peer != nullptr) {
-    sessions_[to_integer(host)].peer->connection->send(message);
+    Peer& peer = *sessions_[to_integer(host)].peer;
+    peer.has_new_reply = true;
+    peer.connection->send(message);
   }
 }
 
@@ -29,12 +31,16 @@ void HostSessions::resume_input() {
   }
 }
 
-void HostSessions::close_silent_connections(Duration timeout) {
+void HostSessions::check_connections(Duration timeout) {
   const TimePoint now = loop_.get_time();
   for (auto next = peers_.begin(); next != peers_.end();) {
     auto& [id, peer] = *next++;
+    const bool has_new_reply = std::exchange(peer.has_new_reply, false);
     if (std::exchange(peer.has_new_message, false)) {
       peer.last_message_time = now;
+      if (peer.host && !has_new_reply) {
+        peer.connection->send(Pong{});
+      }
     } else if (now - peer.last_message_time > timeout) {
       close_peer(id);
     }

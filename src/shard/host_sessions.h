@@ -36,14 +36,16 @@ class HostSessions final : public HostSender {
   void send_message(HostId host, const PrimaryMessage& message) override;
   void close_session(HostId host);
   void resume_input();
-  // Closes the connections that have sent nothing for `timeout`.
-  void close_silent_connections(Duration timeout);
+  // Closes the connections that have sent nothing for `timeout`. Sends a Pong to each host whose
+  // messages since the last call got no reply, because its pings may be queued behind its writes.
+  void check_connections(Duration timeout);
 
  private:
   struct Peer {
     std::unique_ptr<Connection<HostMessage, PrimaryMessage>> connection;
     std::optional<HostId> host;  // Set once its Hello is accepted.
     bool has_new_message = true;
+    bool has_new_reply = false;
     TimePoint last_message_time;
   };
 

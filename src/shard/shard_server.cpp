@@ -307,7 +307,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     if (was_delayed || !is_accepting_messages()) {
       blockers_.restart_timers();
     } else {
-      sessions_.close_silent_connections(silent_connection_timeout);
+      sessions_.check_connections(silent_connection_timeout);
     }
     if (is_data_shard()) {
       space_.rebalance();

@@ -18,13 +18,13 @@ bool DirtyBudget::try_reserve(uint64_t block_count, uint64_t own_count) {
   return true;
 }
 
-void DirtyBudget::reserve(uint64_t block_count, uint64_t own_count, Callback<> done) {
+void DirtyBudget::reserve(uint64_t block_count, const uint64_t& own_count, Callback<> done) {
   if (try_reserve(block_count, own_count)) {
     done();
     return;
   }
   increment_counter<"volume.throttle">();
-  waiters_[is_heavy(own_count)].push_back({block_count, std::move(done)});
+  waiters_[is_heavy(own_count)].push_back({block_count, &own_count, std::move(done)});
   timer_->start_unless_pending(0ns);
 }
 
@@ -48,6 +48,13 @@ bool DirtyBudget::has_room(uint64_t block_count, bool is_heavy_writer) const {
 }
 
 void DirtyBudget::serve_waiters() {
+  // Light writers can keep the budget above the heavy writers' limit indefinitely, so a waiter
+  // joins them once its disk has been written back. One per call, because it may be heavy again.
+  auto& [light_waiters, heavy_waiters] = waiters_;
+  if (!heavy_waiters.empty() && !is_heavy(*heavy_waiters.front().own_count)) {
+    light_waiters.push_back(std::move(heavy_waiters.front()));
+    heavy_waiters.pop_front();
+  }
   for (const bool is_heavy_writer : {false, true}) {
     std::deque<Waiter>& waiters = waiters_[is_heavy_writer];
     while (!waiters.empty() && has_room(waiters.front().block_count, is_heavy_writer)) {

@@ -17,8 +17,9 @@ class DirtyBudget {
 
   // `own_count` is the writer's dirty block count.
   bool try_reserve(uint64_t block_count, uint64_t own_count);
-  // Calls `done`, possibly inside the call, once the blocks are reserved.
-  void reserve(uint64_t block_count, uint64_t own_count, Callback<> done);
+  // Calls `done`, possibly inside the call, once the blocks are reserved. Until then `own_count`
+  // stays valid and current.
+  void reserve(uint64_t block_count, const uint64_t& own_count, Callback<> done);
   // For metadata, which never waits.
   void force_reserve(uint64_t block_count);
   // Runs no callback.
@@ -30,6 +31,7 @@ class DirtyBudget {
  private:
   struct Waiter {
     uint64_t block_count = 0;
+    const uint64_t* own_count = nullptr;
     Callback<> done;
   };
 

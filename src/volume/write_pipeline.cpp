@@ -2,6 +2,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/counters.h"
 
@@ -173,10 +175,7 @@ void WritePipeline::handle_commit(const CommitNotice& notice) {
   if (credit_ != nullptr) {
     credit_->settle(block_count, notice.credit);
   }
-  std::erase_if(flushing_groups_, [this](GroupWrites* group) {
-    advance_flushes(*group);
-    return group->flushes_.empty();
-  });
+  advance_flushing_groups();
   write_back_in_background();
   while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= committed_sequence_) {
     commit_waiters_.extract(commit_waiters_.begin()).mapped().done();
@@ -263,6 +262,18 @@ void WritePipeline::mark_clean(CachedBlock& block, uint64_t sequence) {
   block.group_hook.unlink();
   block.age_hook.unlink();
   cache_.unpin_block(block);
+}
+
+// While the groups share one window, the first can take all of it, so they are first in turn.
+void WritePipeline::advance_flushing_groups() {
+  const uint64_t previous_sequence = sent_sequence_;
+  for (GroupWrites* group : flushing_groups_) {
+    advance_flushes(*group);
+  }
+  if (sent_sequence_ != previous_sequence) {
+    std::ranges::rotate(flushing_groups_, flushing_groups_.begin() + 1);
+  }
+  std::erase_if(flushing_groups_, [](const GroupWrites* group) { return group->flushes_.empty(); });
 }
 
 void WritePipeline::advance_flushes(GroupWrites& group) {

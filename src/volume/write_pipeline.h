@@ -39,7 +39,7 @@ class GroupWrites {
   GroupWrites& operator=(const GroupWrites&) = delete;
   ~GroupWrites();
 
-  uint64_t get_dirty_count() const { return dirty_count_; }
+  const uint64_t& get_dirty_count() const { return dirty_count_; }
 
  private:
   friend class WritePipeline;
@@ -112,6 +112,7 @@ class WritePipeline {
   void start_write(UncommittedWrite write);
   void send_write(const UncommittedWrite& write);
   void mark_clean(CachedBlock& block, uint64_t sequence);
+  void advance_flushing_groups();
   void advance_flushes(GroupWrites& group);
 
   EventLoop& loop_;

@@ -85,6 +85,17 @@ class MemoryLog final : public PrimaryLog {
     commit_tail();
   }
 
+  // Commits the oldest `record_count` records, also while commits are held.
+  void commit_records(size_t record_count) {
+    for (; record_count > 0 && !tail_.empty(); --record_count, tail_.pop_front()) {
+      apply_record(tail_.front().first, tail_.front().second);
+    }
+    EXPECT_LE(blocks_.size(), capacity);
+    if (service) {
+      service->on_commit();
+    }
+  }
+
   std::unique_ptr<ShardService> service;
   FencingReport report;
   uint64_t capacity = 1 << 20;
@@ -92,24 +103,21 @@ class MemoryLog final : public PrimaryLog {
 
  private:
   void commit_tail() {
-    if (are_commits_held_) {
-      return;
+    if (!are_commits_held_) {
+      commit_records(tail_.size());
     }
-    for (const auto& [header, data] : std::exchange(tail_, {})) {
-      committed_state_.apply_record(header);
-      if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
-        for (size_t index = 0; index < write->blocks.size(); ++index) {
-          const ByteView block = ByteView(data).subspan(index * block_size, block_size);
-          blocks_[write->blocks[index]].assign(block.begin(), block.end());
-        }
-      } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
-        zero->blocks.mask.for_each_block(
-            [&](uint32_t offset) { blocks_.erase(zero->blocks.get_block(offset)); });
+  }
+
+  void apply_record(const RecordHeader& header, ByteView data) {
+    committed_state_.apply_record(header);
+    if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
+      for (size_t index = 0; index < write->blocks.size(); ++index) {
+        const ByteView block = data.subspan(index * block_size, block_size);
+        blocks_[write->blocks[index]].assign(block.begin(), block.end());
       }
-    }
-    EXPECT_LE(blocks_.size(), capacity);
-    if (service) {
-      service->on_commit();
+    } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
+      zero->blocks.mask.for_each_block(
+          [&](uint32_t offset) { blocks_.erase(zero->blocks.get_block(offset)); });
     }
   }
 

@@ -1,0 +1,88 @@
+// Slow commits and long queues neither starve a disk nor make a primary unreachable.
+#include "shard_fixture.h"
+
+namespace fencevol {
+namespace {
+
+class Overload : public ShardFixture {
+ protected:
+  // Commits one record, after a delay that makes the commit slow.
+  void run_slow_commit() {
+    simulator.run_for(50ms);
+    get_data_log().commit_records(1);
+  }
+
+  auto start_group_write(WriteGroup& group, ExtentIndex extent_index, uint32_t block_offset) {
+    return start_operation<Status>([&](auto done) {
+      hosts[0].volume->write(group, {data_shard, extent_index}, block_offset * block_size,
+                             block_data, done);
+    });
+  }
+
+  void write_extents(ExtentIndex count) {
+    for (ExtentIndex index = 0; index < count; ++index) {
+      ASSERT_TRUE(write_bytes(0, 0, Bytes(extent_size, 1), {data_shard, index}));
+    }
+  }
+
+  const Bytes block_data = Bytes(block_size, 2);
+};
+
+TEST_F(Overload, ASmallFlushDoesNotWaitForTheBacklogOfAnotherDisk) {
+  start_cluster();
+  write_extents(16);
+  const auto small_group = hosts[0].volume->create_write_group(nullptr);
+  ASSERT_TRUE(wait_for_result(start_group_write(*small_group, 16, 0)));
+  get_data_log().hold_commits(true);
+  const auto large_flush = start_flush(0);
+  simulator.run_for(50ms);
+  const auto small_flush =
+      start_operation([&](auto done) { hosts[0].volume->flush(*small_group, done); });
+  for (int commit_count = 0; commit_count < 16; ++commit_count) {
+    run_slow_commit();
+  }
+  EXPECT_FALSE(large_flush->has_value());
+  EXPECT_TRUE(small_flush->has_value());
+}
+
+TEST_F(Overload, AHeavyWriterResumesWhileLightWritersKeepTheBudgetFull) {
+  constexpr uint32_t limit_blocks = 256;
+  start_cluster({.dirty_limit = limit_blocks * block_size, .writeback_window = block_size});
+  get_data_log().hold_commits(true);
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(limit_blocks / 2 * block_size, 1)));
+
+  // Each light write has a group of its own. They arrive as fast as the commits retire them.
+  std::vector<std::unique_ptr<WriteGroup>> light_groups;
+  const auto start_light_writes = [&](uint32_t count) {
+    for (; count > 0; --count) {
+      const size_t index = light_groups.size();
+      light_groups.push_back(hosts[0].volume->create_write_group(nullptr));
+      start_group_write(*light_groups.back(), 1 + index / blocks_per_extent,
+                        index % blocks_per_extent);
+    }
+  };
+  start_light_writes(limit_blocks);
+  simulator.run_for(50ms);
+  const auto heavy_write = start_group_write(*hosts[0].group, 0, blocks_per_extent - 1);
+  for (int commit_count = 0; commit_count < 16; ++commit_count) {
+    start_light_writes(64);
+    run_slow_commit();
+  }
+  EXPECT_TRUE(heavy_write->has_value());
+}
+
+TEST_F(Overload, APrimaryThatReadsABacklogOfWritesStaysReachable) {
+  start_cluster({.writeback_window = 8 * mebibyte});
+  write_extents(8);
+  simulator.get_network()
+      .get_link(simulator.get_machine("host-0"), target->get_machine())
+      .conditions.bytes_per_second = 2 * mebibyte;
+  get_data_log().hold_commits(true);
+  start_flush(0);
+  EXPECT_FALSE(simulator.run_until(
+      [&] { return !hosts[0].volume->get_report().shards[to_integer(data_shard)].is_reachable; },
+      5s));
+}
+
+}  // namespace
+}  // namespace fencevol
