@@ -1,8 +1,8 @@
-# A directory depends only on those before it: verify, load, tool, scenarios.
+# A directory depends only on those before it: verify, load, tool, scenarios, metadata.
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 add_library(fencevol_bench STATIC ${sources})
 target_include_directories(fencevol_bench PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(fencevol_bench PUBLIC fencevol_runtime nlohmann_json::nlohmann_json)
+target_link_libraries(fencevol_bench PUBLIC fencevol_protocol nlohmann_json::nlohmann_json)
 
 add_executable(fencevol-bench main.cpp)
 target_link_libraries(fencevol-bench fencevol_bench CLI11::CLI11)

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/units.h"
+#include "bench/metadata/metadata_load.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/tool/session.h"
 
@@ -191,7 +192,8 @@ void add_verify_command(CLI::App& parent) {
 
 void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition) {
   auto arguments = std::make_shared<Arguments>(
-      Arguments{.session = {.name = definition.name, .disk_prefix = "fleet", .duration = 5s}});
+      Arguments{.session = {.name = definition.name, .disk_prefix = definition.workload_name, .duration = 5s},
+ .workload = get_workload_presets().at(definition.workload_name).workload});
   ScenarioOptions& options = arguments->scenario;
   CLI::App& app = *parent.add_subcommand(definition.name, definition.description);
   add_connection_options(app, arguments->session);
@@ -217,6 +219,23 @@ void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition
   });
 }
 
+void add_metadata_command(CLI::App& parent) {
+  auto options = std::make_shared<MetadataOptions>();
+  CLI::App& app = *parent.add_subcommand(
+      "metadata", "All hosts allocate, discard, and create and delete disks at once");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--dir", options->directory, "Directory of a local cluster")->required();
+  app.add_option("--hosts", options->host_count, "Use only this many hosts (0: all)");
+  app.add_option("--fill", options->fill_fraction, "Fraction of the volume to allocate first")
+      ->check(fraction_range);
+  app.add_option("--extents", options->extent_count, "Extents that each host allocates")
+      ->check(count_range);
+  app.add_option("--disks", options->disk_count, "Disks that each host creates and deletes")
+      ->check(count_range);
+  app.add_option("--json", options->json_path, "Write the result to this file");
+  app.callback([options] { run_metadata_load(*options); });
+}
+
 int run_command_line(int argument_count, char** argument_values) {
   CLI::App app("An NBD load generator that verifies every read", "fencevol-bench");
   app.require_subcommand(1);
@@ -225,6 +244,7 @@ int run_command_line(int argument_count, char** argument_values) {
     add_run_command(run, name, preset);
   }
   add_verify_command(app);
+  add_metadata_command(app);
   CLI::App& scenario =
       *app.add_subcommand("scenario", "Inject a fault under fleet load")->require_subcommand(1);
   for (const ScenarioDefinition& definition : get_scenarios()) {

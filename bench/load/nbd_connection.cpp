@@ -33,6 +33,19 @@ NbdConnection::NbdConnection(EventLoop& loop, const std::string& socket_path,
 }
 
 NbdConnection::SentRequest NbdConnection::send_request(Command command, const SectorRange& range) {
+  return send_command(encode_command(command), 0, range);
+}
+
+NbdConnection::Slot NbdConnection::send_trim(const SectorRange& range) {
+  return send_command(nbd::command_trim, 0, range).slot;
+}
+
+NbdConnection::Slot NbdConnection::send_allocation(const SectorRange& range) {
+  return send_command(nbd::command_write_zeroes, nbd::command_flag_no_hole, range).slot;
+}
+
+NbdConnection::SentRequest NbdConnection::send_command(uint16_t command, uint16_t flags,
+                                                       const SectorRange& range) {
   FENCEVOL_CHECK(phase_ == Phase::transmission);
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<Slot>(slots_.size()));
@@ -41,14 +54,14 @@ NbdConnection::SentRequest NbdConnection::send_request(Command command, const Se
   const Slot slot = free_slots_.back();
   free_slots_.pop_back();
   const uint32_t length = range.count * sector_size;
-  slots_[slot] = {.is_in_flight = true, .read_size = command == Command::read ? length : 0};
+  slots_[slot] = {.is_in_flight = true, .read_size = command == nbd::command_read ? length : 0};
 
-  const nbd::RequestHeader header{.command = encode_command(command),
+  const nbd::RequestHeader header{.flags = flags, .command = command,
                                   .cookie = slot,
                                   .offset = range.first * sector_size,
                                   .length = length};
   const MutableByteView output =
-      stream_->append_output(sizeof(header) + (command == Command::write ? length : 0));
+      stream_->append_output(sizeof(header) + (command == nbd::command_write ? length : 0));
   std::memcpy(output.data(), &header, sizeof(header));
   return {slot, output.subspan(sizeof(header))};
 }

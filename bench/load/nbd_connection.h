@@ -36,6 +36,9 @@ class NbdConnection final : private StreamHandler {
 
   // Requires that on_open() has been called. A flush has an empty `range`.
   SentRequest send_request(Command command, const SectorRange& range);
+  Slot send_trim(const SectorRange& range);
+  // Writes zeros with NBD_CMD_FLAG_NO_HOLE.
+  Slot send_allocation(const SectorRange& range);
 
   // Sends NBD_CMD_DISC and lets the server close the connection. No handler call follows.
   void disconnect();
@@ -58,6 +61,7 @@ class NbdConnection final : private StreamHandler {
   Result<size_t> parse_option_reply(ByteView data);
   Result<size_t> parse_reply(ByteView data);
 
+  SentRequest send_command(uint16_t command, uint16_t flags, const SectorRange& range);
   void append_bytes(ByteView bytes);
 
   std::unique_ptr<Stream> stream_;

@@ -188,6 +188,30 @@ void run_host_stopped(ScenarioRun& run) {
   run_host_loss(run, false);
 }
 
+void run_storm_host_killed(ScenarioRun& run) {
+  run.fleet.expect_host_loss(lost_host_index);
+  run.measure_baseline();
+  if (run.cluster.fetch_counter("lock.enter_direct_mode") == 0) {
+    throw CheckError("precondition not reached: no block has entered direct mode");
+  }
+
+  run.recorder.begin_phase("fault", true);
+  run.fleet.begin_host_loss();
+  run.kill_node(lost_host);
+  run.fleet.wait_for_clients(run.fleet.restart_clients(lost_host_index));
+  run.fleet.wait_for_duration(run.options.outage_length);
+  const Histogram latencies = run.recorder.end_phase().statistics.merge_classes(
+      {LatencyClass::shared_read, LatencyClass::shared_write, LatencyClass::shared_saved_write});
+  run.session.add_finding(
+      {"direct_stall_ms", to_milliseconds(latencies.get_max()), unrelated_stall_target_ms});
+
+  run.recorder.begin_phase("rejoin", true);
+  run.cluster.start_node(lost_host);
+  wait_for_rejoin(run);
+  run.verify_recovery();
+  run.assert_hosts_unfenced({lost_host});
+}
+
 ScenarioPlan make_host_pause_plan(const ScenarioOptions& options, uint32_t /*host_count*/) {
   const uint64_t disk_size = count_dirty_extents(options) * extent_size;
   return {

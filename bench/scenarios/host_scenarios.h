@@ -9,6 +9,8 @@ ScenarioPlan make_host_loss_plan(const ScenarioOptions& options, uint32_t host_c
 void run_host_killed(ScenarioRun& run);
 void run_host_stopped(ScenarioRun& run);
 
+void run_storm_host_killed(ScenarioRun& run);
+
 ScenarioPlan make_host_pause_plan(const ScenarioOptions& options, uint32_t host_count);
 void run_host_paused(ScenarioRun& run);
 

@@ -94,6 +94,8 @@ const std::vector<ScenarioDefinition>& get_scenarios() {
        run_host_stopped},
       {"host-paused", "S3: a host with much dirty data resumes after it was fenced",
        make_host_pause_plan, run_host_paused},
+      {"storm-host-killed", "S1: SIGKILL of one of the hosts that write to the same blocks",
+       make_empty_plan, run_storm_host_killed, "hot-blocks"},
       {"primary-ahead", "S4: a primary dies with writes that its backup never received",
        make_primary_ahead_plan, run_primary_ahead},
       {"backup-behind", "S4: the only current target dies while its peer is behind",

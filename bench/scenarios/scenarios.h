@@ -76,6 +76,7 @@ struct ScenarioDefinition {
   const char* description;
   ScenarioPlan (*make_plan)(const ScenarioOptions& options, uint32_t host_count);
   void (*run_script)(ScenarioRun& run);
+  const char* workload_name = "fleet";
 };
 
 const std::vector<ScenarioDefinition>& get_scenarios();

@@ -63,6 +63,14 @@ Json ClusterCommands::fetch_events() const {
   return Json::parse(run_successfully(make_command({"events", "--json"})));
 }
 
+uint64_t ClusterCommands::fetch_counter(const std::string& name) const {
+  uint64_t sum = 0;
+  for (const Json& target : Json::parse(run_successfully(make_command({"statistics"})))) {
+    sum += target.at("counters").at(name).get<uint64_t>();
+  }
+  return sum;
+}
+
 void ClusterCommands::check_consistency() const {
   const ProgramResult result = run_program(make_command({"check"}));
   if (result.exit_status != 0) {

@@ -23,6 +23,8 @@ class ClusterCommands {
 
   Json fetch_status() const;
   Json fetch_events() const;
+  // Returns the sum over all targets of a counter of `fencevol statistics`.
+  uint64_t fetch_counter(const std::string& name) const;
   // Throws CheckError unless metadata and replicas agree.
   void check_consistency() const;
 
