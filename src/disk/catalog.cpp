@@ -87,7 +87,7 @@ Task<Status> Catalog::visit_bucket(uint32_t bucket, PageVisitor& visit) {
   }
 }
 
-// The space remains available because only the holder of the creation lock adds entries.
+// The space remains available because only the holder of the bucket's creation lock adds entries.
 Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry) {
   for (BlockIndex block = get_first_catalog_block(get_bucket(entry.name));;
        block += catalog_bucket_count) {

@@ -23,7 +23,7 @@ class Catalog {
   Task<Result<std::vector<CatalogEntry>>> list_entries();
   Task<Status> for_each_page(PageVisitor visit);
 
-  // Requires the maintenance lock of disk 0, and that `name` is not taken. Does not commit.
+  // Requires the creation lock of the bucket, and that `name` is not taken. Does not commit.
   Task<Result<JournalPosition>> insert_entry(std::string name, uint64_t size);
   // These two require the disk's maintenance lock, and complete at commit.
   Task<Status> update_entry(CatalogEntry entry);

@@ -1,5 +1,6 @@
 #include "disk/disk_maintenance.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/counters.h"
@@ -13,6 +14,15 @@ constexpr uint64_t creation_lock_id = 0;
 
 uint64_t round_up(uint64_t value, uint64_t alignment) {
   return divide_round_up(value, alignment) * alignment;
+}
+
+// Covers the catalog buckets of `names`, so creations in different buckets run concurrently.
+AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
+  const auto [first, last] = std::ranges::minmax_element(names, {}, Catalog::get_bucket);
+  return {.resource = {AdvisoryNamespace::disk_maintenance, creation_lock_id},
+          .begin = Catalog::get_bucket(*first),
+          .end = Catalog::get_bucket(*last) + 1,
+          .mode = LockMode::exclusive};
 }
 
 Status validate_names(const std::vector<std::string>& names) {
@@ -42,11 +52,11 @@ Status DiskMaintenance::validate_size(uint64_t size) const {
 
 Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint64_t size) {
   Status status = validate_size(size).and_then([&] { return validate_names(names); });
-  if (!status) {
+  if (!status || names.empty()) {
     co_return status;
   }
   AdvisoryLockGuard lock;
-  co_await acquire_lock(lock, creation_lock_id, true);
+  co_await lock.acquire(store_.get_volume(), make_creation_lock(names), true);
   status = co_await for_each_index(names.size(), scan_concurrency, [&](uint64_t index) {
     return check_name_is_free(names[index]);
   });

@@ -9,11 +9,10 @@ constexpr uint64_t known_required_features = 0;
 
 }  // namespace
 
-Task<bool> AdvisoryLockGuard::acquire(Volume& volume, AdvisoryResource resource, LockMode mode,
-                                      bool wait) {
+Task<bool> AdvisoryLockGuard::acquire(Volume& volume, AdvisoryLock lock, bool wait) {
   const bool is_granted = co_await await_callback<bool>([&](auto done) {
     volume_ = &volume;
-    id_ = volume.acquire_advisory_lock({.resource = resource, .mode = mode}, wait, std::move(done));
+    id_ = volume.acquire_advisory_lock(lock, wait, std::move(done));
   });
   if (!is_granted) {
     volume_ = nullptr;

@@ -24,7 +24,10 @@ class AdvisoryLockGuard {
   ~AdvisoryLockGuard() { release(); }
 
   // Returns false only if `wait` is false and the lock is taken.
-  Task<bool> acquire(Volume& volume, AdvisoryResource resource, LockMode mode, bool wait);
+  Task<bool> acquire(Volume& volume, AdvisoryResource resource, LockMode mode, bool wait) {
+    return acquire(volume, {.resource = resource, .mode = mode}, wait);
+  }
+  Task<bool> acquire(Volume& volume, AdvisoryLock lock, bool wait);
   void release();
 
  private:

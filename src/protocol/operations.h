@@ -34,7 +34,7 @@ inline uint32_t get_operand_size(const AtomicOperation& operation) {
 enum class AdvisoryNamespace : uint8_t {
   open_disk,         // Held shared by every host that has the disk open.
   application,       // Byte ranges that applications lock.
-  disk_maintenance,  // Held to delete or resize a disk; that of disk 0, to create disks.
+  disk_maintenance,  // Held to delete or resize a disk; on disk 0, by bucket, to create one.
 };
 
 struct AdvisoryResource {
