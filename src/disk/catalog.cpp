@@ -9,7 +9,7 @@ namespace fencevol {
 namespace {
 
 constexpr uint32_t page_transaction_size =
-    get_transaction_size(3, sizeof(CatalogRoot) + metadata_payload_size + sizeof(DiskHeader));
+    get_transaction_size(3, sizeof(SlotPool) + metadata_payload_size + sizeof(DiskHeader));
 
 std::vector<CatalogEntry>::iterator find_by_id(CatalogPage& page, uint64_t disk_id) {
   const auto entry = std::find_if(page.entries.begin(), page.entries.end(),
@@ -108,6 +108,22 @@ Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry
   }
 }
 
+Task<Result<Pinned<SlotPool>>> Catalog::pin_slot_pool(uint32_t index) {
+  return store_.pin_value<SlotPool>(slot_pool_region_begin + index, LockMode::exclusive);
+}
+
+Task<Result<Pinned<SlotPool>>> Catalog::pin_pool_with_free_slot() {
+  const uint32_t host = to_integer(store_.get_volume().get_identity().host);
+  for (uint32_t step = 0; step < slot_pool_count; ++step) {
+    auto pool = co_await pin_slot_pool((host + step) % slot_pool_count);
+    if (!pool || !pool->value.is_full()) {
+      co_return pool;
+    }
+  }
+  co_return make_error(ErrorCode::no_space, "the volume has the maximum of {} disks",
+                       slot_pool_count * slots_per_pool);
+}
+
 Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t size) {
   CatalogEntry entry{.name = std::move(name), .size = size};
   const Result<BlockIndex> block = co_await find_page_with_space(entry);
@@ -115,15 +131,13 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
     co_return forward_error(block);
   }
   Transaction transaction = co_await store_.get_journal().start_transaction(page_transaction_size);
-  auto root = co_await store_.pin_value<CatalogRoot>(catalog_root_index, LockMode::exclusive);
-  if (!root) {
-    co_return forward_error(root);
+  auto pool = co_await pin_pool_with_free_slot();
+  if (!pool) {
+    co_return forward_error(pool);
   }
-  const bool is_slot_reused = root->value.first_free_slot != 0;
-  const uint32_t slot = is_slot_reused ? root->value.first_free_slot : ++root->value.last_slot;
-  if (slot == disk_slot_count) {
-    co_return make_error(ErrorCode::no_space, "the volume has the maximum of {} disks", slot - 1);
-  }
+  const bool is_slot_reused = pool->value.first_free_slot != 0;
+  const uint32_t slot = is_slot_reused ? pool->value.first_free_slot
+                                       : get_pool_slot(pool->pin.get_block() - slot_pool_region_begin, pool->value.used_count++);
   auto page = co_await store_.pin_value<CatalogPage>(*block, LockMode::exclusive);
   if (!page) {
     co_return forward_error(page);
@@ -137,9 +151,9 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
                          header->value.id);
   }
   entry.id = is_slot_reused ? header->value.id + disk_slot_count : slot;
-  root->value.first_free_slot = header->value.next_free_slot;
+  pool->value.first_free_slot = header->value.next_free_slot;
   page->value.entries.push_back(entry);
-  transaction.write_value(root->pin, root->value);
+  transaction.write_value(pool->pin, pool->value);
   transaction.write_value(page->pin, page->value);
   transaction.write_value(header->pin, DiskHeader{.id = entry.id, .is_in_use = true});
   co_return transaction.finish();
@@ -178,9 +192,9 @@ Task<Status> Catalog::remove_entry(CatalogEntry entry) {
 
 Task<Result<JournalPosition>> Catalog::erase_entry(BlockIndex block, uint64_t disk_id) {
   Transaction transaction = co_await store_.get_journal().start_transaction(page_transaction_size);
-  auto root = co_await store_.pin_value<CatalogRoot>(catalog_root_index, LockMode::exclusive);
-  if (!root) {
-    co_return forward_error(root);
+  auto pool = co_await pin_slot_pool(get_slot_pool(get_disk_slot(disk_id)));
+  if (!pool) {
+    co_return forward_error(pool);
   }
   auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::exclusive);
   if (!page) {
@@ -190,10 +204,10 @@ Task<Result<JournalPosition>> Catalog::erase_entry(BlockIndex block, uint64_t di
   if (!header) {
     co_return forward_error(header);
   }
-  const DiskHeader free_header{.id = disk_id, .next_free_slot = root->value.first_free_slot};
-  root->value.first_free_slot = get_disk_slot(disk_id);
+  const DiskHeader free_header{.id = disk_id, .next_free_slot = pool->value.first_free_slot};
+  pool->value.first_free_slot = get_disk_slot(disk_id);
   page->value.entries.erase(find_by_id(page->value, disk_id));
-  transaction.write_value(root->pin, root->value);
+  transaction.write_value(pool->pin, pool->value);
   transaction.write_value(page->pin, page->value);
   transaction.write_value(header->pin, free_header);
   co_return transaction.finish();

@@ -42,6 +42,9 @@ class Catalog {
   // Searches by `disk_id` if it is given, otherwise for the owner of `name`.
   Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
   Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry);
+  Task<Result<Pinned<SlotPool>>> pin_slot_pool(uint32_t index);
+  // Starts at the pool of this host.
+  Task<Result<Pinned<SlotPool>>> pin_pool_with_free_slot();
   Task<Status> visit_bucket(uint32_t bucket, PageVisitor& visit);
   Task<Result<JournalPosition>> erase_entry(BlockIndex block, uint64_t disk_id);
   Task<Result<Pinned<DiskHeader>>> pin_header(uint64_t disk_id, LockMode mode);

@@ -43,10 +43,25 @@ struct VolumeSuperblock {
   uint32_t host_count = 0;  // Exceeds the id of every host that may have a reservation.
 };
 
-struct CatalogRoot {
-  bool is_valid() const { return last_slot < disk_slot_count && first_free_slot <= last_slot; }
+// The slots are interleaved over this many pools, so that hosts create disks without sharing a
+// block. It is prime, so the successive slots of a pool cycle through the home shards.
+inline constexpr uint32_t slot_pool_count = 67;
+inline constexpr uint32_t slots_per_pool = (disk_slot_count - 1) / slot_pool_count;
 
-  uint32_t last_slot = 0;  // Slot 0 is not used.
+// Slot 0 is not used.
+constexpr uint32_t get_pool_slot(uint32_t pool, uint32_t index) {
+  return 1 + index * slot_pool_count + pool;
+}
+
+constexpr uint32_t get_slot_pool(uint32_t slot) {
+  return (slot - 1) % slot_pool_count;
+}
+
+struct SlotPool {
+  bool is_valid() const { return used_count <= slots_per_pool && first_free_slot < disk_slot_count; }
+  bool is_full() const { return used_count == slots_per_pool && first_free_slot == 0; }
+
+  uint32_t used_count = 0;  // The slots that have ever belonged to a disk.
   uint32_t first_free_slot = 0;
 };
 
@@ -123,7 +138,7 @@ inline MapEntry get_map_entry(ByteView map_block, uint64_t disk_extent) {
 }
 
 inline constexpr BlockIndex superblock_index = 0;
-inline constexpr BlockIndex catalog_root_index = 1;
+inline constexpr BlockIndex slot_pool_region_begin = 1;
 inline constexpr BlockIndex reservation_region_begin = BlockIndex{1} << 25;
 inline constexpr BlockIndex catalog_region_begin = BlockIndex{1} << 26;
 inline constexpr BlockIndex header_region_begin = BlockIndex{1} << 27;

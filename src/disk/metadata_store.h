@@ -1,7 +1,7 @@
 // Typed access to the blocks of the metadata shard.
 //
 // I11: a task takes advisory locks, then journal space, then pins in this order: superblock,
-// catalog root, catalog page, header, map, reservation batch, bitmaps ascending; then data locks.
+// slot pool, catalog page, header, map, reservation batch, bitmaps ascending; then data locks.
 #pragma once
 
 #include "disk/layout.h"
