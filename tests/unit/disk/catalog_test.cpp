@@ -94,10 +94,20 @@ TEST(CatalogTest, ReusesTheSlotButNotTheIdOfADeletedDisk) {
   const uint64_t first_id = cluster.list_disks(0).at(0).id;
   ASSERT_TRUE(cluster.delete_disk(1, "a"));
   EXPECT_EQ(get_error_code(cluster.delete_disk(0, "a")), ErrorCode::not_found);
-  ASSERT_TRUE(cluster.create_disks(2, {"a"}, mebibyte));
+  ASSERT_TRUE(cluster.create_disks(0, {"a"}, mebibyte));
   const uint64_t second_id = cluster.list_disks(0).at(0).id;
   EXPECT_NE(second_id, first_id);
   EXPECT_EQ(get_disk_slot(second_id), get_disk_slot(first_id));
+}
+
+TEST(CatalogTest, HostsTakeSlotsFromDifferentPools) {
+  DiskCluster cluster;
+  ASSERT_TRUE(cluster.create_disks(0, {"a", "b"}, mebibyte));
+  ASSERT_TRUE(cluster.create_disks(1, {"c"}, mebibyte));
+  const std::vector<DiskInfo> disks = cluster.list_disks(2);
+  EXPECT_EQ(disks.at(0).id, get_pool_slot(0, 0));
+  EXPECT_EQ(disks.at(1).id, get_pool_slot(0, 1));
+  EXPECT_EQ(disks.at(2).id, get_pool_slot(1, 0));
 }
 
 TEST(OpenTest, AnOpenDiskCanGrowButNotShrinkOrBeDeleted) {
