@@ -176,19 +176,23 @@ Task<Status> ExtentAllocator::refill_batch(Pool& pool, Batch& batch, uint32_t si
   if (Status status = co_await reservations_.return_batch({identity_.host, batch.index}); !status) {
     co_return status;
   }
-  for (batch.count = 0; batch.count == 0;) {
-    const auto group = co_await reservations_.find_free_group(pool.group);
-    if (!group) {
-      co_return forward_error(group);
+  batch.count = 0;
+  // The current group is tried without a search, whose shared lock would have to be upgraded.
+  for (bool needs_search = pool.is_shard_full; batch.count == 0; needs_search = true) {
+    if (needs_search) {
+      const auto group = co_await reservations_.find_free_group(pool.group);
+      if (!group) {
+        co_return forward_error(group);
+      }
+      pool.is_shard_full = !group->has_value();
+      if (pool.is_shard_full) {
+        increment_counter<"disk.shard_full">();
+        pool.batch_size = 1;
+        break;
+      }
+      pool.group = **group;
     }
-    pool.is_shard_full = !group->has_value();
-    if (pool.is_shard_full) {
-      increment_counter<"disk.shard_full">();
-      pool.batch_size = 1;
-      break;
-    }
-    pool.group = **group;
-    const Result<uint32_t> count = co_await reservations_.fill_batch(batch.index, **group, size);
+    const Result<uint32_t> count = co_await reservations_.fill_batch(batch.index, pool.group, size);
     if (!count) {
       co_return forward_error(count);
     }

@@ -37,17 +37,32 @@ std::vector<VolumeExtent> list_extents(const ReservationBatch& batch, VolumeGeom
 
 Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex start) {
   const VolumeGeometry geometry = store_.get_geometry();
-  for (uint32_t step = 0; step < geometry.get_groups_per_shard(); ++step) {
-    const GroupIndex group = (start + step * geometry.shard_count) % geometry.get_group_count();
-    const auto bitmap = co_await store_.read_value<GroupBitmap>(get_bitmap_block(group));
-    if (!bitmap) {
-      co_return forward_error(bitmap);
+  const uint32_t group_count = geometry.get_groups_per_shard();
+  for (uint32_t position = 0; position < group_count;) {
+    const uint32_t window_size = std::min(std::max(position, 1U), group_count - position);
+    std::vector<GroupIndex> candidates;
+    const Status status = co_await for_each_index(window_size, scan_concurrency, [&](uint64_t step) {
+      return add_group_if_free(
+          (start + (position + step) * geometry.shard_count) % geometry.get_group_count(),
+          candidates);
+    });
+    if (!status) {
+      co_return forward_error(status);
     }
-    if (find_free_bit(*bitmap, 0, geometry.get_group_size(group))) {
-      co_return group;
+    if (!candidates.empty()) {
+      co_return candidates[store_.get_context().loop.get_random() % candidates.size()];
     }
+    position += window_size;
   }
   co_return std::nullopt;
+}
+
+Task<Status> Reservations::add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups) {
+  const auto bitmap = co_await store_.read_value<GroupBitmap>(get_bitmap_block(group));
+  if (bitmap && find_free_bit(*bitmap, 0, store_.get_geometry().get_group_size(group))) {
+    groups.push_back(group);
+  }
+  co_return bitmap.map([](const GroupBitmap&) {});
 }
 
 Task<Result<uint32_t>> Reservations::fill_batch(uint32_t batch_index, GroupIndex group,

@@ -27,7 +27,8 @@ class Reservations {
 
   explicit Reservations(MetadataStore& store) : store_(store) {}
 
-  // Returns the first group of the shard of `start`, from `start` cyclically, with a free extent.
+  // Returns a group of the shard of `start` with a free extent. Searches cyclically from `start` in
+  // windows of doubling size, and chooses at random within one, so that hosts do not converge.
   Task<Result<std::optional<GroupIndex>>> find_free_group(GroupIndex start);
   // Reserves and zeroes up to `size` extents of `group` in this host's empty batch `batch_index`.
   // Returns their number.
@@ -45,6 +46,7 @@ class Reservations {
   }
 
  private:
+  Task<Status> add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups);
   Task<Status> visit_batch(BatchAddress address, BatchVisitor& visit);
   // Returns the sum of the versions of all bitmap blocks.
   Task<Result<uint64_t>> scan_bitmaps(FreeSpaceScan& scan);
