@@ -44,8 +44,13 @@ void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status
 
 void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
   PinnedExtent extent = try_pin_range(offset, data.size());
-  if (!extent.address) {
+  if (extent.pin && !extent.address) {
     extent.pin.unpin();
+    if (map_.try_map_hole(write_state_, offset / extent_size)) {
+      extent = try_pin_range(offset, data.size());
+    }
+  }
+  if (!extent.address) {
     run_task(io_.write(write_state_, offset, data), std::move(done));
     return;
   }

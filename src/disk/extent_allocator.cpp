@@ -112,21 +112,44 @@ Task<Result<std::optional<JournalPosition>>> ExtentAllocator::allocate_extent(
   if (!pinned) {
     co_return forward_error(pinned);
   }
-  const ReservationBatch& stored = pinned->value;
-  // I21: a reservation is used only in the epoch that zeroed it.
-  batch->count = stored.epoch == identity_.epoch ? stored.count : 0;
-  if (batch->count == 0) {
-    increment_counter<"disk.batch_found_empty">();
-    co_return std::nullopt;
+  co_return take_extent(shard, *batch, *pinned, transaction, std::move(write_mapping));
+}
+
+std::optional<JournalPosition> ExtentAllocator::try_allocate_extent(
+    DataShardIndex shard, Transaction& transaction, Callback<VolumeExtent> write_mapping) {
+  Batch* batch = select_batch(shard);
+  if (batch == nullptr) {
+    return std::nullopt;
   }
-  --batch->count;
-  transaction.write_value(pinned->pin, batch->count);
-  write_mapping(store_.get_geometry().get_extent(stored.group, stored.bits[batch->count]));
+  BlockPin pin = store_.get_volume().try_pin_block(get_batch_block(identity_.host, batch->index),
+                                                   LockMode::exclusive);
+  if (!pin) {
+    return std::nullopt;
+  }
+  auto pinned = MetadataStore::decode_pinned_value<ReservationBatch>(std::move(pin));
+  return pinned ? take_extent(shard, *batch, *pinned, transaction, std::move(write_mapping))
+                : std::nullopt;
+}
+
+std::optional<JournalPosition> ExtentAllocator::take_extent(DataShardIndex shard, Batch& batch,
+                                                            Pinned<ReservationBatch>& pinned,
+                                                            Transaction& transaction,
+                                                            Callback<VolumeExtent> write_mapping) {
+  const ReservationBatch& stored = pinned.value;
+  // I21: a reservation is used only in the epoch that zeroed it.
+  batch.count = stored.epoch == identity_.epoch ? stored.count : 0;
+  if (batch.count == 0) {
+    increment_counter<"disk.batch_found_empty">();
+    return std::nullopt;
+  }
+  --batch.count;
+  transaction.write_value(pinned.pin, batch.count);
+  write_mapping(store_.get_geometry().get_extent(stored.group, stored.bits[batch.count]));
   const JournalPosition position = transaction.finish();
-  ++pools_[batch->index / batches_per_shard].allocated_count;
+  ++pools_[batch.index / batches_per_shard].allocated_count;
   reclaim_count_ = 0;
   request_extents(shard);
-  co_return position;
+  return position;
 }
 
 void ExtentAllocator::shrink_idle_pools() {

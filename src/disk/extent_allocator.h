@@ -28,6 +28,9 @@ class ExtentAllocator {
   // finishes `transaction`. Returns nullopt, with nothing written, if no extent is ready.
   Task<Result<std::optional<JournalPosition>>> allocate_extent(
       DataShardIndex shard, Transaction& transaction, Callback<VolumeExtent> write_mapping);
+  // The same, but also returns nullopt if allocate_extent() would wait or fail.
+  std::optional<JournalPosition> try_allocate_extent(DataShardIndex shard, Transaction& transaction,
+                                                     Callback<VolumeExtent> write_mapping);
 
   // Replaces the large batches of pools that are no longer used by small ones.
   void shrink_idle_pools();
@@ -55,6 +58,10 @@ class ExtentAllocator {
 
   Pool& get_pool(DataShardIndex shard, uint32_t distance);
   Batch* select_batch(DataShardIndex shard);
+  std::optional<JournalPosition> take_extent(DataShardIndex shard, Batch& batch,
+                                             Pinned<ReservationBatch>& pinned,
+                                             Transaction& transaction,
+                                             Callback<VolumeExtent> write_mapping);
   void replenish_pool(Pool& pool);
   void adapt_batch_size(Pool& pool);
   Task<Status> refill_batch(Pool& pool, Batch& batch, uint32_t size);

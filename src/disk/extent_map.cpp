@@ -77,6 +77,21 @@ Task<Result<PinnedExtent>> ExtentMap::pin_mapped_extent(DiskWriteState& disk,
   }
 }
 
+bool ExtentMap::try_map_hole(DiskWriteState& disk, uint64_t disk_extent) {
+  std::optional<Transaction> transaction =
+      store_.get_journal().try_start_transaction(ExtentAllocator::transaction_size);
+  BlockPin pin =
+      volume_.try_pin_block(get_map_block(disk.disk_id, disk_extent), LockMode::exclusive);
+  if (!transaction || !pin || get_map_entry(pin.get_bytes(), disk_extent) != 0) {
+    return false;
+  }
+  const std::optional<JournalPosition> position = allocator_.try_allocate_extent(
+      get_home_shard(disk.disk_id, disk_extent), *transaction,
+      [&](VolumeExtent extent) { write_map_entry(*transaction, pin, disk_extent, extent + 1); });
+  disk.mapping_position = position.value_or(disk.mapping_position);
+  return position.has_value();
+}
+
 Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_extent) {
   const DataShardIndex shard = get_home_shard(disk.disk_id, disk_extent);
   if (Status status = co_await allocator_.wait_for_extent(shard); !status) {

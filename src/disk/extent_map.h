@@ -39,6 +39,9 @@ class ExtentMap {
     return {std::move(pin), get_address(entry)};
   }
 
+  // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
+  bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
+
   Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent);
   // As pin_extent(), but first maps a zeroed extent in place of a hole.
   Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent);

@@ -55,15 +55,20 @@ class MetadataStore {
     if (!pin) {
       co_return forward_error(pin);
     }
-    Pinned<Value> pinned{std::move(*pin)};
+    co_return decode_pinned_value<Value>(std::move(*pin));
+  }
+
+  template <class Value>
+  static Result<Pinned<Value>> decode_pinned_value(BlockPin pin) {
+    Pinned<Value> pinned{std::move(pin)};
     bool is_valid = Decoder(get_block_payload(pinned.pin.get_bytes())).read(pinned.value);
     if constexpr (requires { pinned.value.is_valid(); }) {
       is_valid = is_valid && pinned.value.is_valid();
     }
     if (!is_valid) {
-      co_return make_error(ErrorCode::corruption, "metadata block {} is malformed", block);
+      return make_error(ErrorCode::corruption, "metadata block {} is malformed", pinned.pin.get_block());
     }
-    co_return pinned;
+    return pinned;
   }
 
   // Returns a copy, which may be out of date as soon as the caller suspends.

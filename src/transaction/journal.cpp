@@ -116,10 +116,17 @@ Task<Status> Journal::pin_slot(uint32_t slot) {
   co_return {};
 }
 
-Task<Transaction> Journal::start_transaction(uint32_t size) {
+std::optional<Transaction> Journal::try_start_transaction(uint32_t size) {
   FENCEVOL_CHECK(size <= max_transaction_size, "transaction size {}", size);
   if (space_waiters_.empty() && has_space(size)) {
-    co_return Transaction(*this, size);
+    return Transaction(*this, size);
+  }
+  return std::nullopt;
+}
+
+Task<Transaction> Journal::start_transaction(uint32_t size) {
+  if (std::optional<Transaction> transaction = try_start_transaction(size)) {
+    co_return std::move(*transaction);
   }
   increment_counter<"transaction.journal_full">();
   co_return co_await await_callback<Transaction>([&](auto done) {

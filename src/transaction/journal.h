@@ -65,6 +65,8 @@ class Journal {
 
   // Waits, in FIFO order, for `size` <= max_transaction_size bytes of space.
   Task<Transaction> start_transaction(uint32_t size);
+  // Returns nullopt unless start_transaction() would complete at once.
+  std::optional<Transaction> try_start_transaction(uint32_t size);
 
   // Completes when every record that ends at or before `position` is committed.
   void commit(JournalPosition position, Callback<> done);
