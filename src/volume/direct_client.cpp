@@ -1,14 +1,45 @@
 #include "volume/direct_client.h"
 
 #include "base/check.h"
+#include "base/counters.h"
 
 namespace fencevol {
 
+namespace {
+
+// A write is compared with at most this many queued requests.
+constexpr size_t max_combining_distance = 64;
+
+}  // namespace
+
+DirectClient::DirectClient(EventLoop& loop, PrimarySender& sender)
+    : sender_(sender), send_timer_(loop.create_timer([this] { start_queued_requests(); })) {}
+
 void DirectClient::submit_operation(ExtentIndex extent, ByteRange range, DirectOperation operation,
                                     Completion done) {
-  queued_.push_back(
-      {{.extent = extent, .range = range, .operation = std::move(operation)}, std::move(done)});
-  start_queued_requests();
+  Pending* pending =
+      std::holds_alternative<DirectWrite>(operation) ? find_queued_write(extent, range) : nullptr;
+  if (pending == nullptr) {
+    pending = &queued_.emplace_back(Pending{{.extent = extent, .range = range}});
+  } else {
+    increment_counter<"volume.combine_direct_write">();
+  }
+  pending->request.operation = std::move(operation);
+  pending->completions.push_back(std::move(done));
+  send_timer_->start_unless_pending(0ns);
+}
+
+DirectClient::Pending* DirectClient::find_queued_write(ExtentIndex extent, ByteRange range) {
+  for (size_t index = queued_.size() - std::min(queued_.size(), max_combining_distance);
+       index < queued_.size(); ++index) {
+    const DirectRequest& request = queued_[index].request;
+    if (request.extent == extent && request.range.offset == range.offset &&
+        request.range.length == range.length &&
+        std::holds_alternative<DirectWrite>(request.operation)) {
+      return &queued_[index];
+    }
+  }
+  return nullptr;
 }
 
 ExtentIndex DirectClient::get_extent(const DirectReply& reply) const {
@@ -17,11 +48,15 @@ ExtentIndex DirectClient::get_extent(const DirectReply& reply) const {
 }
 
 void DirectClient::handle_reply(const DirectReply& reply) {
-  Completion done = std::move(slots_.at(reply.slot).value().done);
+  auto completions = std::move(slots_.at(reply.slot).value().completions);
   slots_[reply.slot].reset();
   free_slots_.push_back(reply.slot);
-  start_queued_requests();
-  done(reply.result);
+  if (!queued_.empty()) {
+    send_timer_->start_unless_pending(0ns);
+  }
+  for (Completion& done : completions) {
+    done(reply.result);
+  }
 }
 
 void DirectClient::resend_requests() {

@@ -20,7 +20,7 @@ ShardClient::ShardClient(const NodeContext& context, HostIdentity identity, Shar
       locks_(context.loop, session_, *this,
              {context.node.settings.host.max_hold_time, shard != metadata_shard}),
       advisory_locks_(session_),
-      direct_(session_) {}
+      direct_(context.loop, session_) {}
 
 void ShardClient::read(ExtentIndex extent, uint32_t offset, MutableByteView output,
                        Callback<Status> done) {
