@@ -191,9 +191,9 @@ void add_verify_command(CLI::App& parent) {
 }
 
 void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition) {
-  auto arguments = std::make_shared<Arguments>(
-      Arguments{.session = {.name = definition.name, .disk_prefix = definition.workload_name, .duration = 5s},
- .workload = get_workload_presets().at(definition.workload_name).workload});
+  auto arguments = std::make_shared<Arguments>(Arguments{
+      .session = {.name = definition.name, .disk_prefix = definition.workload_name, .duration = 5s},
+      .workload = get_workload_presets().at(definition.workload_name).workload});
   ScenarioOptions& options = arguments->scenario;
   CLI::App& app = *parent.add_subcommand(definition.name, definition.description);
   add_connection_options(app, arguments->session);

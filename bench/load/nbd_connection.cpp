@@ -56,7 +56,8 @@ NbdConnection::SentRequest NbdConnection::send_command(uint16_t command, uint16_
   const uint32_t length = range.count * sector_size;
   slots_[slot] = {.is_in_flight = true, .read_size = command == nbd::command_read ? length : 0};
 
-  const nbd::RequestHeader header{.flags = flags, .command = command,
+  const nbd::RequestHeader header{.flags = flags,
+                                  .command = command,
                                   .cookie = slot,
                                   .offset = range.first * sector_size,
                                   .length = length};

@@ -99,7 +99,7 @@ class HostClient {
     if (status) {
       status = co_await client_.verify_range(get_block(1 - written_block), 0);
     }
-    co_return status && written_block == 0 ? co_await discard(extent) : status;
+    co_return status&& written_block == 0 ? co_await discard(extent) : status;
   }
 
   std::string get_disk_name(const std::string& suffix) const {

@@ -136,8 +136,10 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
     co_return forward_error(pool);
   }
   const bool is_slot_reused = pool->value.first_free_slot != 0;
-  const uint32_t slot = is_slot_reused ? pool->value.first_free_slot
-                                       : get_pool_slot(pool->pin.get_block() - slot_pool_region_begin, pool->value.used_count++);
+  const uint32_t slot =
+      is_slot_reused
+          ? pool->value.first_free_slot
+          : get_pool_slot(pool->pin.get_block() - slot_pool_region_begin, pool->value.used_count++);
   auto page = co_await store_.pin_value<CatalogPage>(*block, LockMode::exclusive);
   if (!page) {
     co_return forward_error(page);

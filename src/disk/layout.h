@@ -58,7 +58,9 @@ constexpr uint32_t get_slot_pool(uint32_t slot) {
 }
 
 struct SlotPool {
-  bool is_valid() const { return used_count <= slots_per_pool && first_free_slot < disk_slot_count; }
+  bool is_valid() const {
+    return used_count <= slots_per_pool && first_free_slot < disk_slot_count;
+  }
   bool is_full() const { return used_count == slots_per_pool && first_free_slot == 0; }
 
   uint32_t used_count = 0;  // The slots that have ever belonged to a disk.

@@ -66,7 +66,8 @@ class MetadataStore {
       is_valid = is_valid && pinned.value.is_valid();
     }
     if (!is_valid) {
-      return make_error(ErrorCode::corruption, "metadata block {} is malformed", pinned.pin.get_block());
+      return make_error(ErrorCode::corruption, "metadata block {} is malformed",
+                        pinned.pin.get_block());
     }
     return pinned;
   }

@@ -41,11 +41,12 @@ Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex
   for (uint32_t position = 0; position < group_count;) {
     const uint32_t window_size = std::min(std::max(position, 1U), group_count - position);
     std::vector<GroupIndex> candidates;
-    const Status status = co_await for_each_index(window_size, scan_concurrency, [&](uint64_t step) {
-      return add_group_if_free(
-          (start + (position + step) * geometry.shard_count) % geometry.get_group_count(),
-          candidates);
-    });
+    const Status status =
+        co_await for_each_index(window_size, scan_concurrency, [&](uint64_t step) {
+          return add_group_if_free(
+              (start + (position + step) * geometry.shard_count) % geometry.get_group_count(),
+              candidates);
+        });
     if (!status) {
       co_return forward_error(status);
     }

@@ -27,7 +27,9 @@ class DirectClient {
   ExtentIndex get_extent(const DirectReply& reply) const;
   void handle_reply(const DirectReply& reply);
   void resend_requests();
-  bool has_pending_requests() const { return !queued_.empty() || free_slots_.size() + 1 < slots_.size(); }
+  bool has_pending_requests() const {
+    return !queued_.empty() || free_slots_.size() + 1 < slots_.size();
+  }
 
  private:
   struct Pending {
