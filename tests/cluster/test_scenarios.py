@@ -41,6 +41,21 @@ def test_scenario(unstarted_cluster, name):
     assert phases["recovered"]["completed_count"] > 0
 
 
+def test_hot_blocks_stay_linearizable_when_a_host_is_killed(unstarted_cluster):
+    report_path = unstarted_cluster.scratch_directory / "report.json"
+    options = [] if IS_FULL_SIZE else [*REDUCED_FAULTS, "--shared-clients", 8]
+    command = [FENCEVOL_BENCH, "scenario", "storm-host-killed", "--dir"]
+    run_command(*command, unstarted_cluster.directory, *options, "--json", report_path, timeout=550)
+    assert json.loads(report_path.read_text())["findings"]["direct_stall_ms"]["value"] > 0
+
+
+@pytest.mark.parametrize("fill_fraction", [0, 0.95])
+def test_hosts_change_metadata_concurrently(unstarted_cluster, fill_fraction):
+    unstarted_cluster.start_cluster(host_count=4, volume_size="4G")
+    command = [FENCEVOL_BENCH, "metadata", "--dir", unstarted_cluster.directory]
+    run_command(*command, "--fill", fill_fraction, "--extents", 32, "--disks", 3)
+
+
 def test_fleet_reads_back_after_a_cluster_restart(cluster):
     run_fleet = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *REDUCED_FLEET]
     run_fleet += ["--warmup", 0, "--duration", 2]

@@ -1,11 +1,19 @@
 #include <random>
 
+#include "base/counters.h"
 #include "shard_fixture.h"
 
 namespace fencevol {
 namespace {
 
 using Coherence = ShardFixture;
+
+// Every host writes the first block until all of them have learned that it is in direct mode.
+void enter_direct_mode(ShardFixture& fixture) {
+  for (size_t step = 0; step < 3 * ShardFixture::host_count; ++step) {
+    ASSERT_TRUE(fixture.write_bytes(step % ShardFixture::host_count, 0, Bytes(8)));
+  }
+}
 
 TEST_F(Coherence, PrivateWritesAndReadsStayInTheCacheUntilAFlush) {
   start_cluster();
@@ -40,6 +48,34 @@ TEST_F(Coherence, AFlushWaitsForTheZeroThatSupersededItsBlocks) {
   EXPECT_FALSE(flush->has_value());
   get_data_log().hold_commits(false);
   wait_for_result(flush);
+}
+
+TEST_F(Coherence, ConcurrentDirectWritesOfAHostAreAnsweredAtTheCommitOfTheLast) {
+  start_cluster();
+  enter_direct_mode(*this);
+  get_data_log().hold_commits(true);
+  const uint64_t combined_count = get_counters()["volume.combine_direct_write"];
+  const auto writes = {start_write(0, 0, Bytes(8, 1)), start_write(0, 8, Bytes(8, 2)),
+                       start_write(0, 0, Bytes(8, 3))};
+  EXPECT_EQ(get_counters()["volume.combine_direct_write"], combined_count + 1);
+  simulator.run_for(10ms);
+  EXPECT_TRUE(std::ranges::none_of(writes, [](const auto& write) { return write->has_value(); }));
+  get_data_log().hold_commits(false);
+  for (const auto& write : writes) {
+    EXPECT_TRUE(wait_for_result(write));
+  }
+  EXPECT_EQ(read_bytes(1, 7, 2), (Bytes{3, 2}));
+}
+
+TEST_F(Coherence, ADeadHostDelaysNoDirectOperation) {
+  start_cluster();
+  enter_direct_mode(*this);
+  start_write(0, 0, Bytes(8, 1));
+  simulator.run_for(20us);
+  hosts[0].volume->close();
+  // The fixture fences nobody, so these would never complete if host 0 held a lock.
+  EXPECT_TRUE(write_bytes(1, 8, Bytes(8, 2)));
+  EXPECT_EQ(read_bytes(2, 8, 8), Bytes(8, 2));
 }
 
 TEST_F(Coherence, HostsReadTheNewestDataThroughEvictionsModeChangesAndFailovers) {

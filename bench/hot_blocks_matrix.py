@@ -24,8 +24,10 @@ REMEDIES = {
 UNFLUSHED = "--writes-per-flush 0 --depth 8"
 PATTERNS = {
     "saved-16": "",
+    "saved-16-per-host": "--shared-clients 0",
     "saved-1": "--shared-blocks 1",
     "unflushed-16": UNFLUSHED,
+    "unflushed-16-per-host": f"{UNFLUSHED} --shared-clients 0",
     "unflushed-1": f"{UNFLUSHED} --shared-blocks 1",
     "reads-16": "--write-fraction 0.05",
     "reads-1": "--write-fraction 0.05 --shared-blocks 1",
@@ -39,27 +41,29 @@ MAX_HOST_COUNTS = {"sectors": 8}
 OPERATION_CLASSES = ["shared_read", "shared_write", "shared_saved_write"]
 
 
-def run_fencevol(*arguments):
-    command = [BIN_DIRECTORY / "fencevol", *map(str, arguments)]
+def run_fencevol(*arguments: object) -> str:
+    command = [str(BIN_DIRECTORY / "fencevol"), *map(str, arguments)]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def count_callbacks(directory):
+def count_callbacks(directory: Path) -> int:
     targets = json.loads(run_fencevol("--config", directory / "cluster.toml", "statistics"))
     return sum(target["counters"]["lock.recall"] for target in targets)
 
 
-def measure_cell(options, pattern, host_count):
+def measure_cell(options: argparse.Namespace, pattern: str, host_count: int) -> str:
     """Runs one workload. The callbacks are those from the end of the warm-up to the exit."""
     directory = options.directory
     report_path = directory / "report.json"
-    command = [BIN_DIRECTORY / "fencevol-bench", "run", "hot-blocks", *PATTERNS[pattern].split()]
+    command: list[object] = [BIN_DIRECTORY / "fencevol-bench", "run", "hot-blocks"]
+    command += PATTERNS[pattern].split()
     command += ["--config", directory / "cluster.toml", "--json", report_path, "--read-back"]
     command += ["--warmup", options.warmup, "--duration", options.duration, "--interval", 0.1]
-    command += ["--socket", *(directory / f"host-{index}/nbd.sock" for index in range(host_count))]
+    command += ["--socket", *[directory / f"host-{index}/nbd.sock" for index in range(host_count)]]
     with subprocess.Popen(
         list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
     ) as process:
+        assert process.stderr is not None
         has_started = any(" measure " in line or " warm-up " in line for line in process.stderr)
         time.sleep(max(options.warmup - 0.1, 0) if has_started else 0)
         initial_callback_count = count_callbacks(directory)
@@ -76,10 +80,10 @@ def measure_cell(options, pattern, host_count):
     )
 
 
-def measure_remedy(options, remedy):
+def measure_remedy(options: argparse.Namespace, remedy: str) -> None:
     settings = ["host.cache_size=256M", *REMEDIES[remedy], *options.set]
     arguments = ["--dir", options.directory, "--hosts", max(options.hosts), "--store-size", "4G"]
-    run_fencevol("cluster", "up", *arguments, *(f"--set={setting}" for setting in settings))
+    run_fencevol("cluster", "up", *arguments, *[f"--set={setting}" for setting in settings])
     try:
         time.sleep(options.settle_time)
         print(f"| {remedy} | {' | '.join(f'{count} hosts' for count in options.hosts)} |")
@@ -97,7 +101,7 @@ def measure_remedy(options, remedy):
         shutil.rmtree(options.directory, ignore_errors=True)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, metavar="DIRECTORY", help="must not exist")
     parser.add_argument("--remedies", nargs="+", choices=REMEDIES, default=list(REMEDIES))
