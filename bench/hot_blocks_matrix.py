@@ -15,7 +15,7 @@ from pathlib import Path
 
 BIN_DIRECTORY = Path(__file__).resolve().parent.parent / "build" / "bin"
 
-REMEDIES = {
+REMEDIES: dict[str, list[str]] = {
     "callbacks": ["target.direct_mode=false", "host.max_hold_time=0s"],
     "hold": ["target.direct_mode=false"],
     "direct": ["host.max_hold_time=0s"],
@@ -81,7 +81,7 @@ def measure_cell(options: argparse.Namespace, pattern: str, host_count: int) -> 
 
 
 def measure_remedy(options: argparse.Namespace, remedy: str) -> None:
-    settings = ["host.cache_size=256M", *REMEDIES[remedy], *options.set]
+    settings = ["host.cache_size=256M", *REMEDIES[remedy], *options.settings]
     arguments = ["--dir", options.directory, "--hosts", max(options.hosts), "--store-size", "4G"]
     run_fencevol("cluster", "up", *arguments, *[f"--set={setting}" for setting in settings])
     try:
@@ -116,7 +116,7 @@ def main() -> None:
         metavar="SECONDS",
         help="idle time in which a new cluster prewrites its stores",
     )
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
     if options.directory.exists():
         parser.error(f"DIRECTORY {options.directory} exists")
