@@ -1,0 +1,33 @@
+# The baseline
+
+Commit `8a6c831046a4` ("Baseline: run the fleet job end to end") is the version that later ones are
+measured against. `bench/run-fleet DIR --rate RATE` on an otherwise idle 32-core virtual machine, one
+60 s run at each rate, default settings:
+
+| Offered ops/s | Achieved | Saved write p50 / p99 / p99.9 | Read p50 / p99 | Cores: hosts, targets | Disk: synced 4 KiB p50, sequential |
+|---|---|---|---|---|---|
+| 150,000 | 145,252 | 2.8 s / 38.7 s / 41.9 s | 0.28 ms / 31 s | 6.2, 2.4 | 0.145 ms, 3,153 MB/s |
+| 90,000 | 89,459 | 2.9 ms / 516 ms / 1,015 ms | 0.21 ms / 0.53 ms | 6.1, 3.0 | 0.145 ms, 1,860 MB/s |
+
+At 150,000 ops/s the disk is saturated and requests queue for tens of seconds; the rate is nearly
+reached only because rewrites coalesce in the hosts' caches. In both runs every answer was right,
+`check` passed, and all 8.9 GB read back after `cluster down` and `cluster up`.
+
+Ten scenario tests fail on this commit, from a missing attribute of the test harness; the other 112
+cluster tests pass.
+
+## Before it
+
+The first complete run collapsed to 2,000 ops/s with 25 s stalls once the stores had wrapped. Three
+causes, each with its own entry: disk writes from scattered 4 KiB pages (`AlignedBuffer::make_contiguous`),
+2 MiB compaction reads ahead of log writes (store-compaction.md), and an unbounded backlog on the
+targets (lock-masters.md).
+
+The first cause was found with a 10-line program that writes with `O_DIRECT | O_DSYNC` from small or
+from huge pages; the virtual disk pays for each scatter segment:
+
+| Write size x streams | 4 KiB pages | Huge pages |
+|---|---|---|
+| 64 KiB x 1 | 473 MB/s | 459 MB/s |
+| 128 KiB x 4 | 918 MB/s | 1,466 MB/s |
+| 1 MiB x 2 | 1,468 MB/s | 3,463 MB/s |
