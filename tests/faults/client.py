@@ -49,7 +49,7 @@ class Client:
         self.hosts = hosts
         self.host = ""
         self.handle: Any = None
-        self._descriptor = os.open(directory / f"{name}.jsonl", os.O_WRONLY | os.O_CREAT)
+        self._descriptor = os.open(directory / f"{name}.jsonl", os.O_WRONLY | os.O_CREAT, 0o644)
         first_value = int.from_bytes(os.urandom(4), "little") << 28
         self._values = itertools.count(first_value + 1)
 

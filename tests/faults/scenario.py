@@ -218,6 +218,7 @@ class Scenario:
         self.load.read_disks(self.disks, self.hosts[0])
         self.wait_for_status(is_healthy, "every node is healthy")
         self.observer.stop_polling()
+        # This precedes the checker, which starves the proxies' thread and so cuts every link.
         self.cluster.run_cli("check")
         return History(self.load.read_sessions(), self.observer.bumps, self._isolations)
 

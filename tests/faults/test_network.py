@@ -61,6 +61,18 @@ def test_target_from(proxied_scenario, role, direction):
 
 
 @pytest.mark.parametrize("direction", DIRECTIONS)
+@pytest.mark.parametrize("role", ["hosts", "monitors"])
+def test_target_from_its_peer_and(proxied_scenario, role, direction):
+    """The monitors must keep target-1, although they prefer target-0 in a tie."""
+    scenario = proxied_scenario
+    other_side = [scenario.targets[1], *getattr(scenario, role)]
+    cut_between(scenario, scenario.targets[:1], other_side, direction)
+    wait_for_single_copy(scenario)
+    scenario.run_load(2)
+    scenario.check_promises()
+
+
+@pytest.mark.parametrize("direction", DIRECTIONS)
 @pytest.mark.parametrize("role", ["targets", "monitors"])
 def test_host_from(proxied_scenario, role, direction):
     scenario = proxied_scenario
@@ -99,6 +111,23 @@ def test_all_hosts_cut_off(proxied_scenario, duration):
     scenario.expect_no_service(*scenario.hosts)
     time.sleep(duration)
     scenario.check_promises()
+
+
+def test_most_hosts_cut_off(proxied_scenario):
+    scenario = proxied_scenario
+    scenario.partition_nodes(scenario.hosts[:2])
+    scenario.expect_no_service(*scenario.hosts[:2])
+    name = scenario.load.start_client(scenario.private_disks[0], scenario.hosts[2:])
+    scenario.load.wait_for_progress([name])
+    scenario.check_promises(may_fence=scenario.hosts[:2])
+
+
+def test_host_from_one_target(proxied_scenario):
+    scenario = proxied_scenario
+    scenario.partition_nodes(scenario.hosts[:1], scenario.targets[1:])
+    take_over_private_disk(scenario)
+    time.sleep(3)
+    scenario.check_promises(may_fence=scenario.hosts[:1])
 
 
 def test_every_link_cut(proxied_scenario):
