@@ -69,21 +69,34 @@ std::vector<ShardId> select_forced_shards(const View& view, const Evidence& evid
   return shards.empty() ? shards_with_newer_copy : shards;
 }
 
-}  // namespace
-
-bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
+template <class Predicate>
+bool is_reported_by_most_hosts(const PolicyRound& round, ShardId shard, Predicate predicate) {
   size_t host_count = 0;
-  size_t unreachable_count = 0;
+  size_t match_count = 0;
   for (size_t index = 0; index < round.view.hosts.size(); ++index) {
     const HostEvidence& host = round.evidence.hosts[index];
     const HostShardReport* report = host.find_report(shard);
     if (round.view.hosts[index].state == HostState::active && report != nullptr &&
         host.get_lease_held_duration() >= round.settings.target_timeout) {
       ++host_count;
-      unreachable_count += report->is_reachable ? 0 : 1;
+      match_count += predicate(*report) ? 1 : 0;
     }
   }
-  return 2 * unreachable_count > host_count;
+  return 2 * match_count > host_count;
+}
+
+}  // namespace
+
+bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
+  return is_reported_by_most_hosts(
+      round, shard, [](const HostShardReport& report) { return !report.is_reachable; });
+}
+
+bool is_silent_to_most_hosts(const PolicyRound& round, ShardId shard) {
+  const ShardEpoch epoch = round.view.get_shard(shard).epoch;
+  return is_reported_by_most_hosts(round, shard, [epoch](const HostShardReport& report) {
+    return report.adopted_epoch == epoch && !report.is_answering;
+  });
 }
 
 std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,

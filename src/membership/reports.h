@@ -88,6 +88,8 @@ struct HostShardReport {
   ShardEpoch adopted_epoch{};      // The host ignores every message of older epochs (I10).
   LogPosition committed_position;  // The highest that a primary has acknowledged to the host.
   bool is_reachable = true;        // False after target_timeout without a message of the primary.
+  // False after a quarter of that, so the monitors know it when the targets' timeouts expire.
+  bool is_answering = true;
 };
 
 struct HostReport {

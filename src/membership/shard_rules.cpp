@@ -230,6 +230,10 @@ class ShardRules {
                         std::pair(rank_health(requester), rank_preference(requester))
                   : can_continue_alone(peer) && rank_health(peer) > rank_health(requester);
     increment_counter<"membership.excluded_by_arbitration">();
+    // Its other shards must go the same way, also once it is the primary of none.
+    if (const TargetId loser = is_peer_kept ? requester : peer; is_silent_to_hosts(loser)) {
+      penalize_target(loser);
+    }
     if (is_peer_kept) {
       exclude_target(requester, peer, "lost the arbitration with its peer");
     } else {
@@ -239,17 +243,19 @@ class ShardRules {
   }
 
   // The greater value is kept.
-  std::tuple<bool, bool, bool> rank_health(TargetId target) const {
+  std::tuple<bool, bool, bool, bool> rank_health(TargetId target) const {
     return {evidence_.get_target(target).has_lease(), !is_disk_stalling(target),
-            !is_unreachable_for_hosts(target)};
+            !is_silent_to_hosts(target), !is_penalized(target)};
   }
 
   // The same for every shard, so that a cut between two targets leaves all data on one of them.
-  std::pair<int64_t, int64_t> rank_preference(TargetId target) const {
+  // Only a primary is known to be reachable for the hosts.
+  std::tuple<int64_t, int64_t, int64_t> rank_preference(TargetId target) const {
     return {std::ranges::count_if(round_.view.shards,
                                   [target](const ShardEntry& entry) {
                                     return contains_target(entry.in_sync, target);
                                   }),
+            std::ranges::count(round_.view.shards, target, &ShardEntry::primary),
             -int64_t{to_integer(target)}};
   }
 
@@ -328,11 +334,18 @@ class ShardRules {
   }
 
   bool is_unreachable_for_hosts(TargetId target) const {
+    return has_served_shard(target, is_unreachable_for_most_hosts);
+  }
+
+  bool is_silent_to_hosts(TargetId target) const {
+    return has_served_shard(target, is_silent_to_most_hosts);
+  }
+
+  bool has_served_shard(TargetId target, bool (*predicate)(const PolicyRound&, ShardId)) const {
     for (uint32_t index = 0; index < round_.view.shards.size(); ++index) {
       const ShardId shard{index};
       if (round_.view.get_shard(shard).primary == target &&
-          is_shard_serving(round_.view, evidence_, shard) &&
-          is_unreachable_for_most_hosts(round_, shard)) {
+          is_shard_serving(round_.view, evidence_, shard) && predicate(round_, shard)) {
         return true;
       }
     }

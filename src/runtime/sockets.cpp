@@ -11,11 +11,16 @@
 #include <array>
 #include <cstring>
 #include <filesystem>
+#include <thread>
 
 #include "base/address.h"
+#include "base/time.h"
 
 namespace fencevol {
 namespace {
+
+constexpr Duration bind_timeout = 3s;
+constexpr Duration bind_retry_delay = 20ms;
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
   ::setsockopt(socket.get(), level, name, &value, sizeof(value));
@@ -65,15 +70,6 @@ Result<UnixAddress> make_unix_address(const std::string& path) {
   return result;
 }
 
-Status bind_and_listen(const FileDescriptor& socket, const SocketAddress& address,
-                       const std::string& name) {
-  if (::bind(socket.get(), address.get_pointer(), address.size) != 0 ||
-      ::listen(socket.get(), SOMAXCONN) != 0) {
-    return make_system_error("cannot listen on", name);
-  }
-  return {};
-}
-
 void remove_unused_socket_file(const std::string& path) {
   struct stat attributes {};
   if (::lstat(path.c_str(), &attributes) == 0 && S_ISSOCK(attributes.st_mode)) {
@@ -81,6 +77,25 @@ void remove_unused_socket_file(const std::string& path) {
     if (!probe && probe.error().code == ErrorCode::connection_refused) {
       ::unlink(path.c_str());
     }
+  }
+}
+
+// The kernel releases the io_uring of a killed process, and with it the listening socket, only some
+// time after the process has gone. `name` is the path of a Unix socket.
+Status bind_and_listen(const FileDescriptor& socket, const SocketAddress& address,
+                       const std::string& name) {
+  for (Duration waited{};; waited += bind_retry_delay) {
+    if (address.storage.ss_family == AF_UNIX) {
+      remove_unused_socket_file(name);
+    }
+    if (::bind(socket.get(), address.get_pointer(), address.size) == 0 &&
+        ::listen(socket.get(), SOMAXCONN) == 0) {
+      return {};
+    }
+    if (errno != EADDRINUSE || waited >= bind_timeout) {
+      return make_system_error("cannot listen on", name);
+    }
+    std::this_thread::sleep_for(bind_retry_delay);
   }
 }
 
@@ -141,7 +156,6 @@ Result<FileDescriptor> listen_on_unix_socket(const std::string& path) {
   if (!address) {
     return forward_error(address);
   }
-  remove_unused_socket_file(path);
   return create_socket(AF_UNIX).and_then([&](FileDescriptor socket) -> Result<FileDescriptor> {
     // bind() takes the file's mode from the socket, so the file is never accessible to others.
     if (::fchmod(socket.get(), 0660) != 0) {

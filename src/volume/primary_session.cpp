@@ -58,8 +58,9 @@ void PrimarySession::stop() {
 }
 
 HostShardReport PrimarySession::get_report() const {
-  return {epoch_, committed_position_,
-          (unanswered_ping_count_ - 1) * ping_interval < context_.node.settings.target_timeout};
+  const Duration silence = (unanswered_ping_count_ - 1) * ping_interval;
+  const Duration timeout = context_.node.settings.target_timeout;
+  return {epoch_, committed_position_, silence < timeout, silence < timeout / 4};
 }
 
 void PrimarySession::connect() {

@@ -61,11 +61,12 @@ class Scenario:
         store_size: str = "64M",
         settings: Sequence[str] = (),
     ) -> None:
-        settings = ["host.cache_size=4M", *settings]
+        # Both caches are smaller than the working set, so that reads reach the disks.
+        settings = ["host.cache_size=4M", "target.cache_size=1M", *settings]
         if has_proxies:
             links = itertools.product(self.nodes, self.monitors + self.targets)
             names = [(source.name, peer.name) for source, peer in links if source is not peer]
-            self._network = Network(names, self._get_address)
+            self._network = Network(names, self.get_address)
             settings += self._network.settings
         with mock.patch.dict(os.environ, self.shim.environment):
             self.cluster.start_cluster(HOST_COUNT, volume_size, store_size, settings)
@@ -249,7 +250,7 @@ class Scenario:
         entries = self.cluster.read_config()[name.partition("-")[0] + "s"]
         return next(entry for entry in entries if entry["name"] == name)
 
-    def _get_address(self, name: str) -> tuple[str, int]:
+    def get_address(self, name: str) -> tuple[str, int]:
         address, _, port = self._find_config(name)["address"].partition(":")
         return address, int(port)
 

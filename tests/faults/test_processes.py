@@ -1,11 +1,15 @@
 """Nodes that are killed, paused, restarted or starved of CPU time."""
 
+import contextlib
 import os
+import socket
 import subprocess
+import threading
 import time
 
 import pytest
 
+from harness import wait_until
 from history import DISCONNECTED, REFUSED, SUCCESS
 from scenario import find_node_status
 
@@ -73,6 +77,23 @@ def test_client_that_lost_a_write_is_refused(unstarted_scenario, is_connected):
     assert client.flush_disk() != SUCCESS
     assert client.flush_disk() == REFUSED
     scenario.check_promises(may_fence=[host])
+
+
+@pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_UNIX], ids=["tcp", "unix"])
+def test_restart_while_the_old_listening_socket_still_exists(scenario, family):
+    """The kernel can keep it for a moment after the process has gone."""
+    host = scenario.hosts[0]
+    scenario.load.kill_clients()
+    scenario.stop_host(host)
+    address = scenario.get_address(host.name) if family == socket.AF_INET else str(host.socket_path)
+
+    def create_listener():
+        with contextlib.suppress(OSError):
+            return socket.create_server(address, family=family)
+
+    threading.Timer(1, wait_until(create_listener, f"{address} is free").close).start()
+    scenario.start_nodes(host)
+    scenario.check_promises()
 
 
 def test_operator_fences_running_hosts(scenario):

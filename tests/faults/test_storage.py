@@ -178,7 +178,7 @@ def test_bits_flip_in_the_state_of_a_monitor(scenario):
 
 def test_block_corrupt_on_both_targets_is_an_error(unstarted_scenario):
     scenario = unstarted_scenario
-    scenario.start_cluster()
+    scenario.start_cluster(settings=["target.cache_size=0"])
     client = scenario.create_client(scenario.shared_disk.name, scenario.hosts[1])
     assert client.write_cells(0, 4, is_fua=True) == SUCCESS
     block = client.handle.pread(BLOCK_SIZE, 0)

@@ -255,6 +255,15 @@ TEST_F(PolicyTest, TargetThatReceivesNothingLosesTheArbitration) {
   expect_only_replica(backup, 2);
 }
 
+TEST_F(PolicyTest, TargetThatHasJustLostItsHostsLosesTheArbitration) {
+  request_change(primary, ShardChangeKind::exclude_peer);
+  request_change(backup, ShardChangeKind::exclude_peer);
+  get_host(0).report.shards[0].is_answering = false;
+  get_host(1).report.shards[0].is_answering = false;
+  ASSERT_TRUE(run_policy(250ms));
+  expect_only_replica(backup, 2);
+}
+
 TEST_F(PolicyTest, DivergedHostIsFencedAlthoughMostHostsAreRefused) {
   for (size_t index = 0; index < view.hosts.size(); ++index) {
     get_host(index).report.shards[0].is_reachable = false;
