@@ -56,16 +56,7 @@ Task<Status> create_disks(AdminContext context, std::vector<std::string> names, 
 }
 
 Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout) {
-  for (size_t index = 0; index < names.size(); ++index) {
-    Status status = co_await send_change(context, DeleteDiskRequest{names[index]}, timeout);
-    if (!status) {
-      co_return names.size() == 1
-          ? status
-          : add_error_context(
-                fmt::format("stopped at {} after deleting {} disks", names[index], index), status);
-    }
-  }
-  co_return {};
+  return send_change(context, DeleteDisksRequest{std::move(names)}, timeout);
 }
 
 Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, bool may_shrink,

@@ -11,6 +11,14 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t creation_lock_id = 0;
+// A deletion is about ten round trips and two commits, which concurrent deletions share.
+constexpr size_t delete_concurrency = 64;
+
+// Always succeeds, so that for_each_index() continues after a failure of `task`.
+Task<Status> capture_result(Task<Status> task, Status& result) {
+  result = co_await task;
+  co_return {};
+}
 
 uint64_t round_up(uint64_t value, uint64_t alignment) {
   return divide_round_up(value, alignment) * alignment;
@@ -80,6 +88,21 @@ Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
     co_return make_error(ErrorCode::already_exists, "disk '{}' already exists", name);
   }
   co_return entry.error().code == ErrorCode::not_found ? Status{} : forward_error(entry);
+}
+
+Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names) {
+  std::vector<Status> results(names.size());
+  static_cast<void>(co_await for_each_index(names.size(), delete_concurrency, [&](uint64_t index) {
+    return capture_result(delete_disk(names[index]), results[index]);
+  }));
+  std::erase_if(results, [](const Status& status) { return status.has_value(); });
+  if (results.empty()) {
+    co_return {};
+  }
+  co_return names.size() == 1 ? results.front()
+                              : add_error_context(fmt::format("{} of {} disks were not deleted",
+                                                              results.size(), names.size()),
+                                                  results.front());
 }
 
 Task<Status> DiskMaintenance::delete_disk(std::string name) {

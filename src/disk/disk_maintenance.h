@@ -15,12 +15,13 @@ class DiskMaintenance {
       : store_(store), catalog_(catalog), io_(io), open_disks_(open_disks) {}
 
   Task<Status> create_disks(std::vector<std::string> names, uint64_t size);
-  Task<Status> delete_disk(std::string name);
+  Task<Status> delete_disks(std::vector<std::string> names);
   Task<Status> resize_disk(std::string name, uint64_t size);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
 
  private:
+  Task<Status> delete_disk(std::string name);
   Status validate_size(uint64_t size) const;
   Task<Status> check_name_is_free(std::string name);
   Task<bool> acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait);

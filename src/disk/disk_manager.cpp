@@ -26,8 +26,8 @@ class DiskManagerImpl final : public DiskManager {
     start_request(maintenance_.create_disks(std::move(names), size), std::move(done));
   }
 
-  void delete_disk(std::string name, Callback<Status> done) override {
-    start_request(maintenance_.delete_disk(std::move(name)), std::move(done));
+  void delete_disks(std::vector<std::string> names, Callback<Status> done) override {
+    start_request(maintenance_.delete_disks(std::move(names)), std::move(done));
   }
 
   void resize_disk(std::string name, uint64_t size, Callback<Status> done) override {

@@ -104,8 +104,9 @@ class DiskManager {
   // Creates all of the disks, durably, or none if a name is invalid, repeated or taken.
   virtual void create_disks(std::vector<std::string> names, uint64_t size,
                             Callback<Status> done) = 0;
-  // Fails with ErrorCode::busy if a host has the disk open. Frees its extents and store space.
-  virtual void delete_disk(std::string name, Callback<Status> done) = 0;
+  // Frees the extents and the store space of each disk. Attempts every name, and returns the error
+  // of the first that fails: ErrorCode::busy if a host has that disk open.
+  virtual void delete_disks(std::vector<std::string> names, Callback<Status> done) = 0;
   // Shrinking fails with ErrorCode::busy if a host has the disk open.
   virtual void resize_disk(std::string name, uint64_t size, Callback<Status> done) = 0;
   virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;

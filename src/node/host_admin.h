@@ -23,9 +23,9 @@ struct CreateDisksRequest {
   uint64_t size = 0;
 };
 
-struct DeleteDiskRequest {
+struct DeleteDisksRequest {
   using Response = std::monostate;
-  std::string name;
+  std::vector<std::string> names;
 };
 
 struct ResizeDiskRequest {
@@ -66,7 +66,7 @@ struct HostEventsRequest {
   using Response = std::vector<Event>;
 };
 
-using HostAdminRequest = std::variant<CreateDisksRequest, DeleteDiskRequest, ResizeDiskRequest,
+using HostAdminRequest = std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest,
                                       ListDisksRequest, CheckMetadataRequest, HostReadinessRequest,
                                       HostEventsRequest, LocateExtentsRequest>;
 using HostAdminResponse = std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport,

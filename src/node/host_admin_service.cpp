@@ -82,24 +82,25 @@ void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCall
   const auto finish = [this, id](auto result) {
     finish_disk_request(id, make_response(std::move(result)));
   };
-  std::visit(
-      Overloaded{
-          [&](CreateDisksRequest& create) {
-            disks_->create_disks(std::move(create.names), create.size, finish);
-          },
-          [&](DeleteDiskRequest& remove) { disks_->delete_disk(std::move(remove.name), finish); },
-          [&](ResizeDiskRequest& resize) {
-            disks_->resize_disk(std::move(resize.name), resize.size, finish);
-          },
-          [&](ListDisksRequest&) { disks_->list_disks(finish); },
-          [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
-          [&](LocateExtentsRequest& locate) {
-            disks_->locate_extents(std::move(locate.extents), finish);
-          },
-          [](HostReadinessRequest&) {},
-          [](HostEventsRequest&) {},
-      },
-      request);
+  std::visit(Overloaded{
+                 [&](CreateDisksRequest& create) {
+                   disks_->create_disks(std::move(create.names), create.size, finish);
+                 },
+                 [&](DeleteDisksRequest& remove) {
+                   disks_->delete_disks(std::move(remove.names), finish);
+                 },
+                 [&](ResizeDiskRequest& resize) {
+                   disks_->resize_disk(std::move(resize.name), resize.size, finish);
+                 },
+                 [&](ListDisksRequest&) { disks_->list_disks(finish); },
+                 [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
+                 [&](LocateExtentsRequest& locate) {
+                   disks_->locate_extents(std::move(locate.extents), finish);
+                 },
+                 [](HostReadinessRequest&) {},
+                 [](HostEventsRequest&) {},
+             },
+             request);
 }
 
 void HostAdminService::finish_disk_request(uint64_t id, Result<HostAdminResponse> response) {

@@ -58,6 +58,13 @@ def test_creates_lists_and_deletes_many_disks(cluster):
         assert handle.get_size() == 3072 * MIB
     cluster.run_cli("disk", "delete", names[-1])
     assert set(names) - list_disk_names(cluster) == {names[-1]}
+    for name in names[:100]:
+        with open_disk(cluster.hosts[1], name) as handle:
+            handle.pwrite(b"x", 2048 * MIB)
+    with open_disk(cluster.hosts[1], names[200]):
+        message = cluster.run_failing_cli("disk", "delete", *names)
+    assert "2 of 2400" in message and names[200] in message
+    assert set(names) & list_disk_names(cluster) == {names[200]}
     cluster.run_cli("check")
 
 

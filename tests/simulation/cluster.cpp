@@ -121,7 +121,7 @@ Task<Status> SimulatedCluster::delete_disk(size_t host, size_t disk, Duration ti
   history_.disks[disk].is_deletion_requested = true;
   const Result<std::monostate> result =
       co_await call_host(get_controller_loop(), get_config().hosts[host].address,
-                         DeleteDiskRequest{history_.disks[disk].name}, timeout);
+                         DeleteDisksRequest{{history_.disks[disk].name}}, timeout);
   if (!result) {
     co_return forward_error(result);
   }

@@ -154,7 +154,7 @@ TEST(RecoveryTest, AnotherHostFinishesAnInterruptedDelete) {
   DiskHandle& disk = cluster.create_and_open_disk(1, "a", gibibyte);
   ASSERT_TRUE(cluster.write_extents(disk, 0, 1000, 1));
   cluster.close_disk(disk);
-  cluster.get_manager(1).delete_disk("a", [](const Status&) { ADD_FAILURE(); });
+  cluster.get_manager(1).delete_disks({"a"}, [](const Status&) { ADD_FAILURE(); });
   ASSERT_TRUE(cluster.simulator.run_until([&] { return cluster.count_data_blocks() < 800; }));
   cluster.fence_host(1);
   EXPECT_TRUE(cluster.list_disks(2).empty());

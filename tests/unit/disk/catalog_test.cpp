@@ -148,7 +148,7 @@ TEST(OpenTest, OpenAndDeleteWaitForTheHandleOfADisconnectedClient) {
 
     std::optional<Status> deletion;
     start_open(cluster, host, "a", is_open[2], is_never_closed);
-    cluster.get_manager(host).delete_disk("b", [&](Status status) { deletion = status; });
+    cluster.get_manager(host).delete_disks({"b"}, [&](Status status) { deletion = status; });
     cluster.simulator.run_for(1s);
     EXPECT_FALSE(is_open[2] || deletion);
 

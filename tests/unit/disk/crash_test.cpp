@@ -68,7 +68,7 @@ class Client {
         cell.add_pending_value(0);
       }
       const Status status = co_await await_callback<Status>([&](auto done) {
-        kept_count == 0 ? manager.delete_disk(name_, done)
+        kept_count == 0 ? manager.delete_disks({name_}, done)
                         : manager.resize_disk(name_, kept_count * extent_size, done);
       });
       EXPECT_TRUE(status || status.error().code == ErrorCode::not_found) << status.error().message;

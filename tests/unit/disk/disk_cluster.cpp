@@ -104,7 +104,7 @@ Status DiskCluster::create_disks(size_t host, std::vector<std::string> names, ui
 }
 
 Status DiskCluster::delete_disk(size_t host, const std::string& name) {
-  return run_operation<Status>([&](auto done) { get_manager(host).delete_disk(name, done); });
+  return run_operation<Status>([&](auto done) { get_manager(host).delete_disks({name}, done); });
 }
 
 Status DiskCluster::resize_disk(size_t host, const std::string& name, uint64_t size) {

@@ -54,7 +54,7 @@ class MemoryDiskManager final : public DiskManager {
 
   // The NBD server does not use these.
   void create_disks(std::vector<std::string>, uint64_t, Callback<Status>) override { abort(); }
-  void delete_disk(std::string, Callback<Status>) override { abort(); }
+  void delete_disks(std::vector<std::string>, Callback<Status>) override { abort(); }
   void resize_disk(std::string, uint64_t, Callback<Status>) override { abort(); }
   void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }
   void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
