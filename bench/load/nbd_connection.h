@@ -4,46 +4,23 @@
 #include <string>
 #include <vector>
 
-#include "bench/verify/disk_model.h"
-#include "runtime/event_loop.h"
+#include "bench/load/block_connection.h"
 
 namespace fencevol::bench {
 
-class NbdConnection final : private StreamHandler {
+class NbdConnection final : public BlockConnection, private StreamHandler {
  public:
-  // Identifies a request. Slots are small and reused, so they can index an array.
-  using Slot = uint32_t;
-
-  // A handler may call close(), but must not destroy the connection.
-  class Handler {
-   public:
-    virtual ~Handler() = default;
-
-    virtual void on_open(uint64_t export_size) = 0;
-    // `error` is the reply's errno value. `data` is the payload of a successful read.
-    virtual void on_reply(Slot slot, uint32_t error, ByteView data) = 0;
-    // The connection is closed, and its requests will not be answered.
-    virtual void on_disconnect(const Error& error) = 0;
-  };
-
-  struct SentRequest {
-    Slot slot = 0;
-    MutableByteView payload;  // Of a write. The caller fills it before any other call.
-  };
-
   NbdConnection(EventLoop& loop, const std::string& socket_path, std::string export_name,
                 Handler& handler);
 
-  // Requires that on_open() has been called. A flush has an empty `range`.
-  SentRequest send_request(Command command, const SectorRange& range);
+  SentRequest send_request(Command command, const SectorRange& range) override;
   Slot send_trim(const SectorRange& range);
   // Writes zeros with NBD_CMD_FLAG_NO_HOLE.
   Slot send_allocation(const SectorRange& range);
 
-  // Sends NBD_CMD_DISC and lets the server close the connection. No handler call follows.
-  void disconnect();
-  // Closes the socket at once. No handler call follows.
-  void close();
+  // Sends NBD_CMD_DISC and lets the server close the connection.
+  void disconnect() override;
+  void close() override;
 
  private:
   enum class Phase : uint8_t { greeting, negotiation, transmission, closed };

@@ -29,7 +29,7 @@ VerifiedConnection::VerifiedConnection(EventLoop& loop, uint32_t host_index,
     : host_index_(host_index),
       model_(model),
       handler_(handler),
-      connection_(loop, socket_path, disk_name, *this),
+      connection_(open_block_connection(loop, socket_path, disk_name, *this)),
       handshake_start_time_(loop.get_time()) {}
 
 std::optional<TimePoint> VerifiedConnection::find_oldest_send_time() const {
@@ -43,7 +43,7 @@ std::optional<TimePoint> VerifiedConnection::find_oldest_send_time() const {
 }
 
 void VerifiedConnection::send_operation(const Operation& operation, TimePoint now) {
-  const auto [slot, payload] = connection_.send_request(operation.command, operation.range);
+  const auto [slot, payload] = connection_->send_request(operation.command, operation.range);
   if (slot >= requests_.size()) {
     requests_.resize(slot + 1);
   }
@@ -66,7 +66,7 @@ void VerifiedConnection::send_operation(const Operation& operation, TimePoint no
 }
 
 std::vector<Access> VerifiedConnection::close() {
-  connection_.close();
+  connection_->close();
   std::vector<Access> unanswered;
   for (Request& request : requests_) {
     if (request.is_in_flight) {
@@ -81,7 +81,7 @@ void VerifiedConnection::on_open(uint64_t export_size) {
   handler_.on_open(*this, export_size);
 }
 
-void VerifiedConnection::on_reply(NbdConnection::Slot slot, uint32_t error, ByteView data) {
+void VerifiedConnection::on_reply(BlockConnection::Slot slot, uint32_t error, ByteView data) {
   Request& request = requests_[slot];
   if (error != 0) {
     return handler_.on_failure(

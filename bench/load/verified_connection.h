@@ -1,9 +1,9 @@
-// An NBD connection that takes its write data from a DiskModel and checks every reply against it.
+// A connection that takes its write data from a DiskModel and checks every reply against it.
 #pragma once
 
 #include <optional>
 
-#include "bench/load/nbd_connection.h"
+#include "bench/load/block_connection.h"
 #include "bench/load/statistics.h"
 
 namespace fencevol::bench {
@@ -28,7 +28,7 @@ struct Operation {
 
 std::vector<Operation> make_operations(Command command, const std::vector<SectorRange>& ranges);
 
-class VerifiedConnection final : private NbdConnection::Handler {
+class VerifiedConnection final : private BlockConnection::Handler {
  public:
   enum class FailureKind : uint8_t { wrong_answer, io_error };
 
@@ -56,7 +56,7 @@ class VerifiedConnection final : private NbdConnection::Handler {
   void send_operation(const Operation& operation, TimePoint now);
 
   // Requires that no request is in flight.
-  void disconnect() { connection_.disconnect(); }
+  void disconnect() { connection_->disconnect(); }
   // Closes the socket and returns the unanswered requests.
   std::vector<Access> close();
 
@@ -69,7 +69,7 @@ class VerifiedConnection final : private NbdConnection::Handler {
   };
 
   void on_open(uint64_t export_size) override;
-  void on_reply(NbdConnection::Slot slot, uint32_t error, ByteView data) override;
+  void on_reply(BlockConnection::Slot slot, uint32_t error, ByteView data) override;
   void on_disconnect(const Error& error) override;
 
   Status complete_access(Access& access, ByteView data);
@@ -77,7 +77,7 @@ class VerifiedConnection final : private NbdConnection::Handler {
   uint32_t host_index_;
   DiskModel& model_;
   Handler& handler_;
-  NbdConnection connection_;
+  std::unique_ptr<BlockConnection> connection_;
   std::optional<TimePoint> handshake_start_time_;
   std::vector<Request> requests_;  // By slot.
   uint32_t in_flight_count_ = 0;

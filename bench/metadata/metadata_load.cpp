@@ -120,7 +120,7 @@ class HostClient {
 
   Task<Status> delete_named_disk(const std::string& suffix) {
     client_.close_disk();
-    return send_admin_request(DeleteDiskRequest{get_disk_name(suffix)});
+    return send_admin_request(DeleteDisksRequest{{get_disk_name(suffix)}});
   }
 
   Task<Status> open_new_disk(std::string suffix, uint64_t extent_count) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/load/fleet.h"
+#include "bench/load/nbd_connection.h"
 
 namespace fencevol::bench {
 
