@@ -18,6 +18,7 @@ target_link_libraries(disk_test fencevol_shard)
 
 add_subdirectory(faults)
 add_subdirectory(simulation)
+add_subdirectory(restart_benchmark)
 add_subdirectory(runtime_benchmark)
 add_subdirectory(store_benchmark)
 

@@ -8,8 +8,8 @@ namespace {
 
 constexpr uint64_t seed = 1;
 
-ClusterConfig make_scenario_config(uint64_t store_size) {
-  ClusterConfig config = make_cluster_config(3, 2, 3);
+ClusterConfig make_scenario_config(uint64_t store_size, size_t host_count) {
+  ClusterConfig config = make_cluster_config(3, 2, host_count);
   for (NodeConfig& target : config.targets) {
     target.settings.target.store_size = store_size;
   }
@@ -22,7 +22,8 @@ ClusterConfig make_scenario_config(uint64_t store_size) {
 
 }  // namespace
 
-Scenario::Scenario(uint64_t store_size) : cluster(seed, make_scenario_config(store_size)) {}
+Scenario::Scenario(uint64_t store_size, size_t host_count)
+    : cluster(seed, make_scenario_config(store_size, host_count)) {}
 
 void Scenario::SetUp() {
   wait_until_healthy();

@@ -18,7 +18,7 @@ class Scenario : public testing::Test {
   // A request that was sent and may not have been answered yet.
   using PendingRequest = std::shared_ptr<std::optional<Outcome>>;
 
-  explicit Scenario(uint64_t store_size = 1 * gibibyte);
+  explicit Scenario(uint64_t store_size = 1 * gibibyte, size_t host_count = 3);
   void SetUp() override;
   void TearDown() override;
 
