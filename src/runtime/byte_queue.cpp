@@ -37,11 +37,11 @@ MutableByteView ByteQueue::reserve(size_t size) {
     // stays nearly full would take quadratic time.
     const ByteView content = get_bytes();
     if (content.size() <= begin_ && content.size() + size <= buffer_.capacity) {
-      std::ranges::copy(content, buffer_.data.get());
+      copy_bytes(content, buffer_.data.get());
     } else {
       BufferPool::Buffer larger =
           pool_->acquire_buffer(std::max(content.size() + size, buffer_.capacity + 1));
-      std::ranges::copy(content, larger.data.get());
+      copy_bytes(content, larger.data.get());
       pool_->release_buffer(std::exchange(buffer_, std::move(larger)));
     }
     begin_ = 0;
@@ -51,7 +51,7 @@ MutableByteView ByteQueue::reserve(size_t size) {
 }
 
 void ByteQueue::append(ByteView data) {
-  std::ranges::copy(data, reserve(data.size()).data());
+  copy_bytes(data, reserve(data.size()).data());
   commit(data.size());
 }
 

@@ -54,9 +54,8 @@ void BatchBufferPool::return_buffer(BatchBuffer buffer) {
 
 void BatchBufferPool::move_data(BatchBuffer& buffer, BatchBuffer destination,
                                 uint32_t data_block_count) {
-  std::ranges::copy(
-      get_blocks(buffer.memory, buffer.data_start, data_block_count),
-      get_blocks(destination.memory, destination.data_start, data_block_count).data());
+  copy_bytes(get_blocks(buffer.memory, buffer.data_start, data_block_count),
+             get_blocks(destination.memory, destination.data_start, data_block_count).data());
   return_buffer(std::exchange(buffer, std::move(destination)));
 }
 

@@ -59,7 +59,7 @@ ExtentEntry restore_extent_entry(const ExtentSnapshot& snapshot) {
   // Every byte of a stream has passed its checksum, so only a defect in the writer can fail this.
   FENCEVOL_CHECK(snapshot.blocks.size() == mapped.count_blocks() * sizeof(StoredBlock));
   alignas(StoredBlock) std::array<uint8_t, blocks_per_extent * sizeof(StoredBlock)> aligned_bytes;
-  std::ranges::copy(snapshot.blocks, aligned_bytes.begin());
+  copy_bytes(snapshot.blocks, aligned_bytes.data());
   ExtentEntry entry;
   entry.restore(
       snapshot.base_lsn, snapshot.max_lsn, mapped, decode_mask(snapshot.changed),
@@ -69,7 +69,7 @@ ExtentEntry restore_extent_entry(const ExtentSnapshot& snapshot) {
 
 void encode_page(const ChunkPage& page, const PageAddress& address, MutableByteView block) {
   const PageHeader header{0, static_cast<uint16_t>(page.payload.size()), page.is_last};
-  uint8_t* padding = std::ranges::copy(page.payload, encode_into(block.data(), header)).out;
+  uint8_t* padding = copy_bytes(page.payload, encode_into(block.data(), header));
   std::fill(padding, block.data() + block.size(), 0);
   encode_into(block.data(), compute_page_checksum(block, address));
 }

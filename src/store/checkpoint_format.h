@@ -1,8 +1,9 @@
 // The stored form of a group's checkpoints: a stream of operations, and a root that delimits it.
 //
 // The stream records every change to the committed state, in order. Interleaved with those, a sweep
-// writes a snapshot of each shard's state and of each extent. Once a sweep is complete, the stream
-// before its start is redundant. A checkpoint appends a summary and moves the end of the root.
+// writes a snapshot of each shard's state and of each extent. A sweep makes the part of the
+// previous one that it has passed redundant. A checkpoint appends a summary and moves the end of
+// the root.
 #pragma once
 
 #include "store/extent_entry.h"
@@ -85,7 +86,7 @@ struct CheckpointRoot {
   StoreNonce nonce{};
   uint32_t group = 0;
   uint64_t generation = 0;
-  StreamPosition begin = 0;  // The start of the last complete sweep.
+  StreamPosition begin = 0;  // In the last complete sweep.
   StreamPosition end = 0;
   std::vector<SegmentIndex> segments;  // Of the stream, from the one that holds `begin`.
   SweepState sweep;

@@ -1,6 +1,7 @@
 #include "store/checkpoint_reader.h"
 
 #include "base/counters.h"
+#include "store/checkpoint_chunk.h"
 #include "store/checksummed_value.h"
 
 namespace fencevol {
@@ -48,19 +49,69 @@ Task<Result<CheckpointRoot>> load_root(GroupContext& context) {
   co_return *newest;
 }
 
-bool apply_chunk(ByteView chunk, GroupContents& contents) {
-  Decoder decoder(chunk);
-  CheckpointOperation operation;
-  while (!decoder.get_remaining().empty()) {
-    ShardContents* shard =
-        decoder.read(operation) ? find_shard_contents(contents, operation.shard) : nullptr;
-    if (shard == nullptr) {
-      return false;
+// Reads the pages of a stream in order. The disk fills the next pieces while one is applied.
+class StreamReader {
+ public:
+  StreamReader(GroupContext& context, const CheckpointRoot& root)
+      : context_(context),
+        root_(root),
+        piece_block_count_(std::min(context.layout.segment_block_count, max_piece_block_count)),
+        next_position_(root.begin) {
+    while (pieces_.size() < max_piece_count && next_position_ < root_.end) {
+      start_read(context_.allocate_buffer(piece_block_count_));
     }
-    shard->apply_operation(operation);
   }
-  return true;
-}
+
+  // Returns the next pages, valid until the next call; none at the end of the stream.
+  Task<ByteView> read_pages() {
+    if (current_ && next_position_ < root_.end) {
+      start_read(std::move(*current_->buffer));
+    }
+    if (pieces_.empty()) {
+      co_return {};
+    }
+    current_ = std::move(pieces_.front());
+    pieces_.pop_front();
+    if (!current_->buffer) {
+      co_await current_->is_read.wait();
+    }
+    co_return get_blocks(*current_->buffer, 0, current_->block_count);
+  }
+
+ private:
+  static constexpr uint32_t max_piece_block_count = 2 * mebibyte / block_size;
+  static constexpr size_t max_piece_count = 4;
+
+  struct Piece {
+    uint32_t block_count = 0;
+    std::optional<AlignedBuffer> buffer;  // Set when the read has completed.
+    Condition is_read;
+  };
+
+  void start_read(AlignedBuffer buffer) {
+    const StoreLayout& layout = context_.layout;
+    const SegmentIndex segment = root_.segments[next_position_ / layout.segment_block_count -
+                                                root_.begin / layout.segment_block_count];
+    const Location location =
+        layout.get_start(segment) + next_position_ % layout.segment_block_count;
+    const auto piece = pieces_.emplace_back(std::make_shared<Piece>());
+    piece->block_count = std::min<uint64_t>(
+        {piece_block_count_, layout.count_remaining_blocks(location), root_.end - next_position_});
+    next_position_ += piece->block_count;
+    context_.file->read(ReadPlan({location, piece->block_count}), std::move(buffer),
+                        [piece](AlignedBuffer filled) {
+                          piece->buffer = std::move(filled);
+                          piece->is_read.notify_all();
+                        });
+  }
+
+  GroupContext& context_;
+  const CheckpointRoot& root_;
+  const uint32_t piece_block_count_;
+  StreamPosition next_position_;
+  std::deque<std::shared_ptr<Piece>> pieces_;
+  std::shared_ptr<Piece> current_;
+};
 
 }  // namespace
 
@@ -69,25 +120,21 @@ Task<Result<CheckpointRoot>> load_checkpoint(GroupContext& context, GroupContent
   if (!root) {
     co_return root;
   }
-  const uint32_t segment_block_count = context.layout.segment_block_count;
+  StreamReader reader(context, *root);
   Bytes chunk;
-  StreamPosition position = root->begin;
-  for (const SegmentIndex segment : root->segments) {
-    const uint32_t first = position % segment_block_count;
-    const uint32_t count = std::min<uint64_t>(segment_block_count - first, root->end - position);
-    const AlignedBuffer buffer =
-        co_await context.file->read_blocks(context.layout.get_start(segment) + first, count);
-    for (uint32_t index = 0; index < count; ++index, ++position) {
+  for (StreamPosition position = root->begin; position < root->end;) {
+    for (ByteView pages = co_await reader.read_pages(); !pages.empty();
+         pages = pages.subspan(block_size), ++position) {
       const auto page =
-          decode_page(get_blocks(buffer, index, 1), {context.nonce, context.group, position});
+          decode_page(pages.first(block_size), {context.nonce, context.group, position});
       if (page) {
         chunk.insert(chunk.end(), page->payload.begin(), page->payload.end());
       }
-      if (!page || (page->is_last && !apply_chunk(chunk, contents))) {
+      if (!page || (page->is_last && !apply_chunk(chunk, position, *root, contents))) {
         increment_counter<"store.corrupt_checkpoint">();
         co_return make_error(ErrorCode::corruption,
-                             "page {} of the checkpoint of group {}, in segment {}, is damaged",
-                             position, context.group, segment);
+                             "page {} of the checkpoint of group {} is damaged", position,
+                             context.group);
       }
       if (page->is_last) {
         chunk.clear();

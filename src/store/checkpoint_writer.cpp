@@ -131,6 +131,7 @@ void CheckpointWriter::advance_sweep() {
     increment_counter<"store.sweep_finished">();
     sweep_.is_active = false;
     begin_ = sweep_.start;
+    previous_marks_ = std::exchange(marks_, {});
     return;
   }
   ShardContents& shard = contents_[sweep_.shard_index];
@@ -154,6 +155,18 @@ void CheckpointWriter::advance_sweep() {
   sweep_.shard_index += next ? 0 : 1;
 }
 
+// The stream can begin at a mark that the active sweep has passed. That sweep has a snapshot of
+// each extent before the mark, and the previous sweep visited the others after it.
+void CheckpointWriter::trim_previous_sweep() {
+  while (!previous_marks_.empty() &&
+         std::pair(previous_marks_.front().shard_index, previous_marks_.front().next_extent) <=
+             std::pair(sweep_.shard_index, sweep_.next_extent)) {
+    increment_counter<"store.previous_sweep_trimmed">();
+    begin_ = previous_marks_.front().position;
+    previous_marks_.pop_front();
+  }
+}
+
 // A tombstone at or below the change floor serves only a replica that returns with an old disk.
 // Dropping any other costs an absent replica a full resync, so that happens at a higher count.
 bool CheckpointWriter::should_drop_tombstone(const ShardContents& shard,
@@ -174,6 +187,10 @@ void CheckpointWriter::begin_checkpoint() {
   }
   Chunk& chunk = seal_chunk();
   sweep_.debt += sweep_ratio * block_size;  // For the padding of the last page.
+  if (sweep_.is_active) {
+    marks_.push_back({sealed_end_, sweep_.shard_index, sweep_.next_extent});
+    trim_previous_sweep();
+  }
 
   const WritePositions positions = get_positions_();
   Checkpoint& checkpoint = chunk.checkpoint.emplace();

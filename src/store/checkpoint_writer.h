@@ -43,6 +43,13 @@ class CheckpointWriter {
     std::optional<Checkpoint> checkpoint;  // Set if the chunk is the last one of a checkpoint.
   };
 
+  // The state of a sweep at the start of a chunk.
+  struct SweepMark {
+    StreamPosition position = 0;
+    uint32_t shard_index = 0;
+    ExtentIndex next_extent = 0;
+  };
+
   // Returns the size of the encoded operation.
   size_t append_operation(const CheckpointOperation& operation);
   Chunk& seal_chunk();
@@ -51,6 +58,7 @@ class CheckpointWriter {
   void begin_sweep();
   bool is_sweep_due() const;
   void advance_sweep();
+  void trim_previous_sweep();
   bool should_drop_tombstone(const ShardContents& shard, const ExtentEntry& entry) const;
 
   void begin_checkpoint();
@@ -67,6 +75,9 @@ class CheckpointWriter {
   StreamPosition begin_ = 0;
   StreamPosition sealed_end_ = 0;
   SweepState sweep_;
+  // One for each checkpoint of the active and of the previous sweep, since this process started.
+  std::deque<SweepMark> marks_;
+  std::deque<SweepMark> previous_marks_;
 
   uint64_t generation_ = 0;
   uint64_t log_block_count_ = 0;  // Since the last checkpoint.

@@ -224,7 +224,7 @@ Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableBy
       increment_counter<"store.corrupt_block_compacted">();
       ++context_.statistics.corrupt_block_count;
     }
-    std::ranges::copy(data, &output[index * block_size]);
+    copy_bytes(data, &output[index * block_size]);
   }
   co_await pause_after_io(start_time);
   co_return buffer_indexes.size();

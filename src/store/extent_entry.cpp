@@ -35,6 +35,19 @@ std::optional<StoredBlock> ExtentEntry::find_block(uint32_t offset) const {
   return std::nullopt;
 }
 
+void ExtentEntry::prefetch_table() const {
+  if (table_) {
+    __builtin_prefetch(&table_->mapped);
+    __builtin_prefetch(&table_->blocks);
+  }
+}
+
+void ExtentEntry::prefetch_block(uint32_t offset) const {
+  if (table_) {
+    __builtin_prefetch(table_->blocks.data() + count_blocks_before(table_->mapped, offset));
+  }
+}
+
 void ExtentEntry::begin_change(Lsn lsn, Lsn change_floor) {
   if (max_lsn_ <= change_floor && max_lsn_ < lsn) {
     base_lsn_ = max_lsn_;

@@ -31,6 +31,9 @@ class ExtentEntry {
                   : std::span(&single_block_, is_single_mapped_ ? 1 : 0);
   }
   std::optional<StoredBlock> find_block(uint32_t offset) const;
+  // The two steps of ShardIndex::prefetch_blocks().
+  void prefetch_table() const;
+  void prefetch_block(uint32_t offset) const;
 
   // Precedes the modifications of the record at `lsn`. Forgets changes that every replica has.
   void begin_change(Lsn lsn, Lsn change_floor);

@@ -37,7 +37,8 @@ const uint8_t* LogCache::find_block(Location location) const {
 }
 
 void LogCache::drop_block(Location location) {
-  if (find_block(location) != nullptr) {
+  // The first condition spares recovery, which has cached nothing, a memory access for each block.
+  if (!segments_by_age_.empty() && find_block(location) != nullptr) {
     const SegmentIndex index = layout_.get_segment(location);
     free_blocks_.push_back(
         std::exchange(segments_[index].blocks[location - layout_.get_start(index)], nullptr));

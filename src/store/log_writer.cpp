@@ -35,10 +35,9 @@ void LogWriter::append_entry(ShardId shard, LogEntryBody body, ByteView data) {
   }
   const size_t entry_size = get_encoded_size(entry);
   Batch& batch = get_open_batch(entry_size, block_count);
-  std::ranges::copy(
-      data, get_blocks(batch.buffer.memory, batch.buffer.data_start + batch.header.data_block_count,
-                       block_count)
-                .data());
+  copy_bytes(data, get_blocks(batch.buffer.memory,
+                              batch.buffer.data_start + batch.header.data_block_count, block_count)
+                       .data());
   batch.header.data_block_count += block_count;
   batch.header.metadata_size += entry_size;
   batch.metadata.entries.push_back(std::move(entry));

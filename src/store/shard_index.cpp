@@ -21,6 +21,20 @@ const ExtentEntry& ShardIndex::get_extent(ExtentIndex extent) const {
   return page == pages_.end() ? absent_entry : page->second->entries[extent % extents_per_page];
 }
 
+void ShardIndex::prefetch_blocks(std::span<const BlockIndex> blocks) const {
+  std::vector<const ExtentEntry*> entries;
+  entries.reserve(blocks.size());
+  for (const BlockIndex block : blocks) {
+    __builtin_prefetch(entries.emplace_back(&get_extent(block / blocks_per_extent)));
+  }
+  for (const ExtentEntry* entry : entries) {
+    entry->prefetch_table();
+  }
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    entries[index]->prefetch_block(blocks[index] % blocks_per_extent);
+  }
+}
+
 void ShardIndex::map_block(BlockIndex block, StoredBlock stored, Lsn lsn, Lsn change_floor) {
   ExtentEntry& entry = get_or_create_extent(block / blocks_per_extent);
   const uint32_t offset = block % blocks_per_extent;

@@ -20,6 +20,10 @@ class ShardIndex {
     return get_extent(block / blocks_per_extent).find_block(block % blocks_per_extent);
   }
 
+  // Starts to load the memory that changing `blocks` will access. One block takes four dependent
+  // cache misses; those of different blocks overlap here.
+  void prefetch_blocks(std::span<const BlockIndex> blocks) const;
+
   uint64_t get_block_count() const { return block_count_; }
   uint64_t get_tombstone_count() const { return tombstone_count_; }
   uint64_t get_digest() const { return digest_; }

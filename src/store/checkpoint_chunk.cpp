@@ -1,0 +1,105 @@
+#include "store/checkpoint_chunk.h"
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace fencevol {
+namespace {
+
+// The index of a shard in its group, and an extent. A sweep visits these in ascending order.
+using SweepKey = std::pair<size_t, ExtentIndex>;
+
+constexpr SweepKey sweep_end{SIZE_MAX, 0};
+
+struct DecodedOperation {
+  CheckpointOperation operation;
+  size_t shard_index = 0;
+  bool is_superseded = false;
+};
+
+std::optional<ExtentIndex> find_extent(const CheckpointOperation& operation) {
+  using Found = std::optional<ExtentIndex>;
+  return std::visit(
+      Overloaded{[](const MapBlock& map) -> Found { return map.block / blocks_per_extent; },
+                 [](const MoveBlock& move) -> Found { return move.block / blocks_per_extent; },
+                 [](const UnmapBlocks& unmap) -> Found { return unmap.blocks.extent; },
+                 [](const ExtentSnapshot& snapshot) -> Found { return snapshot.extent; },
+                 [](const auto&) -> Found { return std::nullopt; }},
+      operation.body);
+}
+
+// A change leaves its extent in the index, so each sweep that visits the extent afterwards writes a
+// snapshot of it. In a uniformly written store that supersedes half of the changes.
+void mark_superseded(std::span<DecodedOperation> operations, bool is_in_last_sweep,
+                     const SweepState& last_sweep) {
+  const SweepKey last_visited_end =
+      last_sweep.is_active ? SweepKey{last_sweep.shard_index, last_sweep.next_extent} : sweep_end;
+  const SweepKey visited_end = is_in_last_sweep ? last_visited_end : sweep_end;
+  SweepKey next_snapshot = sweep_end;
+  for (auto decoded = operations.rbegin(); decoded != operations.rend(); ++decoded) {
+    const std::optional<ExtentIndex> extent = find_extent(decoded->operation);
+    if (!extent) {
+      // The last sweep starts with the shards' states. The state that an earlier commit follows may
+      // have been trimmed.
+      decoded->is_superseded =
+          !is_in_last_sweep && std::holds_alternative<CommitRecord>(decoded->operation.body);
+      continue;
+    }
+    const SweepKey key{decoded->shard_index, *extent};
+    decoded->is_superseded = (key >= next_snapshot && key < visited_end) ||
+                             (!is_in_last_sweep && key < last_visited_end);
+    if (std::holds_alternative<ExtentSnapshot>(decoded->operation.body)) {
+      next_snapshot = key;
+    }
+  }
+}
+
+void prefetch_changed_blocks(std::span<const DecodedOperation> operations,
+                             const GroupContents& contents) {
+  std::vector<std::vector<BlockIndex>> blocks(contents.size());
+  for (const auto& [operation, shard_index, is_superseded] : operations) {
+    const auto* map = std::get_if<MapBlock>(&operation.body);
+    const auto* move = std::get_if<MoveBlock>(&operation.body);
+    if (!is_superseded && (map != nullptr || move != nullptr)) {
+      blocks[shard_index].push_back(map != nullptr ? map->block : move->block);
+    }
+  }
+  for (size_t index = 0; index < contents.size(); ++index) {
+    contents[index].get_index().prefetch_blocks(blocks[index]);
+  }
+}
+
+}  // namespace
+
+bool apply_chunk(ByteView chunk, StreamPosition position, const CheckpointRoot& root,
+                 GroupContents& contents) {
+  std::vector<DecodedOperation> operations;
+  for (Decoder decoder(chunk); !decoder.get_remaining().empty();) {
+    DecodedOperation& decoded = operations.emplace_back();
+    if (!decoder.read(decoded.operation)) {
+      return false;
+    }
+    decoded.shard_index =
+        std::ranges::find(contents, decoded.operation.shard, &ShardContents::get_shard) -
+        contents.begin();
+    if (decoded.shard_index == contents.size()) {
+      return false;
+    }
+  }
+  mark_superseded(operations, position >= root.sweep.start, root.sweep);
+  // Few enough that the prefetched addresses are still in the TLB when they are used.
+  constexpr size_t batch_size = 256;
+  for (size_t first = 0; first < operations.size(); first += batch_size) {
+    const auto batch =
+        std::span(operations).subspan(first, std::min(batch_size, operations.size() - first));
+    prefetch_changed_blocks(batch, contents);
+    for (const auto& [operation, shard_index, is_superseded] : batch) {
+      if (!is_superseded) {
+        contents[shard_index].apply_operation(operation);
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace fencevol
