@@ -4,6 +4,14 @@
 #include "base/overloaded.h"
 
 namespace fencevol {
+namespace {
+
+// A miss after this many adjacent cached blocks counts as part of a sequential read. Random reads
+// meet that condition only where nearly everything is cached already.
+constexpr uint32_t min_sequential_block_count = 8;
+constexpr uint32_t read_ahead_factor = 8;
+
+}  // namespace
 
 ShardClient::ShardClient(const NodeContext& context, HostIdentity identity, ShardId shard,
                          BlockCache& cache, DirtyBudget& budget, Delegate& delegate)
@@ -57,29 +65,70 @@ BlockMask ShardClient::copy_cached_blocks(const ReadOperation& read) {
   return missing;
 }
 
+// Pins and returns the blocks after `read` that a sequential reader will need next. It uses only a
+// lock that the host holds, so it never calls another host back or waits for one.
+BlockMask ShardClient::pin_read_ahead(const ReadOperation& read) {
+  const BlockMask cached = get_cached_blocks(read.blocks.extent);
+  const uint32_t first = read.range.offset / block_size;
+  const uint32_t end = first + read.blocks.mask.count_blocks();
+  uint32_t run_length = 0;
+  while (run_length < first && cached.test(first - run_length - 1)) {
+    ++run_length;
+  }
+  if (!read.may_read_ahead || run_length < min_sequential_block_count) {
+    return {};
+  }
+  const uint32_t limit = std::min(end + run_length * read_ahead_factor, blocks_per_extent);
+  const BlockSet ahead{read.blocks.extent,
+                       get_missing_blocks({read.blocks.extent, BlockMask::make_range(end, limit)})};
+  if (ahead.mask.is_empty() || !locks_.try_pin(ahead, LockMode::shared)) {
+    return {};
+  }
+  increment_counter<"volume.read_ahead">();
+  return ahead.mask;
+}
+
 void ShardClient::read_pinned(ReadOperation read, const CarriedRead& carried) {
-  const BlockSet missing{read.blocks.extent, copy_cached_blocks(read)};
-  if (missing.mask.is_empty()) {
+  const BlockMask missing = copy_cached_blocks(read);
+  if (missing.is_empty()) {
     locks_.unpin(read.blocks, LockMode::shared);
     read.done({});
     return;
   }
+  const BlockSet ahead{read.blocks.extent, carried.id == 0 ? pin_read_ahead(read) : BlockMask{}};
+  const BlockSet fetched{ahead.extent, missing | ahead.mask};
   fetch_blocks(
-      missing, carried,
-      [this, missing, read = std::move(read)](const Result<BlockData>& contents) mutable {
+      fetched, carried,
+      [this, fetched, ahead, read = std::move(read)](const Result<BlockData>& contents) mutable {
         if (contents) {
-          for_each_block_data(*contents, missing.mask, [&](uint32_t offset, const uint8_t* data) {
-            read.range.copy_from_block(offset, data, read.output);
-            if (data != nullptr) {
-              cache_.unpin_block(pin_cached_block(missing.get_block(offset), data));
-            }
-          });
-          cache_.add_zero_blocks(shard_, {missing.extent, missing.mask - contents->mapped -
-                                                              get_cached_blocks(missing.extent)});
+          store_fetched_blocks(read, fetched, *contents);
+        }
+        if (!ahead.mask.is_empty()) {
+          locks_.unpin(ahead, LockMode::shared);
+          if (!contents) {  // A corrupt block that the client has not asked for is not its error.
+            increment_counter<"volume.read_ahead_failed">();
+            read.may_read_ahead = false;
+            read_pinned(std::move(read), {});
+            return;
+          }
         }
         locks_.unpin(read.blocks, LockMode::shared);
         read.done(contents.map([](const BlockData&) {}));
       });
+}
+
+void ShardClient::store_fetched_blocks(const ReadOperation& read, const BlockSet& blocks,
+                                       const BlockData& contents) {
+  for_each_block_data(contents, blocks.mask, [&](uint32_t offset, const uint8_t* data) {
+    if (read.blocks.mask.test(offset)) {
+      read.range.copy_from_block(offset, data, read.output);
+    }
+    if (data != nullptr) {
+      cache_.unpin_block(pin_cached_block(blocks.get_block(offset), data));
+    }
+  });
+  cache_.add_zero_blocks(
+      shard_, {blocks.extent, blocks.mask - contents.mapped - get_cached_blocks(blocks.extent)});
 }
 
 void ShardClient::read_direct(ReadOperation read) {

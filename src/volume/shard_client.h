@@ -54,6 +54,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
     ByteRange range;
     uint8_t* output = nullptr;
     Callback<Status> done;
+    bool may_read_ahead = true;
   };
 
   struct WriteOperation {
@@ -77,7 +78,10 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
 
   BlockMask get_missing_blocks(const BlockSet& blocks) const;
   BlockMask copy_cached_blocks(const ReadOperation& read);
+  BlockMask pin_read_ahead(const ReadOperation& read);
   void read_pinned(ReadOperation read, const CarriedRead& carried);
+  void store_fetched_blocks(const ReadOperation& read, const BlockSet& blocks,
+                            const BlockData& contents);
   void read_direct(ReadOperation read);
 
   void take_write_credit(WriteOperation write);

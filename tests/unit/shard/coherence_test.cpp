@@ -26,6 +26,46 @@ TEST_F(Coherence, PrivateWritesAndReadsStayInTheCacheUntilAFlush) {
   EXPECT_TRUE(start_flush(0)->has_value());
 }
 
+class ReadAhead : public ShardFixture {
+ protected:
+  // Each block holds its offset. The read of host 1 downgrades the writer's lock.
+  void SetUp() override {
+    start_cluster();
+    for (uint32_t block = 0; block < blocks_per_extent; ++block) {
+      ASSERT_TRUE(write_bytes(0, block * block_size, Bytes(block_size, block)));
+    }
+    wait_for_result(start_flush(0));
+    ASSERT_EQ(read_bytes(1, 0, extent_size).size(), extent_size);
+  }
+
+  void expect_blocks(uint32_t begin, uint32_t end) {
+    for (uint32_t block = begin; block < end; ++block) {
+      ASSERT_EQ(read_bytes(2, block * block_size, block_size), Bytes(block_size, block)) << block;
+    }
+  }
+};
+
+TEST_F(ReadAhead, SequentialReadsOfAnExtentNeedFewRequests) {
+  get_data_log().read_count = 0;
+  expect_blocks(0, blocks_per_extent);
+  EXPECT_LE(get_data_log().read_count, 10);
+}
+
+TEST_F(ReadAhead, ACorruptBlockFailsNoReadOfAnotherBlock) {
+  get_data_log().corrupt_blocks.set(20);
+  expect_blocks(0, 20);
+  expect_blocks(21, blocks_per_extent);
+}
+
+TEST_F(ReadAhead, LeavesTheLockOfAnotherHostInPlace) {
+  expect_blocks(0, 8);
+  ASSERT_TRUE(write_bytes(0, 20 * block_size, Bytes(block_size, 99)));
+  get_data_log().hold_commits(true);
+  expect_blocks(8, 20);
+  get_data_log().hold_commits(false);
+  EXPECT_EQ(read_bytes(2, 20 * block_size, block_size), Bytes(block_size, 99));
+}
+
 TEST_F(Coherence, ALockIsNotReleasedBeforeItsDirtyBlocksCommit) {
   start_cluster();
   ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));

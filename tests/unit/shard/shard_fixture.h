@@ -40,6 +40,10 @@ class MemoryLog final : public PrimaryLog {
 
   void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override {
     ++read_count;
+    if (blocks.mask.intersects(corrupt_blocks)) {
+      done(make_error(ErrorCode::corruption, "a block of extent {} is corrupt", blocks.extent));
+      return;
+    }
     const BlockMask mapped = blocks.mask & get_mapped_blocks(blocks.extent);
     Bytes data;
     mapped.for_each_block([&](uint32_t offset) {
@@ -100,6 +104,7 @@ class MemoryLog final : public PrimaryLog {
   FencingReport report;
   uint64_t capacity = 1 << 20;
   uint64_t read_count = 0;
+  BlockMask corrupt_blocks;  // Of every extent.
 
  private:
   void commit_tail() {
