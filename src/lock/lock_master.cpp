@@ -58,7 +58,15 @@ void LockMaster::request_direct(HostId host, const BlockSet& blocks, LockMode mo
 
 void LockMaster::release_lock(HostId host, const ExtentLock& lock) {
   table_.set_rights(host, lock.extent, table_.get_rights(host, lock.extent) - lock.rights);
-  process_queue(lock.extent);
+  if (const auto found = queues_.find(lock.extent); found != queues_.end()) {
+    std::erase_if(found->second.recalls, [&](PendingRecall& recall) {
+      if (recall.host == host) {
+        recall.rights = recall.rights & table_.get_rights(host, lock.extent);
+      }
+      return recall.rights.is_empty();
+    });
+    process_queue(lock.extent);
+  }
 }
 
 void LockMaster::retry_extent(ExtentIndex extent) {
@@ -169,11 +177,6 @@ void LockMaster::process_queue(ExtentIndex extent) {
     return;
   }
   Queue& queue = found->second;
-  std::erase_if(queue.recalls, [&](PendingRecall& recall) {
-    recall.rights = recall.rights & table_.get_rights(recall.host, extent);
-    return recall.rights.is_empty();
-  });
-
   LockRights awaited;  // What the waiters that stay in the queue reserve against later ones.
   for (auto next = queue.waiters.begin(); next != queue.waiters.end();) {
     const auto waiter = next++;
@@ -260,8 +263,8 @@ void LockMaster::recall_conflicting_rights(const Waiter& waiter, Queue& queue) {
     if (needed.is_empty() || (holder == waiter.host && !waiter.execute)) {
       return;
     }
-    auto recall = std::ranges::find(queue.recalls, holder, &PendingRecall::host);
-    if (recall == queue.recalls.end()) {
+    auto recall = std::ranges::lower_bound(queue.recalls, holder, {}, &PendingRecall::host);
+    if (recall == queue.recalls.end() || recall->host != holder) {
       recall = queue.recalls.insert(recall, {holder, {}, loop_.get_time()});
     }
     needed = needed - recall->rights;

@@ -85,7 +85,7 @@ class LockMaster {
 
   struct Queue {
     std::list<Waiter> waiters;
-    std::vector<PendingRecall> recalls;
+    std::vector<PendingRecall> recalls;  // Ascending by host.
   };
 
   void enqueue_waiter(Waiter waiter);

@@ -327,8 +327,16 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     };
     locks_.for_each_blocker(add_blocker);
     advisory_locks_.for_each_blocker(add_blocker);
+    // Every host waits for a reclaim. Of two established ones, at least one is not the holder.
+    std::vector<HostId> established_hosts;
+    for (auto next = host_epochs_.begin();
+         next != host_epochs_.end() && established_hosts.size() < 2; ++next) {
+      if (blockers_.is_established(next->first, now)) {
+        established_hosts.push_back(next->first);
+      }
+    }
     for (const HostId holder : unreclaimed_hosts_) {
-      for (const auto& [waiter, epoch] : host_epochs_) {
+      for (const HostId waiter : established_hosts) {
         add_blocker(waiter, holder);
       }
     }
