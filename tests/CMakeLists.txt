@@ -15,6 +15,7 @@ endforeach()
 # These run against real shard servers.
 target_link_libraries(transaction_test fencevol_shard)
 target_link_libraries(disk_test fencevol_shard)
+target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
 
 add_subdirectory(faults)
 add_subdirectory(simulation)
