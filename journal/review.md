@@ -50,3 +50,34 @@ failed before the fix.
 - **Cause.** A reconnect counted as an open by another host.
 - **Fix.** Only a process's first connection to a disk counts. That is safe: a process that
   reconnects opened the disk earlier, and was counted then.
+
+## Metadata could fill a store for good (I18)
+
+- **Symptom.** On a full 128 MiB store, one client zeroed 4 KiB, without a hole, in each GiB of an
+  8 TiB disk. After about 6,900 requests no write of any host committed again, so nothing could be
+  deleted (`test_metadata_cannot_take_the_space_that_empties_a_full_store`).
+- **Cause.** Each request created a map block. Metadata was never refused, so it outgrew its reserve
+  and took the space that compaction needs. By calculation, the default store of 12 GiB needs about
+  300,000 such blocks.
+- **Options.** Space credit for metadata would have to tell first writes from overwrites, or else
+  refuse a journal block. A flag in the `Pong` is 200 ms old, and misses the 5 s of dirty blocks. A
+  hard limit at the reserve would refuse many small disks on a small, empty store.
+- **Fix.** The host asks the primary before it first writes a disk header or a map block, the only
+  blocks without another bound. That costs one round trip per disk and per 1,020 MiB of its size,
+  and no commit. The primary counts the blocks that it has admitted until they are stored. A new
+  primary does not know those, so a failover at that moment can admit the remaining space twice.
+
+## A joiner without enough quota gave no reason
+
+- **Symptom.** A target with a smaller store stayed `resyncing`, and status showed no reason
+  (`Quota.AJoinerThatCannotMatchItSaysSo`).
+- **Cause.** The copy ends only when the joiner can honour the primary's quota, which is correct.
+- **Fix.** Its `waiting_reason` names the shortfall.
+
+## Judged, and left as they are
+
+| Weakness | Reason |
+|---|---|
+| A new monitor leader restarts the fence timers | It only delays a fence. The new leader cannot know whether the cluster served before it. |
+| Host names are resolved on a loop thread | Each address is resolved once per process, and a local cluster has numeric addresses. A name that never resolves is retried on the loop, so use addresses or `/etc/hosts`. |
+| A crash during `disk create` leaves part of the list | Each disk is either complete or absent, and the command fails. |

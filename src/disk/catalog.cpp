@@ -152,6 +152,9 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
     co_return make_error(ErrorCode::corruption, "free slot {} belongs to disk {}", slot,
                          header->value.id);
   }
+  if (const Status status = co_await store_.ensure_block_space(header->pin); !status) {
+    co_return forward_error(status);
+  }
   entry.id = is_slot_reused ? header->value.id + disk_slot_count : slot;
   pool->value.first_free_slot = header->value.next_free_slot;
   page->value.entries.push_back(entry);

@@ -108,6 +108,9 @@ Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_exten
     increment_counter<"disk.hole_mapped_concurrently">();
     co_return {};
   }
+  if (Status status = co_await store_.ensure_block_space(*pin); !status) {
+    co_return status;
+  }
   const auto position = co_await allocator_.allocate_extent(
       shard, transaction,
       [&](VolumeExtent extent) { write_map_entry(transaction, *pin, disk_extent, extent + 1); });

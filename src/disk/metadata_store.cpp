@@ -98,6 +98,16 @@ Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) co
   return {};
 }
 
+Task<Status> MetadataStore::ensure_block_space(const BlockPin& pin) {
+  if (get_block_version(pin.get_bytes()) != 0 || co_await await_callback<bool>([&](auto done) {
+        volume_.request_block_space(pin, std::move(done));
+      })) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::no_space, "the store has no space for metadata block {}",
+                       pin.get_block());
+}
+
 Task<> MetadataStore::zero_extents(std::vector<VolumeExtent> extents) {
   const VolumeGeometry geometry = get_geometry();
   std::vector<Task<Status>> tasks;

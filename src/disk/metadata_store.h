@@ -82,6 +82,10 @@ class MetadataStore {
     co_return std::move(pinned->value);
   }
 
+  // I18: fails with ErrorCode::no_space if the exclusively pinned block was never written and the
+  // stores have no space for it.
+  Task<Status> ensure_block_space(const BlockPin& pin);
+
   // Completes when the extents read as zeros and take no store space, durably.
   Task<> zero_extents(std::vector<VolumeExtent> extents);
   Task<Status> zero_blocks(ExtentAddress extent, BlockMask blocks);

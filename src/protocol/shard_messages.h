@@ -185,6 +185,16 @@ struct CreditReturn {
   uint64_t block_count = 0;
 };
 
+// Precedes the first write of a metadata block, on which the host holds the exclusive lock.
+struct MetadataSpaceRequest {
+  BlockIndex block = 0;
+};
+
+struct MetadataSpaceReply {
+  BlockIndex block = 0;
+  bool is_granted = false;
+};
+
 // Direct operations, which need no lock: the primary recalls whatever conflicts with them
 
 struct DirectRead {};
@@ -219,7 +229,7 @@ struct DirectReply {
 using HostMessageBody =
     std::variant<Hello, Ping, ReclaimLocks, ReclaimDone, LockRequest, LockRelease, ReadRequest,
                  WriteRequest, ZeroRequest, CreditRequest, CreditReturn, DirectRequest,
-                 AdvisoryRequest, AdvisoryRelease, Probe, ProbeAnswer>;
+                 AdvisoryRequest, AdvisoryRelease, Probe, ProbeAnswer, MetadataSpaceRequest>;
 
 // I4: every request carries both epochs.
 struct HostMessage {
@@ -231,7 +241,7 @@ struct HostMessage {
 // A connection belongs to one shard epoch, so these need not name it.
 using PrimaryMessage =
     std::variant<Welcome, Pong, LockGrant, LockRecall, ReadReply, CommitNotice, CreditGrant,
-                 CreditRecall, DirectReply, AdvisoryReply, Probe, ProbeAnswer>;
+                 CreditRecall, DirectReply, AdvisoryReply, Probe, ProbeAnswer, MetadataSpaceReply>;
 
 // The host's end of a session. Messages are dropped while it is down; each sender repeats what it
 // still needs when the next session starts.

@@ -23,6 +23,10 @@ class BackupSession {
   // The primary's disk has stalled for target_timeout while this target's has not.
   bool is_primary_stalled() const;
   uint64_t get_resync_remaining_bytes() const { return resync_remaining_bytes_; }
+  // The part of the primary's quota, in blocks, that this store cannot set aside.
+  uint64_t get_quota_shortfall() const {
+    return quota_request_.block_count - quota_answer_.block_count;
+  }
 
   void on_request(const PeerRequest& request);
   void on_durable();

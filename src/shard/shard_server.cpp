@@ -10,6 +10,7 @@
 #include "shard/direct_executor.h"
 #include "shard/host_fencer.h"
 #include "shard/host_sessions.h"
+#include "shard/metadata_space.h"
 
 namespace fencevol {
 namespace {
@@ -33,6 +34,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
                 .uses_direct_mode = is_data_shard() && context.node.settings.target.direct_mode}),
         advisory_locks_(sessions_),
         space_(context.loop, log, sessions_),
+        metadata_space_(log, locks_),
         cached_io_(log, locks_, is_data_shard() ? &space_ : nullptr, sessions_),
         direct_(context.loop, log, locks_, space_, sessions_),
         fencer_(
@@ -60,7 +62,11 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     fencer_.on_commit();
   }
 
-  void on_quota_answer() override { space_.on_quota_answer(); }
+  void on_quota_answer() override {
+    if (is_data_shard()) {
+      space_.on_quota_answer();
+    }
+  }
 
   void on_view(ViewPointer view) override {
     view_ = std::move(view);
@@ -232,6 +238,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
             [&](const ZeroRequest& request) { status = cached_io_.handle_zero(identity, request); },
             [&](const CreditRequest& request) { space_.request_credit(host, request.block_count); },
             [&](const CreditReturn& credit) { space_.return_credit(host, credit.block_count); },
+            [&](const MetadataSpaceRequest& request) { status = admit_block(host, request.block); },
             [&](DirectRequest& request) { status = submit_direct(identity, request); },
             [&](const AdvisoryRequest& request) { advisory_locks_.request_lock(host, request); },
             [&](const AdvisoryRelease& release) { advisory_locks_.release_lock(host, release.id); },
@@ -278,6 +285,18 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return {};
   }
 
+  Status admit_block(HostId host, BlockIndex block) {
+    if (is_data_shard() ||
+        !locks_.holds_lock(host, BlockSet::make_single(block), LockMode::exclusive)) {
+      return make_error(ErrorCode::protocol_violation,
+                        "host {} requests space for block {} of shard {} without a metadata lock",
+                        host, block, shard_);
+    }
+    sessions_.send_message(host,
+                           MetadataSpaceReply{block, metadata_space_.admit_block(host, block)});
+    return {};
+  }
+
   Status submit_direct(HostIdentity host, DirectRequest& request) {
     if (!is_data_shard() || !is_valid_request(request)) {
       return make_error(ErrorCode::protocol_violation, "direct request {} of host {} is malformed",
@@ -312,6 +331,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     if (is_data_shard()) {
       space_.rebalance();
       direct_.drop_cold_images();
+    } else {
+      metadata_space_.release_settled_blocks();
     }
     send_report();
     tick_timer_->start(tick_interval);
@@ -373,6 +394,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   LockMaster locks_;
   AdvisoryMaster advisory_locks_;
   SpaceAccount space_;
+  MetadataSpace metadata_space_;
   CachedIo cached_io_;
   DirectExecutor direct_;
   HostFencer fencer_;

@@ -300,15 +300,20 @@ void ShardClient::mark_dirty(BlockIndex block, GroupWrites& group) {
   }
 }
 
+void ShardClient::request_block_space(BlockIndex block, Callback<bool> done) {
+  space_requests_[block] = std::move(done);
+  session_.send_message(MetadataSpaceRequest{block});
+}
+
 void ShardClient::run_maintenance() {
   pipeline_.write_back_in_background();
   credit_.return_excess();
 }
 
 bool ShardClient::has_pending_requests() const {
-  return !reads_.empty() || locks_.has_pending_requests() || pipeline_.has_uncommitted_writes() ||
-         direct_.has_pending_requests() || credit_.has_pending_request() ||
-         advisory_locks_.has_pending_requests();
+  return !reads_.empty() || !space_requests_.empty() || locks_.has_pending_requests() ||
+         pipeline_.has_uncommitted_writes() || direct_.has_pending_requests() ||
+         credit_.has_pending_request() || advisory_locks_.has_pending_requests();
 }
 
 BlockMask ShardClient::get_missing_blocks(const BlockSet& blocks) const {
@@ -382,6 +387,9 @@ void ShardClient::on_session_start() {
   for (const auto& [id, read] : reads_) {
     session_.send_message(ReadRequest{id, read.blocks});
   }
+  for (const auto& [block, done] : space_requests_) {
+    session_.send_message(MetadataSpaceRequest{block});
+  }
   direct_.resend_requests();
   credit_.resend_request();
   locks_.resend_requests();
@@ -410,6 +418,11 @@ void ShardClient::on_message(const PrimaryMessage& message) {
                  },
                  [&](const CreditGrant& grant) { credit_.handle_grant(grant); },
                  [&](const CreditRecall&) { credit_.return_all(); },
+                 [&](const MetadataSpaceReply& reply) {
+                   if (const auto request = space_requests_.extract(reply.block)) {
+                     request.mapped()(reply.is_granted);
+                   }
+                 },
                  [&](const DirectReply& reply) {
                    session_.record_committed_position(reply.position);
                    locks_.set_direct_blocks({direct_.get_extent(reply), reply.direct_blocks});

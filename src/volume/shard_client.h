@@ -38,6 +38,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   CachedBlock* try_pin_block(BlockIndex block, LockMode mode);
   void unpin_block(BlockIndex block, LockMode mode);
   void mark_dirty(BlockIndex block, GroupWrites& group);
+  void request_block_space(BlockIndex block, Callback<bool> done);
 
   // Starts the write-back that is due and returns excess credit. Called periodically.
   void run_maintenance();
@@ -119,6 +120,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   AdvisoryClient advisory_locks_;
   DirectClient direct_;
   std::map<uint64_t, PendingRead> reads_;
+  std::map<BlockIndex, Callback<bool>> space_requests_;
 };
 
 }  // namespace fencevol

@@ -177,6 +177,10 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     return cached == nullptr ? BlockPin{} : make_pin(*cached, mode);
   }
 
+  void request_block_space(const BlockPin& pin, Callback<bool> done) override {
+    get_shard(metadata_shard).request_block_space(pin.get_block(), std::move(done));
+  }
+
   AdvisoryLockId acquire_advisory_lock(const AdvisoryLock& lock, bool wait,
                                        Callback<bool> done) override {
     return AdvisoryLockId{get_advisory_locks().acquire_lock(lock, wait, std::move(done))};

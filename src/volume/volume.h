@@ -127,6 +127,9 @@ class Volume {
   virtual void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done) = 0;
   // Returns an empty pin unless pin_block() would complete at once.
   virtual BlockPin try_pin_block(BlockIndex block, LockMode mode) = 0;
+  // I18: asks whether the stores have space for a block that was never written. The caller keeps
+  // the exclusive `pin` until `done`.
+  virtual void request_block_space(const BlockPin& pin, Callback<bool> done) = 0;
 
   // Advisory locks, granted in FIFO order. `done` receives false only if `wait` is false and the
   // lock is taken; it never runs inside the call. Otherwise the caller must release the identifier,

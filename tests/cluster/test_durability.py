@@ -1,10 +1,14 @@
 """Data outlives a restart of the cluster and the compaction of the store."""
 
+import itertools
 import os
 import random
 
+import nbd
+import pytest
+
 from clients import assert_same_bytes, connect_handle, open_disk, read_range
-from harness import FENCEVOL_BENCH, KIB, MIB, run_command
+from harness import FENCEVOL_BENCH, GIB, KIB, MIB, run_command
 
 
 def test_down_and_up_keeps_flushed_and_unflushed_writes(cluster):
@@ -59,3 +63,21 @@ def test_small_fleet_is_verified_before_and_after_a_restart(unstarted_cluster):
     cluster.stop_cluster()
     cluster.reopen_cluster()
     run_command(FENCEVOL_BENCH, "verify", "--dir", cluster.directory)
+
+
+def test_metadata_cannot_take_the_space_that_empties_a_full_store(cluster):
+    """Each GiB of a disk has a map block of its own, and 8,192 of them are half of the store."""
+    disk = cluster.create_disk(8192 * GIB)
+    with open_disk(cluster.hosts[0], disk) as handle:
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for offset in itertools.count(step=MIB):
+                handle.pwrite(bytes([1]) * MIB, offset)
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for offset in range(GIB, 8192 * GIB, GIB):
+                handle.zero(4 * KIB, offset, nbd.CMD_FLAG_NO_HOLE)
+        handle.flush()
+    cluster.run_cli("disk", "delete", disk)
+    with open_disk(cluster.hosts[1], cluster.create_disk()) as handle:
+        handle.pwrite(bytes([2]) * 16 * MIB, 0)
+        handle.flush()
+    cluster.run_cli("check")

@@ -159,6 +159,19 @@ TEST(Quota, IsLimitedByTheSmallerStore) {
   EXPECT_EQ(service.get_log().get_quota(), 10U);
 }
 
+TEST(Quota, AJoinerThatCannotMatchItSaysSo) {
+  TestCluster cluster(make_idle_options(1, 32 * mebibyte));
+  exclude_target_0(cluster);
+  get_service(cluster).get_log().set_desired_quota(16 * mebibyte / block_size);
+  cluster.get_machine(0).get_disk().erase_files();
+  cluster.get_simulator().get_cluster_config().targets[0].settings.target.store_size = 8 * mebibyte;
+  cluster.start_target(0);
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return cluster.describe_state().find("lacks space") != std::string::npos; }, 10s));
+  get_service(cluster).get_log().set_desired_quota(0);
+  EXPECT_TRUE(cluster.wait_until_healthy());
+}
+
 class Repair : public testing::Test {
  protected:
   static ClusterOptions make_options() {
