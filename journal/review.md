@@ -4,6 +4,20 @@ A model-labelled review of the production code against P1 to P8 and I1 to I21, b
 none of it. It looked for what random simulation is unlikely to reach. Each fault got a test that
 failed before the fix.
 
+## A stale read after a failover (P2, P6)
+
+This one came from the simulator during the review: one seed in 2,400. The reading had missed it.
+
+- **Symptom.** During a partition, a write was acknowledged at 19.79 s, and at 19.92 s a host on the
+  other side read the value before it.
+- **Cause.** The write was a direct operation that reached the backup, whose acknowledgement the
+  partition dropped. The backup was promoted, committed it, and answered the resend at once, because
+  the duplicate check came before the wait for every host's reclaim. The old primary and a host on
+  its side still had leases, and a direct read there returns that primary's committed version.
+  Cached writes are safe: the writer's exclusive lock excludes readers on both primaries.
+- **Fix.** A duplicate is answered only once the lock master serves, like any direct operation
+  (`Fencing.ANewPrimaryAnswersNoResentDirectOperationUntilASilentHostIsFenced`).
+
 ## A blocked log stopped the node
 
 - **Symptom.** A host whose standard error accepts no writes does nothing at all

@@ -82,7 +82,9 @@ bool ExtentMap::try_map_hole(DiskWriteState& disk, uint64_t disk_extent) {
       store_.get_journal().try_start_transaction(ExtentAllocator::transaction_size);
   BlockPin pin =
       volume_.try_pin_block(get_map_block(disk.disk_id, disk_extent), LockMode::exclusive);
-  if (!transaction || !pin || get_map_entry(pin.get_bytes(), disk_extent) != 0) {
+  // I18: the first write of a map block waits for ensure_block_space().
+  if (!transaction || !pin || get_block_version(pin.get_bytes()) == 0 ||
+      get_map_entry(pin.get_bytes(), disk_extent) != 0) {
     return false;
   }
   const std::optional<JournalPosition> position = allocator_.try_allocate_extent(

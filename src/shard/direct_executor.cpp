@@ -64,7 +64,13 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
   // I13: a resend returns its first result.
   if (const SlotState* applied = log_.get_state().find_duplicate(id)) {
     increment_counter<"shard.duplicate_direct_request">();
-    reply_after_commit(address, applied->result);
+    // I10: until every host has reclaimed, an earlier primary that did not commit the operation may
+    // still serve reads of the version before it. A request for no block waits only for that.
+    locks_.request_direct(host.host, {request.extent, {}}, LockMode::shared,
+                          [this, address, result = applied->result] {
+                            reply_after_commit(address, result);
+                            return true;
+                          });
     return;
   }
   const BlockSet blocks{request.extent, request.range.get_blocks()};

@@ -211,6 +211,21 @@ TEST_F(Fencing, ANewPrimaryGrantsNothingUntilASilentHostIsFenced) {
   EXPECT_TRUE(wait_for_result(write));
 }
 
+// The old primary has not committed the operation, and may still serve the silent host's reads.
+TEST_F(Fencing, ANewPrimaryAnswersNoResentDirectOperationUntilASilentHostIsFenced) {
+  start_cluster();
+  get_data_log().hold_commits(true);
+  const auto result = start_atomic(1, 0, AssignBit{0, true});
+  simulator.run_for(100ms);
+  simulator.get_network().cut_both_links(simulator.get_machine("host-0"), target->get_machine());
+  restart_primary(data_shard, true);
+  simulator.run_for(3s);
+  ASSERT_EQ(get_data_log().get_live_block_count(), 1);
+  EXPECT_FALSE(result->has_value());
+  set_host_state(0, HostState::fenced);
+  EXPECT_EQ(wait_for_result(result), 0U);
+}
+
 TEST_F(Fencing, AHostThatWaitsForACommitIsNotUnresponsive) {
   start_cluster();
   ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
