@@ -210,9 +210,9 @@ void Replica::fill_backup_report(ShardReport& report) {
       report.waiting_reason = fmt::format("the last resync from {} failed: {}",
                                           core_.get_target_name(primary), last_session_error_);
     } else if (session_ && session_->get_quota_shortfall() > 0) {
-      report.waiting_reason =
-          fmt::format("the store lacks space for {} blocks that {} holds or has promised to hosts",
-                      session_->get_quota_shortfall(), core_.get_target_name(primary));
+      report.waiting_reason = fmt::format(
+          "the store is full: it lacks space for {} blocks that {} holds or has promised to hosts",
+          session_->get_quota_shortfall(), core_.get_target_name(primary));
     } else if (!session_) {
       report.waiting_reason =
           fmt::format("not in sync, so it is never promoted; waiting to catch up from {}",
