@@ -32,6 +32,9 @@ No history violated a data guarantee. All five findings were failures to recover
 The simulator had passed 20,000 seeds without showing the first two. It heals its faults before it
 requires progress, and these outages end when the cut heals.
 
+After the fixes, 48 further cuts of either target (from combinations of its peer, the hosts, the
+leader and the followers, in each direction) all kept the service up and fenced nobody.
+
 The manual said that `disk create` creates all disks or none; a crash can leave a part.
 
 ## Errors in the tests
@@ -49,9 +52,10 @@ The manual said that `disk create` creates all disks or none; a crash can leave 
 
 | Run | Requests checked | Violations |
 |---|---|---|
-| The suite, on a 32-core machine with a load average of 30 to 80 | 1.0 million per run | 0 |
+| The suite, on a 32-core machine with a load average of 30 to 80 | 0.9 to 1.0 million per run | 0 |
 | The suite in four parts, each confined to 2 cores of that machine | 1.1 million | 0 |
 | 40 random seeds of 60 s | 1.7 million | 0 |
+| 32 more seeds of 45 s, after all fixes | 1.1 million | 0 |
 | Eight virtual machines, one for each node, for 12 minutes | 0.5 million | 0 |
 
 On the eight machines, a power loss killed the processes and dropped unsynced writes, and the node
