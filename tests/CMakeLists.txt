@@ -20,6 +20,7 @@ target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
 add_subdirectory(faults)
 add_subdirectory(simulation)
 add_subdirectory(restart_benchmark)
+add_subdirectory(application_benchmark)
 add_subdirectory(runtime_benchmark)
 add_subdirectory(store_benchmark)
 

@@ -92,6 +92,35 @@ MUTATIONS = (
         "const uint64_t version = delta.predecessor_version;",
         WRONG_DATA + ("consistency",),
     ),
+    Mutation(
+        "I13-direct-resend-runs-again",
+        "src/shard/direct_executor.cpp",
+        "log_.get_state().find_duplicate(id)",
+        "nullptr",
+        ("applications",),
+    ),
+    Mutation(
+        "applications-unlock-without-flush",
+        "src/disk/range_locks.cpp",
+        "io_.flush(disk_, std::move(done));",
+        "(void)this; (void)io_; done();",
+        ("applications",),
+    ),
+    Mutation(
+        "applications-fence-ignores-promise",
+        "src/membership/host_member.cpp",
+        "lease_->is_promised(context_.loop.get_time())",
+        "false",
+        ("applications",),
+    ),
+    Mutation(
+        "applications-locks-not-reclaimed",
+        "src/lock/advisory_client.cpp",
+        "locks.push_back(request);",
+        "if (request.lock.resource.lock_namespace != AdvisoryNamespace::application) {"
+        "locks.push_back(request); }",
+        ("applications",),
+    ),
 )
 
 
