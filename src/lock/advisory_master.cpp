@@ -5,26 +5,25 @@
 namespace fencevol {
 namespace {
 
-bool are_conflicting(const AdvisoryLock& first, const AdvisoryLock& second) {
-  return first.begin < second.end && second.begin < first.end &&
-         (first.mode == LockMode::exclusive || second.mode == LockMode::exclusive);
-}
+// Conflicts with every lock.
+constexpr AdvisoryLock whole_resource{.mode = LockMode::exclusive};
 
 }  // namespace
 
 void AdvisoryMaster::set_suspended(bool is_suspended) {
   if (std::exchange(is_suspended_, is_suspended) && !is_suspended) {
-    for (auto next = resources_.begin(); next != resources_.end();) {
-      process_resource((next++)->first);
+    for (auto next = entries_.begin(); next != entries_.end();) {
+      if (const auto entry = next++; !entry->second.is_granted) {
+        process_waiter(entry->first);
+      }
     }
     process_all_probes();
   }
 }
 
 void AdvisoryMaster::request_lock(HostId host, const AdvisoryRequest& request) {
-  if (locks_.try_emplace({host, request.id}, request.lock.resource).second) {
-    resources_[request.lock.resource].waiting.push_back({host, request});
-    process_resource(request.lock.resource);
+  if (const std::optional<uint64_t> number = insert_entry({host, request})) {
+    process_waiter(*number);
   }
 }
 
@@ -55,8 +54,7 @@ void AdvisoryMaster::reclaim_locks(HostId host, const std::vector<AdvisoryReques
   const bool was_suspended = std::exchange(is_suspended_, true);
   remove_locks(host, true);
   for (const AdvisoryRequest& request : locks) {
-    locks_[{host, request.id}] = request.lock.resource;
-    resources_[request.lock.resource].granted.push_back({host, request});
+    insert_entry({host, request, true});
   }
   for (const auto& [id, pending] : probes_) {
     if (pending.awaited_hosts.contains(host)) {
@@ -80,84 +78,102 @@ void AdvisoryMaster::for_each_blocker(BlockerVisitor visit) const {
       visit(pending.host, holder);
     }
   }
+  // Many waiters usually ask for the same range, so its holders are looked up once.
+  std::map<std::tuple<AdvisoryResource, uint64_t, uint64_t, LockMode>, std::set<HostId>> holders;
   for (const auto& [key, resource] : resources_) {
-    for (const Entry& waiter : resource.waiting) {
-      for (const Entry& holder : resource.granted) {
-        if (holder.host != waiter.host &&
-            are_conflicting(holder.request.lock, waiter.request.lock)) {
-          visit(waiter.host, holder.host);
+    resource.waiting.for_each_conflict(whole_resource, [&](uint64_t number) {
+      const Entry& waiter = entries_.at(number);
+      const AdvisoryLock& lock = waiter.request.lock;
+      const auto [found, is_new] = holders.try_emplace({key, lock.begin, lock.end, lock.mode});
+      std::set<HostId>& hosts = found->second;
+      if (is_new) {
+        resource.granted.for_each_conflict(
+            lock, [&](uint64_t holder) { hosts.insert(entries_.at(holder).host); });
+      }
+      for (const HostId host : hosts) {
+        if (host != waiter.host) {
+          visit(waiter.host, host);
         }
       }
-    }
+    });
   }
 }
 
 void AdvisoryMaster::report_application_locks(ShardLockReport& report) const {
-  const auto add_entries = [&report](const std::list<Entry>& entries, bool is_granted) {
-    report.application_lock_count += entries.size();
-    for (const Entry& entry : entries) {
-      if (report.application_locks.size() == max_reported_application_lock_count) {
-        break;
-      }
-      report.application_locks.push_back({entry.host, entry.request.lock, is_granted});
+  for (const auto& [number, entry] : entries_) {
+    if (entry.request.lock.resource.lock_namespace == AdvisoryNamespace::application &&
+        ++report.application_lock_count <= max_reported_application_lock_count) {
+      report.application_locks.push_back({entry.host, entry.request.lock, entry.is_granted});
     }
-  };
-  for (const auto& [key, resource] : std::ranges::subrange(
-           resources_.lower_bound({AdvisoryNamespace::application, 0}),
-           resources_.upper_bound({AdvisoryNamespace::application, UINT64_MAX}))) {
-    add_entries(resource.granted, true);
-    add_entries(resource.waiting, false);
   }
 }
 
 void AdvisoryMaster::remove_locks(HostId host, bool includes_granted, uint64_t first_id,
                                   uint64_t last_id) {
-  std::set<AdvisoryResource> changed_resources;
-  for (auto next = locks_.lower_bound({host, first_id});
-       next != locks_.end() && next->first <= LockKey{host, last_id};) {
-    const auto lock = next++;
-    const auto is_match = [&](const Entry& entry) {
-      return LockKey{entry.host, entry.request.id} == lock->first;
-    };
-    Resource& resource = resources_.at(lock->second);
-    if (resource.waiting.remove_if(is_match) > 0 ||
-        (includes_granted && resource.granted.remove_if(is_match) > 0)) {
-      changed_resources.insert(lock->second);
-      locks_.erase(lock);
+  std::vector<AdvisoryLock> removed_locks;
+  for (auto next = numbers_.lower_bound({host, first_id});
+       next != numbers_.end() && next->first <= LockKey{host, last_id};) {
+    const uint64_t number = (next++)->second;
+    if (const Entry& entry = entries_.at(number); includes_granted || !entry.is_granted) {
+      removed_locks.push_back(entry.request.lock);
+      erase_entry(number);
     }
   }
-  for (const AdvisoryResource& key : changed_resources) {
-    process_resource(key);
+  std::set<uint64_t> waiters;
+  for (const AdvisoryLock& lock : removed_locks) {
+    if (const auto found = resources_.find(lock.resource); found != resources_.end()) {
+      found->second.waiting.for_each_conflict(lock,
+                                              [&](uint64_t number) { waiters.insert(number); });
+    }
+  }
+  for (const uint64_t number : waiters) {
+    process_waiter(number);
   }
 }
 
-void AdvisoryMaster::process_resource(const AdvisoryResource& key) {
+std::optional<uint64_t> AdvisoryMaster::insert_entry(const Entry& entry) {
+  const uint64_t number = next_number_++;
+  if (!numbers_.try_emplace({entry.host, entry.request.id}, number).second) {
+    return std::nullopt;
+  }
+  entries_[number] = entry;
+  Resource& resource = resources_[entry.request.lock.resource];
+  (entry.is_granted ? resource.granted : resource.waiting).insert_lock(entry.request.lock, number);
+  return number;
+}
+
+void AdvisoryMaster::erase_entry(uint64_t number) {
+  const Entry entry = entries_.extract(number).mapped();
+  numbers_.erase({entry.host, entry.request.id});
+  const auto found = resources_.find(entry.request.lock.resource);
+  auto& [granted, waiting] = found->second;
+  (entry.is_granted ? granted : waiting).erase_lock(entry.request.lock, number);
+  if (granted.is_empty() && waiting.is_empty()) {
+    resources_.erase(found);
+  }
+}
+
+void AdvisoryMaster::process_waiter(uint64_t number) {
   if (is_suspended_) {
     return;
   }
-  const auto found = resources_.find(key);
-  auto& [granted, waiting] = found->second;
-  for (auto next = waiting.begin(); next != waiting.end();) {
-    const auto waiter = next++;
-    const auto is_conflicting = [&](const Entry& other) {
-      return are_conflicting(other.request.lock, waiter->request.lock);
-    };
-    const bool is_free = std::ranges::none_of(granted, is_conflicting) &&
-                         std::none_of(waiting.begin(), waiter, is_conflicting);
-    if (!is_free && waiter->request.wait) {
-      continue;
-    }
-    ++served_count_;
-    sender_.send_message(waiter->host, AdvisoryReply{waiter->request.id, is_free});
-    if (is_free) {
-      granted.splice(granted.end(), waiting, waiter);
-    } else {
-      locks_.erase({waiter->host, waiter->request.id});
-      waiting.erase(waiter);
-    }
+  Entry& entry = entries_.at(number);
+  const AdvisoryLock& lock = entry.request.lock;
+  auto& [granted, waiting] = resources_.at(lock.resource);
+  const bool is_free = !granted.has_conflict(lock, [](uint64_t) {
+    return true;
+  }) && !waiting.has_conflict(lock, [number](uint64_t other) { return other < number; });
+  if (!is_free && entry.request.wait) {
+    return;
   }
-  if (granted.empty() && waiting.empty()) {
-    resources_.erase(found);
+  ++served_count_;
+  sender_.send_message(entry.host, AdvisoryReply{entry.request.id, is_free});
+  if (is_free) {
+    waiting.erase_lock(lock, number);
+    granted.insert_lock(lock, number);
+    entry.is_granted = true;
+  } else {
+    erase_entry(number);
   }
 }
 
@@ -168,11 +184,12 @@ void AdvisoryMaster::process_probe(uint64_t id) {
   PendingProbe& pending = probes_.at(id);
   const auto resource = resources_.find(pending.probe.resource);
   if (!std::exchange(pending.is_started, true) && resource != resources_.end()) {
-    for (const Entry& holder : resource->second.granted) {
-      if (holder.host != pending.host && pending.awaited_hosts.insert(holder.host).second) {
-        sender_.send_message(holder.host, Probe{id, pending.probe.resource});
+    resource->second.granted.for_each_conflict(whole_resource, [&](uint64_t number) {
+      const HostId holder = entries_.at(number).host;
+      if (holder != pending.host && pending.awaited_hosts.insert(holder).second) {
+        sender_.send_message(holder, Probe{id, pending.probe.resource});
       }
-    }
+    });
   }
   if (pending.awaited_hosts.empty()) {
     ++served_count_;

@@ -1,10 +1,10 @@
 // Grants advisory locks and relays probes to their holders.
 #pragma once
 
-#include <list>
 #include <map>
 #include <set>
 
+#include "lock/conflict_index.h"
 #include "lock/lock_master.h"
 
 namespace fencevol {
@@ -28,7 +28,7 @@ class AdvisoryMaster {
   void for_each_blocker(BlockerVisitor visit) const;
   // Counts answered lock requests and probes.
   uint64_t get_served_count() const { return served_count_; }
-  // Lists the locks of each disk: the granted ones, then the waiting ones in their order.
+  // Lists them in the order of their arrival.
   void report_application_locks(ShardLockReport& report) const;
 
  private:
@@ -37,11 +37,12 @@ class AdvisoryMaster {
   struct Entry {
     HostId host{};
     AdvisoryRequest request;
+    bool is_granted = false;
   };
 
   struct Resource {
-    std::list<Entry> granted;
-    std::list<Entry> waiting;
+    ConflictIndex granted;
+    ConflictIndex waiting;
   };
 
   struct PendingProbe {
@@ -54,7 +55,11 @@ class AdvisoryMaster {
   // Removes the host's waiting locks, and its granted ones too if `includes_granted` is set.
   void remove_locks(HostId host, bool includes_granted, uint64_t first_id = 0,
                     uint64_t last_id = UINT64_MAX);
-  void process_resource(const AdvisoryResource& key);
+  // Returns the entry's number, or nothing if the host already has a lock with that id.
+  std::optional<uint64_t> insert_entry(const Entry& entry);
+  void erase_entry(uint64_t number);
+  // Grants the waiter unless a holder or an earlier waiter conflicts; otherwise refuses a try-lock.
+  void process_waiter(uint64_t number);
   void process_probe(uint64_t id);
   void process_all_probes();
 
@@ -62,7 +67,9 @@ class AdvisoryMaster {
   bool is_suspended_ = true;
   uint64_t served_count_ = 0;
   std::map<AdvisoryResource, Resource> resources_;
-  std::map<LockKey, AdvisoryResource> locks_;
+  std::map<uint64_t, Entry> entries_;  // By number, which is the order of arrival.
+  std::map<LockKey, uint64_t> numbers_;
+  uint64_t next_number_ = 0;
   std::map<uint64_t, PendingProbe> probes_;
   uint64_t next_probe_id_ = 1;
 };
