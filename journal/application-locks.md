@@ -54,3 +54,10 @@ a range an overlapping lock can begin, so ordered maps suffice and no interval t
 - The master knows extents, not disks. Reading every extent map would call back the map locks of all
   hosts, and would wait for, and so fence, the stuck host that the operator is looking for. Each host
   instead searches the map blocks that it has cached. Hosts that use a range have its map block.
+
+## Rates
+
+docs/applications.md has the figures, all from a saturated machine. With 64 hosts, atomic operations
+on one block ran 39 to 64 times as fast as updates under one lock, because they share commits, while
+each holder needs a commit of its own and about four round trips. That gap follows from committing
+at the unlock, so it was left, and the manual recommends atomic operations.

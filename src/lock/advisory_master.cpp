@@ -80,11 +80,13 @@ void AdvisoryMaster::for_each_blocker(BlockerVisitor visit) const {
   }
   // Many waiters usually ask for the same range, so its holders are looked up once.
   std::map<std::tuple<AdvisoryResource, uint64_t, uint64_t, LockMode>, std::set<HostId>> holders;
-  for (const auto& [key, resource] : resources_) {
+  for (const auto& element : resources_) {
+    const Resource& resource = element.second;
     resource.waiting.for_each_conflict(whole_resource, [&](uint64_t number) {
       const Entry& waiter = entries_.at(number);
       const AdvisoryLock& lock = waiter.request.lock;
-      const auto [found, is_new] = holders.try_emplace({key, lock.begin, lock.end, lock.mode});
+      const auto [found, is_new] =
+          holders.try_emplace({lock.resource, lock.begin, lock.end, lock.mode});
       std::set<HostId>& hosts = found->second;
       if (is_new) {
         resource.granted.for_each_conflict(

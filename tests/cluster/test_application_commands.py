@@ -65,7 +65,8 @@ def test_lock_conflicts(cluster):
             (["--try", "--length", "1M"], 0),
         ]:
             result = run_cli(cluster, "lock", "--host", "host-1", *options, disk, "--", "echo")
-            assert (result.returncode, bool(result.stdout)) == (expected_status, not expected_status)
+            assert result.returncode == expected_status
+            assert bool(result.stdout) == (expected_status == 0)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
@@ -143,7 +144,7 @@ def test_locks_shows_application_locks_and_hot_ranges(cluster):
     assert (hot["disk"], hot["offset"], hot["length"]) == (disk, hot_offset, 4096)
     assert hot["direct_operations_per_second"] > 0
     assert report["callback_count"] > 0 and report["direct_operation_count"] > 0
-    expected = {"host": "host-2", "state": "held", "mode": "exclusive", "disk": disk, "length": 4096}
+    expected = {"host": "host-2", "state": "held", "disk": disk, "offset": 0, "length": 4096}
     assert [expected.items() <= lock.items() for lock in report["application_locks"]] == [True]
     assert disk in text and "host-2" in text
 
