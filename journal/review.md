@@ -88,6 +88,28 @@ This one came from the simulator during the review: one seed in 2,400. The readi
 - **Cause.** The copy ends only when the joiner can honour the primary's quota, which is correct.
 - **Fix.** Its `waiting_reason` names the shortfall.
 
+## A resync that would fit waited out its backoff
+
+- **Symptom.** Two simulator seeds in 2,800 were not healthy 60 s after their last fault.
+- **Cause.** Each target held the only copy of a shard in a full store, a documented limit. Trims
+  ended that a few seconds before the deadline and one shard joined, but the other was in its 8 s
+  pause.
+- **Fix.** The pause ends when any shard gains an in-sync target
+  (`Resync.EndsItsBackoffWhenAnotherShardJoins`).
+
+## Second reading of changes to the tests
+
+- **A join that is committed for a dead process.** `check_fences` now accepts a fault of the host
+  from the end of its previous epoch, not from the start of this one. The added interval is the time
+  in which the host has no epoch, and the fault must still be that host's.
+- **A host that is stopped while it joins.** A clean stop now counts as a fault during the first
+  500 ms of an epoch too. A clean stop after that must still cause no fence.
+- Both are as strict as before for a host that is serving, apart from those 500 ms. As before, one
+  fault excuses a fence at any later time in the same epoch, so only `--faults none` and the scripted
+  scenarios are exact about false fences.
+- The scrub's verification of its repairs now has a test, `Repair.ScrubRepeatsARepairThatHadNoEffect`.
+  It damages the repaired copy instead of racing compaction, and fails with one attempt.
+
 ## Judged, and left as they are
 
 | Weakness | Reason |

@@ -321,7 +321,20 @@ void BackupLink::on_revision_change() {
   stable_since_ = core_.get_time();
 }
 
+// A resync that did not fit beside another shard's only copy may fit once that shard is in sync.
+void BackupLink::end_backoff_if_a_replica_joined() {
+  size_t in_sync_count = 0;
+  for (const ShardEntry& entry : core_.view->shards) {
+    in_sync_count += entry.in_sync.size();
+  }
+  if (in_sync_count > std::exchange(in_sync_count_, in_sync_count)) {
+    resync_delay_ = {};
+    next_resync_time_ = {};
+  }
+}
+
 void BackupLink::on_tick() {
+  end_backoff_if_a_replica_joined();
   const TimePoint now = core_.get_time();
   if (get_commit_limit() >= core_.store.get_durable_lsn()) {
     last_progress_ = now;

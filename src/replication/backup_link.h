@@ -63,6 +63,7 @@ class BackupLink {
  private:
   enum class State : uint8_t { disconnected, greeting, copying, streaming };
 
+  void end_backoff_if_a_replica_joined();
   void open_connection();
   void close_connection(const Error& error);
   void on_connection_failure(const Error& error);
@@ -105,6 +106,7 @@ class BackupLink {
   TimePoint last_contact_;
   TimePoint last_progress_;
   TimePoint stable_since_;
+  size_t in_sync_count_ = 0;  // Of all shards, at the last tick.
   TimePoint next_resync_time_;
   Duration resync_delay_{};  // Doubles with each interrupted resync.
 };

@@ -140,6 +140,35 @@ TEST(Resync, StartsOverIfDiscardedBlocksFillTheJoiner) {
   EXPECT_GT(get_counter("replication.resync_out_of_space"), restart_count);
 }
 
+TEST(Resync, EndsItsBackoffWhenAnotherShardJoins) {
+  constexpr uint32_t extent_count = 8;
+  constexpr size_t other_shard = 2;
+  ClusterOptions options = make_idle_options(extent_count, 32 * mebibyte);
+  options.data_shard_count = 2;
+  TestCluster cluster(options);
+  write_blocks(cluster, 0, extent_count * blocks_per_extent);
+  exclude_target_0(cluster);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_oracle(other_shard).service != nullptr; }));
+  PrimaryLog& other_log = cluster.get_oracle(other_shard).service->get_log();
+  other_log.set_desired_quota(extent_count * blocks_per_extent);
+  cluster.get_machine(0).get_disk().erase_files();
+  cluster.get_simulator().get_cluster_config().targets[0].settings.target.store_size = 8 * mebibyte;
+  const uint64_t failure_count = get_counter("replication.resync_out_of_space");
+  cluster.start_target(0);
+  // After this many failures the backoff is at its maximum of 8 s.
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return get_counter("replication.resync_out_of_space") >= failure_count + 7; }));
+
+  for (ExtentIndex extent = 0; extent < extent_count; ++extent) {
+    get_service(cluster).zero_blocks({extent, BlockMask::make_full()});
+  }
+  wait_for_last_commit(cluster);
+  other_log.set_desired_quota(0);
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 2; }, 2s));
+}
+
 TEST(Quota, IsLimitedByTheSmallerStore) {
   TestCluster cluster(make_idle_options(1, 32 * mebibyte));
   exclude_target_0(cluster);
@@ -227,6 +256,21 @@ TEST_F(Repair, ScrubReportsRepairedAndUnrepairedBlocks) {
   EXPECT_EQ(report.verified_block_count, 16U);
   EXPECT_EQ(report.repaired_block_count, 1U);
   EXPECT_EQ(report.unrepaired_block_count, 1U);
+}
+
+// A repair has no effect either if compaction moves the corrupt block before it is durable.
+TEST_F(Repair, ScrubRepeatsARepairThatHadNoEffect) {
+  cluster_.corrupt_block(0, data_shard, 5);
+  const auto has_intact_copy = [&] {
+    return !cluster_.find_block_copies(0, data_shard, 5).empty();
+  };
+  bool is_finished = false;
+  TaskScope tasks;
+  tasks.spawn(cluster_.get_replicas(0).scrub_replicas(), [&](const auto&) { is_finished = true; });
+  ASSERT_TRUE(cluster_.get_simulator().run_until(has_intact_copy));
+  cluster_.corrupt_block(0, data_shard, 5);
+  ASSERT_TRUE(cluster_.get_simulator().run_until([&] { return is_finished; }));
+  EXPECT_TRUE(has_intact_copy());
 }
 
 TEST_F(Repair, ResyncCopiesAnUnreadableBlockAsCorrupt) {

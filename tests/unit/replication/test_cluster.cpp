@@ -74,22 +74,34 @@ void TestCluster::force_primary(size_t target) {
   leader.propose_decision(std::move(*decision));
 }
 
-void TestCluster::corrupt_block(size_t target, size_t shard, BlockIndex block) {
+FileImage& TestCluster::get_store_file(size_t target) {
+  return get_machine(target).get_disk().get_file(
+      simulator_.get_cluster_config().targets[target].store_path);
+}
+
+std::vector<uint64_t> TestCluster::find_block_copies(size_t target, size_t shard,
+                                                     BlockIndex block) {
   const ShardOracle& oracle = oracles_[shard];
   const Bytes expected =
       ShardOracle::make_block(oracle.get_value(block, oracle.get_committed_lsn()));
-  FileImage& file = get_machine(target).get_disk().get_file(
-      simulator_.get_cluster_config().targets[target].store_path);
-  size_t copy_count = 0;
+  FileImage& file = get_store_file(target);
+  std::vector<uint64_t> offsets;
   Bytes page(block_size);
   for (const uint64_t offset : file.list_nonzero_pages()) {
     file.read_bytes(offset, page);
     if (page == expected) {
-      file.flip_bit(offset + 100, 3);
-      ++copy_count;
+      offsets.push_back(offset);
     }
   }
-  EXPECT_GT(copy_count, 0U) << "block " << block << " is not on the disk";
+  return offsets;
+}
+
+void TestCluster::corrupt_block(size_t target, size_t shard, BlockIndex block) {
+  const std::vector<uint64_t> offsets = find_block_copies(target, shard, block);
+  EXPECT_FALSE(offsets.empty()) << "block " << block << " is not on the disk";
+  for (const uint64_t offset : offsets) {
+    get_store_file(target).flip_bit(offset + 100, 3);
+  }
 }
 
 const View& TestCluster::get_view() const {

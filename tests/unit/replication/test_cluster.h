@@ -38,7 +38,9 @@ class TestCluster {
   void kill_target(size_t target) { get_process(target).kill_process(); }
   void set_writing(bool is_writing);
   void force_primary(size_t target);
-  // Flips a bit in every copy of the block's committed version on the target's disk.
+  // Returns the file offsets of the intact copies of the block's committed version.
+  std::vector<uint64_t> find_block_copies(size_t target, size_t shard, BlockIndex block);
+  // Flips a bit in each of those copies.
   void corrupt_block(size_t target, size_t shard, BlockIndex block);
 
   // The newest view that a monitor holds.
@@ -65,6 +67,7 @@ class TestCluster {
   };
 
   bool is_healthy();
+  FileImage& get_store_file(size_t target);
 
   std::deque<ShardOracle> oracles_;
   Simulator simulator_;
