@@ -204,8 +204,11 @@ void Journal::schedule_checkpoint() {
       2 * (end_position_ - replay_position_) > ring_.size() * journal_payload_size;
   if (!is_checkpoint_running_ && (is_half_full || !space_waiters_.empty())) {
     checkpoint_timer_->start(0s);
-  } else {
-    checkpoint_timer_->start_unless_pending(context_.node.settings.host.dirty_timeout);
+  } else if (!checkpoint_timer_->is_pending()) {
+    // With a fixed delay, hosts that became busy together would write in place together for ever.
+    const Duration half_timeout = context_.node.settings.host.dirty_timeout / 2;
+    checkpoint_timer_->start(half_timeout +
+                             Duration(context_.loop.get_random() % (half_timeout.count() + 1)));
   }
 }
 
