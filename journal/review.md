@@ -97,6 +97,14 @@ This one came from the simulator during the review: one seed in 2,400. The readi
 - **Fix.** The pause ends when any shard gains an in-sync target
   (`Resync.EndsItsBackoffWhenAnotherShardJoins`).
 
+## The simulator destroyed both copies
+
+- **Symptom.** One seed never recovered, with an empty store on one target and an old one on the other.
+- **Cause.** The fault model replaces a disk only when the previous replacement has caught up. 30 ms
+  after a power loss, the status still showed the reports of the process that had the previous disk.
+  The cluster was right to wait.
+- **Fix.** That status counts only from 500 ms after the replacement; reports expire after 400 ms.
+
 ## Second reading of changes to the tests
 
 - **A join that is committed for a dead process.** `check_fences` now accepts a fault of the host

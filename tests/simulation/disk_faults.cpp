@@ -22,9 +22,12 @@ Task<bool> has_stale_node_recovered(FaultContext& context, Role role) {
   if (node == nullptr) {
     co_return true;
   }
+  // Until its last reports expire, the status can describe the process that had the previous disk.
+  constexpr Duration report_lifetime = 500ms;
+  const Duration request_time = context.cluster.get_time();
   const Result<ClusterStatus> status = co_await context.cluster.fetch_status();
-  co_return status&& context.stale_nodes[role] == node && node->is_running() &&
-      describe_health_problems(*status, context.cluster.get_config()).empty();
+  co_return status&& request_time > context.disk_replacement_times[role] + report_lifetime &&
+      node->is_running() && describe_health_problems(*status, context.cluster.get_config()).empty();
 }
 
 void flip_bits(FaultContext& context, ClusterNode& node) {
@@ -121,6 +124,7 @@ Task<> replace_disk(FaultContext& context) {
     co_return;
   }
   context.stale_nodes[role] = node;
+  context.disk_replacement_times[role] = context.cluster.get_time();
   const bool is_empty = context.random.draw_chance(0.35);
   const bool loses_power = context.random.draw_chance(0.6);
   const Duration downtime = context.draw_fault_duration();

@@ -37,6 +37,7 @@ class FaultContext {
   std::map<std::pair<size_t, size_t>, int> cut_counts;  // By source and destination machine.
   // The fault model allows one monitor and one target at a time whose disk has lost data.
   std::map<Role, ClusterNode*> stale_nodes;
+  std::map<Role, Duration> disk_replacement_times;
   std::map<size_t, DiskSnapshot> old_disks;  // By machine.
   std::map<std::string, uint64_t> fault_counts;
 
