@@ -18,6 +18,7 @@ target_link_libraries(disk_test fencevol_shard)
 target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
 
 add_subdirectory(faults)
+add_subdirectory(guest)
 add_subdirectory(simulation)
 add_subdirectory(restart_benchmark)
 add_subdirectory(application_benchmark)

@@ -1,0 +1,130 @@
+"""A VM with ext4 on a fencevol disk: live migration, node restarts and fencing."""
+
+import itertools
+import signal
+
+import pytest
+
+from guest import GUEST_TIMEOUT, FileLoad, get_disk_options
+from harness import GIB, run_command, wait_until
+from image import (
+    TEST_PROGRAM_DIRECTORY,
+    build_initramfs,
+    create_sparse_file,
+    download_image,
+    run_system_program,
+    upload_image,
+)
+
+DISK_SIZE = 1 * GIB
+MOUNT_COMMAND = "mount -t ext4 -o discard,errors=remount-ro /dev/vda /mnt"
+
+
+@pytest.fixture
+def initramfs(directory):
+    return build_initramfs(directory / "initramfs", [TEST_PROGRAM_DIRECTORY / "file_load"])
+
+
+@pytest.fixture
+def disk(cluster, directory):
+    cluster.run_cli("disk", "create", "vm", "--size", DISK_SIZE)
+    image = create_sparse_file(directory / "new.img", DISK_SIZE)
+    run_system_program("mkfs.ext4", "-q", image)
+    upload_image(image, cluster.hosts[0], "vm")
+    return "vm"
+
+
+def start_load(guest):
+    guest.run_command(MOUNT_COMMAND)
+    load = FileLoad(guest, "/mnt/load")
+    load.wait_for_progress()
+    return load
+
+
+def check_file_system(cluster, disk):
+    image = download_image(cluster.hosts[2], disk, cluster.scratch_directory / "final.img")
+    run_system_program("e2fsck", "-f", "-n", image)
+    cluster.run_cli("check")
+    return image
+
+
+def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, initramfs, disk):
+    hosts = itertools.cycle(cluster.hosts[:2])
+    host = next(hosts)
+    load = start_load(guests.boot_guest(initramfs, get_disk_options(host, disk)))
+
+    def migrate_guest():
+        nonlocal host
+        host, source = next(hosts), load.guest
+        options = [*get_disk_options(host, disk), "-incoming", "defer"]
+        load.guest = guests.start_guest(initramfs, options)
+        source.migrate_to(load.guest)
+        load.wait_for_progress()
+        source.kill_process()
+
+    for target in cluster.targets:
+        migrate_guest()
+        migrate_guest()
+        # Each target is the primary of half of the shards, or of all after the other's failure.
+        target.kill_process()
+        load.wait_for_progress()
+        migrate_guest()
+        target.start_process()
+        migrate_guest()
+        cluster.wait_for_state(target, "in_sync")
+        host.restart_process()
+        load.wait_for_progress()
+        migrate_guest()
+
+    load.stop_process()
+    load.guest.run_command(f"umount /mnt && {MOUNT_COMMAND}")
+    load.verify_files(load.guest)
+    load.guest.run_command("umount /mnt")
+    assert [guest.log_path.name for guest in guests.guests if "error" in guest.read_log()] == []
+    check_file_system(cluster, disk)
+
+
+def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, initramfs, disk):
+    old_host, new_host, third_host = cluster.hosts
+    old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk, reconnect_delay=1))
+    load = start_load(old_guest)
+    load.wait_for_progress(added_count=200)
+    old_host.pause_process()
+    old_guest.process.send_signal(signal.SIGSTOP)
+
+    # Nothing fences the old host explicitly: the new guest's I/O waits for its locks.
+    new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
+    new_guest.run_command(MOUNT_COMMAND)
+    assert cluster.get_node_status(old_host)["state"] == "fenced"
+    new_load = FileLoad(new_guest, "/mnt/new-load")
+    new_load.wait_for_progress()
+    new_load.stop_process()
+    new_guest.run_command("umount /mnt")
+    expected_image = check_file_system(cluster, disk)
+
+    def assert_old_guest_cannot_write():
+        status, output = old_guest.try_command(
+            "dd if=/dev/urandom of=/dev/vda bs=4096 count=16 oflag=direct conv=fsync"
+        )
+        assert status != 0 and "Input/output error" in output, output
+
+    def has_been_refused():
+        assert_old_guest_cannot_write()
+        return f"process {old_guest.process.pid} is stale" in old_host.read_log()
+
+    old_guest.process.send_signal(signal.SIGCONT)
+    old_host.resume_process()
+    status, errors = load.wait_for_exit()
+    assert status == 1 and "wrong content" not in errors, errors
+    cluster.wait_for_state(old_host, "active")
+    assert_old_guest_cannot_write()
+    # The restart closes the connection, so QEMU reconnects.
+    old_host.restart_process()
+    wait_until(has_been_refused, "the old QEMU has reconnected", GUEST_TIMEOUT)
+    assert_old_guest_cannot_write()
+    run_command("qemu-img", "compare", "-f", "raw", expected_image, third_host.get_uri(disk))
+
+    # The old guest's count includes any fsync that returned after it woke.
+    new_guest.run_command(MOUNT_COMMAND)
+    load.verify_files(new_guest)
+    new_load.verify_files(new_guest)
