@@ -1,9 +1,13 @@
 # Each target first installs the Debian packages that it needs and that are missing.
-.PHONY: build test demo lint clean
+.PHONY: build package test demo lint clean
 
 build:
 	@scripts/install-packages build
-	@scripts/build release fencevol fencevol-bench libfencevol
+	@scripts/build release installed_files
+
+package:
+	@scripts/install-packages build
+	@scripts/build-package
 
 # STAGES selects some of the stages of scripts/run-tests, as in `make test STAGES="unit cluster"`.
 test:

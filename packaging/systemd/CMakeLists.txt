@@ -1,0 +1,28 @@
+# Installs fencevol-<role>.service: node.service.in with the lines that only this role has.
+function(install_node_unit role unit_settings service_settings)
+  set(system_service_set "@system-service")
+  configure_file(node.service.in fencevol-${role}.service @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fencevol-${role}.service DESTINATION lib/systemd/system)
+endfunction()
+
+install_node_unit(monitor [[
+# At shutdown, the other nodes of this machine need the monitor for their clean stop.
+Before=fencevol-target.service fencevol-host.service]] [[
+ProtectProc=invisible
+PrivateDevices=yes]])
+
+install_node_unit(target [[
+# At shutdown, this machine's host needs the target for its clean stop.
+Before=fencevol-host.service]] [[
+ProtectProc=invisible]])
+
+install_node_unit(host [[
+# At shutdown, the VMs stop before the host.
+Before=libvirtd.service libvirt-guests.service pacemaker.service virt-guest-shutdown.target]] [[
+PrivateDevices=yes
+# The NBD socket is writable by its group. The host reads /proc/PID/stat of its clients, so
+# ProtectProc= and a PID namespace of its own would make it refuse them.
+UMask=0007]])
+
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fencevol.conf)
+install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME fencevol.conf)
