@@ -16,6 +16,8 @@ namespace {
 constexpr int max_batching_round_count = 4;
 // The loop polls if this many of its last 32 waits were short.
 constexpr int min_short_wait_count = 24;
+// Further small sends to nodes go to worker threads (journal/hot-blocks.md).
+constexpr int max_inline_send_count = 2;
 
 }  // namespace
 
@@ -81,6 +83,7 @@ Reactor::Reactor(std::unique_ptr<Ring> ring, FileDescriptor wakeup_event,
 
 void Reactor::run_iteration() {
   ++iteration_;
+  inline_send_count_ = 0;
   batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
   poll_ring();
   for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
@@ -94,6 +97,10 @@ void Reactor::run_iteration() {
     ring_->submit();
   }
   run_timers(output_timers_);
+}
+
+bool Reactor::try_count_inline_send() {
+  return inline_send_count_++ < max_inline_send_count;
 }
 
 void Reactor::poll_ring() {

@@ -107,6 +107,8 @@ class Reactor {
 
   // The disk then works on the queued requests while the loop encrypts and sends.
   void request_early_submission() { is_early_submission_requested_ = true; }
+  // Returns false once the loop's own thread has performed its share of this iteration's sends.
+  bool try_count_inline_send();
 
  private:
   friend class ReactorTimer;
@@ -129,6 +131,7 @@ class Reactor {
   std::unique_ptr<Ring> ring_;
   BufferPool buffer_pool_;
   uint64_t iteration_ = 0;
+  int inline_send_count_ = 0;
   bool is_early_submission_requested_ = false;
   Duration poll_time_{};
   uint32_t short_waits_ = 0;  // One bit for each recent wait: whether it ended within poll_time_.

@@ -17,6 +17,8 @@ constexpr unsigned completion_entry_count = 256;
 constexpr uint16_t buffer_count = 128;
 constexpr size_t buffer_size = 16 * kibibyte;
 constexpr uint16_t buffer_group = 0;
+// Waking a worker costs as much as the send, so the workers must be few enough to stay busy.
+constexpr unsigned send_worker_count = 2;
 
 static_assert(buffer_count * sizeof(io_uring_buf) <= file_alignment);
 
@@ -72,6 +74,12 @@ void Operation::start_receive(int socket, bool is_multishot) {
   entry->buf_group = buffer_group;
 }
 
+void Operation::start_offloaded_send(int socket, ByteView data) {
+  io_uring_sqe* entry = start();
+  io_uring_prep_send(entry, socket, data.data(), data.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  entry->flags |= IOSQE_ASYNC;
+}
+
 void Operation::request_cancellation() {
   if (is_linked()) {
     io_uring_prep_cancel(ring_.get_entry(), this, 0);
@@ -91,6 +99,12 @@ Status Ring::initialize() {
   if (const int result = io_uring_queue_init_params(submission_entry_count, &ring_, &parameters);
       result < 0) {
     ring_.ring_fd = -1;
+    return make_setup_error(-result);
+  }
+  // The first limit, for disk requests, stays as it is.
+  std::array<unsigned, 2> worker_limits = {0, send_worker_count};
+  if (const int result = io_uring_register_iowq_max_workers(&ring_, worker_limits.data());
+      result < 0) {
     return make_setup_error(-result);
   }
   buffers_ = AlignedBuffer(buffer_count * buffer_size);

@@ -38,6 +38,8 @@ class Operation : public UnlinkingListHook {
   io_uring_sqe* start();
   void start_poll(int descriptor, unsigned events);
   void start_receive(int socket, bool is_multishot);
+  // A non-blocking send on a kernel worker thread. `data` stays valid until the completion.
+  void start_offloaded_send(int socket, ByteView data);
   // Asks for the final completion, which follows those that are already on their way.
   void request_cancellation();
 

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t output_chunk_size = 256 * kibibyte;
 // A paused stream keeps receiving up to this amount, so that a short pause costs no system call.
 constexpr size_t paused_input_limit = 64 * kibibyte;
+// Replies fit. Log records mostly do not, and so never queue behind the replies of a commit.
+constexpr size_t max_offloaded_send_size = 8 * kibibyte;
 constexpr Duration full_backlog_retry_interval = 10ms;
 
 Error make_end_of_stream_error(const std::string& peer_name) {
@@ -28,6 +30,12 @@ SocketStream::SocketStream(Reactor& reactor, std::string peer_name)
       input_(reactor.get_buffer_pool()),
       last_chunk_(reactor.get_buffer_pool()),
       wire_output_(reactor.get_buffer_pool()),
+      outgoing_(reactor.get_buffer_pool()),
+      offloaded_send_(reactor.get_ring(),
+                      [this](int result, ByteView) {
+                        finish_send(result);
+                        output_timer_.start_in_output_phase();
+                      }),
       receive_(reactor.get_ring(),
                [this](int result, ByteView data) { handle_receive(result, data); }),
       hangup_poll_(reactor.get_ring(), [this](int, ByteView) { handle_hangup(); }),
@@ -252,7 +260,7 @@ MutableByteView SocketStream::append_output(size_t size) {
 size_t SocketStream::get_queued_bytes() const {
   const bool is_wire_output_counted = state_ == State::open;
   return full_chunk_bytes_ + last_chunk_.get_size() +
-         (is_wire_output_counted ? wire_output_.get_size() : 0);
+         (is_wire_output_counted ? wire_output_.get_size() + outgoing_.get_size() : 0);
 }
 
 void SocketStream::run_output_phase() {
@@ -265,33 +273,46 @@ void SocketStream::run_output_phase() {
 }
 
 void SocketStream::send_output() {
-  if (has_output_failed_ || writability_poll_.is_pending()) {
+  if (has_output_failed_ || writability_poll_.is_pending() || offloaded_send_.is_pending()) {
     return;
   }
-  if (state_ == State::open && wire_output_.is_empty()) {
-    if (Status status = prepare_wire_output(); !status) {
-      end_input(status.error());
-      fail_output(std::move(status.error()));
-      return;
+  if (outgoing_.is_empty()) {
+    if (state_ == State::open && wire_output_.is_empty()) {
+      if (Status status = prepare_wire_output(); !status) {
+        end_input(status.error());
+        fail_output(std::move(status.error()));
+        return;
+      }
     }
+    std::swap(outgoing_, wire_output_);
   }
-  const ByteView data = wire_output_.get_bytes();
+  const ByteView data = outgoing_.get_bytes();
   if (data.empty()) {
     return;
   }
-  const ssize_t size = ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) {
-    const char* action =
-        state_ == State::connecting ? "cannot connect to" : "lost the connection to";
-    fail_output(make_system_error(action, peer_name_, errno).value());
+  if (state_ == State::open && tls_ && data.size() <= max_offloaded_send_size &&
+      !reactor_.try_count_inline_send()) {
+    offloaded_send_.start_offloaded_send(socket_.get(), data);
     return;
   }
-  wire_output_.consume(std::max<ssize_t>(size, 0));
-  if (!wire_output_.is_empty()) {
+  const ssize_t size = ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL);
+  finish_send(size < 0 ? -errno : static_cast<int>(size));
+}
+
+// The kernel cancels an offloaded send if it cannot start a worker thread.
+void SocketStream::finish_send(int result) {
+  if (result < 0 && result != -EAGAIN && result != -ECANCELED) {
+    const char* action =
+        state_ == State::connecting ? "cannot connect to" : "lost the connection to";
+    fail_output(make_system_error(action, peer_name_, -result).value());
+    return;
+  }
+  outgoing_.consume(std::max(result, 0));
+  if (!outgoing_.is_empty()) {
     writability_poll_.start_poll(socket_.get(), POLLOUT);
   } else if (state_ == State::connecting) {
     state_ = State::awaiting_reply;
-  } else if (state_ == State::open && get_queued_bytes() != 0) {
+  } else if (!wire_output_.is_empty() || (state_ == State::open && get_queued_bytes() != 0)) {
     output_timer_.start_in_output_phase();
   }
 }

@@ -1,6 +1,6 @@
 // The production Stream. Input arrives through a multishot receive. Output leaves through one
-// non-blocking send in the loop's output phase, which completes at once and so needs neither a
-// completion nor a buffer that outlives the call.
+// non-blocking send in the loop's output phase, which completes at once. If an iteration sends to
+// many nodes, kernel worker threads perform the later sends, and with them the receivers' wake-ups.
 #pragma once
 
 #include <list>
@@ -49,6 +49,7 @@ class SocketStream final : public Stream {
 
   void run_output_phase();
   void send_output();
+  void finish_send(int result);
   Status prepare_wire_output();
   void fail_output(Error error);
 
@@ -73,10 +74,12 @@ class SocketStream final : public Stream {
   size_t full_chunk_bytes_ = 0;
   ByteQueue last_chunk_;
   ByteQueue wire_output_;  // Ready for the socket.
+  ByteQueue outgoing_;  // Precedes `wire_output_`. Nothing is appended, so a send may refer to it.
   bool is_drain_due_ = false;
   bool has_output_failed_ = false;
 
   std::unique_ptr<TlsSession> tls_;
+  Operation offloaded_send_;
   Operation receive_;
   Operation hangup_poll_;
   Operation writability_poll_;
