@@ -48,7 +48,15 @@ ExtentIndex DirectClient::get_extent(const DirectReply& reply) const {
 }
 
 void DirectClient::handle_reply(const DirectReply& reply) {
-  auto completions = std::move(slots_.at(reply.slot).value().completions);
+  Pending& pending = slots_.at(reply.slot).value();
+  if (std::exchange(pending.is_intent, false) && reply.result && reply.result->value == 0) {
+    sender_.send_message(pending.request);
+    return;
+  }
+  if (std::holds_alternative<DirectWrite>(pending.request.operation)) {
+    intent_extent_ = reply.prefers_intents ? std::optional(pending.request.extent) : std::nullopt;
+  }
+  auto completions = std::move(pending.completions);
   slots_[reply.slot].reset();
   free_slots_.push_back(reply.slot);
   if (!queued_.empty()) {
@@ -60,8 +68,9 @@ void DirectClient::handle_reply(const DirectReply& reply) {
 }
 
 void DirectClient::resend_requests() {
-  for (const std::optional<Pending>& pending : slots_) {
+  for (std::optional<Pending>& pending : slots_) {
     if (pending) {
+      pending->is_intent = false;
       sender_.send_message(pending->request);
     }
   }
@@ -75,11 +84,16 @@ void DirectClient::start_queued_requests() {
     }
     const uint32_t slot = free_slots_.back();
     free_slots_.pop_back();
-    DirectRequest& request = slots_[slot].emplace(std::move(queued_.front())).request;
+    Pending& pending = slots_[slot].emplace(std::move(queued_.front()));
+    DirectRequest& request = pending.request;
     queued_.pop_front();
     request.slot = slot;
     request.sequence = ++sequence_;
-    sender_.send_message(request);
+    pending.is_intent = intent_extent_ == request.extent && request.range.is_whole_block() &&
+                        std::holds_alternative<DirectWrite>(request.operation);
+    sender_.send_message(pending.is_intent ? DirectRequest{slot, request.sequence, request.extent,
+                                                           request.range, WriteIntent{}}
+                                           : request);
   }
 }
 
