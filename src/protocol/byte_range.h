@@ -10,7 +10,6 @@ namespace fencevol {
 
 // `length` > 0 bytes at `offset` of one extent.
 struct ByteRange {
-  bool is_whole_block() const { return offset % block_size == 0 && length == block_size; }
   bool is_valid() const {
     return length > 0 && offset < extent_size && length <= extent_size - offset;
   }

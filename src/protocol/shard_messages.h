@@ -203,12 +203,7 @@ struct DirectWrite {
   Bytes data;
 };
 
-// A write of one whole block, without its data. If another write replaces the block, this one takes
-// effect immediately before that, and the result is 1. Otherwise the result is 0, nothing has
-// happened, and the host repeats the request as a DirectWrite.
-struct WriteIntent {};
-
-using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation, WriteIntent>;
+using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation>;
 
 // A slot carries one request at a time.
 struct DirectRequest {
@@ -229,7 +224,6 @@ struct DirectReply {
   Result<DirectResult> result;
   BlockMask direct_blocks;  // The extent's blocks that are now in direct mode.
   LogPosition position;
-  bool prefers_intents = false;  // Most writes of the reply's record were overwritten within it.
 };
 
 using HostMessageBody =

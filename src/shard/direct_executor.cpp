@@ -8,12 +8,6 @@
 namespace fencevol {
 namespace {
 
-// Bounds the delay that a dead or slow host causes by not sending the data of its intent.
-constexpr Duration intent_timeout = 10ms;
-// Intents cost a round trip, which pays only if a record supersedes this many writes.
-constexpr size_t min_superseded_count = 32;
-constexpr size_t max_uncommitted_batch_count = 2;
-
 // Returns the operation's result, and the bytes to write in place of `current`, if any.
 std::pair<uint64_t, Bytes> evaluate_atomic(const AtomicOperation& operation, ByteView current) {
   using Outcome = std::pair<uint64_t, Bytes>;
@@ -48,7 +42,6 @@ bool is_valid_request(const DirectRequest& request) {
          std::visit(
              Overloaded{
                  [](const DirectRead&) { return true; },
-                 [&](const WriteIntent&) { return range.is_whole_block(); },
                  [&](const DirectWrite& write) { return write.data.size() == range.length; },
                  [&](const AtomicOperation& atomic) { return is_valid_atomic(atomic, range); }},
              request.operation);
@@ -61,12 +54,9 @@ DirectExecutor::DirectExecutor(EventLoop& loop, PrimaryLog& log, LockMaster& loc
       space_(space),
       sender_(sender),
       batch_timer_(loop.create_timer([this] {
-        if (uncommitted_batches_.size() < max_uncommitted_batch_count) {
-          append_batch();
-        }
+        append_batch();
         on_commit();  // A batch without a record may have nothing to wait for.
-      })),
-      intent_timer_(loop.create_timer([this] { expire_intents(); })) {}
+      })) {}
 
 void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
   const RequestId id{host.host, host.epoch, request.slot, request.sequence};
@@ -84,10 +74,6 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
     return;
   }
   const BlockSet blocks{request.extent, request.range.get_blocks()};
-  if (std::holds_alternative<WriteIntent>(request.operation)) {
-    submit_intent(address, blocks.get_block(request.range.offset / block_size));
-    return;
-  }
   const bool is_read = std::holds_alternative<DirectRead>(request.operation);
   auto operation = std::make_shared<Operation>(Operation{id, address, std::move(request)});
   locks_.request_direct(host.host, blocks, is_read ? LockMode::shared : LockMode::exclusive,
@@ -97,42 +83,6 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
                           }
                           return is_read || execute_write(operation);
                         });
-}
-
-// P6: only a write of the open record supersedes an intent. That record is in no log yet, so it
-// becomes readable after the intent was issued, and the intent is answered after that.
-void DirectExecutor::submit_intent(const ReplyAddress& address, BlockIndex block) {
-  if (open_batch_.replaced_blocks.contains(block)) {
-    increment_counter<"shard.supersede_intent">();
-    ++open_batch_.superseded_count;
-    reply_after_commit(address, 1);
-  } else if (const auto [entry, is_first] = intents_.try_emplace(block); is_first) {
-    send_reply(address, DirectResult{0, {}}, true);
-    intent_timer_->start_unless_pending(intent_timeout);
-  } else {
-    entry->second.push_back(address);
-  }
-}
-
-void DirectExecutor::record_replacement(BlockIndex block) {
-  open_batch_.superseded_count += open_batch_.replaced_blocks.insert(block).second ? 0 : 1;
-  if (const auto waiting = intents_.extract(block)) {
-    for (const ReplyAddress& address : waiting.mapped()) {
-      submit_intent(address, block);
-    }
-    if (intents_.empty()) {
-      intent_timer_->cancel();
-    }
-  }
-}
-
-void DirectExecutor::expire_intents() {
-  increment_counter<"shard.expire_intents">();
-  for (const auto& [block, addresses] : std::exchange(intents_, {})) {
-    for (const ReplyAddress& address : addresses) {
-      send_reply(address, DirectResult{0, {}}, true);
-    }
-  }
 }
 
 void DirectExecutor::append_batch() {
@@ -176,13 +126,8 @@ void DirectExecutor::on_commit() {
       }
     }
     space_.commit_blocks(batch.allocated_blocks);
-    if (!open_batch_.replies.empty()) {
-      batch_timer_->start_unless_pending(0ns);
-    }
-    const bool prefers_intents =
-        batch.superseded_count >= std::max(min_superseded_count, 2 * batch.images.size());
     for (const auto& [address, value] : batch.replies) {
-      send_reply(address, DirectResult{value, {}}, prefers_intents);
+      send_reply(address, DirectResult{value, {}});
     }
   }
 }
@@ -315,10 +260,6 @@ void DirectExecutor::apply_write(Operation& operation) {
   Bytes data;
   if (auto* write = std::get_if<DirectWrite>(&operation.request.operation)) {
     data = std::move(write->data);
-    if (range.is_whole_block()) {
-      record_replacement(
-          BlockSet{operation.request.extent, {}}.get_block(range.offset / block_size));
-    }
   } else {
     const ByteView block = *find_newest_image(operation, range.offset / block_size);
     std::tie(result, data) =
@@ -374,12 +315,11 @@ void DirectExecutor::reply_after_commit(const ReplyAddress& address, uint64_t va
   batch_timer_->start_unless_pending(0ns);
 }
 
-void DirectExecutor::send_reply(const ReplyAddress& address, Result<DirectResult> result,
-                                bool prefers_intents) {
+void DirectExecutor::send_reply(const ReplyAddress& address, Result<DirectResult> result) {
   if (session_numbers_[address.host] == address.session_number) {
     sender_.send_message(address.host, DirectReply{address.slot, std::move(result),
                                                    locks_.get_direct_blocks(address.extent),
-                                                   log_.get_committed_position(), prefers_intents});
+                                                   log_.get_committed_position()});
   }
 }
 

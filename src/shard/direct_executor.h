@@ -8,7 +8,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "lock/lock_master.h"
 #include "shard/space_account.h"
@@ -80,13 +79,8 @@ class DirectExecutor {
     std::vector<AppliedRequest> requests;
     std::vector<std::pair<ReplyAddress, uint64_t>> replies;
     uint64_t allocated_blocks = 0;
-    std::set<BlockIndex> replaced_blocks;  // Those that a single write covers completely.
-    size_t superseded_count = 0;           // The writes and intents that such a write follows.
   };
 
-  void submit_intent(const ReplyAddress& address, BlockIndex block);
-  void record_replacement(BlockIndex block);
-  void expire_intents();
   void execute_read(const Operation& operation);
   bool execute_write(const OperationPointer& operation);
   bool load_partial_blocks(const OperationPointer& operation);
@@ -96,8 +90,7 @@ class DirectExecutor {
   const Image* find_newest_image(const Operation& operation, uint32_t offset) const;
   Image& get_writable_image(const Operation& operation, uint32_t offset);
   void reply_after_commit(const ReplyAddress& address, uint64_t value);
-  void send_reply(const ReplyAddress& address, Result<DirectResult> result,
-                  bool prefers_intents = false);
+  void send_reply(const ReplyAddress& address, Result<DirectResult> result);
 
   PrimaryLog& log_;
   LockMaster& locks_;
@@ -108,10 +101,7 @@ class DirectExecutor {
   std::map<ExtentIndex, ExtentImages> extents_;
   Batch open_batch_;
   std::deque<Batch> uncommitted_batches_;
-  // Has an entry for each block whose data has been requested: the intents that wait for it.
-  std::map<BlockIndex, std::vector<ReplyAddress>> intents_;
   std::unique_ptr<Timer> batch_timer_;
-  std::unique_ptr<Timer> intent_timer_;
 };
 
 }  // namespace fencevol

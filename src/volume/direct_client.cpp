@@ -48,15 +48,7 @@ ExtentIndex DirectClient::get_extent(const DirectReply& reply) const {
 }
 
 void DirectClient::handle_reply(const DirectReply& reply) {
-  Pending& pending = slots_.at(reply.slot).value();
-  if (std::exchange(pending.is_intent, false) && reply.result && reply.result->value == 0) {
-    sender_.send_message(pending.request);
-    return;
-  }
-  if (std::holds_alternative<DirectWrite>(pending.request.operation)) {
-    intent_extent_ = reply.prefers_intents ? std::optional(pending.request.extent) : std::nullopt;
-  }
-  auto completions = std::move(pending.completions);
+  auto completions = std::move(slots_.at(reply.slot).value().completions);
   slots_[reply.slot].reset();
   free_slots_.push_back(reply.slot);
   if (!queued_.empty()) {
@@ -68,9 +60,8 @@ void DirectClient::handle_reply(const DirectReply& reply) {
 }
 
 void DirectClient::resend_requests() {
-  for (std::optional<Pending>& pending : slots_) {
+  for (const std::optional<Pending>& pending : slots_) {
     if (pending) {
-      pending->is_intent = false;
       sender_.send_message(pending->request);
     }
   }
@@ -84,16 +75,11 @@ void DirectClient::start_queued_requests() {
     }
     const uint32_t slot = free_slots_.back();
     free_slots_.pop_back();
-    Pending& pending = slots_[slot].emplace(std::move(queued_.front()));
-    DirectRequest& request = pending.request;
+    DirectRequest& request = slots_[slot].emplace(std::move(queued_.front())).request;
     queued_.pop_front();
     request.slot = slot;
     request.sequence = ++sequence_;
-    pending.is_intent = intent_extent_ == request.extent && request.range.is_whole_block() &&
-                        std::holds_alternative<DirectWrite>(request.operation);
-    sender_.send_message(pending.is_intent ? DirectRequest{slot, request.sequence, request.extent,
-                                                           request.range, WriteIntent{}}
-                                           : request);
+    sender_.send_message(request);
   }
 }
 

@@ -35,7 +35,6 @@ class DirectClient {
   struct Pending {
     DirectRequest request;
     boost::container::small_vector<Completion, 1> completions;
-    bool is_intent = false;  // The write was sent without its data.
   };
 
   Pending* find_queued_write(ExtentIndex extent, ByteRange range);
@@ -43,7 +42,6 @@ class DirectClient {
 
   PrimarySender& sender_;
   uint64_t sequence_ = 0;
-  std::optional<ExtentIndex> intent_extent_;  // Its whole-block writes start as intents.
   std::vector<std::optional<Pending>> slots_{cached_write_slot + 1};
   std::vector<uint32_t> free_slots_;
   std::deque<Pending> queued_;  // Until the batching point, and while every slot is in use.
