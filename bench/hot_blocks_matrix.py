@@ -17,9 +17,9 @@ BIN_DIRECTORY = Path(__file__).resolve().parent.parent / "build" / "bin"
 
 REMEDIES: dict[str, list[str]] = {
     "callbacks": ["target.direct_mode=false", "host.max_hold_time=0s"],
-    "hold": ["target.direct_mode=false"],
-    "direct": ["host.max_hold_time=0s"],
-    "both": [],
+    "hold": ["target.direct_mode=false", "host.max_hold_time=1ms"],
+    "direct": ["target.direct_mode=true", "host.max_hold_time=0s"],
+    "both": ["target.direct_mode=true", "host.max_hold_time=1ms"],
 }
 UNFLUSHED = "--writes-per-flush 0 --depth 8"
 PATTERNS = {

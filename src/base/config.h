@@ -20,8 +20,11 @@ struct HostSettings {
   // Uncommitted bytes that one flush, or the background write-back, may have sent to one shard.
   uint64_t writeback_window = 1 * mebibyte;
   uint64_t max_locks = 262144;
-  // Upper bound of the adaptive time for which a contended lock is kept after its grant.
-  Duration max_hold_time = 1ms;
+  // Upper bound of the adaptive time for which a contended lock is kept after its grant. It
+  // raises the rate of unflushed writes that a few hosts share without direct mode, so set it if
+  // target.direct_mode is false. It is off because it delays every other hand-off, those of
+  // metadata included (journal/hot-blocks.md).
+  Duration max_hold_time{};
   // See EventLoop::set_poll_time(). Off, because it gained at most 15% of a saved write and doubled
   // the hosts' processor time; try 500us where a host has a core to spare (journal/polling.md).
   Duration poll_time{};
