@@ -55,5 +55,5 @@ cores that compilers kept saturated (load average 29 to 54), so these are upper 
 | `check`, 26,400 disks and 134,000 extents | 1.8 s |
 | median write, first / all, at 10,000 ops/s | 0.186 ms / 0.148 ms |
 
-During that prefill the hosts used under 3 cores together. A first write runs through about ten
-coroutine frames; a synchronous path for the common case is untried.
+During that prefill the hosts used under 3 cores together. A first write ran through about ten
+coroutine frames then; metadata-contention.md has the synchronous path that replaced them.
