@@ -45,6 +45,7 @@ struct Settings {
   Duration fence_timeout = 1500ms;
   Duration idle_fence_timeout = 15s;
   Duration target_timeout = 700ms;
+  bool has_metrics = true;
   HostSettings host;
   TargetSettings target;
 };
@@ -61,6 +62,7 @@ struct NodeConfig {
   std::string listen_address;  // If it is not empty, the node binds it instead of `address`.
   // By node name: the address through which this node reaches that node, instead of its `address`.
   std::map<std::string, std::string> peer_addresses;
+  std::string metrics_address;  // If it is empty, an address on the loopback interface.
 };
 
 struct ClusterConfig {

@@ -126,6 +126,7 @@ std::span<const ConfigKey> get_config_keys() {
                make_duration_parser(100ms, 24h)),
       make_key("target_timeout", overridable, &Settings::target_timeout,
                make_duration_parser(50ms, 24h)),
+      make_key("metrics", overridable, &Settings::has_metrics, parse_boolean),
 
       make_key("host.cache_size", overridable, &HostSettings::cache_size,
                make_size_parser(4 * mebibyte, tebibyte)),
@@ -154,6 +155,7 @@ std::span<const ConfigKey> get_config_keys() {
       make_key("name", node, &NodeConfig::name, parse_node_name),
       make_key("address", node, &NodeConfig::address, parse_node_address),
       make_key("listen_address", node, &NodeConfig::listen_address, parse_node_address),
+      make_key("metrics_address", node, &NodeConfig::metrics_address, parse_node_address),
       make_key("data_directory", node, &NodeConfig::data_directory, parse_path),
       make_key("runtime_directory", node, &NodeConfig::runtime_directory, parse_path),
       make_key("store_path", node, &NodeConfig::store_path, parse_path),

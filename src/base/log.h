@@ -12,6 +12,7 @@ enum class LogLevel : uint8_t { debug, info, warning, error };
 
 // From here on a thread of its own writes the log to standard error, so that a saturated disk or a
 // full pipe blocks no event loop. If that thread falls behind, the oldest messages are dropped.
+// Each statement above the debug level is then limited by a LogLimiter.
 void start_background_log(const std::string& logger_name);
 // Waits, for at most one second, until the background thread has written the earlier messages.
 void flush_log();

@@ -1,5 +1,5 @@
 add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_node fencevol_client
-                      nlohmann_json::nlohmann_json)
+                      nlohmann_json::nlohmann_json PkgConfig::httplib PkgConfig::prometheus)
 
 add_executable(fencevol program/main.cpp)
 target_compile_definitions(fencevol PRIVATE FENCEVOL_VERSION="${PROJECT_VERSION}")

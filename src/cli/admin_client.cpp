@@ -35,6 +35,12 @@ Status run_admin_command(const ClusterConfig& cluster,
   });
 }
 
+Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext context) {
+  return call_each_node<HostStatistics>(context.cluster.hosts, [context](const NodeConfig& host) {
+    return call_host(context.loop, host.address, HostStatisticsRequest{}, query_timeout);
+  });
+}
+
 Task<Result<const NodeConfig*>> find_ready_host(AdminContext context) {
   const std::vector<NodeConfig>& hosts = context.cluster.hosts;
   Result<const NodeConfig*> best =

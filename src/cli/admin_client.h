@@ -76,6 +76,9 @@ Task<std::vector<Result<Response>>> call_each_target(AdminContext context,
   });
 }
 
+// Indexed like the configuration's hosts.
+Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext context);
+
 // Returns the first host that reports that it is ready. Waits a few seconds for one.
 Task<Result<const NodeConfig*>> find_ready_host(AdminContext context);
 

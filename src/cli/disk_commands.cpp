@@ -1,5 +1,7 @@
 #include "cli/disk_commands.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -51,8 +53,8 @@ Task<Status> send_change(AdminContext context, Request request, Duration timeout
 }  // namespace
 
 Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
-                          Duration timeout) {
-  return send_change(context, CreateDisksRequest{std::move(names), size}, timeout);
+                          DiskPolicy policy, Duration timeout) {
+  return send_change(context, CreateDisksRequest{std::move(names), size, policy}, timeout);
 }
 
 Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout) {
@@ -61,7 +63,7 @@ Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, 
 
 Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, bool may_shrink,
                          Duration timeout) {
-  const auto disks = co_await query_host(context, ListDisksRequest{}, timeout);
+  const auto disks = co_await fetch_disks(context, timeout);
   if (!disks) {
     co_return forward_error(disks);
   }
@@ -75,8 +77,22 @@ Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, 
   co_return co_await send_change(context, ResizeDiskRequest{name, size}, timeout);
 }
 
+Task<Status> rename_disk(AdminContext context, std::string name, std::string new_name,
+                         Duration timeout) {
+  return send_change(context, RenameDiskRequest{std::move(name), std::move(new_name)}, timeout);
+}
+
+Task<Status> set_disk_policy(AdminContext context, std::string name, DiskPolicy policy,
+                             Duration timeout) {
+  return send_change(context, SetDiskPolicyRequest{std::move(name), policy}, timeout);
+}
+
+Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout) {
+  return query_host(context, ListDisksRequest{}, timeout);
+}
+
 Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout) {
-  auto disks = co_await query_host(context, ListDisksRequest{}, timeout);
+  auto disks = co_await fetch_disks(context, timeout);
   if (!disks) {
     co_return forward_error(disks);
   }
@@ -89,6 +105,58 @@ Task<Status> print_disks(AdminContext context, OutputFormat format, Duration tim
   }
   format == OutputFormat::json ? print_json(entries) : print_table(table);
   co_return {};
+}
+
+Task<Status> print_disk_description(AdminContext context, std::string name, OutputFormat format,
+                                    Duration timeout) {
+  const auto disk = co_await query_host(context, DescribeDiskRequest{name}, timeout);
+  if (!disk) {
+    co_return forward_error(disk);
+  }
+  const DiskUsers users = co_await find_disk_users(context, name);
+  const char* policy = disk->policy == DiskPolicy::single_writer ? "single-writer" : "shared";
+  if (format == OutputFormat::json) {
+    print_json({{"name", disk->info.name},
+                {"size", disk->info.size},
+                {"id", disk->info.id},
+                {"allocated_size", disk->allocated_size},
+                {"policy", policy},
+                {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
+                {"open_hosts", users.hosts},
+                {"unreachable_hosts", users.unreachable_hosts}});
+    co_return {};
+  }
+  const auto format_bytes = [](uint64_t size) {
+    return fmt::format("{} ({} bytes)", format_rounded_size(size), size);
+  };
+  Table table{
+      {"name", disk->info.name},
+      {"size", format_bytes(disk->info.size)},
+      {"allocated", format_bytes(disk->allocated_size)},
+      {"policy", policy},
+      {"open on", users.hosts.empty() ? "-" : fmt::to_string(fmt::join(users.hosts, ", "))}};
+  if (!disk->writer_host.empty()) {
+    table.push_back({"last writer", disk->writer_host});
+  }
+  if (!users.unreachable_hosts.empty()) {
+    table.push_back({"unreachable", fmt::to_string(fmt::join(users.unreachable_hosts, ", "))});
+  }
+  print_table(table);
+  co_return {};
+}
+
+Task<DiskUsers> find_disk_users(AdminContext context, std::string name) {
+  const std::vector<Result<HostStatistics>> hosts = co_await fetch_host_statistics(context);
+  const auto has_name = [&name](const auto& entry) { return entry.second.disk.name == name; };
+  DiskUsers users;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    if (!hosts[index]) {
+      users.unreachable_hosts.push_back(context.cluster.hosts[index].name);
+    } else if (std::ranges::any_of(hosts[index]->traffic.disks, has_name)) {
+      users.hosts.push_back(context.cluster.hosts[index].name);
+    }
+  }
+  co_return users;
 }
 
 Task<Status> check_metadata(AdminContext context, Duration timeout,

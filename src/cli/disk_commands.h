@@ -8,12 +8,27 @@ namespace fencevol {
 
 // `timeout` bounds the wait for the host's answer. A change is sent once and never repeated.
 Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
-                          Duration timeout);
+                          DiskPolicy policy, Duration timeout);
 Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout);
 // Refuses to shrink the disk unless `may_shrink` is set.
 Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, bool may_shrink,
                          Duration timeout);
+Task<Status> rename_disk(AdminContext context, std::string name, std::string new_name,
+                         Duration timeout);
+Task<Status> set_disk_policy(AdminContext context, std::string name, DiskPolicy policy,
+                             Duration timeout);
+
+Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout);
 Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout);
+Task<Status> print_disk_description(AdminContext context, std::string name, OutputFormat format,
+                                    Duration timeout);
+
+struct DiskUsers {
+  std::vector<std::string> hosts;  // They have the disk open.
+  std::vector<std::string> unreachable_hosts;
+};
+
+Task<DiskUsers> find_disk_users(AdminContext context, std::string name);
 
 // Prints a summary, and appends each inconsistency to `problems`.
 Task<Status> check_metadata(AdminContext context, Duration timeout,

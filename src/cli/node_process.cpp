@@ -11,6 +11,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "cli/metrics_server.h"
 #include "node/node.h"
 #include "runtime/system_files.h"
 #include "runtime/system_runtime.h"
@@ -93,6 +94,21 @@ void configure_process(const std::string& node_name) {
   ::mallopt(M_TRIM_THRESHOLD, 32 * mebibyte);
 }
 
+// A node serves its clients even if it cannot serve its metrics.
+std::unique_ptr<MetricsServer> start_metrics_server(const NodeContext& context, Node& node) {
+  if (!context.node.settings.has_metrics) {
+    return nullptr;
+  }
+  auto server = std::make_unique<MetricsServer>(context, node);
+  const Status status = get_metrics_address(context.node).and_then([&](const std::string& address) {
+    return server->listen(address).map([&] { log_info("metrics at http://{}/metrics", address); });
+  });
+  if (!status) {
+    log_error("metrics are unavailable: {}; set metrics_address", status.error().message);
+  }
+  return server;
+}
+
 std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
   if (role == NodeRole::monitor) {
     return start_monitor_node(context);
@@ -125,6 +141,7 @@ Status run_node(const ClusterConfig& cluster, NodeReference node) {
 
   log_info("starting as process {} on {}", ::getpid(), node.config->address);
   running_node = start_node(node.role, context);
+  const std::unique_ptr<MetricsServer> metrics = start_metrics_server(context, *running_node);
   if (!runtime.run()) {
     // The destructors would wait for disk requests, which a failed disk may never complete.
     flush_log();

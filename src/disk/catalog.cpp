@@ -4,12 +4,21 @@
 #include "base/checksum.h"
 #include "base/counters.h"
 #include "disk/concurrency.h"
+#include "disk/disk_name.h"
 
 namespace fencevol {
 namespace {
 
 constexpr uint32_t page_transaction_size =
     get_transaction_size(3, sizeof(SlotPool) + metadata_payload_size + sizeof(DiskHeader));
+
+// One page may change completely; the other gains an entry.
+constexpr uint32_t rename_transaction_size =
+    get_transaction_size(3, metadata_payload_size + sizeof(CatalogEntry) + max_disk_name_size);
+
+// Shared by scans of the catalog and exclusive to renames, which a scan could otherwise miss or see
+// twice. No disk has this id.
+constexpr AdvisoryResource scan_resource{AdvisoryNamespace::disk_maintenance, UINT64_MAX};
 
 std::vector<CatalogEntry>::iterator find_by_id(CatalogPage& page, uint64_t disk_id) {
   const auto entry = std::find_if(page.entries.begin(), page.entries.end(),
@@ -39,7 +48,7 @@ Task<Result<Catalog::Location>> Catalog::locate_entry(std::string name,
       co_return forward_error(page);
     }
     for (CatalogEntry& entry : page->entries) {
-      if (disk_id ? entry.id == *disk_id : entry.name == name && !entry.is_deleted) {
+      if (entry.name == name && (disk_id ? entry.id == *disk_id : !entry.is_deleted)) {
         co_return Location{block, std::move(entry)};
       }
     }
@@ -69,7 +78,13 @@ Task<Result<std::vector<CatalogEntry>>> Catalog::list_entries() {
   co_return entries;
 }
 
+Task<bool> Catalog::acquire_scan_lock(AdvisoryLockGuard& lock, LockMode mode) {
+  return lock.acquire(store_.get_volume(), {.resource = scan_resource, .mode = mode}, true);
+}
+
 Task<Status> Catalog::for_each_page(PageVisitor visit) {
+  AdvisoryLockGuard lock;
+  co_await acquire_scan_lock(lock, LockMode::shared);
   co_return co_await for_each_index(catalog_bucket_count, scan_concurrency,
                                     [&](uint64_t bucket) { return visit_bucket(bucket, visit); });
 }
@@ -124,7 +139,8 @@ Task<Result<Pinned<SlotPool>>> Catalog::pin_pool_with_free_slot() {
                        slot_pool_count * slots_per_pool);
 }
 
-Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t size) {
+Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t size,
+                                                    DiskPolicy policy) {
   CatalogEntry entry{.name = std::move(name), .size = size};
   const Result<BlockIndex> block = co_await find_page_with_space(entry);
   if (!block) {
@@ -160,7 +176,10 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
   page->value.entries.push_back(entry);
   transaction.write_value(pool->pin, pool->value);
   transaction.write_value(page->pin, page->value);
-  transaction.write_value(header->pin, DiskHeader{.id = entry.id, .is_in_use = true});
+  transaction.write_value(
+      header->pin, DiskHeader{.id = entry.id,
+                              .is_in_use = true,
+                              .writer = {.revision = 1, .policy_revision = 1, .policy = policy}});
   co_return transaction.finish();
 }
 
@@ -180,6 +199,52 @@ Task<Status> Catalog::update_entry(CatalogEntry entry) {
   page->pin.unpin();
   co_await store_.get_journal().commit(position);
   co_return {};
+}
+
+Task<Status> Catalog::rename_entry(CatalogEntry entry, std::string new_name) {
+  AdvisoryLockGuard lock;
+  co_await acquire_scan_lock(lock, LockMode::exclusive);
+  const Result<Location> source = co_await locate_entry(entry.name, entry.id);
+  if (!source) {
+    co_return forward_error(source);
+  }
+  entry.name = std::move(new_name);
+  const Result<BlockIndex> destination = co_await find_page_with_space(entry);
+  if (!destination) {
+    co_return forward_error(destination);
+  }
+  const Result<JournalPosition> position = co_await move_entry(source->block, *destination, entry);
+  if (!position) {
+    co_return forward_error(position);
+  }
+  co_await store_.get_journal().commit(*position);
+  co_return {};
+}
+
+// I11: only the holder of the exclusive scan lock pins two pages, so their order is free.
+Task<Result<JournalPosition>> Catalog::move_entry(BlockIndex source, BlockIndex destination,
+                                                  CatalogEntry renamed) {
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(rename_transaction_size);
+  auto old_page = co_await store_.pin_value<CatalogPage>(source, LockMode::exclusive);
+  if (!old_page) {
+    co_return forward_error(old_page);
+  }
+  const auto old_entry = find_by_id(old_page->value, renamed.id);
+  if (source == destination) {
+    *old_entry = renamed;
+    transaction.write_value(old_page->pin, old_page->value);
+    co_return transaction.finish();
+  }
+  auto new_page = co_await store_.pin_value<CatalogPage>(destination, LockMode::exclusive);
+  if (!new_page) {
+    co_return forward_error(new_page);
+  }
+  old_page->value.entries.erase(old_entry);
+  new_page->value.entries.push_back(renamed);
+  transaction.write_value(old_page->pin, old_page->value);
+  transaction.write_value(new_page->pin, new_page->value);
+  co_return transaction.finish();
 }
 
 Task<Status> Catalog::remove_entry(CatalogEntry entry) {
@@ -226,24 +291,60 @@ Task<Result<Pinned<DiskHeader>>> Catalog::pin_header(uint64_t disk_id, LockMode 
   co_return header;
 }
 
-Task<Status> Catalog::record_open(uint64_t disk_id) {
+Task<Result<DiskHeader>> Catalog::read_header(uint64_t disk_id) {
+  const auto pinned = co_await pin_header(disk_id, LockMode::shared);
+  co_return pinned.map([](const Pinned<DiskHeader>& header) { return header.value; });
+}
+
+Task<Result<DiskHeader>> Catalog::update_header(uint64_t disk_id, Callback<DiskHeader&> update) {
   Transaction transaction =
       co_await store_.get_journal().start_transaction(get_transaction_size(1, sizeof(DiskHeader)));
   auto pinned = co_await pin_header(disk_id, LockMode::exclusive);
   if (!pinned) {
     co_return forward_error(pinned);
   }
-  DiskHeader& header = pinned->value;
-  const HostId host = store_.get_volume().get_identity().host;
-  if (std::exchange(header.last_opener, host) != host) {
-    header.last_foreign_open = header.open_count;
-  }
-  ++header.open_count;
-  transaction.write_value(pinned->pin, header);
+  update(pinned->value);
+  transaction.write_value(pinned->pin, pinned->value);
   const JournalPosition position = transaction.finish();
   pinned->pin.unpin();
   co_await store_.get_journal().commit(position);
-  co_return {};
+  co_return pinned->value;
+}
+
+Task<Result<DiskHeader>> Catalog::record_open(uint64_t disk_id) {
+  const HostId host = store_.get_volume().get_identity().host;
+  return update_header(disk_id, [host](DiskHeader& header) {
+    if (std::exchange(header.last_opener, host) != host) {
+      header.last_foreign_open = header.open_count;
+    }
+    ++header.open_count;
+  });
+}
+
+Task<Result<WriterRecord>> Catalog::record_writer(uint64_t disk_id, uint64_t open_number) {
+  const HostId host = store_.get_volume().get_identity().host;
+  const auto updated = co_await update_header(disk_id, [=](DiskHeader& header) {
+    WriterRecord& writer = header.writer;
+    if (writer.policy == DiskPolicy::shared || writer.supersedes(host, open_number)) {
+      return;
+    }
+    ++writer.revision;
+    if (std::exchange(writer.host, host) != host) {
+      writer.foreign_open_number = writer.open_number;
+    }
+    writer.open_number = std::max(writer.open_number, open_number);
+  });
+  co_return updated.map([](const DiskHeader& header) { return header.writer; });
+}
+
+Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy) {
+  const auto updated = co_await update_header(disk_id, [policy](DiskHeader& header) {
+    if (header.writer.policy != policy) {
+      const uint64_t revision = header.writer.revision + 1;
+      header.writer = {.revision = revision, .policy_revision = revision, .policy = policy};
+    }
+  });
+  co_return updated.map([](const DiskHeader&) {});
 }
 
 Task<Result<OpenHistory>> Catalog::get_open_history(uint64_t disk_id) {

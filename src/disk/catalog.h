@@ -21,16 +21,24 @@ class Catalog {
   Task<Result<CatalogEntry>> reload_entry(CatalogEntry entry);
   // Includes deleted entries.
   Task<Result<std::vector<CatalogEntry>>> list_entries();
+  // Visits each disk that exists throughout the call exactly once.
   Task<Status> for_each_page(PageVisitor visit);
 
   // Requires the creation lock of the bucket, and that `name` is not taken. Does not commit.
-  Task<Result<JournalPosition>> insert_entry(std::string name, uint64_t size);
+  Task<Result<JournalPosition>> insert_entry(std::string name, uint64_t size, DiskPolicy policy);
   // These two require the disk's maintenance lock, and complete at commit.
   Task<Status> update_entry(CatalogEntry entry);
   Task<Status> remove_entry(CatalogEntry entry);
 
-  // Completes at commit.
-  Task<Status> record_open(uint64_t disk_id);
+  // Requires the locks of insert_entry() and of update_entry(), and completes at commit.
+  Task<Status> rename_entry(CatalogEntry entry, std::string new_name);
+
+  Task<Result<DiskHeader>> read_header(uint64_t disk_id);
+  // These three complete at commit.
+  Task<Result<DiskHeader>> record_open(uint64_t disk_id);
+  // Changes nothing if the policy is `shared`, or if this host's client is superseded.
+  Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number);
+  Task<Status> set_policy(uint64_t disk_id, DiskPolicy policy);
   Task<Result<OpenHistory>> get_open_history(uint64_t disk_id);
 
  private:
@@ -39,7 +47,7 @@ class Catalog {
     CatalogEntry entry;
   };
 
-  // Searches by `disk_id` if it is given, otherwise for the owner of `name`.
+  // Searches for the entry with `name` and `disk_id`, or without an id for the owner of `name`.
   Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
   Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry);
   Task<Result<Pinned<SlotPool>>> pin_slot_pool(uint32_t index);
@@ -48,6 +56,10 @@ class Catalog {
   Task<Status> visit_bucket(uint32_t bucket, PageVisitor& visit);
   Task<Result<JournalPosition>> erase_entry(BlockIndex block, uint64_t disk_id);
   Task<Result<Pinned<DiskHeader>>> pin_header(uint64_t disk_id, LockMode mode);
+  Task<Result<DiskHeader>> update_header(uint64_t disk_id, Callback<DiskHeader&> update);
+  Task<Result<JournalPosition>> move_entry(BlockIndex source, BlockIndex destination,
+                                           CatalogEntry renamed);
+  Task<bool> acquire_scan_lock(AdvisoryLockGuard& lock, LockMode mode);
 
   MetadataStore& store_;
 };

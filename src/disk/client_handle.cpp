@@ -13,13 +13,15 @@ constexpr uint32_t max_large_zero_count = 2;
 
 ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
                            std::unique_ptr<OpenDiskTable::Reference> reference,
+                           std::shared_ptr<WriterGate> gate, uint64_t open_number,
                            Function<bool()> is_client_closed)
     : volume_(volume),
       map_(map),
       io_(io),
       info_(std::move(info)),
       reference_(std::move(reference)),
-      write_state_(reference_->get_write_state()) {
+      write_state_(reference_->get_write_state()),
+      permit_(std::move(gate), *reference_, open_number) {
   reference_->set_closed_predicate(
       [this, is_client_closed = std::move(is_client_closed)]() mutable {
         return is_closing_ || is_client_closed();
@@ -27,7 +29,7 @@ ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo 
 }
 
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
-  PinnedExtent extent = try_pin_range(offset, output.size());
+  PinnedExtent extent = permit_.is_stale() ? PinnedExtent{} : try_pin_range(offset, output.size());
   if (!extent.pin) {
     run_task(io_.read(info_.id, offset, output), std::move(done));
     return;
@@ -43,7 +45,7 @@ void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status
 }
 
 void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
-  PinnedExtent extent = try_pin_range(offset, data.size());
+  PinnedExtent extent = permit_.may_write() ? try_pin_range(offset, data.size()) : PinnedExtent{};
   if (extent.pin && !extent.address) {
     extent.pin.unpin();
     if (map_.try_map_hole(write_state_, offset / extent_size)) {
@@ -51,7 +53,7 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
     }
   }
   if (!extent.address) {
-    run_task(io_.write(write_state_, offset, data), std::move(done));
+    run_modification(io_.write(write_state_, offset, data), std::move(done));
     return;
   }
   Request& request = start_request(std::move(extent.pin), std::move(done));
@@ -61,8 +63,8 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
   Task<Status> task = io_.zero(write_state_, offset, length, deallocate);
-  run_task(length > extent_size ? run_large_zero(std::move(task)) : std::move(task),
-           std::move(done));
+  run_modification(length > extent_size ? run_large_zero(std::move(task)) : std::move(task),
+                   std::move(done));
 }
 
 Task<Status> ClientHandle::run_large_zero(Task<Status> task) {
@@ -77,6 +79,10 @@ Task<Status> ClientHandle::run_large_zero(Task<Status> task) {
 }
 
 void ClientHandle::flush(Callback<Status> done) {
+  if (permit_.is_stale()) {
+    done(WriterPermit::make_superseded_error());
+    return;
+  }
   Request& request = start_request({}, std::move(done));
   io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
 }
@@ -88,7 +94,7 @@ void ClientHandle::get_allocation(uint64_t offset, uint64_t length,
 
 void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
                                   Callback<Result<uint64_t>> done) {
-  run_task(io_.execute_atomic(write_state_, offset, std::move(operation)), std::move(done));
+  run_modification(io_.execute_atomic(write_state_, offset, std::move(operation)), std::move(done));
 }
 
 void ClientHandle::release_lock(RangeLockId id, Callback<Status> done) {
@@ -114,6 +120,7 @@ PinnedExtent ClientHandle::try_pin_range(uint64_t offset, size_t length) const {
 ClientHandle::Request& ClientHandle::start_request(BlockPin map_pin, Callback<Status> done) {
   FENCEVOL_CHECK(!is_closing_);
   ++operation_count_;
+  permit_.start_operation();
   if (free_requests_.empty()) {
     free_requests_.push_back(&requests_.emplace_back());
   }
@@ -133,10 +140,29 @@ void ClientHandle::finish_request(Request& request, Status status) {
 template <class Value>
 void ClientHandle::run_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
   FENCEVOL_CHECK(!is_closing_);
+  if (permit_.is_stale()) {
+    done(WriterPermit::make_superseded_error());
+    return;
+  }
   ++operation_count_;
+  permit_.start_operation();
   tasks_.spawn(std::move(task), [this, done = std::move(done)](Result<Value> result) mutable {
     complete_operation<Value>(std::move(done), std::move(result));
   });
+}
+
+template <class Value>
+void ClientHandle::run_modification(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  run_task(permit_.may_write() ? std::move(task) : run_with_permit(std::move(task)),
+           std::move(done));
+}
+
+template <class Value>
+Task<Result<Value>> ClientHandle::run_with_permit(Task<Result<Value>> task) {
+  if (const Status status = co_await permit_.acquire(); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await task;
 }
 
 // I1: the lease is checked after the operation, immediately before the client learns its result.
@@ -149,6 +175,11 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
     });
     return;
   }
+  // I6: nothing is acknowledged to a superseded client, although the operation may have happened.
+  if (permit_.is_stale()) {
+    result = WriterPermit::make_superseded_error();
+  }
+  permit_.finish_operation();
   // `done` may close and destroy the handle, unless a close is waiting for this operation.
   const bool is_close_waiting = --operation_count_ == 0 && is_closing_;
   done(std::move(result));

@@ -6,6 +6,7 @@
 
 #include "disk/open_disk_table.h"
 #include "disk/range_locks.h"
+#include "disk/writer_gate.h"
 
 namespace fencevol {
 
@@ -13,9 +14,11 @@ class ClientHandle final : public DiskHandle {
  public:
   ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
                std::unique_ptr<OpenDiskTable::Reference> reference,
+               std::shared_ptr<WriterGate> gate, uint64_t open_number,
                Function<bool()> is_client_closed);
 
   const DiskInfo& get_info() const override { return info_; }
+  void track_writer(WriterState& state) override { permit_.track_writer(state); }
 
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
@@ -46,6 +49,11 @@ class ClientHandle final : public DiskHandle {
   void finish_request(Request& request, Status status);
   template <class Value>
   void run_task(Task<Result<Value>> task, Callback<Result<Value>> done);
+  // As run_task(), for a task that modifies the disk.
+  template <class Value>
+  void run_modification(Task<Result<Value>> task, Callback<Result<Value>> done);
+  template <class Value>
+  Task<Result<Value>> run_with_permit(Task<Result<Value>> task);
   template <class Value>
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
   Task<Status> run_large_zero(Task<Status> task);
@@ -57,6 +65,7 @@ class ClientHandle final : public DiskHandle {
   DiskInfo info_;
   std::unique_ptr<OpenDiskTable::Reference> reference_;
   DiskWriteState& write_state_;
+  WriterPermit permit_;
   RangeLocks locks_{volume_, io_, write_state_};
   uint64_t operation_count_ = 0;
   uint32_t large_zero_count_ = 0;

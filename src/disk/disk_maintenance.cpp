@@ -58,7 +58,8 @@ Status DiskMaintenance::validate_size(uint64_t size) const {
   return {};
 }
 
-Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint64_t size) {
+Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint64_t size,
+                                           DiskPolicy policy) {
   Status status = validate_size(size).and_then([&] { return validate_names(names); });
   if (!status || names.empty()) {
     co_return status;
@@ -73,7 +74,7 @@ Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint6
   }
   Result<JournalPosition> position = 0;
   for (std::string& name : names) {
-    position = co_await catalog_.insert_entry(std::move(name), size);
+    position = co_await catalog_.insert_entry(std::move(name), size, policy);
     if (!position) {
       co_return forward_error(position);
     }
@@ -136,6 +137,29 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size) {
   co_return co_await catalog_.update_entry(*entry);
 }
 
+// Clients reconnect by name, so a disk is not renamed while it is open.
+Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name) {
+  Status status = validate_disk_name(new_name);
+  if (!status) {
+    co_return status;
+  }
+  AdvisoryLockGuard disk_lock;
+  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  AdvisoryLockGuard open_lock;
+  if (status = co_await exclude_clients(open_lock, *entry); !status) {
+    co_return status;
+  }
+  AdvisoryLockGuard creation_lock;
+  co_await creation_lock.acquire(store_.get_volume(), make_creation_lock({new_name}), true);
+  if (status = co_await check_name_is_free(new_name); !status) {
+    co_return status;
+  }
+  co_return co_await catalog_.rename_entry(*entry, std::move(new_name));
+}
+
 Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
   const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
   if (!entries) {
@@ -188,13 +212,20 @@ Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, s
   co_return entry;
 }
 
-Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted) {
+Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry) {
   // The probe closes the handles of clients that have just exited, and fences silent hosts.
   co_await open_disks_.probe_disk(entry.id);
-  AdvisoryLockGuard open_lock;
   if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(entry.id),
                                   LockMode::exclusive, false)) {
     co_return make_error(ErrorCode::busy, "disk '{}' is open", entry.name);
+  }
+  co_return {};
+}
+
+Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted) {
+  AdvisoryLockGuard open_lock;
+  if (Status status = co_await exclude_clients(open_lock, entry); !status) {
+    co_return status;
   }
   entry.cleanup_limit = std::exchange(entry.size, size);
   entry.is_deleted = is_deleted;

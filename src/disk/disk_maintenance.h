@@ -1,4 +1,4 @@
-// Creates, deletes and resizes disks.
+// Creates, deletes, resizes and renames disks.
 //
 // Deleting and shrinking first commit the new size and a cleanup limit in the catalog, and then
 // free the extents in between. Any host can finish a cleanup that a crash interrupted.
@@ -14,9 +14,10 @@ class DiskMaintenance {
   DiskMaintenance(MetadataStore& store, Catalog& catalog, DiskIo& io, OpenDiskTable& open_disks)
       : store_(store), catalog_(catalog), io_(io), open_disks_(open_disks) {}
 
-  Task<Status> create_disks(std::vector<std::string> names, uint64_t size);
+  Task<Status> create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy);
   Task<Status> delete_disks(std::vector<std::string> names);
   Task<Status> resize_disk(std::string name, uint64_t size);
+  Task<Status> rename_disk(std::string name, std::string new_name);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
 
@@ -29,6 +30,8 @@ class DiskMaintenance {
   Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
 
   // These require the disk's maintenance lock.
+  // Takes the open lock exclusively, or fails with ErrorCode::busy.
+  Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry);
   Task<Status> truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted);
   Task<Status> finish_cleanup(CatalogEntry& entry);
   Task<Status> discard_range(uint64_t disk_id, uint64_t begin, uint64_t end);

@@ -19,11 +19,15 @@ class DiskManagerImpl final : public DiskManager {
  public:
   DiskManagerImpl(const NodeContext& context, Volume& volume)
       : volume_(volume), store_(context, volume) {
+    volume_.set_probe_handler([this](const AdvisoryResource& resource, Callback<> answer) {
+      handle_probe(resource, std::move(answer));
+    });
     tasks_.spawn(run_background_work());
   }
 
-  void create_disks(std::vector<std::string> names, uint64_t size, Callback<Status> done) override {
-    start_request(maintenance_.create_disks(std::move(names), size), std::move(done));
+  void create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
+                    Callback<Status> done) override {
+    start_request(maintenance_.create_disks(std::move(names), size, policy), std::move(done));
   }
 
   void delete_disks(std::vector<std::string> names, Callback<Status> done) override {
@@ -32,6 +36,18 @@ class DiskManagerImpl final : public DiskManager {
 
   void resize_disk(std::string name, uint64_t size, Callback<Status> done) override {
     start_request(maintenance_.resize_disk(std::move(name), size), std::move(done));
+  }
+
+  void rename_disk(std::string name, std::string new_name, Callback<Status> done) override {
+    start_request(maintenance_.rename_disk(std::move(name), std::move(new_name)), std::move(done));
+  }
+
+  void set_policy(std::string name, DiskPolicy policy, Callback<Status> done) override {
+    start_request(set_policy(std::move(name), policy), std::move(done));
+  }
+
+  void describe_disk(std::string name, Callback<Result<DiskDescription>> done) override {
+    start_request(describe_disk(std::move(name)), std::move(done));
   }
 
   void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override {
@@ -98,6 +114,16 @@ class DiskManagerImpl final : public DiskManager {
     }
     co_await wait_for_lease();
     co_return result;
+  }
+
+  void handle_probe(const AdvisoryResource& resource, Callback<> answer) {
+    if (resource.lock_namespace == AdvisoryNamespace::open_disk) {
+      open_disks_.wait_for_closed_clients(resource.disk_id, std::move(answer));
+    } else if (resource.lock_namespace == AdvisoryNamespace::disk_writer) {
+      writers_.handle_probe(resource.disk_id, std::move(answer));
+    } else {
+      answer();
+    }
   }
 
   Task<> wait_for_lease() {
@@ -168,6 +194,36 @@ class DiskManagerImpl final : public DiskManager {
     co_return entry.map(get_disk_info);
   }
 
+  Task<Status> set_policy(std::string name, DiskPolicy policy) {
+    const Result<CatalogEntry> entry = co_await catalog_.find_entry(std::move(name));
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    const Status status = co_await catalog_.set_policy(entry->id, policy);
+    if (status) {
+      co_await writers_.announce_change(entry->id);
+    }
+    co_return status;
+  }
+
+  Task<Result<DiskDescription>> describe_disk(std::string name) {
+    const Result<DiskInfo> disk = co_await find_disk(std::move(name));
+    if (!disk) {
+      co_return forward_error(disk);
+    }
+    const Result<uint64_t> allocated_size =
+        co_await map_.count_allocated_bytes(disk->id, disk->size);
+    if (!allocated_size) {
+      co_return forward_error(allocated_size);
+    }
+    // Read last: it fails if the map blocks may have belonged to the slot's next disk.
+    co_return (co_await catalog_.read_header(disk->id)).map([&](const DiskHeader& header) {
+      const HostEntry* host = volume_.get_view().find_host(header.writer.host);
+      return DiskDescription{*disk, header.writer.policy, *allocated_size,
+                             header.writer.open_number != 0 && host != nullptr ? host->name : ""};
+    });
+  }
+
   // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
   Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
                                                       std::optional<uint64_t> reopened_id,
@@ -187,16 +243,21 @@ class DiskManagerImpl final : public DiskManager {
     }
     allocator_.request_extents(map_.get_home_shard(entry->id, 0));
     co_await open_disks_.probe_disk(entry->id);
-    if (entry->id != reopened_id) {
-      if (const Status status = co_await catalog_.record_open(entry->id); !status) {
-        co_return forward_error(status);
-      }
+    std::shared_ptr<WriterGate> gate = writers_.get_gate(entry->id);
+    const bool is_reopened = entry->id == reopened_id;
+    Task<Result<DiskHeader>> header_task =
+        is_reopened ? catalog_.read_header(entry->id) : catalog_.record_open(entry->id);
+    const Result<DiskHeader> header = co_await header_task;
+    if (!header) {
+      co_return forward_error(header);
     }
+    gate->apply_record(header->writer);
     if (is_shutting_down_) {
       co_return make_error(ErrorCode::unavailable, "the host is shutting down");
     }
-    co_return std::make_unique<ClientHandle>(volume_, map_, io_, get_disk_info(*entry),
-                                             std::move(reference), std::move(is_client_closed));
+    co_return std::make_unique<ClientHandle>(
+        volume_, map_, io_, get_disk_info(*entry), std::move(reference), std::move(gate),
+        is_reopened ? 0 : header->open_count, std::move(is_client_closed));
   }
 
   Volume& volume_;
@@ -207,6 +268,7 @@ class DiskManagerImpl final : public DiskManager {
   ExtentMap map_{store_, allocator_};
   DiskIo io_{store_, map_};
   OpenDiskTable open_disks_{volume_, io_};
+  WriterTable writers_{volume_, catalog_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
 

@@ -19,6 +19,24 @@ struct DiskInfo {
   uint64_t size = 0;
 };
 
+// `single_writer`: a client's first write makes the older writers on other hosts stale.
+enum class DiskPolicy : uint8_t { shared, single_writer };
+
+struct DiskDescription {
+  DiskInfo info;
+  DiskPolicy policy{};
+  uint64_t allocated_size = 0;  // Of the mapped extents, within the disk's size.
+  std::string writer_host;      // Of the newest writer under the policy; empty if there is none.
+};
+
+// What the single-writer policy knows about one client process and one disk. It is part of the
+// client registry's format.
+struct WriterState {
+  uint64_t open_number = 0;  // OpenHistory::open_count after the client's first open.
+  uint32_t has_written = 0;
+  uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
+};
+
 struct AllocationRun {
   uint64_t length = 0;
   bool is_allocated = false;  // An unallocated run reads as zeros.
@@ -41,6 +59,9 @@ class DiskHandle {
   virtual ~DiskHandle() = default;
 
   virtual const DiskInfo& get_info() const = 0;
+  // Makes the handle share `state` with the client's other handles. Call it before any operation.
+  // `state` is all zeros for a new client, and outlives the handle.
+  virtual void track_writer(WriterState& state) = 0;
 
   virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
@@ -102,13 +123,18 @@ class DiskManager {
   virtual ~DiskManager() = default;
 
   // Creates all of the disks, durably, or none if a name is invalid, repeated or taken.
-  virtual void create_disks(std::vector<std::string> names, uint64_t size,
+  virtual void create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
                             Callback<Status> done) = 0;
   // Frees the extents and the store space of each disk. Attempts every name, and returns the error
   // of the first that fails: ErrorCode::busy if a host has that disk open.
   virtual void delete_disks(std::vector<std::string> names, Callback<Status> done) = 0;
   // Shrinking fails with ErrorCode::busy if a host has the disk open.
   virtual void resize_disk(std::string name, uint64_t size, Callback<Status> done) = 0;
+  // Atomic. Fails with ErrorCode::busy if a host has the disk open.
+  virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done) = 0;
+  // Completes when the policy applies to the disk's current clients on every host.
+  virtual void set_policy(std::string name, DiskPolicy policy, Callback<Status> done) = 0;
+  virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done) = 0;
   virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
   virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
 

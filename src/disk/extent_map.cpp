@@ -221,4 +221,24 @@ Task<Result<std::vector<AllocationRun>>> ExtentMap::get_allocation(uint64_t disk
   co_return runs;
 }
 
+Task<Result<uint64_t>> ExtentMap::count_allocated_bytes(uint64_t disk_id, uint64_t size) {
+  uint64_t sum = 0;
+  const Status status = co_await for_each_index(
+      divide_round_up(size, max_allocation_query_size), scan_concurrency, [&](uint64_t index) {
+        const uint64_t offset = index * max_allocation_query_size;
+        return add_allocated_bytes(disk_id, offset, size - offset, sum);
+      });
+  co_return status.map([&sum] { return sum; });
+}
+
+Task<Status> ExtentMap::add_allocated_bytes(uint64_t disk_id, uint64_t offset, uint64_t length,
+                                            uint64_t& sum) {
+  const auto result = co_await get_allocation(disk_id, offset, length);
+  co_return result.map([&sum](const std::vector<AllocationRun>& runs) {
+    for (const AllocationRun& run : runs) {
+      sum += run.is_allocated ? run.length : 0;
+    }
+  });
+}
+
 }  // namespace fencevol

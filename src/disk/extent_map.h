@@ -50,8 +50,12 @@ class ExtentMap {
   // As DiskHandle::get_allocation().
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t disk_id, uint64_t offset,
                                                           uint64_t length);
+  // Returns how many of the disk's first `size` bytes lie in mapped extents.
+  Task<Result<uint64_t>> count_allocated_bytes(uint64_t disk_id, uint64_t size);
 
  private:
+  Task<Status> add_allocated_bytes(uint64_t disk_id, uint64_t offset, uint64_t length,
+                                   uint64_t& sum);
   std::optional<ExtentAddress> get_address(MapEntry entry) const {
     return entry == 0 ? std::nullopt : std::optional(geometry_.get_address(entry - 1));
   }

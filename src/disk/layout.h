@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/disk_manager.h"
 #include "transaction/journal_format.h"
 #include "transaction/metadata_block.h"
 
@@ -78,7 +79,7 @@ struct CatalogEntry {
   bool is_deleted = false;  // The entry no longer owns its name, and `size` is zero.
 };
 
-// One block of a hash bucket. An entry never moves to another page.
+// One block of a hash bucket. Only a rename moves an entry to another page.
 struct CatalogPage {
   bool is_valid() const {
     return std::all_of(entries.begin(), entries.end(), [](const CatalogEntry& entry) {
@@ -90,13 +91,32 @@ struct CatalogPage {
   std::vector<CatalogEntry> entries;
 };
 
+// The policy of a disk and, under DiskPolicy::single_writer, its writers. Clients are ordered by
+// WriterState::open_number.
+struct WriterRecord {
+  // Returns whether a newer client has written from a host other than `client_host`.
+  bool supersedes(HostId client_host, uint64_t client_open_number) const {
+    return (client_host == host ? foreign_open_number : open_number) > client_open_number;
+  }
+
+  uint64_t revision = 0;         // Incremented by every change.
+  uint64_t policy_revision = 0;  // The revision that set `policy`.
+  DiskPolicy policy{};
+  HostId host{};                     // Of the newest writer.
+  uint64_t open_number = 0;          // Of the newest writer; zero if there is none.
+  uint64_t foreign_open_number = 0;  // Of the newest writer on another host than `host`.
+};
+
 struct DiskHeader {
+  bool is_valid() const { return writer.policy <= DiskPolicy::single_writer; }
+
   uint64_t id = 0;  // Of the slot's current or last disk.
   bool is_in_use = false;
   uint32_t next_free_slot = 0;
   uint64_t open_count = 0;
   HostId last_opener{};
   uint64_t last_foreign_open = 0;  // As OpenHistory::last_foreign_open of `last_opener`.
+  WriterRecord writer;
 };
 
 // The bitmap of one group. A set bit is an extent that is reserved or mapped.

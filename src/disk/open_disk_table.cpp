@@ -29,6 +29,21 @@ Task<> OpenDiskTable::Reference::wait_for_open_lock() {
   disk_->locked.notify_all();
 }
 
+// The last release destroys the write group with its flush callbacks, so a release completes too.
+void OpenDiskTable::Reference::commit_writes(Callback<> done) {
+  if (disk_ == nullptr) {
+    done();
+    return;
+  }
+  const auto finish_once = [done = std::make_shared<Callback<>>(std::move(done))] {
+    if (*done) {
+      std::exchange(*done, nullptr)();
+    }
+  };
+  client_->release_waiters.emplace_back(finish_once);
+  table_.io_.flush(disk_->write_state, finish_once);
+}
+
 // The lock's release is sent before the probe answers, so a try-lock after a probe finds it gone.
 void OpenDiskTable::Reference::release() {
   std::vector<Callback<>> waiters = std::move(client_->release_waiters);
@@ -45,16 +60,6 @@ void OpenDiskTable::Reference::remove_client() {
       table_.disks_.erase(uint64_t{disk->write_state.disk_id});
     }
   }
-}
-
-OpenDiskTable::OpenDiskTable(Volume& volume, DiskIo& io) : volume_(volume), io_(io) {
-  volume_.set_probe_handler([this](const AdvisoryResource& resource, Callback<> answer) {
-    if (resource.lock_namespace == AdvisoryNamespace::open_disk) {
-      wait_for_closed_clients(resource.disk_id, std::move(answer));
-    } else {
-      answer();
-    }
-  });
 }
 
 Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {

@@ -39,6 +39,9 @@ class OpenDiskTable {
     void set_closed_predicate(Function<bool()> is_closed) {
       client_->is_closed = std::move(is_closed);
     }
+    // Completes when the client's finished writes are committed. It may be called after release().
+    void commit_writes(Callback<> done);
+    // Requires that the client's writes are committed.
     void release();
 
    private:
@@ -49,16 +52,16 @@ class OpenDiskTable {
     std::list<Client>::iterator client_;
   };
 
-  OpenDiskTable(Volume& volume, DiskIo& io);
+  OpenDiskTable(Volume& volume, DiskIo& io) : volume_(volume), io_(io) {}
 
   // Completes when, on every host, each handle of the disk whose client has disconnected is closed,
   // or the host is fenced. Closing waits for no probe, so two probes cannot deadlock.
   Task<> probe_disk(uint64_t disk_id);
+  // This host's part of a probe.
+  void wait_for_closed_clients(uint64_t disk_id, Callback<> done);
   std::vector<DiskInfo> list_disks() const;
 
  private:
-  void wait_for_closed_clients(uint64_t disk_id, Callback<> done);
-
   Volume& volume_;
   DiskIo& io_;
   std::map<uint64_t, OpenDisk> disks_;

@@ -184,7 +184,11 @@ void AdvisoryMaster::process_probe(uint64_t id) {
     return;
   }
   PendingProbe& pending = probes_.at(id);
-  const auto resource = resources_.find(pending.probe.resource);
+  AdvisoryResource key = pending.probe.resource;
+  if (key.lock_namespace == AdvisoryNamespace::disk_writer) {
+    key.lock_namespace = AdvisoryNamespace::open_disk;
+  }
+  const auto resource = resources_.find(key);
   if (!std::exchange(pending.is_started, true) && resource != resources_.end()) {
     resource->second.granted.for_each_conflict(whole_resource, [&](uint64_t number) {
       const HostId holder = entries_.at(number).host;

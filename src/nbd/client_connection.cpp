@@ -1,6 +1,7 @@
 #include "nbd/client_connection.h"
 
 #include "base/counters.h"
+#include "base/log.h"
 #include "nbd/message_text.h"
 
 namespace fencevol::nbd {
@@ -23,7 +24,8 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
       progress_timer_(server.loop.create_timer([this] { make_progress(); })),
       timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
       socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage),
-      session_(*server.registry, client, [this] { return check_client_closed(); }) {
+      recorder_(server.loop, server.traffic),
+      session_(*server.registry, recorder_, client, [this] { return check_client_closed(); }) {
   handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, session_);
   timeout_timer_->start(server_.limits.handshake_timeout);
 }
@@ -78,8 +80,7 @@ void ClientConnection::start_close() {
 }
 
 void ClientConnection::log_client_error(const Error& error) {
-  server_.log_client_message(
-      fmt::format("NBD client with pid {}: {}", client_pid_, make_printable(error.message)));
+  log_warning("NBD client with pid {}: {}", client_pid_, make_printable(error.message));
 }
 
 size_t ClientConnection::consume_input(ByteView data) {
@@ -107,7 +108,7 @@ void ClientConnection::enter_transmission_if_negotiated() {
     return;
   }
   transmission_.emplace(server_.loop, static_cast<ConnectionControl&>(*this), socket_,
-                        server_.pools, server_.limits, *handshake_->get_result(),
+                        server_.pools, recorder_, server_.limits, *handshake_->get_result(),
                         session_.get_handle());
   handshake_.reset();
   if (state_ == State::serving) {

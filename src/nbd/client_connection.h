@@ -17,11 +17,12 @@ namespace fencevol::nbd {
 struct ServerState {
   EventLoop& loop;
   Limits limits;
-  Callback<std::string_view> log_client_message;
+
   std::unique_ptr<ClientRegistry> registry;
   DiskManager* disks = nullptr;  // Null while the host has no epoch.
   size_t memory_usage = 0;
   RequestPools pools;
+  TrafficTable traffic;
 };
 
 class ClientConnection final : private StreamHandler, private ConnectionControl {
@@ -66,6 +67,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   std::unique_ptr<Timer> progress_timer_;
   std::unique_ptr<Timer> timeout_timer_;
   ClientSocket socket_;
+  TrafficRecorder recorder_;
   DiskSession session_;
   // Exactly one of the two phases exists.
   std::optional<Handshake> handshake_;

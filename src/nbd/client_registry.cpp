@@ -42,13 +42,14 @@ struct ClientRegistry::Slot {
   uint64_t open_count;  // Defined while `state` is `suspended`.
   uint32_t name_checksum;
   uint32_t reserved;
+  WriterState writer;
 };
 
 Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(Runtime& runtime,
                                                                       const std::string& path,
                                                                       ClusterId cluster_id,
                                                                       size_t capacity) {
-  static_assert(sizeof(Header) == 24 && sizeof(Slot) == 40);
+  static_assert(sizeof(Header) == 24 && sizeof(Slot) == 56);
   auto region = runtime.map_volatile_region(path, sizeof(Header) + capacity * sizeof(Slot));
   if (!region) {
     return forward_error(region);
@@ -71,6 +72,12 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
   for (auto record = records_.lower_bound({client, 0});
        record != records_.end() && record->first.first == client; ++record) {
     const Slot& slot = *record->second.slot;
+    if (slot.disk_id == disk.id && slot.writer.is_superseded != 0) {
+      return make_error(ErrorCode::stale,
+                        "process {} is stale for the single-writer disk '{}': a newer client on "
+                        "another host has written to it; stop the process",
+                        client.pid, disk.name);
+    }
     if (slot.disk_id == disk.id && slot.state == SlotState::stale) {
       return make_error(ErrorCode::stale,
                         "process {} is stale for disk '{}': while it had the disk open, this host "
@@ -88,6 +95,11 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
     }
   }
   return {};
+}
+
+WriterState* ClientRegistry::find_writer_state(const ProcessIdentity& client, uint64_t disk_id) {
+  const auto record = records_.find({client, disk_id});
+  return record == records_.end() ? nullptr : &record->second.slot->writer;
 }
 
 bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_id) const {
@@ -144,7 +156,11 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
   if (--record.handle_count > 0) {
     return;
   }
-  if (record.open_count) {
+  if (record.slot->writer.is_superseded != 0) {
+    increment_counter<"nbd.stale_after_takeover">();
+    set_state(*record.slot, SlotState::stale);
+    record = Record{record.slot};
+  } else if (record.open_count) {
     record.slot->open_count = *std::exchange(record.open_count, std::nullopt);
     set_state(*record.slot, SlotState::suspended);
   } else {
@@ -181,8 +197,10 @@ void ClientRegistry::remove_exited_clients() {
 }
 
 size_t ClientRegistry::count_stale_records() const {
-  return std::ranges::count_if(
-      records_, [](const auto& record) { return record.second.slot->state == SlotState::stale; });
+  return std::ranges::count_if(records_, [](const auto& record) {
+    const Slot& slot = *record.second.slot;
+    return slot.state == SlotState::stale || slot.writer.is_superseded != 0;
+  });
 }
 
 void ClientRegistry::set_state(Slot& slot, SlotState state) {

@@ -7,6 +7,7 @@
 //                          open --remove_handle, at a clean stop--> suspended --add_handle--> open
 //                          open --fencing or crash--> stale
 //                     suspended --an open by another host--> stale
+//                          open --remove_handle, once superseded by a newer writer--> stale
 //
 // A stale or suspended record is removed only after its process has exited.
 #pragma once
@@ -35,9 +36,8 @@ class ClientRegistry {
   // Fails with ErrorCode::stale if `client` is stale for `disk`, or if `disk` has taken the name of
   // a disk that the client would reconnect to.
   Status check_client(const ProcessIdentity& client, const DiskInfo& disk) const;
-  bool has_record(const ProcessIdentity& client, uint64_t disk_id) const {
-    return records_.contains({client, disk_id});
-  }
+  // Null if there is no record. It is valid until the record's last handle is removed.
+  WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
   // Makes a suspended client stale if `history` shows an open by another host since the clean stop.
   void apply_open_history(const ProcessIdentity& client, uint64_t disk_id,

@@ -4,9 +4,10 @@
 
 namespace fencevol::nbd {
 
-DiskSession::DiskSession(ClientRegistry& registry, Result<ProcessIdentity> client,
-                         Function<bool()> is_client_closed)
+DiskSession::DiskSession(ClientRegistry& registry, TrafficRecorder& recorder,
+                         Result<ProcessIdentity> client, Function<bool()> is_client_closed)
     : registry_(registry),
+      recorder_(recorder),
       client_(std::move(client)),
       is_client_closed_(std::move(is_client_closed)) {}
 
@@ -31,9 +32,12 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
     co_return status;
   }
 
+  // A copy, because the close of the client's previous connection may remove the record.
+  const WriterState* state = registry_.find_writer_state(*client_, disk->id);
+  const auto earlier_state = state == nullptr ? std::nullopt : std::optional(*state);
   auto handle = co_await await_callback<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
     const auto is_client_closed = [this] { return is_client_closed_(); };
-    if (registry_.has_record(*client_, disk->id)) {
+    if (earlier_state) {
       disks.reopen_disk(*disk, is_client_closed, std::move(done));
     } else {
       disks.open_disk(name, is_client_closed, std::move(done));
@@ -56,6 +60,25 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   }
   if (!status) {
     co_await close_handle();
+    co_return status;
+  }
+  co_return co_await restore_writer_state(handle_->get_info().id == disk->id ? earlier_state
+                                                                             : std::nullopt);
+}
+
+Task<Status> DiskSession::restore_writer_state(std::optional<WriterState> earlier_state) {
+  const DiskInfo disk = handle_->get_info();
+  WriterState& state = *registry_.find_writer_state(*client_, disk.id);
+  if (state.open_number == 0 && earlier_state) {
+    state = *earlier_state;
+  }
+  handle_->track_writer(state);
+  const Status status = registry_.check_client(*client_, disk);
+  if (status) {
+    recorder_.attach_disk(disk);
+  } else {
+    increment_counter<"nbd.superseded_while_disconnected">();
+    co_await close_disk(false);
   }
   co_return status;
 }
@@ -93,7 +116,7 @@ Task<Result<OpenHistory>> DiskSession::read_open_history(uint64_t disk_id) {
 
 Task<> DiskSession::close_handle() {
   co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
-  handle_.reset();
+  drop_handle();
 }
 
 }  // namespace fencevol::nbd

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "disk/disk_manager.h"
+#include "disk/traffic.h"
 #include "nbd/client_registry.h"
 #include "runtime/task.h"
 
@@ -14,7 +15,7 @@ namespace fencevol::nbd {
 class DiskSession {
  public:
   // `is_client_closed` is that of DiskManager::open_disk().
-  DiskSession(ClientRegistry& registry, Result<ProcessIdentity> client,
+  DiskSession(ClientRegistry& registry, TrafficRecorder& recorder, Result<ProcessIdentity> client,
               Function<bool()> is_client_closed);
 
   // Opens the disk and records the client, or does neither. Cancel it only when the epoch ends.
@@ -26,14 +27,20 @@ class DiskSession {
   // it. Cancel it only when the epoch ends.
   Task<> close_disk(bool is_clean_stop);
   // Destroys the handle of an epoch that has ended. The record stays.
-  void drop_handle() { handle_.reset(); }
+  void drop_handle() {
+    handle_.reset();
+    recorder_.detach_disk();
+  }
 
  private:
   Task<Status> check_client(DiskInfo disk);
+  // Requires that the handle is in the registry. Removes and closes it on a failure.
+  Task<Status> restore_writer_state(std::optional<WriterState> earlier_state);
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
   Task<> close_handle();
 
   ClientRegistry& registry_;
+  TrafficRecorder& recorder_;
   Result<ProcessIdentity> client_;
   Function<bool()> is_client_closed_;
   DiskManager* disks_ = nullptr;  // That of handle_.

@@ -4,12 +4,6 @@
 #include "base/log.h"
 
 namespace fencevol::nbd {
-namespace {
-
-constexpr Duration log_interval = 10s;
-constexpr size_t max_messages_per_interval = 20;
-
-}  // namespace
 
 Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
                                                      const Limits& limits) {
@@ -35,9 +29,7 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
 }
 
 Server::Server(const NodeContext& context, const Limits& limits)
-    : context_(context), state_{context.loop, limits, [this](std::string_view message) {
-                                  log_client_message(message);
-                                }} {
+    : context_(context), state_{context.loop, limits} {
   state_.limits.promise_interval = context.node.settings.heartbeat_interval / 2;
   state_.limits.promise_margin = context.node.settings.lease_timeout / 10;
 }
@@ -82,10 +74,10 @@ void Server::accept_connection(std::unique_ptr<Stream> stream) {
   if (connections_.size() >= state_.limits.max_connections ||
       process_connection_count >= state_.limits.max_connections_per_process) {
     increment_counter<"nbd.connection_limit_reached">();
-    log_client_message(fmt::format(
+    log_warning(
         "NBD client with pid {}: refused; it has {} of at most {} connections, the host {} of {}",
         pid, process_connection_count, state_.limits.max_connections_per_process,
-        connections_.size(), state_.limits.max_connections));
+        connections_.size(), state_.limits.max_connections);
     return;
   }
   ++connection_counts_[pid];
@@ -112,19 +104,6 @@ void Server::record_stale_clients(size_t count, std::string_view cause) {
   if (count > 0) {
     context_.events.record_event("stale_clients", context_.node.name,
                                  fmt::format("{} stale (process, disk) pairs {}", count, cause));
-  }
-}
-
-void Server::log_client_message(std::string_view message) {
-  if (const TimePoint now = context_.loop.get_time(); now >= log_interval_end_) {
-    log_interval_end_ = now + log_interval;
-    interval_message_count_ = 0;
-  }
-  if (++interval_message_count_ <= max_messages_per_interval) {
-    log_warning("{}{}", message,
-                interval_message_count_ == max_messages_per_interval
-                    ? " (further NBD client errors are suppressed for up to 10 s)"
-                    : "");
   }
 }
 

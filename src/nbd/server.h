@@ -27,6 +27,7 @@ class Server {
   size_t get_connection_count() const { return connections_.size(); }
   size_t get_memory_usage() const { return state_.memory_usage; }
   size_t count_stale_clients();
+  TrafficTable& get_traffic() { return state_.traffic; }
 
  private:
   Server(const NodeContext& context, const Limits& limits);
@@ -35,7 +36,6 @@ class Server {
   void remove_connection(uint64_t id, uint32_t pid);
   void finish_shutdown_if_idle();
   void record_stale_clients(size_t count, std::string_view cause);
-  void log_client_message(std::string_view message);
 
   NodeContext context_;
   ServerState state_;
@@ -44,8 +44,6 @@ class Server {
   std::map<uint32_t, size_t> connection_counts_;  // By pid.
   uint64_t next_connection_id_ = 0;
   Callback<> on_shutdown_finished_;
-  TimePoint log_interval_end_;
-  size_t interval_message_count_ = 0;
 };
 
 }  // namespace fencevol::nbd

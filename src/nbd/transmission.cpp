@@ -20,6 +20,22 @@ bool has_buffer(uint16_t command) {
   return command == command_read || command == command_write;
 }
 
+std::optional<RequestKind> get_request_kind(uint16_t command) {
+  switch (command) {
+    case command_read:
+      return RequestKind::read;
+    case command_write:
+      return RequestKind::write;
+    case command_trim:
+    case command_write_zeroes:
+      return RequestKind::zero;
+    case command_flush:
+      return RequestKind::flush;
+    default:
+      return std::nullopt;
+  }
+}
+
 bool modifies_disk(uint16_t command) {
   return command == command_write || command == command_trim || command == command_write_zeroes;
 }
@@ -27,11 +43,12 @@ bool modifies_disk(uint16_t command) {
 }  // namespace
 
 Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-                           RequestPools& pools, const Limits& limits, NegotiatedFeatures features,
-                           DiskHandle* disk)
+                           RequestPools& pools, TrafficRecorder& recorder, const Limits& limits,
+                           NegotiatedFeatures features, DiskHandle* disk)
     : control_(control),
       socket_(socket),
       pools_(pools),
+      recorder_(recorder),
       limits_(limits),
       features_(features),
       disk_(disk) {
@@ -116,6 +133,8 @@ bool Transmission::start_request(ByteView& input) {
   request->cookie = header.cookie;
   request->offset = header.offset;
   request->length = header.length;
+  request->total_length = header.length;
+  request->start_time = recorder_.get_time();
   request->command = header.command;
   request->flags = header.flags;
   request->needs_flush = request->command == command_flush ||
@@ -358,6 +377,10 @@ void Transmission::finish_request_if_complete(RequestIterator request) {
     } else {
       send_success_reply(socket_, request->cookie);
     }
+  }
+  if (const std::optional<RequestKind> kind = get_request_kind(request->command)) {
+    recorder_.record_request(*kind, request->total_length, request->start_time,
+                             request->error.has_value());
   }
   pools_.requests.release_node(requests_, request);
 }

@@ -8,7 +8,7 @@
 #include <list>
 #include <optional>
 
-#include "disk/disk_manager.h"
+#include "disk/traffic.h"
 #include "nbd/application_session.h"
 #include "nbd/client_socket.h"
 #include "nbd/connection_control.h"
@@ -27,6 +27,8 @@ struct Request {
   bool needs_flush = false;      // A flush follows the other operations.
   bool needs_reply = true;
   std::optional<Error> error;
+  uint32_t total_length = 0;
+  TimePoint start_time;
 };
 
 using RequestIterator = std::list<Request>::iterator;
@@ -53,8 +55,8 @@ class Transmission {
  public:
   // `disk` is null if the epoch has already ended.
   Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-               RequestPools& pools, const Limits& limits, NegotiatedFeatures features,
-               DiskHandle* disk);
+               RequestPools& pools, TrafficRecorder& recorder, const Limits& limits,
+               NegotiatedFeatures features, DiskHandle* disk);
 
   // Continues the current request, handles the start of `data` and returns its length.
   size_t consume_input(ByteView data);
@@ -97,6 +99,7 @@ class Transmission {
   ConnectionControl& control_;
   ClientSocket& socket_;
   RequestPools& pools_;
+  TrafficRecorder& recorder_;
   const Limits& limits_;
   const NegotiatedFeatures features_;
   DiskHandle* disk_;

@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "disk/disk_manager.h"
+#include "disk/traffic.h"
 #include "protocol/channels.h"
 #include "protocol/rpc.h"
 #include "runtime/event_log.h"
@@ -21,6 +21,7 @@ struct CreateDisksRequest {
   using Response = std::monostate;
   std::vector<std::string> names;
   uint64_t size = 0;
+  DiskPolicy policy{};
 };
 
 struct DeleteDisksRequest {
@@ -32,6 +33,23 @@ struct ResizeDiskRequest {
   using Response = std::monostate;
   std::string name;
   uint64_t size = 0;
+};
+
+struct RenameDiskRequest {
+  using Response = std::monostate;
+  std::string name;
+  std::string new_name;
+};
+
+struct SetDiskPolicyRequest {
+  using Response = std::monostate;
+  std::string name;
+  DiskPolicy policy{};
+};
+
+struct DescribeDiskRequest {
+  using Response = DiskDescription;
+  std::string name;
 };
 
 struct ListDisksRequest {
@@ -66,11 +84,26 @@ struct HostEventsRequest {
   using Response = std::vector<Event>;
 };
 
-using HostAdminRequest = std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest,
-                                      ListDisksRequest, CheckMetadataRequest, HostReadinessRequest,
-                                      HostEventsRequest, LocateExtentsRequest>;
-using HostAdminResponse = std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport,
-                                       HostReadiness, std::vector<Event>, ExtentSearchResult>;
+struct HostStatistics {
+  Duration uptime{};
+  HostReadiness readiness;
+  HostReport report;  // Empty while there is no epoch.
+  TrafficTable traffic;
+};
+
+// Answered at once, in every state.
+struct HostStatisticsRequest {
+  using Response = HostStatistics;
+};
+
+using HostAdminRequest =
+    std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest, ListDisksRequest,
+                 CheckMetadataRequest, HostReadinessRequest, HostEventsRequest,
+                 LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
+                 HostStatisticsRequest>;
+using HostAdminResponse =
+    std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
+                 std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics>;
 
 // Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
 template <class Request>

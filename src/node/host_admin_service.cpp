@@ -22,9 +22,11 @@ Result<HostAdminResponse> make_response(Result<Value> result) {
 }  // namespace
 
 HostAdminService::HostAdminService(const NodeContext& context,
-                                   Function<HostReadiness()> get_readiness)
+                                   Function<HostReadiness()> get_readiness,
+                                   Function<HostStatistics()> get_statistics)
     : context_(context),
       get_readiness_(std::move(get_readiness)),
+      get_statistics_(std::move(get_statistics)),
       server_([this](HostAdminRequest request) { return handle_request(std::move(request)); }) {}
 
 Status HostAdminService::listen() {
@@ -54,6 +56,9 @@ Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminReques
   if (std::holds_alternative<HostReadinessRequest>(request)) {
     co_return get_readiness_();
   }
+  if (std::holds_alternative<HostStatisticsRequest>(request)) {
+    co_return get_statistics_();
+  }
   if (std::holds_alternative<HostEventsRequest>(request)) {
     co_return context_.events.get_events();
   }
@@ -82,25 +87,34 @@ void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCall
   const auto finish = [this, id](auto result) {
     finish_disk_request(id, make_response(std::move(result)));
   };
-  std::visit(Overloaded{
-                 [&](CreateDisksRequest& create) {
-                   disks_->create_disks(std::move(create.names), create.size, finish);
-                 },
-                 [&](DeleteDisksRequest& remove) {
-                   disks_->delete_disks(std::move(remove.names), finish);
-                 },
-                 [&](ResizeDiskRequest& resize) {
-                   disks_->resize_disk(std::move(resize.name), resize.size, finish);
-                 },
-                 [&](ListDisksRequest&) { disks_->list_disks(finish); },
-                 [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
-                 [&](LocateExtentsRequest& locate) {
-                   disks_->locate_extents(std::move(locate.extents), finish);
-                 },
-                 [](HostReadinessRequest&) {},
-                 [](HostEventsRequest&) {},
-             },
-             request);
+  std::visit(
+      Overloaded{
+          [&](CreateDisksRequest& create) {
+            disks_->create_disks(std::move(create.names), create.size, create.policy, finish);
+          },
+          [&](DeleteDisksRequest& remove) {
+            disks_->delete_disks(std::move(remove.names), finish);
+          },
+          [&](ResizeDiskRequest& resize) {
+            disks_->resize_disk(std::move(resize.name), resize.size, finish);
+          },
+          [&](RenameDiskRequest& rename) {
+            disks_->rename_disk(std::move(rename.name), std::move(rename.new_name), finish);
+          },
+          [&](SetDiskPolicyRequest& change) {
+            disks_->set_policy(std::move(change.name), change.policy, finish);
+          },
+          [&](DescribeDiskRequest& query) { disks_->describe_disk(std::move(query.name), finish); },
+          [&](ListDisksRequest&) { disks_->list_disks(finish); },
+          [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
+          [&](LocateExtentsRequest& locate) {
+            disks_->locate_extents(std::move(locate.extents), finish);
+          },
+          [](HostReadinessRequest&) {},
+          [](HostEventsRequest&) {},
+          [](HostStatisticsRequest&) {},
+      },
+      request);
 }
 
 void HostAdminService::finish_disk_request(uint64_t id, Result<HostAdminResponse> response) {

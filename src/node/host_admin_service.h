@@ -10,7 +10,8 @@ namespace fencevol {
 
 class HostAdminService {
  public:
-  HostAdminService(const NodeContext& context, Function<HostReadiness()> get_readiness);
+  HostAdminService(const NodeContext& context, Function<HostReadiness()> get_readiness,
+                   Function<HostStatistics()> get_statistics);
 
   Status listen();
   void on_epoch_start(DiskManager& disks) { disks_ = &disks; }
@@ -29,6 +30,7 @@ class HostAdminService {
 
   NodeContext context_;
   Function<HostReadiness()> get_readiness_;
+  Function<HostStatistics()> get_statistics_;
   DiskManager* disks_ = nullptr;
   bool is_stopping_ = false;
   std::map<uint64_t, ResponseCallback> disk_requests_;

@@ -5,7 +5,9 @@
 #include "membership/member.h"
 #include "nbd/server.h"
 #include "node/host_admin_service.h"
+#include "node/host_transfer_service.h"
 #include "node/node.h"
+#include "node/node_statistics.h"
 #include "volume/volume.h"
 
 namespace fencevol {
@@ -15,7 +17,8 @@ class HostNode final : public Node, private HostMemberObserver {
  public:
   explicit HostNode(const NodeContext& context)
       : context_(context),
-        admin_(context, [this] { return get_readiness(); }),
+        admin_(
+            context, [this] { return get_readiness(); }, [this] { return get_statistics(); }),
         report_timer_(context.loop.create_timer([this] { publish_report(); })) {
     context_.loop.set_poll_time(context_.node.settings.host.poll_time);
     if (const Status status = start_services(); !status) {
@@ -33,6 +36,10 @@ class HostNode final : public Node, private HostMemberObserver {
     if (!std::exchange(is_stopping_, true)) {
       tasks_.spawn(leave_cluster(std::move(done)));
     }
+  }
+
+  Task<Result<NodeStatistics>> collect_statistics() override {
+    co_return NodeStatistics{get_statistics()};
   }
 
  private:
@@ -59,6 +66,8 @@ class HostNode final : public Node, private HostMemberObserver {
     disks_ = create_disk_manager(context_, *volume_);
     nbd_server_->on_epoch_start(*disks_);
     admin_.on_epoch_start(*disks_);
+    transfers_ =
+        std::make_unique<HostTransferService>(context_, *disks_, nbd_server_->get_traffic());
     publish_report();
   }
 
@@ -76,7 +85,7 @@ class HostNode final : public Node, private HostMemberObserver {
                   volume_->get_identity().epoch, volume_->get_report().dirty_bytes);
       destroy_epoch();
       member_->set_report({});
-      disks_stopped_.notify_all();
+      component_stopped_.notify_all();
     }
   }
 
@@ -85,6 +94,7 @@ class HostNode final : public Node, private HostMemberObserver {
     volume_->close();
     nbd_server_->on_epoch_end();
     admin_.on_epoch_end();
+    transfers_.reset();
     disks_.reset();
     volume_.reset();
   }
@@ -111,13 +121,21 @@ class HostNode final : public Node, private HostMemberObserver {
     return readiness;
   }
 
+  HostStatistics get_statistics() {
+    return {context_.loop.get_time() - start_time_, get_readiness(),
+            volume_ ? volume_->get_report() : HostReport{}, nbd_server_->get_traffic()};
+  }
+
   // Fencing may end the epoch during any step; the remaining steps then have nothing to commit.
   Task<> leave_cluster(Callback<> done) {
     log_info("{} is stopping", context_.node.name);
     co_await await_callback([this](auto closed) { nbd_server_->shut_down(std::move(closed)); });
     co_await admin_.drain_requests();
+    if (transfers_) {
+      co_await stop_component(*transfers_);
+    }
     if (disks_) {
-      co_await stop_disks();
+      co_await stop_component(*disks_);
     }
     if (volume_) {
       publish_report();
@@ -133,14 +151,15 @@ class HostNode final : public Node, private HostMemberObserver {
   }
 
   // Returns from the event loop, outside the callbacks of the volume and the member.
-  Task<> stop_disks() {
+  template <class Component>
+  Task<> stop_component(Component& component) {
     bool is_stopped = false;
-    disks_->shut_down([this, &is_stopped] {
+    component.shut_down([this, &is_stopped] {
       is_stopped = true;
-      disks_stopped_.notify_all();
+      component_stopped_.notify_all();
     });
     if (!is_stopped) {
-      co_await disks_stopped_.wait();
+      co_await component_stopped_.wait();
     }
     co_await sleep_for(context_.loop, 0s);
   }
@@ -152,9 +171,11 @@ class HostNode final : public Node, private HostMemberObserver {
   std::unique_ptr<DiskManager> disks_;
   HostAdminService admin_;
   std::unique_ptr<nbd::Server> nbd_server_;
+  std::unique_ptr<HostTransferService> transfers_;  // Null while there is no epoch.
+  const TimePoint start_time_ = context_.loop.get_time();
   std::unique_ptr<Timer> report_timer_;
   bool is_stopping_ = false;
-  Condition disks_stopped_;  // DiskManager::shut_down() has completed, or the epoch has ended.
+  Condition component_stopped_;  // Its shut_down() has completed, or the epoch has ended.
   TaskScope tasks_;
 };
 

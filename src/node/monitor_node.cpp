@@ -3,6 +3,7 @@
 #include "node/monitor_admin.h"
 #include "node/monitor_status.h"
 #include "node/node.h"
+#include "node/node_statistics.h"
 #include "protocol/channels.h"
 #include "protocol/rpc.h"
 
@@ -26,6 +27,13 @@ class MonitorNode final : public Node {
 
   // Everything that a monitor has promised is durable already.
   void shut_down(Callback<> done) override { context_.loop.post(std::move(done)); }
+
+  Task<Result<NodeStatistics>> collect_statistics() override {
+    if (!monitor_) {
+      co_return make_error(ErrorCode::unavailable, "the monitor is reading its state");
+    }
+    co_return NodeStatistics{make_cluster_status(context_, *monitor_)};
+  }
 
  private:
   using Response = Task<Result<MonitorResponse>>;

@@ -8,6 +8,8 @@
 
 namespace fencevol {
 
+struct NodeStatistics;
+
 // A running node. It reports a failure to start or continue through Runtime::exit_with_error().
 // It is destroyed after its loops have stopped, at any point of its life.
 class Node {
@@ -16,6 +18,7 @@ class Node {
 
   // Starts a clean stop, and calls `done` on the main loop when the process may exit.
   virtual void shut_down(Callback<> done) = 0;
+  virtual Task<Result<NodeStatistics>> collect_statistics() = 0;
 };
 
 std::unique_ptr<Node> start_monitor_node(const NodeContext& context);

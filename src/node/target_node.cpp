@@ -1,5 +1,6 @@
 #include "base/counters.h"
 #include "node/node.h"
+#include "node/node_statistics.h"
 #include "node/target_admin.h"
 #include "replication/replica_set.h"
 #include "shard/shard_server.h"
@@ -23,6 +24,12 @@ class TargetNode final : public Node {
   }
 
   void shut_down(Callback<> done) override { replicas_.shut_down(std::move(done)); }
+
+  Task<Result<NodeStatistics>> collect_statistics() override {
+    co_return (co_await answer_request(TargetStatisticsRequest{})).map([](const auto& response) {
+      return NodeStatistics{std::get<TargetStatisticsResponse>(response)};
+    });
+  }
 
  private:
   using Answer = Task<Result<TargetAdminResponse>>;

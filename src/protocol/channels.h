@@ -8,6 +8,7 @@ namespace fencevol {
 inline constexpr uint32_t admin_channel = 0;      // Every role: requests of the CLI.
 inline constexpr uint32_t heartbeat_channel = 1;  // Monitors: from hosts and targets.
 inline constexpr uint32_t consensus_channel = 2;  // Monitors: from monitors.
+inline constexpr uint32_t transfer_channel = 3;   // Hosts: imports and exports of the CLI.
 
 // Targets: from hosts, while the target is the shard's serving primary.
 constexpr uint32_t get_shard_channel(ShardId shard) {

@@ -35,6 +35,7 @@ enum class AdvisoryNamespace : uint8_t {
   open_disk,         // Held shared by every host that has the disk open.
   application,       // Byte ranges that applications lock.
   disk_maintenance,  // Held to delete or resize a disk; on disk 0, by bucket, to create one.
+  disk_writer,       // Never held. Its probes go to the holders of `open_disk`.
 };
 
 struct AdvisoryResource {

@@ -107,14 +107,28 @@ Task<Status> SimulatedCluster::wait_until_healthy(Duration timeout) {
   }
 }
 
-Task<size_t> SimulatedCluster::create_disk(size_t host, uint64_t size, Duration timeout) {
+Task<size_t> SimulatedCluster::create_disk(size_t host, uint64_t size, Duration timeout,
+                                           DiskPolicy policy) {
   const size_t disk = history_.disks.size();
   history_.disks.push_back({fmt::format("disk-{}", disk), size});
   const Result<std::monostate> result =
       co_await call_host(get_controller_loop(), get_config().hosts[host].address,
-                         CreateDisksRequest{{history_.disks[disk].name}, size}, timeout);
+                         CreateDisksRequest{{history_.disks[disk].name}, size, policy}, timeout);
   history_.disks[disk].is_created = result.has_value();
+  if (policy == DiskPolicy::single_writer) {
+    history_.disks[disk].policy_request_time = history_.disks[disk].policy_start_time = 0s;
+  }
   co_return disk;
+}
+
+Task<Status> SimulatedCluster::enable_single_writer(size_t host, size_t disk, Duration timeout) {
+  Duration& request_time = history_.disks[disk].policy_request_time;
+  request_time = std::min(request_time, get_time());
+  const Result<std::monostate> result = co_await call_host(
+      get_controller_loop(), get_config().hosts[host].address,
+      SetDiskPolicyRequest{history_.disks[disk].name, DiskPolicy::single_writer}, timeout);
+  co_return result.map(
+      [&](std::monostate) { history_.disks[disk].policy_start_time = get_time(); });
 }
 
 Task<Status> SimulatedCluster::delete_disk(size_t host, size_t disk, Duration timeout) {

@@ -1,6 +1,7 @@
 // The production nodes on simulated machines, and a controller process that no fault reaches.
 #pragma once
 
+#include "disk/disk_manager.h"
 #include "node/monitor_admin.h"
 #include "node/node.h"
 #include "simulation/client.h"
@@ -54,7 +55,9 @@ class SimulatedCluster {
   Task<Status> wait_until_healthy(Duration timeout);
 
   // Returns the index of the new DiskRecord, also if the creation fails.
-  Task<size_t> create_disk(size_t host, uint64_t size, Duration timeout);
+  Task<size_t> create_disk(size_t host, uint64_t size, Duration timeout,
+                           DiskPolicy policy = DiskPolicy::shared);
+  Task<Status> enable_single_writer(size_t host, size_t disk, Duration timeout);
   Task<Status> delete_disk(size_t host, size_t disk, Duration timeout);
   Client& start_client(size_t host, size_t disk);
 

@@ -46,6 +46,9 @@ struct DiskRecord {
   bool is_created = false;  // The creation was acknowledged.
   bool is_deletion_requested = false;
   bool is_deleted = false;  // The deletion was acknowledged.
+  // When the single-writer policy was requested, and when that was acknowledged.
+  Duration policy_request_time = never;
+  Duration policy_start_time = never;
 };
 
 // One client process. It uses one disk through one host.

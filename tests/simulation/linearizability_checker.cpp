@@ -11,6 +11,7 @@
 #include <set>
 
 #include "simulation/checkers.h"
+#include "simulation/single_writer_checker.h"
 
 namespace fencevol {
 namespace {
@@ -36,17 +37,21 @@ std::vector<WriteFacts> compute_write_facts(const History& history) {
       }
     }
   }
+  const std::vector<Duration> takeover_times = compute_takeover_times(history);
   std::vector<WriteFacts> facts;
   facts.reserve(history.operations.size());
   for (const OperationRecord& operation : history.operations) {
     const ConnectionRecord& connection = history.connections[operation.connection];
     const size_t disk = history.get_client(operation).disk;
     const EpochRecord& epoch = history.get_epoch(operation);
+    // A takeover commits the writes of a host that is not fenced, and ends those still running.
+    const Duration takeover_time = takeover_times[operation.connection];
     // P7: a later success tells the client that its earlier writes were kept.
     const bool is_saved =
         operation.outcome == Outcome::success &&
         (operation.is_fua || operation.end_time < last_flush_starts[{connection.epoch, disk}] ||
-         last_successful_epochs[connection.client] > connection.epoch);
+         last_successful_epochs[connection.client] > connection.epoch ||
+         takeover_time < std::min(epoch.fencing_time, epoch.end_time));
     Duration latest_effect_time = operation.end_time;
     if (operation.outcome != Outcome::success && operation.outcome != Outcome::no_space) {
       // P3 and I7 bound a write without an answer: by the epoch bump and by the next open.
@@ -58,6 +63,8 @@ std::vector<WriteFacts> compute_write_facts(const History& history) {
         }
       }
     }
+    latest_effect_time =
+        std::min(latest_effect_time, std::max(takeover_time, operation.start_time));
     facts.push_back({latest_effect_time, epoch.is_fenced && !is_saved});
   }
   return facts;

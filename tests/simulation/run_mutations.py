@@ -51,6 +51,13 @@ MUTATIONS = (
         WRONG_DATA,
     ),
     Mutation(
+        "I6-takeover-without-probe",
+        "src/disk/writer_gate.cpp",
+        "co_await table.probe_other_hosts(gate_->disk_id_);",
+        "",
+        ("single-writer",),
+    ),
+    Mutation(
         "I9-release-before-commit",
         "src/lock/lock_client.cpp",
         "blocks -= writeback.uncommitted;",

@@ -31,6 +31,9 @@ Task<Status> Workload::start_clients() {
   if (random.draw_chance(0.6)) {
     starts.push_back(start_slots(host_count, 2, 2, 1h));  // Hot.
   }
+  if (random.draw_chance(0.5)) {
+    starts.push_back(start_competing_slots());
+  }
   const uint64_t store_size = cluster_.get_config().targets[0].settings.target.store_size;
   if (fills_store_) {
     starts.push_back(start_bulk_slot(store_size / extent_size + 2, 32));
@@ -75,7 +78,8 @@ Task<Status> Workload::stop_clients(Duration timeout) {
   co_return Status{};
 }
 
-Task<std::optional<DiskPlan>> Workload::create_disk(uint64_t max_extent_count, uint64_t max_span) {
+Task<std::optional<DiskPlan>> Workload::create_disk(uint64_t max_extent_count, uint64_t max_span,
+                                                    DiskPolicy policy) {
   Random& random = cluster_.get_random();
   DiskPlan plan{.extent_count = random.draw_between(2, max_extent_count),
                 .span = random.draw_between(1, max_span),
@@ -84,7 +88,8 @@ Task<std::optional<DiskPlan>> Workload::create_disk(uint64_t max_extent_count, u
                 .zero_probability = random.draw_one_of({0.0, 0.03, 0.1}),
                 .write_probability = random.draw_one_of({0.2, 0.5, 0.7})};
   const size_t host = random.draw_index(cluster_.get_config().hosts.size());
-  plan.disk = co_await cluster_.create_disk(host, plan.extent_count * extent_size, admin_timeout);
+  plan.disk =
+      co_await cluster_.create_disk(host, plan.extent_count * extent_size, admin_timeout, policy);
   co_return cluster_.get_history().disks[plan.disk].is_created ? std::optional(plan) : std::nullopt;
 }
 
@@ -101,6 +106,38 @@ Task<Status> Workload::start_slots(size_t slot_count, uint64_t max_extent_count,
     tasks_.spawn(run_slot({*disk, host, max_client_lifetime}));
   }
   co_return Status{};
+}
+
+Task<Status> Workload::start_competing_slots() {
+  Random& random = cluster_.get_random();
+  const bool is_policy_delayed = random.draw_chance(0.3);
+  const std::optional<DiskPlan> disk = co_await create_disk(
+      3, 6, is_policy_delayed ? DiskPolicy::shared : DiskPolicy::single_writer);
+  if (!disk) {
+    co_return make_error(ErrorCode::unavailable, "disk creation failed in a healthy cluster");
+  }
+  for (size_t count = random.draw_between(2, 3); count > 0; --count) {
+    // A slot that never writes is the destination of migrations that fail.
+    DiskPlan plan = *disk;
+    if (count == 1 && random.draw_chance(0.3)) {
+      plan.write_probability = plan.zero_probability = 0;
+    }
+    tasks_.spawn(run_slot({.disk = plan, .max_client_lifetime = 10s}));
+  }
+  if (is_policy_delayed) {
+    tasks_.spawn(enable_single_writer(disk->disk));
+  }
+  co_return Status{};
+}
+
+Task<> Workload::enable_single_writer(size_t disk) {
+  Random& random = cluster_.get_random();
+  for (bool is_enabled = false; !is_enabled && !is_stopping_;) {
+    co_await cluster_.sleep(random.draw_duration(1ms, 5s));
+    start_burst(50);
+    const size_t host = random.draw_index(cluster_.get_config().hosts.size());
+    is_enabled = (co_await cluster_.enable_single_writer(host, disk, admin_timeout)).has_value();
+  }
 }
 
 Task<Status> Workload::start_bulk_slot(uint64_t extent_count, uint64_t max_request_block_count) {

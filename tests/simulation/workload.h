@@ -49,9 +49,13 @@ class Workload {
     Duration max_client_lifetime{};
   };
 
-  Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span);
+  Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span,
+                                            DiskPolicy policy = DiskPolicy::shared);
   Task<Status> start_slots(size_t slot_count, uint64_t max_extent_count, uint64_t max_span,
                            Duration max_client_lifetime);
+  // Several VMs use one single-writer disk, as after a double start or during a migration.
+  Task<Status> start_competing_slots();
+  Task<> enable_single_writer(size_t disk);
   Task<Status> start_bulk_slot(uint64_t extent_count, uint64_t max_request_block_count);
   // A slot is a VM: it replaces its client when that ends, fails, or stalls for too long.
   Task<> run_slot(SlotPlan plan);

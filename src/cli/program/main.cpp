@@ -4,12 +4,14 @@
 #include "base/units.h"
 #include "cli/application_commands.h"
 #include "cli/disk_commands.h"
+#include "cli/image_commands.h"
 #include "cli/local_cluster.h"
 #include "cli/locks_command.h"
 #include "cli/maintenance_commands.h"
 #include "cli/node_process.h"
 #include "cli/program/options.h"
 #include "cli/status_command.h"
+#include "cli/top_command.h"
 #include "runtime/tls.h"
 
 namespace fencevol {
@@ -29,6 +31,7 @@ class CommandLine {
     add_cluster_commands(*application_.add_subcommand("cluster", "Run a cluster on this machine"));
     add_disk_commands(*application_.add_subcommand("disk", "Manage thin disks"));
     add_inspection_commands();
+    add_top_command();
     add_application_commands();
     add_node_commands();
     add_setup_commands();
@@ -139,10 +142,12 @@ class CommandLine {
 
   void add_disk_commands(CLI::App& disk) {
     CLI::App& create = add_admin_command(
-        disk, "create", "Create all of the disks, or none",
-        [this](AdminContext context) { return create_disks(context, names_, size_, timeout_); });
+        disk, "create", "Create all of the disks, or none", [this](AdminContext context) {
+          return create_disks(context, names_, size_, get_policy(), timeout_);
+        });
     create.add_option("NAME", names_, "The NBD export names")->required();
     add_size_option(create);
+    add_single_writer_flag(create);
 
     CLI::App& list = add_admin_command(
         disk, "list", "List the disks",
@@ -162,9 +167,83 @@ class CommandLine {
         [this](AdminContext context) { return delete_disks(context, names_, timeout_); });
     remove.add_option("NAME", names_)->required();
 
-    for (CLI::App* command : {&create, &list, &resize, &remove}) {
+    CLI::App& info = add_admin_command(
+        disk, "info", "Show a disk's allocated size, its policy and the hosts that have it open",
+        [this](AdminContext context) {
+          return print_disk_description(context, name_, format_, timeout_);
+        });
+    info.add_option("NAME", name_)->required();
+    add_json_flag(info);
+
+    CLI::App& rename = add_admin_command(
+        disk, "rename", "Rename a disk that no host has open",
+        [this](AdminContext context) { return rename_disk(context, name_, new_name_, timeout_); });
+    rename.add_option("NAME", name_)->required();
+    rename.add_option("NEW_NAME", new_name_)->required();
+
+    CLI::App& set =
+        add_admin_command(disk, "set", "Change the policy of a disk, which may be open",
+                          [this](AdminContext context) {
+                            return set_disk_policy(context, name_, get_policy(), timeout_);
+                          });
+    set.add_option("NAME", name_)->required();
+    add_single_writer_flag(set).required();
+
+    for (CLI::App* command : {&create, &list, &resize, &remove, &info, &rename, &set}) {
       add_timeout_option(*command, 2min);
     }
+    add_image_commands(disk);
+  }
+
+  CLI::Option& add_single_writer_flag(CLI::App& command) {
+    return *command.add_flag("--single-writer,!--shared", is_single_writer_,
+                             "With --single-writer, a client's first write makes older writers on "
+                             "other hosts stale; with --shared, any number of hosts can write");
+  }
+
+  DiskPolicy get_policy() const {
+    return is_single_writer_ ? DiskPolicy::single_writer : DiskPolicy::shared;
+  }
+
+  void add_image_commands(CLI::App& disk) {
+    CLI::App& importer = add_admin_command(
+        disk, "import", "Create a disk from a raw image; convert other formats with qemu-img",
+        [this](AdminContext context) {
+          return import_disk(context, image_options_, get_policy(), timeout_);
+        });
+    CLI::App& exporter = add_admin_command(
+        disk, "export", "Copy a disk to a raw image; convert to other formats with qemu-img",
+        [this](AdminContext context) { return export_disk(context, image_options_, timeout_); });
+    for (CLI::App* command : {&importer, &exporter}) {
+      command->add_option("NAME", image_options_.disk_name, "The disk")->required();
+      command->add_option("FILE", image_options_.path, "A file or a block device")->required();
+      command
+          ->add_option("--host", image_options_.host_name,
+                       "The host that carries the data; default the first ready one")
+          ->type_name("NODE");
+      command->add_flag("--quiet", image_options_.is_quiet, "Print no progress");
+      add_timeout_option(*command, 2min);
+    }
+    add_single_writer_flag(importer);
+    importer.add_flag("--raw", image_options_.is_raw,
+                      "Copy the bytes even if FILE has another format, such as qcow2");
+    exporter.add_flag("--overwrite", image_options_.may_overwrite,
+                      "Replace an existing file, or write to a block device");
+  }
+
+  void add_top_command() {
+    CLI::App& top = add_admin_command(
+        application_, "top", "Show live request rates and latencies of hosts and disks",
+        [this](AdminContext context) { return print_top(context, top_options_, format_); });
+    add_json_flag(top);
+    add_duration_option(top, "--interval", top_options_.interval,
+                        "The time that one report covers; default 1s");
+    top.add_option(
+        "--count", top_options_.report_count,
+        "Number of reports, or 0 for no limit; default 0 for text on a terminal, otherwise 1");
+    top.add_flag_callback(
+        "--once", [this] { top_options_.report_count = 1; }, "The same as --count 1");
+    top.add_option("--rows", top_options_.row_limit, "Rows of each text table; default 20");
   }
 
   void add_inspection_commands() {
@@ -354,11 +433,15 @@ class CommandLine {
   std::string directory_;
   LocalClusterOptions cluster_options_;
   std::string name_;
+  std::string new_name_;
   std::vector<std::string> names_;
   uint64_t size_ = 0;
   Duration timeout_{};
   OutputFormat format_ = OutputFormat::text;
   bool may_shrink_ = false;
+  bool is_single_writer_ = false;
+  ImageOptions image_options_;
+  TopOptions top_options_;
   DiskLocation disk_;
   LockOptions lock_options_;
   LockReportOptions report_options_;

@@ -62,7 +62,7 @@ TEST(CatalogTest, OneOfConcurrentCreationsOfANameSucceeds) {
   DiskCluster cluster;
   std::vector<Status> results;
   for (size_t host = 0; host < cluster.hosts.size(); ++host) {
-    cluster.get_manager(host).create_disks({"a"}, mebibyte,
+    cluster.get_manager(host).create_disks({"a"}, mebibyte, DiskPolicy::shared,
                                            [&](Status status) { results.push_back(status); });
   }
   ASSERT_TRUE(cluster.simulator.run_until([&] { return results.size() == cluster.hosts.size(); }));

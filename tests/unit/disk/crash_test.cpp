@@ -74,8 +74,9 @@ class Client {
       EXPECT_TRUE(status || status.error().code == ErrorCode::not_found) << status.error().message;
       std::ranges::fill(dropped_cells, Cell{});
     }
-    const Status status = co_await await_callback<Status>(
-        [&](auto done) { manager.create_disks({name_}, client_region_size, done); });
+    const Status status = co_await await_callback<Status>([&](auto done) {
+      manager.create_disks({name_}, client_region_size, DiskPolicy::shared, done);
+    });
     EXPECT_TRUE(status || status.error().code == ErrorCode::already_exists);
     EXPECT_TRUE(co_await await_callback<Status>(
         [&](auto done) { manager.resize_disk(name_, client_region_size, done); }));

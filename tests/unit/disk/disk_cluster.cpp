@@ -100,7 +100,7 @@ void DiskCluster::publish_view() {
 
 Status DiskCluster::create_disks(size_t host, std::vector<std::string> names, uint64_t size) {
   return run_operation<Status>(
-      [&](auto done) { get_manager(host).create_disks(names, size, done); });
+      [&](auto done) { get_manager(host).create_disks(names, size, DiskPolicy::shared, done); });
 }
 
 Status DiskCluster::delete_disk(size_t host, const std::string& name) {

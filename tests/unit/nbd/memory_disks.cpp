@@ -15,6 +15,7 @@ class MemoryDiskManager::Handle final : public DiskHandle {
   ~Handle() override { manager_.probes_.erase(probe_); }
 
   const DiskInfo& get_info() const override { return disk_.info; }
+  void track_writer(WriterState&) override {}
 
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override {
     access_range(offset, output.size(), std::move(done), [=, this] {

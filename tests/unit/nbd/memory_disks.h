@@ -53,7 +53,12 @@ class MemoryDiskManager final : public DiskManager {
   void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) override;
 
   // The NBD server does not use these.
-  void create_disks(std::vector<std::string>, uint64_t, Callback<Status>) override { abort(); }
+  void create_disks(std::vector<std::string>, uint64_t, DiskPolicy, Callback<Status>) override {
+    abort();
+  }
+  void rename_disk(std::string, std::string, Callback<Status>) override { abort(); }
+  void set_policy(std::string, DiskPolicy, Callback<Status>) override { abort(); }
+  void describe_disk(std::string, Callback<Result<DiskDescription>>) override { abort(); }
   void delete_disks(std::vector<std::string>, Callback<Status>) override { abort(); }
   void resize_disk(std::string, uint64_t, Callback<Status>) override { abort(); }
   void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }

@@ -187,7 +187,10 @@ TEST_F(StaleClientTest, FencingDuringACleanStopMakesTheClientStale) {
 
 TEST_F(StaleClientTest, UnidentifiedClientIsRefused) {
   const auto registry = ClientRegistry::open_registry(*host_process, "/run/test", {}).value();
-  DiskSession session(*registry, make_error(ErrorCode::not_found, "no pid"), [] { return false; });
+  TrafficTable traffic;
+  TrafficRecorder recorder(host_process->get_main_loop(), traffic);
+  DiskSession session(*registry, recorder, make_error(ErrorCode::not_found, "no pid"),
+                      [] { return false; });
   const Status status = simulator.run_task(session.open_disk(get_manager(), "disk"));
   ASSERT_FALSE(status);
   EXPECT_EQ(status.error().code, ErrorCode::unauthenticated);

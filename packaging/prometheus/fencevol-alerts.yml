@@ -1,0 +1,103 @@
+# Alert rules for fencevol. They assume that the scrape job is named "fencevol" and covers every
+# node. Only the leading monitor exports the fencevol_cluster_* metrics.
+groups:
+  - name: fencevol
+    rules:
+      - alert: FencevolNoQuorum
+        expr: max by (cluster_id) (fencevol_monitor_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No monitor leads a quorum, so all I/O waits.
+
+      - alert: FencevolShardUnavailable
+        expr: min by (cluster_id, shard) (fencevol_cluster_shard_serving) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} has no serving primary. `fencevol status` says why.
+
+      - alert: FencevolNotRedundant
+        expr: min by (cluster_id) (fencevol_cluster_shard_copies) < 2
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Some data has only one current copy.
+
+      - alert: FencevolUnrepairedBlocks
+        expr: increase(fencevol_target_unrepaired_blocks_total[2h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.node }} has corrupt blocks that its peer could not replace.'
+
+      - alert: FencevolStoreAlmostFull
+        expr: >
+          sum by (cluster_id, node) (fencevol_target_live_bytes)
+          / sum by (cluster_id, node) (fencevol_store_capacity_bytes) > 0.75
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The store of {{ $labels.node }} is {{ $value | humanizePercentage }} full.
+
+      - alert: FencevolNodeDown
+        expr: up{job="fencevol"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} does not serve its metrics.'
+
+      - alert: FencevolMonitorNotVoting
+        expr: min by (cluster_id, monitor) (fencevol_cluster_monitor_voting) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.monitor }} is down or waits to recover its state.'
+
+      - alert: FencevolHostFenced
+        expr: max by (cluster_id, host) (fencevol_cluster_host_state{state=~"fencing|fenced"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.host }} is fenced. Restart its VMs on other hosts.'
+
+      - alert: FencevolHostNotReady
+        expr: fencevol_host_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} has no epoch or no lease, so its clients wait.'
+
+      - alert: FencevolStaleClients
+        expr: fencevol_host_stale_clients > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} has running clients that get only errors. Stop or restart them.'
+
+      - alert: FencevolRequestErrors
+        expr: sum by (cluster_id, node) (rate(fencevol_host_request_errors_total[5m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Requests of clients fail on {{ $labels.node }}. Its log has the causes.
+
+      - alert: FencevolSlowFlushes
+        expr: >
+          histogram_quantile(0.99, rate(fencevol_host_request_seconds_bucket{kind="flush"}[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of flushes on {{ $labels.node }} is {{ $value | humanizeDuration }}.
+
+      - alert: FencevolRepairedBlocks
+        expr: increase(fencevol_target_repaired_blocks_total[2h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} has repaired corrupt blocks. Its disk may be failing.'
+
+      - alert: FencevolStatusWarning
+        expr: max by (cluster_id) (fencevol_cluster_warnings) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '`fencevol status` shows a warning that needs an operator.'

@@ -1,0 +1,320 @@
+#include "cli/image_commands.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/units.h"
+#include "cli/disk_commands.h"
+#include "cli/image_file.h"
+#include "cli/transfer_client.h"
+#include "disk/concurrency.h"
+#include "disk/disk_name.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t worker_count = 12;
+// An import flushes this often, so that it leaves the host's dirty limit to other clients.
+constexpr uint64_t flush_interval_bytes = 16 * mebibyte;
+constexpr Duration poll_interval = 200ms;
+constexpr Duration logged_progress_interval = 5s;
+constexpr Duration max_cleanup_timeout = 20s;
+constexpr int max_cleanup_attempt_count = 10;
+
+volatile std::sig_atomic_t is_interrupted = 0;
+
+// The first SIGINT, SIGTERM or SIGHUP sets `is_interrupted`; a repetition ends the process.
+void catch_termination_signals() {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action {};
+    if (::sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+      action.sa_handler = [](int) { is_interrupted = 1; };
+      action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+      ::sigaction(signal_number, &action, nullptr);
+    }
+  }
+}
+
+// Copies one disk in pieces of at most max_transfer_length, and prints the progress.
+class Transfer {
+ public:
+  Transfer(EventLoop& loop, const NodeConfig& host, const ImageOptions& options, Duration timeout)
+      : loop_(loop),
+        client_(loop, host, timeout),
+        is_quiet_(options.is_quiet),
+        poll_timer_(loop.create_timer([this] { poll_state(); })) {
+    catch_termination_signals();
+    poll_timer_->start(poll_interval);
+  }
+
+  Task<Result<DiskInfo>> open_disk(std::string name, bool is_writable) {
+    Result<DiskInfo> disk = co_await client_.run_command(TransferOpen{name, is_writable});
+    size_ = disk ? disk->size : 0;
+    co_return disk;
+  }
+
+  Task<Status> import_image(const SourceImage& image) {
+    const Status status = co_await for_each_index(worker_count, worker_count,
+                                                  [&](uint64_t) { return import_pieces(image); });
+    co_return co_await finish_transfer(status);
+  }
+
+  Task<Status> export_image(const DestinationImage& image) {
+    Status status;
+    while (status && position_ < size_) {
+      const auto runs = co_await client_.run_command(TransferAllocation{position_});
+      if (!runs) {
+        status = forward_error(runs);
+        break;
+      }
+      status = co_await export_runs(image, *runs);
+    }
+    co_return co_await finish_transfer(status);
+  }
+
+ private:
+  Task<Status> import_pieces(const SourceImage& image) {
+    while (position_ < size_) {
+      const uint64_t data_offset = image.skip_hole(position_);
+      if (data_offset == size_) {
+        position_ = size_;
+        break;
+      }
+      const uint64_t offset = data_offset / max_transfer_length * max_transfer_length;
+      position_ = std::min(size_, offset + max_transfer_length);
+      if (Status status = co_await import_piece(image, {offset, position_ - offset}); !status) {
+        client_.abort_requests(status.error());
+        co_return status;
+      }
+    }
+    co_return {};
+  }
+
+  Task<Status> import_piece(const SourceImage& image, ImageRange piece) {
+    const Result<Bytes> data = image.read_range(piece);
+    if (!data) {
+      co_return forward_error(data);
+    }
+    const std::vector<ImageRange> runs = find_nonzero_runs(*data);
+    if (runs.empty()) {
+      // Returns to the event loop, which reports the progress through a long range of zeros.
+      co_await await_callback([this](auto done) { loop_.post(std::move(done)); });
+      co_return check_interruption();
+    }
+    Status status = co_await for_each_index(runs.size(), runs.size(), [&](uint64_t index) {
+      const ByteView bytes = ByteView(*data).subspan(runs[index].offset, runs[index].length);
+      data_bytes_ += bytes.size();
+      return run_command(
+          TransferWrite{piece.offset + runs[index].offset, {bytes.begin(), bytes.end()}});
+    });
+    if (status && data_bytes_ >= next_flush_bytes_) {
+      next_flush_bytes_ = data_bytes_ + flush_interval_bytes;
+      status = co_await run_command(TransferFlush{});
+    }
+    co_return status;
+  }
+
+  Task<Status> export_runs(const DestinationImage& image, const std::vector<AllocationRun>& runs) {
+    std::vector<ImageRange> pieces;
+    uint64_t end = position_;
+    for (const AllocationRun& run : runs) {
+      uint64_t offset = std::exchange(end, end + run.length);
+      for (; offset < end && (run.is_allocated || !image.is_sparse());
+           offset += max_transfer_length) {
+        pieces.push_back({offset, std::min<uint64_t>(max_transfer_length, end - offset)});
+      }
+    }
+    Status status = co_await for_each_index(pieces.size(), worker_count, [&](uint64_t index) {
+      position_ = pieces[index].offset;
+      return export_piece(image, pieces[index]);
+    });
+    position_ = end;
+    co_return status;
+  }
+
+  Task<Status> export_piece(const DestinationImage& image, ImageRange piece) {
+    const Result<Bytes> data = co_await client_.run_command(
+        TransferRead{piece.offset, static_cast<uint32_t>(piece.length)});
+    data_bytes_ += piece.length;
+    co_return data.and_then(
+        [&](const Bytes& bytes) { return image.write_range(piece.offset, bytes); });
+  }
+
+  template <class Command>
+  Task<Status> run_command(Command command) {
+    co_return (co_await client_.run_command(std::move(command))).map([](std::monostate) {});
+  }
+
+  Task<Status> finish_transfer(Status status) {
+    if (status) {
+      status = co_await run_command(TransferClose{});
+    }
+    status = status.and_then(check_interruption);
+    poll_timer_->cancel();
+    if (!status) {
+      client_.abort_requests(status.error());
+    }
+    if (!is_quiet_ && (status || is_terminal_)) {
+      print_progress("\n");
+    }
+    co_return status;
+  }
+
+  static Status check_interruption() {
+    return is_interrupted == 0 ? Status{} : make_error(ErrorCode::unavailable, "interrupted");
+  }
+
+  void poll_state() {
+    poll_timer_->start(poll_interval);
+    if (const Status status = check_interruption(); !status) {
+      client_.abort_requests(status.error());
+    } else if (!is_quiet_ && (is_terminal_ || loop_.get_time() >= next_log_time_)) {
+      next_log_time_ = loop_.get_time() + logged_progress_interval;
+      print_progress(is_terminal_ ? "" : "\n");
+    }
+  }
+
+  void print_progress(std::string_view line_end) const {
+    const uint64_t elapsed_ms = std::max<int64_t>((loop_.get_time() - start_time_) / 1ms, 1);
+    fmt::print(stderr, "{}{}% of {}, {} of data, {}/s{}", is_terminal_ ? "\r\x1b[K" : "",
+               100 * position_ / std::max<uint64_t>(size_, 1), format_rounded_size(size_),
+               format_rounded_size(data_bytes_),
+               format_rounded_size(data_bytes_ * 1000 / elapsed_ms), line_end);
+  }
+
+  EventLoop& loop_;
+  TransferClient client_;
+  const bool is_quiet_;
+  const bool is_terminal_ = ::isatty(STDERR_FILENO) != 0;
+  const TimePoint start_time_ = loop_.get_time();
+  TimePoint next_log_time_ = start_time_ + logged_progress_interval;
+  std::unique_ptr<Timer> poll_timer_;
+  uint64_t size_ = 0;
+  uint64_t position_ = 0;  // The pieces before it have been started.
+  uint64_t data_bytes_ = 0;
+  uint64_t next_flush_bytes_ = flush_interval_bytes;
+};
+
+Task<Result<const NodeConfig*>> select_host(AdminContext context, std::string name) {
+  if (name.empty()) {
+    co_return co_await find_ready_host(context);
+  }
+  const auto host = std::ranges::find(context.cluster.hosts, name, &NodeConfig::name);
+  if (host == context.cluster.hosts.end()) {
+    co_return make_error(ErrorCode::not_found, "the configuration has no host named \"{}\"", name);
+  }
+  co_return &*host;
+}
+
+Result<SourceImage> open_raw_image(const ImageOptions& options) {
+  Result<SourceImage> image = SourceImage::open_image(options.path);
+  if (!image) {
+    return image;
+  }
+  if (image->get_size() == 0) {
+    return make_error(ErrorCode::invalid_argument, "{} is empty", options.path);
+  }
+  const auto format = image->detect_format();
+  if (!format) {
+    return forward_error(format);
+  }
+  if (*format && !options.is_raw) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "{} has the {} format, and only raw images are imported; decompress it or "
+        "run `qemu-img convert -O raw` first, or add --raw to copy its bytes unchanged",
+        options.path, **format);
+  }
+  return image;
+}
+
+Task<Status> check_name_is_free(AdminContext context, std::string name, Duration timeout) {
+  if (Status status = validate_disk_name(name); !status) {
+    co_return status;
+  }
+  const auto disks = co_await fetch_disks(context, timeout);
+  if (disks && std::ranges::count(*disks, name, &DiskInfo::name) != 0) {
+    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists", name);
+  }
+  co_return disks.map([](const std::vector<DiskInfo>&) {});
+}
+
+// The deletion is refused until the host has noticed that the transfer's connection is closed.
+Task<> delete_incomplete_disk(AdminContext context, std::string name, Duration timeout) {
+  for (int attempt = 1;; ++attempt) {
+    const Status status =
+        co_await delete_disks(context, std::vector{name}, std::min(timeout, max_cleanup_timeout));
+    if (status || status.error().code == ErrorCode::not_found) {
+      co_return;
+    }
+    if (status.error().code != ErrorCode::busy || attempt == max_cleanup_attempt_count) {
+      print_note(fmt::format("run `fencevol disk delete {}`, which failed here: {}", name,
+                             status.error().message));
+      co_return;
+    }
+    co_await sleep_for(context.loop, poll_interval);
+  }
+}
+
+}  // namespace
+
+Task<Status> import_disk(AdminContext context, ImageOptions options, DiskPolicy policy,
+                         Duration timeout) {
+  const Result<SourceImage> image = open_raw_image(options);
+  if (!image) {
+    co_return forward_error(image);
+  }
+  Status status = co_await check_name_is_free(context, options.disk_name, timeout);
+  if (!status) {
+    co_return status;
+  }
+  const Result<const NodeConfig*> host = co_await select_host(context, options.host_name);
+  if (!host) {
+    co_return forward_error(host);
+  }
+  const std::string temporary_name =
+      fmt::format("incomplete-import-{:016x}", context.loop.get_random());
+  Transfer transfer(context.loop, **host, options, timeout);
+  status = co_await create_disks(context, std::vector{temporary_name}, image->get_size(), policy,
+                                 timeout);
+  if (status) {
+    status = (co_await transfer.open_disk(temporary_name, true)).map([](const DiskInfo&) {});
+  }
+  if (status) {
+    status = co_await transfer.import_image(*image);
+  }
+  if (status) {
+    status = co_await rename_disk(context, temporary_name, options.disk_name, timeout);
+  }
+  if (!status) {
+    co_await delete_incomplete_disk(context, temporary_name, timeout);
+  }
+  co_return add_error_context(fmt::format("cannot import {}", options.path), status);
+}
+
+Task<Status> export_disk(AdminContext context, ImageOptions options, Duration timeout) {
+  const Result<const NodeConfig*> host = co_await select_host(context, options.host_name);
+  if (!host) {
+    co_return forward_error(host);
+  }
+  const DiskUsers users = co_await find_disk_users(context, options.disk_name);
+  Transfer transfer(context.loop, **host, options, timeout);
+  const Result<DiskInfo> disk = co_await transfer.open_disk(options.disk_name, false);
+  DestinationImage image;
+  Status status = disk.and_then([&](const DiskInfo& info) {
+    return image.create_image(options.path, info.size, options.may_overwrite);
+  });
+  if (!status) {
+    co_return status;
+  }
+  if (!users.hosts.empty()) {
+    print_note(fmt::format(
+        "warning: disk '{}' is open on {}; the image is not a snapshot if a client writes",
+        options.disk_name, users.hosts.front()));
+  }
+  status = (co_await transfer.export_image(image)).and_then([&] { return image.commit_image(); });
+  co_return add_error_context(fmt::format("cannot export disk '{}'", options.disk_name), status);
+}
+
+}  // namespace fencevol

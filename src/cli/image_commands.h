@@ -1,0 +1,23 @@
+// `disk import` and `disk export`. The data travels over a host's TLS port.
+#pragma once
+
+#include "cli/admin_client.h"
+
+namespace fencevol {
+
+struct ImageOptions {
+  std::string disk_name;
+  std::string path;
+  std::string host_name;  // If it is empty, the first ready host.
+  bool is_quiet = false;
+  bool is_raw = false;         // Import: ignore the signature of another format.
+  bool may_overwrite = false;  // Export.
+};
+
+// `timeout` bounds the wait for each answer of the host. Neither command leaves an incomplete disk
+// or file under the requested name.
+Task<Status> import_disk(AdminContext context, ImageOptions options, DiskPolicy policy,
+                         Duration timeout);
+Task<Status> export_disk(AdminContext context, ImageOptions options, Duration timeout);
+
+}  // namespace fencevol

@@ -1,0 +1,63 @@
+// Raw disk images in files and block devices. All calls block.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/posix.h"
+
+namespace fencevol {
+
+struct ImageRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+// Returns the runs of 4 KiB blocks of `data` that contain a nonzero byte.
+std::vector<ImageRange> find_nonzero_runs(ByteView data);
+
+class SourceImage {
+ public:
+  static Result<SourceImage> open_image(const std::string& path);
+
+  uint64_t get_size() const { return size_; }
+  // Returns the name of the image or compression format whose signature the image has, if any.
+  Result<std::optional<std::string>> detect_format() const;
+  // Returns the first offset from `offset` on that is not in a hole, or the size.
+  uint64_t skip_hole(uint64_t offset) const;
+  Result<Bytes> read_range(ImageRange range) const;
+
+ private:
+  std::string path_;
+  FileDescriptor file_;
+  uint64_t size_ = 0;
+};
+
+// A file is written under a temporary name, which commit() renames and destruction removes.
+class DestinationImage {
+ public:
+  DestinationImage() = default;
+  DestinationImage(const DestinationImage&) = delete;
+  DestinationImage& operator=(const DestinationImage&) = delete;
+  ~DestinationImage();
+
+  // Fails if `path` exists, unless `may_overwrite` is set.
+  Status create_image(const std::string& path, uint64_t size, bool may_overwrite);
+  // If it returns true, a range that is never written reads as zeros.
+  bool is_sparse() const { return !temporary_path_.empty(); }
+  Status write_range(uint64_t offset, ByteView data) const;
+  Status commit_image();
+
+ private:
+  Status open_device(uint64_t size);
+  Status create_temporary_file(uint64_t size);
+  Status write_bytes(uint64_t offset, ByteView data) const;
+
+  std::string path_;
+  std::string temporary_path_;
+  bool may_overwrite_ = false;
+  FileDescriptor file_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,195 @@
+#include "disk/writer_gate.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "disk/concurrency.h"
+
+namespace fencevol {
+
+std::shared_ptr<WriterGate> WriterTable::get_gate(uint64_t disk_id) {
+  std::weak_ptr<WriterGate>& entry = gates_[disk_id];
+  std::shared_ptr<WriterGate> gate = entry.lock();
+  if (!gate) {
+    gate = std::make_shared<WriterGate>(*this, disk_id);
+    entry = gate;
+  }
+  return gate;
+}
+
+Task<> WriterTable::announce_change(uint64_t disk_id) {
+  co_await enforce_header(disk_id);
+  co_await probe_other_hosts(disk_id);
+}
+
+void WriterTable::handle_probe(uint64_t disk_id, Callback<> answer) {
+  tasks_.spawn(enforce_header(disk_id),
+               [answer = std::move(answer)](std::monostate) mutable { answer(); });
+}
+
+Task<std::monostate> WriterTable::enforce_header(uint64_t disk_id) {
+  if (!gates_.contains(disk_id)) {
+    co_return {};
+  }
+  const std::shared_ptr<WriterGate> gate = get_gate(disk_id);
+  if (const Result<DiskHeader> header = co_await catalog_.read_header(disk_id)) {
+    gate->apply_record(header->writer);
+  } else {
+    log_error("the writers of disk {} become stale: {}", disk_id, header.error().message);
+    gate->mark_writers_stale();
+  }
+  co_await await_callback([&](auto done) { gate->drain_stale_writers(std::move(done)); });
+  co_return {};
+}
+
+Task<> WriterTable::probe_other_hosts(uint64_t disk_id) {
+  co_await await_callback([&](auto done) {
+    volume_.probe_holders({AdvisoryNamespace::disk_writer, disk_id}, std::move(done));
+  });
+}
+
+WriterPermit::WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Reference& reference,
+                           uint64_t open_number)
+    : gate_(std::move(gate)),
+      position_(gate_->permits_.insert(gate_->permits_.end(), this)),
+      reference_(reference),
+      own_state_{.open_number = open_number} {}
+
+WriterPermit::~WriterPermit() {
+  gate_->permits_.erase(position_);
+}
+
+void WriterPermit::track_writer(WriterState& state) {
+  if (state.open_number == 0) {
+    state.open_number = own_state_.open_number;
+  }
+  state_ = &state;
+  update_staleness();
+}
+
+tl::unexpected<Error> WriterPermit::make_superseded_error() {
+  return make_error(ErrorCode::stale,
+                    "the disk has the single-writer policy, and a newer client on another host has "
+                    "written to it; stop this client");
+}
+
+// The wait does not count as an operation. It can depend on another host's answer, which can depend
+// on this host's answer, and that waits for the operations of stale handles.
+Task<Status> WriterPermit::acquire() {
+  finish_operation();
+  Status status = co_await wait_for_permission();
+  start_operation();
+  co_return status;
+}
+
+Task<Status> WriterPermit::wait_for_permission() {
+  while (!may_write_) {
+    if (is_stale() || gate_->is_superseded(*state_)) {
+      increment_counter<"disk.superseded_write_refused">();
+      state_->is_superseded = 1;
+      co_return make_superseded_error();
+    }
+    if (gate_->record_.policy == DiskPolicy::shared) {
+      may_write_ = true;
+    } else if (is_taking_over_) {
+      co_await takeover_finished_.wait();
+    } else if (Status status = co_await take_over_disk(); !status) {
+      co_return status;
+    }
+  }
+  state_->has_written = 1;
+  co_return {};
+}
+
+// The probe is sent even if the header already names this host, because the client that committed
+// that record may still be waiting for its own probe.
+Task<Status> WriterPermit::take_over_disk() {
+  WriterTable& table = gate_->table_;
+  is_taking_over_ = true;
+  const Result<WriterRecord> record =
+      co_await table.catalog_.record_writer(gate_->disk_id_, state_->open_number);
+  if (record) {
+    gate_->apply_record(*record);
+  }
+  if (record && !gate_->is_superseded(*state_)) {
+    increment_counter<"disk.writer_takeover">();
+    co_await table.probe_other_hosts(gate_->disk_id_);
+    may_write_ = !is_stale() && !gate_->is_superseded(*state_) &&
+                 gate_->record_.policy_revision == record->policy_revision;
+  }
+  is_taking_over_ = false;
+  takeover_finished_.notify_all();
+  co_return record.map([](const WriterRecord&) {});
+}
+
+void WriterPermit::update_staleness() {
+  if (state_->has_written != 0 && !is_stale() && gate_->is_superseded(*state_)) {
+    increment_counter<"disk.writer_superseded">();
+    log_warning("a writer of disk {} is stale: a newer client on another host has written",
+                gate_->disk_id_);
+    state_->is_superseded = 1;
+  }
+  may_write_ = may_write_ && !is_stale() && !gate_->is_superseded(*state_);
+}
+
+void WriterPermit::drain_writes(Callback<> done) {
+  if (drain_state_ == DrainState::finished) {
+    done();
+    return;
+  }
+  drain_waiters_.push_back(std::move(done));
+  if (running_count_ == 0) {
+    flush_stale_writes();
+  } else {
+    increment_counter<"disk.takeover_waited_for_requests">();
+  }
+}
+
+// A stale client cannot flush, so its completed writes are committed for it.
+void WriterPermit::flush_stale_writes() {
+  if (drain_state_ != DrainState::not_started) {
+    return;
+  }
+  drain_state_ = DrainState::flushing;
+  reference_.commit_writes([this] {
+    drain_state_ = DrainState::finished;
+    for (Callback<>& waiter : std::exchange(drain_waiters_, {})) {
+      waiter();
+    }
+  });
+}
+
+void WriterGate::apply_record(const WriterRecord& record) {
+  if (record.revision <= record_.revision) {
+    return;
+  }
+  const bool is_policy_changed = record.policy_revision != record_.policy_revision;
+  record_ = record;
+  for (WriterPermit* permit : permits_) {
+    permit->may_write_ = permit->may_write_ && !is_policy_changed;
+    permit->update_staleness();
+  }
+}
+
+bool WriterGate::is_superseded(const WriterState& state) const {
+  return record_.supersedes(table_.volume_.get_identity().host, state.open_number);
+}
+
+void WriterGate::mark_writers_stale() {
+  for (WriterPermit* permit : permits_) {
+    permit->state_->is_superseded |= permit->state_->has_written;
+    permit->may_write_ = false;
+  }
+}
+
+void WriterGate::drain_stale_writers(Callback<> done) {
+  const auto is_stale = [](const WriterPermit* permit) { return permit->is_stale(); };
+  const Countdown countdown(std::ranges::count_if(permits_, is_stale) + 1, std::move(done));
+  for (WriterPermit* permit : permits_) {
+    if (permit->is_stale()) {
+      permit->drain_writes(countdown);
+    }
+  }
+  countdown();
+}
+
+}  // namespace fencevol

@@ -1,0 +1,120 @@
+// The single-writer policy (I6): a client's first write makes the older writers on other hosts
+// stale.
+//
+// The first write commits the client's open number in the disk's header, and then probes the hosts
+// that have the disk open. Each of them reads the header, marks its superseded writers stale, waits
+// for their requests, flushes and answers. Later writes test one flag.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "disk/catalog.h"
+#include "disk/open_disk_table.h"
+
+namespace fencevol {
+
+class WriterGate;
+
+// The gates of the disks that this host has open.
+class WriterTable {
+ public:
+  WriterTable(Volume& volume, Catalog& catalog) : volume_(volume), catalog_(catalog) {}
+
+  // Requires the disk's open lock, so that the gate learns of every later change of the header.
+  std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
+  // Completes when every host that has the disk open obeys its current header, or is fenced.
+  Task<> announce_change(uint64_t disk_id);
+  void handle_probe(uint64_t disk_id, Callback<> answer);
+
+ private:
+  friend class WriterGate;
+  friend class WriterPermit;
+
+  Task<std::monostate> enforce_header(uint64_t disk_id);
+  Task<> probe_other_hosts(uint64_t disk_id);
+
+  Volume& volume_;
+  Catalog& catalog_;
+  std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
+  TaskScope tasks_;
+};
+
+// One handle's permission to modify its disk.
+class WriterPermit {
+ public:
+  // `open_number` applies unless track_writer() provides an earlier one.
+  WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Reference& reference,
+               uint64_t open_number);
+  WriterPermit(const WriterPermit&) = delete;
+  WriterPermit& operator=(const WriterPermit&) = delete;
+  ~WriterPermit();
+
+  // As DiskHandle::track_writer().
+  void track_writer(WriterState& state);
+
+  bool may_write() const { return may_write_; }
+  bool is_stale() const { return state_->is_superseded != 0; }
+  static tl::unexpected<Error> make_superseded_error();
+
+  // Every operation of the handle lies between these two calls. None starts once is_stale().
+  void start_operation() { ++running_count_; }
+  void finish_operation() {
+    if (--running_count_ == 0 && !drain_waiters_.empty()) {
+      flush_stale_writes();
+    }
+  }
+
+  // Call it within an operation. After a success, may_write() holds until the caller suspends.
+  Task<Status> acquire();
+
+ private:
+  friend class WriterGate;
+
+  Task<Status> wait_for_permission();
+  Task<Status> take_over_disk();
+  void update_staleness();
+  // Requires is_stale(). Completes when the handle's writes have ended and are committed.
+  void drain_writes(Callback<> done);
+  void flush_stale_writes();
+
+  std::shared_ptr<WriterGate> gate_;
+  std::list<WriterPermit*>::iterator position_;
+  OpenDiskTable::Reference& reference_;
+  WriterState own_state_;
+  WriterState* state_ = &own_state_;
+  bool may_write_ = false;
+  bool is_taking_over_ = false;
+  Condition takeover_finished_;
+  uint64_t running_count_ = 0;
+  enum class DrainState : uint8_t { not_started, flushing, finished };
+  DrainState drain_state_ = DrainState::not_started;
+  std::vector<Callback<>> drain_waiters_;
+};
+
+// What this host knows about the writer of one disk.
+class WriterGate {
+ public:
+  WriterGate(WriterTable& table, uint64_t disk_id) : table_(table), disk_id_(disk_id) {}
+  WriterGate(const WriterGate&) = delete;
+  WriterGate& operator=(const WriterGate&) = delete;
+  ~WriterGate() { table_.gates_.erase(disk_id_); }
+
+  // Ignores a record that is older than the known one.
+  void apply_record(const WriterRecord& record);
+
+ private:
+  friend class WriterPermit;
+  friend class WriterTable;
+
+  bool is_superseded(const WriterState& state) const;
+  void mark_writers_stale();
+  void drain_stale_writers(Callback<> done);
+
+  WriterTable& table_;
+  const uint64_t disk_id_;
+  WriterRecord record_;
+  std::list<WriterPermit*> permits_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,100 @@
+"""The single-writer policy on real processes."""
+
+import json
+import threading
+
+import nbd
+import pytest
+
+from clients import QemuClient, open_disk, run_qemu_io
+from harness import KIB, wait_until
+
+BLOCK_SIZE = 4 * KIB
+
+
+def create_single_writer_disk(cluster, name):
+    cluster.run_cli("disk", "create", name, "--size", "64M", "--single-writer")
+    return name
+
+
+def get_disk_info(cluster, name):
+    return json.loads(cluster.run_cli("disk", "info", name, "--json"))
+
+
+def test_migration_moves_the_writer_and_the_source_stays_stale(cluster):
+    disk = create_single_writer_disk(cluster, "vm")
+    source_host, destination_host = cluster.hosts
+    with QemuClient(source_host, disk, 1) as source:
+        assert source.run_request("write -P 1 0 4k")
+        with QemuClient(destination_host, disk, 1) as failed_destination:
+            assert failed_destination.run_request("read -P 1 0 4k")
+        with QemuClient(destination_host, disk, 1) as destination:
+            assert source.run_request("write -P 2 1M 4k")
+            assert destination.run_request("write -P 3 0 4k")
+            assert not source.run_request("write -P 4 0 4k")
+            assert get_disk_info(cluster, disk)["last_writer_host"] == destination_host.name
+
+            # The takeover has committed the source's unflushed write.
+            source_host.kill_process()
+            assert destination.run_request("read -P 2 1M 4k")
+            source_host.start_process()
+            assert not source.run_request("write -P 4 0 4k")
+            assert destination.run_request("read -P 3 0 4k")
+    run_qemu_io(source_host, disk, "write -P 5 0 4k")
+
+
+def test_policy_survives_a_failover_and_a_clean_restart(cluster):
+    disk = create_single_writer_disk(cluster, "vm")
+    with QemuClient(cluster.hosts[0], disk, 100) as older:
+        assert older.run_request("write -P 1 0 4k")
+        with QemuClient(cluster.hosts[1], disk, 100) as newer:
+            cluster.hosts[0].restart_process()
+            cluster.targets[0].kill_process()
+            assert older.run_request("write -P 2 0 4k")
+            assert newer.run_request("write -P 3 0 4k")
+            assert not older.run_request("write -P 4 0 4k")
+            assert newer.run_request("read -P 3 0 4k")
+
+
+def test_no_write_of_a_busy_writer_lands_after_the_takeover(shared_cluster):
+    disk = create_single_writer_disk(shared_cluster, "started twice")
+    completed_sequences = [0]
+
+    def write_until_error(handle):
+        with pytest.raises(nbd.Error):
+            while True:
+                sequence = completed_sequences[-1] + 1
+                handle.pwrite(sequence.to_bytes(8, "little"), BLOCK_SIZE)
+                completed_sequences.append(sequence)
+
+    with open_disk(shared_cluster.hosts[0], disk) as older:
+        thread = threading.Thread(target=write_until_error, args=[older], daemon=True)
+        thread.start()
+        wait_until(lambda: len(completed_sequences) > 100, "the older client writes")
+        with open_disk(shared_cluster.hosts[1], disk) as newer:
+            newer.pwrite(b"newer", 0)
+            at_takeover = int.from_bytes(newer.pread(8, BLOCK_SIZE), "little")
+            wait_until(lambda: not thread.is_alive(), "the older client fails")
+            assert int.from_bytes(newer.pread(8, BLOCK_SIZE), "little") == at_takeover
+            assert at_takeover - completed_sequences[-1] in (0, 1)
+    with pytest.raises(nbd.Error, match="policy"), open_disk(shared_cluster.hosts[0], disk):
+        pass
+
+
+def test_policy_changes_while_the_disk_is_open(shared_cluster, disk):
+    first, second, third = shared_cluster.hosts
+    with open_disk(first, disk) as oldest, open_disk(second, disk) as newer:
+        newer.pwrite(b"a", 0)
+        oldest.pwrite(b"b", 0)
+        shared_cluster.run_cli("disk", "set", disk, "--single-writer")
+        assert get_disk_info(shared_cluster, disk)["policy"] == "single-writer"
+        newer.pwrite(b"c", 0)
+        with pytest.raises(nbd.Error):
+            oldest.pwrite(b"d", 0)
+
+        shared_cluster.run_cli("disk", "set", disk, "--shared")
+        assert get_disk_info(shared_cluster, disk)["policy"] == "shared"
+        run_qemu_io(third, disk, "write 4k 4k")
+        newer.pwrite(b"e", 1)
+        assert newer.pread(2, 0) == b"ce"
+    assert "--single-writer" in shared_cluster.run_failing_cli("disk", "set", disk)

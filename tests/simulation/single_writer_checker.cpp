@@ -1,0 +1,101 @@
+#include "simulation/single_writer_checker.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace fencevol {
+namespace {
+
+bool modifies_disk(const OperationRecord& operation) {
+  return operation.kind != OperationKind::read && operation.kind != OperationKind::flush;
+}
+
+// Returns, for each connection, the time by which the host had numbered its client. A client that
+// closes its connection itself may count as new when it reconnects.
+std::vector<Duration> compute_latest_open_times(const History& history) {
+  std::vector<Duration> open_times(history.connections.size(), never);
+  std::vector<Duration> retained_times(history.clients.size(), never);
+  for (size_t index = 0; index < history.connections.size(); ++index) {
+    const ConnectionRecord& connection = history.connections[index];
+    if (connection.outcome == Outcome::success) {
+      Duration& retained_time = retained_times[connection.client];
+      open_times[index] = std::min(retained_time, connection.answer_time);
+      retained_time = connection.is_closed_by_client ? never : open_times[index];
+    }
+  }
+  return open_times;
+}
+
+}  // namespace
+
+std::vector<Duration> compute_takeover_times(const History& history) {
+  std::vector<Duration> first_write_ends(history.clients.size(), never);
+  for (const OperationRecord& operation : history.operations) {
+    const size_t client = history.connections[operation.connection].client;
+    if (modifies_disk(operation) && operation.outcome == Outcome::success &&
+        operation.start_time > history.disks[history.clients[client].disk].policy_start_time) {
+      first_write_ends[client] = std::min(first_write_ends[client], operation.end_time);
+    }
+  }
+  const std::vector<Duration> open_times = compute_latest_open_times(history);
+  std::vector<Duration> takeover_times(history.connections.size(), never);
+  for (size_t writer = 0; writer < history.clients.size(); ++writer) {
+    const ClientRecord& newer = history.clients[writer];
+    for (size_t index = 0; index < open_times.size() && first_write_ends[writer] != never;
+         ++index) {
+      const ClientRecord& older = history.clients[history.connections[index].client];
+      if (older.disk == newer.disk && older.host != newer.host &&
+          open_times[index] < newer.start_time) {
+        takeover_times[index] = std::min(takeover_times[index], first_write_ends[writer]);
+      }
+    }
+  }
+  return takeover_times;
+}
+
+bool may_be_superseded(const History& history, const ClientRecord& client, Duration time) {
+  return history.disks[client.disk].policy_request_time <= time &&
+         std::ranges::any_of(history.operations, [&](const OperationRecord& operation) {
+           const ClientRecord& other = history.get_client(operation);
+           return other.disk == client.disk && other.host != client.host &&
+                  modifies_disk(operation) && operation.start_time <= time &&
+                  history.connections[operation.connection].answer_time >= client.start_time;
+         });
+}
+
+std::optional<Violation> check_single_writer(const History& history) {
+  const std::vector<Duration> takeover_times = compute_takeover_times(history);
+  const auto is_late = [&](const OperationRecord& operation) {
+    return operation.start_time > takeover_times[operation.connection];
+  };
+  const auto report = [&](const char* problem, size_t index) {
+    const size_t connection = history.operations[index].connection;
+    return Violation{
+        "single-writer",
+        fmt::format("{} after the takeover at {}: {}", problem,
+                    format_time(takeover_times[connection]), history.describe_operation(index)),
+        {history.describe_connection(connection)}};
+  };
+  std::vector<bool> has_written(history.connections.size());
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const OperationRecord& operation = history.operations[index];
+    if (operation.outcome != Outcome::success) {
+      continue;
+    }
+    if (modifies_disk(operation)) {
+      has_written[operation.connection] = true;
+    }
+    if (has_written[operation.connection] && is_late(operation)) {
+      return report("a request of an older writer succeeded", index);
+    }
+    for (const CellValue value : operation.values) {
+      if (value < history.operations.size() && is_late(history.operations[value])) {
+        return report("a write of an older client was applied", value);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace fencevol

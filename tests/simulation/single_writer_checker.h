@@ -1,0 +1,21 @@
+// What a history implies for disks with the single-writer policy.
+#pragma once
+
+#include <optional>
+
+#include "simulation/history.h"
+
+namespace fencevol {
+
+// Returns, for each connection, when a client on another host that is certainly newer first
+// completed a write under the policy; `never` if none did.
+std::vector<Duration> compute_takeover_times(const History& history);
+
+// Returns whether a client on another host that may be newer has sent a write by `time`.
+bool may_be_superseded(const History& history, const ClientRecord& client, Duration time);
+
+// After the takeover, no write of the older client succeeds or is read, and no request of an older
+// writer succeeds. check_cell_linearizability() covers the writes that were sent before it.
+std::optional<Violation> check_single_writer(const History& history);
+
+}  // namespace fencevol
