@@ -68,8 +68,11 @@ struct NodeConfig {
 struct ClusterConfig {
   ClusterId cluster_id{};
   std::string key_file;
-  // The following three values are read by `format` only; afterwards the stored values apply.
+  // The view holds these two, and the addresses of monitors and targets. `format` and
+  // `config apply` set them.
   uint64_t volume_size = 8 * tebibyte;
+  uint32_t min_copies = 1;
+  // These two are read by `format` only.
   uint32_t data_shard_count = 4;
   uint32_t shard_group_count = 2;  // Threads on each target.
   std::vector<NodeConfig> monitors;

@@ -111,6 +111,7 @@ std::span<const ConfigKey> get_config_keys() {
       make_key("key_file", cluster, &ClusterConfig::key_file, parse_path),
       make_key("volume_size", cluster, &ClusterConfig::volume_size,
                make_size_parser(16 * mebibyte, 1024 * tebibyte, mebibyte)),
+      make_key("min_copies", cluster, &ClusterConfig::min_copies, make_count_parser(1, 2)),
       make_key("data_shard_count", cluster, &ClusterConfig::data_shard_count,
                make_count_parser(1, 32)),
       make_key("shard_group_count", cluster, &ClusterConfig::shard_group_count,

@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "cli/local_node.h"
 #include "cli/node_process.h"
+#include "cli/operation_commands.h"
 #include "cli/output.h"
 #include "cli/readiness.h"
 #include "cli/runtime_directories.h"
@@ -181,11 +182,16 @@ Status reconfigure_cluster(const std::string& directory, const LocalClusterOptio
     }
     // I2: all running nodes have the same lease_timeout.
     const Result<NodeReference> kept = find_node(*updated, node.config->name);
-    if (!kept || kept->config->settings.lease_timeout != node.config->settings.lease_timeout) {
+    if (kept && kept->config->settings.lease_timeout != node.config->settings.lease_timeout) {
       return make_error(ErrorCode::busy,
-                        "{} is running; run `fencevol cluster down` before removing hosts or "
-                        "changing lease_timeout",
+                        "{} is running; run `fencevol cluster down` before changing lease_timeout",
                         node.config->name);
+    }
+    if (!kept || (node.role != NodeRole::host && kept->config->address != node.config->address)) {
+      return make_error(ErrorCode::busy,
+                        "{0} is running; run `fencevol cluster stop --dir {1} {0}` before removing "
+                        "it or changing its address",
+                        node.config->name, directory);
     }
   }
   return check_formatted_values(*previous, *updated).and_then([&] {
@@ -229,10 +235,7 @@ Task<Status> check_availability(AdminContext context) {
   co_return make_error(ErrorCode::unavailable, "the cluster does not serve");
 }
 
-Status stop_role(const LocalCluster& cluster, NodeRole role) {
-  std::vector<LocalNode> nodes;
-  std::ranges::copy_if(cluster.nodes, std::back_inserter(nodes),
-                       [role](const LocalNode& node) { return node.get_role() == role; });
+Status stop_nodes(const LocalCluster& cluster, const std::vector<LocalNode>& nodes) {
   send_signal_to_all(nodes, SIGTERM);
   const TimePoint deadline = read_boot_clock() + shutdown_timeout;
   while (!wait_for_exit(nodes, unavailable_stop_timeout) && read_boot_clock() < deadline &&
@@ -240,11 +243,30 @@ Status stop_role(const LocalCluster& cluster, NodeRole role) {
   }
   for (const LocalNode& node : nodes) {
     if (node.is_running()) {
-      print_note(fmt::format("killing {}, which did not stop{}", node.get_config().name,
-                             role == NodeRole::host ? "; its unflushed writes are lost" : ""));
+      print_note(
+          fmt::format("killing {}, which did not stop{}", node.get_config().name,
+                      node.get_role() == NodeRole::host ? "; its unflushed writes are lost" : ""));
     }
   }
   return kill_nodes(nodes);
+}
+
+Status stop_role(const LocalCluster& cluster, NodeRole role) {
+  std::vector<LocalNode> nodes;
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(nodes),
+                       [role](const LocalNode& node) { return node.get_role() == role; });
+  return stop_nodes(cluster, nodes);
+}
+
+Task<Status> apply_config_and_wait(AdminContext context, const LocalCluster& cluster,
+                                   bool accepts_data_loss, Duration timeout) {
+  Status status = co_await wait_for_cluster(context, cluster.nodes, ReadinessGoal::quorum, timeout);
+  if (status) {
+    status = (co_await apply_config_file(context, accepts_data_loss, timeout)).map([](size_t) {});
+  }
+  co_return status
+      ? co_await wait_for_cluster(context, cluster.nodes, ReadinessGoal::serving, timeout)
+      : status;
 }
 
 Status start_missing_nodes(LocalCluster& cluster) {
@@ -278,7 +300,7 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
   cluster->lock = {};
   status = status.and_then([&] {
     return run_admin_command(config, [&](AdminContext context) {
-      return wait_for_cluster(context, cluster->nodes, timeout);
+      return apply_config_and_wait(context, *cluster, options.accepts_data_loss, timeout);
     });
   });
   if (!status) {
@@ -315,6 +337,36 @@ Status start_local_node(const std::string& directory, const std::string& node_na
       return wait_for_node(context, node, timeout);
     });
   });
+}
+
+Status stop_local_node(const std::string& directory, const std::string& node_name) {
+  return open_cluster(directory).and_then([&](const LocalCluster& cluster) {
+    return find_node(*cluster.config, node_name).and_then([&](NodeReference reference) {
+      const LocalNode node(cluster.directory, reference);
+      node.send_signal(SIGCONT);
+      return stop_nodes(cluster, {node});
+    });
+  });
+}
+
+Status restart_local_cluster(const std::string& directory, Duration timeout) {
+  Result<LocalCluster> cluster = open_cluster(directory);
+  if (!cluster) {
+    return forward_error(cluster);
+  }
+  const auto wait_until_redundant = [&] {
+    return run_admin_command(*cluster->config, [&](AdminContext context) {
+      return wait_for_cluster(context, cluster->nodes, ReadinessGoal::redundant, timeout);
+    });
+  };
+  Status status = wait_until_redundant();
+  for (LocalNode& node : cluster->nodes) {
+    status = status.and_then([&] { return stop_nodes(*cluster, {node}); })
+                 .and_then([&] { return node.start_process(); })
+                 .and_then(wait_until_redundant)
+                 .map([&] { fmt::print("restarted {}\n", node.get_config().name); });
+  }
+  return status;
 }
 
 Status stop_local_cluster(const std::string& directory) {

@@ -10,6 +10,10 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
                            Duration timeout);
 Status start_local_node(const std::string& directory, const std::string& node_name,
                         Duration timeout);
+// A node that does not stop in time is killed.
+Status stop_local_node(const std::string& directory, const std::string& node_name);
+// Restarts one node at a time, each while all others are healthy. `timeout` applies to each wait.
+Status restart_local_cluster(const std::string& directory, Duration timeout);
 
 // Stops hosts, then targets, then monitors. A node that does not stop in time is killed.
 Status stop_local_cluster(const std::string& directory);

@@ -133,18 +133,21 @@ Status update_local_config(ConfigDocument& document, const LocalClusterOptions& 
 Status check_formatted_values(const ClusterConfig& formatted, const ClusterConfig& updated) {
   const auto list_values = [](const ClusterConfig& cluster) {
     ConfigValues values{{"cluster_id", format_cluster_id(cluster.cluster_id)},
-                        {"volume_size", format_size(cluster.volume_size)},
                         {"data_shard_count", std::to_string(cluster.data_shard_count)},
                         {"shard_group_count", std::to_string(cluster.shard_group_count)}};
     for (size_t index = 0; index < cluster.targets.size(); ++index) {
       const NodeConfig& target = cluster.targets[index];
       const std::string prefix = fmt::format("target-{}:", index);
       values[prefix + "name"] = target.name;
-      values[prefix + "address"] = target.address;
       values[prefix + "target.store_size"] = format_size(target.settings.target.store_size);
     }
     return values;
   };
+  if (updated.volume_size < formatted.volume_size) {
+    return make_error(ErrorCode::invalid_argument,
+                      "volume_size: {} is less than {}; a volume cannot shrink",
+                      format_size(updated.volume_size), format_size(formatted.volume_size));
+  }
   const ConfigValues updated_values = list_values(updated);
   for (const auto& [key, value] : list_values(formatted)) {
     if (updated_values.at(key) != value) {

@@ -14,6 +14,7 @@ namespace {
 
 // A shard that moves between the targets during a comparison can be missed by both.
 constexpr int max_comparison_attempt_count = 5;
+constexpr Duration journal_check_timeout = 1min;
 
 struct NodeEvent {
   std::string node_name;
@@ -53,6 +54,45 @@ Task<Comparisons> compare_replicas(AdminContext context, size_t shard_count, Dur
   co_return comparisons;
 }
 
+// The shard may move to the other target meanwhile, so each attempt asks both.
+Task<Result<CheckJournalResponse>> check_journal(AdminContext context, TargetId primary,
+                                                 HostIdentity host, Duration timeout) {
+  const std::vector<NodeConfig>& targets = context.cluster.targets;
+  for (size_t attempt = 0;; ++attempt) {
+    const std::string& address = targets[(to_integer(primary) + attempt) % targets.size()].address;
+    Result<CheckJournalResponse> response = co_await call_target<CheckJournalResponse>(
+        context.loop, address, CheckJournalRequest{host}, timeout);
+    if (response || response.error().code != ErrorCode::unavailable ||
+        attempt == max_comparison_attempt_count) {
+      co_return response;
+    }
+    co_await sleep_for(context.loop, attempt * 100ms);
+  }
+}
+
+Task<> check_journals(AdminContext context, const View& view, Duration timeout,
+                      std::vector<std::string>& problems) {
+  size_t valid_count = 0;
+  uint64_t transaction_count = 0;
+  for (uint32_t index = 0; index < view.hosts.size(); ++index) {
+    const HostEntry& host = view.hosts[index];
+    const Result<CheckJournalResponse> response = co_await check_journal(
+        context, view.get_shard(metadata_shard).primary, {HostId{index}, host.epoch}, timeout);
+    if (response) {
+      ++valid_count;
+      transaction_count += response->transaction_count;
+    } else if (response.error().code == ErrorCode::corruption) {
+      problems.push_back(fmt::format("the journal of {} cannot be replayed: {}", host.name,
+                                     response.error().message));
+    } else {
+      problems.push_back("the journals were not checked: " + response.error().message);
+      break;
+    }
+  }
+  fmt::print("journals: {} of {} are valid, with {} pending transactions\n", valid_count,
+             view.hosts.size(), transaction_count);
+}
+
 Status report_problems(const char* command, const std::vector<std::string>& problems) {
   if (problems.empty()) {
     return {};
@@ -82,10 +122,31 @@ Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole rol
   co_return make_error(ErrorCode::protocol_violation, "{} did not answer with events", address);
 }
 
+// Adds the decisions that no running monitor has recorded: their leader has stopped or restarted,
+// or lost its term before the commit. A recorded event is preferred; it has the time of the commit.
+void add_stored_events(const View& view, std::vector<NodeEvent>& events) {
+  using Key = std::tuple<std::string, std::string, std::string, std::string>;
+  std::map<Key, size_t> recorded_counts;
+  for (const auto& [node_name, event] : events) {
+    ++recorded_counts[{node_name, event.kind, event.subject, event.detail}];
+  }
+  for (auto stored = view.events.rbegin(); stored != view.events.rend(); ++stored) {
+    size_t& count =
+        recorded_counts[{stored->leader_name, stored->kind, stored->subject, stored->detail}];
+    if (count != 0) {
+      --count;
+    } else {
+      events.push_back({stored->leader_name,
+                        {stored->wall_time, stored->kind, stored->subject, stored->detail}});
+    }
+  }
+}
+
 Task<Result<std::vector<NodeEvent>>> fetch_all_events(AdminContext context) {
   std::vector<NodeEvent> events;
   std::vector<std::string> silent_nodes;
   Status first_failure;
+  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   for (const NodeRole role : node_roles) {
     const std::vector<NodeConfig>& nodes = get_nodes(context.cluster, role);
     const auto responses =
@@ -108,6 +169,9 @@ Task<Result<std::vector<NodeEvent>>> fetch_all_events(AdminContext context) {
   }
   if (!silent_nodes.empty()) {
     print_note(fmt::format("no events from {}", fmt::join(silent_nodes, ", ")));
+  }
+  if (status && status->has_quorum) {
+    add_stored_events(status->view, events);
   }
   std::ranges::sort(events, {}, [](const NodeEvent& entry) { return entry.event.wall_time; });
   co_return events;
@@ -132,6 +196,8 @@ Task<Status> check_cluster(AdminContext context, Duration timeout) {
   if (const Status checked = co_await check_metadata(context, timeout, problems); !checked) {
     problems.push_back("the metadata was not checked: " + checked.error().message);
   }
+  co_await check_journals(context, status->view, std::min(timeout, journal_check_timeout),
+                          problems);
   const Comparisons comparisons =
       co_await compare_replicas(context, status->view.shards.size(), timeout);
   size_t equal_count = 0;

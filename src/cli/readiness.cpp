@@ -14,7 +14,10 @@ constexpr Duration host_epoch_timeout = 10s;
 
 // Each function returns what is not ready, or an empty string.
 
-std::string describe_unready_part(const ClusterStatus& status) {
+std::string describe_unready_part(const ClusterStatus& status, ReadinessGoal goal) {
+  if (goal == ReadinessGoal::quorum && status.has_quorum) {
+    return "";
+  }
   for (const MonitorStatus& monitor : status.monitors) {
     if (monitor.state == MonitorState::down || monitor.state == MonitorState::waiting) {
       return fmt::format("{} is {} {}", monitor.name, get_state_name(monitor.state),
@@ -30,7 +33,8 @@ std::string describe_unready_part(const ClusterStatus& status) {
     }
   }
   for (const TargetStatus& target : status.targets) {
-    if (target.state != TargetState::in_sync) {
+    if (target.state != TargetState::in_sync &&
+        (target.state != TargetState::drained || goal == ReadinessGoal::redundant)) {
       return fmt::format("{} is {}", target.name, get_state_name(target.state));
     }
   }
@@ -44,10 +48,10 @@ std::string describe_unready_host(const NodeConfig& host, const Result<HostReadi
   return host.name + ": " + (readiness ? readiness->waiting_reason : readiness.error().message);
 }
 
-Task<std::string> probe_cluster(AdminContext context) {
+Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
-  std::string reason = status ? describe_unready_part(*status) : status.error().message;
-  if (!reason.empty()) {
+  std::string reason = status ? describe_unready_part(*status, goal) : status.error().message;
+  if (!reason.empty() || goal == ReadinessGoal::quorum) {
     co_return reason;
   }
   const std::vector<NodeConfig>& hosts = context.cluster.hosts;
@@ -116,10 +120,10 @@ Task<Status> poll_until_ready(EventLoop& loop, std::span<const LocalNode> nodes,
 
 }  // namespace
 
-Task<Status> wait_for_cluster(AdminContext context, const std::vector<LocalNode>& nodes,
-                              Duration timeout) {
+Task<Status> wait_for_cluster(AdminContext context, std::span<const LocalNode> nodes,
+                              ReadinessGoal goal, Duration timeout) {
   return poll_until_ready(context.loop, nodes, timeout,
-                          [context] { return probe_cluster(context); });
+                          [context, goal] { return probe_cluster(context, goal); });
 }
 
 Task<Status> wait_for_node(AdminContext context, const LocalNode& node, Duration timeout) {

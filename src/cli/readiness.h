@@ -1,4 +1,4 @@
-// Waits for the nodes of a local cluster. Each function fails at once if a process exits.
+// Waits for the nodes of a cluster. Each function fails at once if a local process exits.
 #pragma once
 
 #include "cli/admin_client.h"
@@ -6,9 +6,15 @@
 
 namespace fencevol {
 
-// Waits until the monitors have quorum, both targets are in sync and every host serves.
-Task<Status> wait_for_cluster(AdminContext context, const std::vector<LocalNode>& nodes,
-                              Duration timeout);
+enum class ReadinessGoal : uint8_t {
+  quorum,     // The monitors have a leader.
+  serving,    // Every monitor votes, every host serves, and each target is in sync or drained.
+  redundant,  // That, and no target is drained.
+};
+
+// `nodes` outlive the task, and may be empty.
+Task<Status> wait_for_cluster(AdminContext context, std::span<const LocalNode> nodes,
+                              ReadinessGoal goal, Duration timeout);
 
 // Waits until `node` answers. A host that has an epoch soon afterwards is waited for as well.
 Task<Status> wait_for_node(AdminContext context, const LocalNode& node, Duration timeout);

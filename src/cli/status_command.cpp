@@ -6,6 +6,7 @@
 
 #include "base/config_loader.h"
 #include "base/units.h"
+#include "node/cluster_health.h"
 #include "node/monitor_admin.h"
 
 namespace fencevol {
@@ -61,6 +62,9 @@ Json convert_target(const View& view, const TargetStatus& target) {
     }
     entry[key] = total;
   }
+  const std::optional<Duration> remaining_time =
+      get_resync_progress(target).value_or(ResyncProgress{}).remaining_time;
+  entry["resync_remaining_ms"] = remaining_time ? Json(*remaining_time / 1ms) : Json();
   entry["shards"] = std::move(shards);
   return entry;
 }
@@ -99,13 +103,29 @@ Json convert_shard(const ClusterStatus& status, size_t index) {
           {"committed_floor", convert_position(shard.committed_floor)}};
 }
 
+std::vector<std::string> list_warnings(const ClusterConfig& cluster, const ClusterStatus& status) {
+  std::vector<std::string> warnings = status.warnings;
+  if (status.has_quorum) {
+    for (const std::string& difference :
+         list_config_differences(status.view, DesiredConfig::make_from_config(cluster))) {
+      warnings.push_back(
+          fmt::format("{} as in the configuration file; see `fencevol config apply`", difference));
+    }
+  }
+  return warnings;
+}
+
 Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
+  const ClusterHealth health = assess_health(status);
   Json output{{"cluster_id", format_cluster_id(cluster.cluster_id)},
+              {"health", get_state_name(health.state)},
+              {"health_details", health.details},
               {"quorum", status.has_quorum},
               {"reported_by", status.monitor_name},
               {"view_version", status.view.version},
               {"volume_size", status.view.volume_size},
-              {"warnings", status.warnings},
+              {"min_copies", status.view.min_copies},
+              {"warnings", list_warnings(cluster, status)},
               {"monitors", Json::array()},
               {"targets", Json::array()},
               {"shards", Json::array()},
@@ -123,8 +143,12 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
   for (size_t index = 0; index < status.view.shards.size(); ++index) {
     output["shards"].push_back(convert_shard(status, index));
   }
-  for (const HostStatus& host : status.hosts) {
-    output["hosts"].push_back(convert_host(host));
+  for (size_t index = 0; index < status.hosts.size(); ++index) {
+    const HostStatus& host = status.hosts[index];
+    if (!status.view.hosts[index].is_removed || host.state == HostState::active ||
+        host.state == HostState::fencing) {
+      output["hosts"].push_back(convert_host(host));
+    }
   }
   return output;
 }
@@ -169,10 +193,25 @@ void print_section(const Json& entries, std::initializer_list<Column> columns) {
   print_table(table);
 }
 
+void print_health(const Json& status) {
+  static const std::map<std::string, std::string_view> summaries{
+      {"redundant", "redundant: all data is on both targets"},
+      {"degraded", "DEGRADED: some data has only one current copy"},
+      {"writes_wait", "WRITES WAIT: some data has fewer current copies than min_copies"},
+      {"unavailable", "UNAVAILABLE: I/O waits"}};
+  fmt::print("{}\n", summaries.at(status["health"].get<std::string>()));
+  for (const Json& detail : status["health_details"]) {
+    fmt::print("  {}\n", detail.get<std::string>());
+  }
+}
+
 void print_status_text(const Json& status) {
-  fmt::print("cluster {}: {}, view {}, volume size {}\n", status["cluster_id"].get<std::string>(),
+  print_health(status);
+  fmt::print("cluster {}: {}, view {}, volume size {}, min_copies {}\n",
+             status["cluster_id"].get<std::string>(),
              status["quorum"].get<bool>() ? "quorum" : "NO QUORUM (last known state)",
-             status["view_version"].dump(), format_size(status["volume_size"].get<uint64_t>()));
+             status["view_version"].dump(), format_size(status["volume_size"].get<uint64_t>()),
+             status["min_copies"].dump());
   for (const Json& warning : status["warnings"]) {
     fmt::print("warning: {}\n", warning.get<std::string>());
   }

@@ -43,6 +43,7 @@ struct HostHeartbeat {
 struct TargetHeartbeat {
   TargetId target{};
   std::vector<ShardReport> shards;
+  std::string address;
 };
 
 struct Heartbeat {

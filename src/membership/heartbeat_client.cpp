@@ -96,9 +96,9 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
   if (!link.connection) {
     link.silent_tick_count = 0;
     link.offered_view_version = 0;
+    link.address = get_monitor_address(view_.get(), context_.cluster, monitor);
     link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
-        context_.loop.connect(
-            {context_.cluster.monitors[to_integer(monitor)].address, heartbeat_channel}),
+        context_.loop.connect({link.address, heartbeat_channel}),
         [this, monitor](MonitorMessage& message) { handle_message(monitor, message); },
         [this, monitor](const Error& error) { close_link(monitor, error); });
   }
@@ -112,6 +112,20 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
   }
   link.is_answering = false;
   link.connection.reset();
+}
+
+// I2: nothing that a replaced monitor has said counts together with an answer to this view.
+void HeartbeatClient::drop_replaced_links() {
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const MonitorId monitor{index};
+    if (links_[index].address != get_monitor_address(view_.get(), context_.cluster, monitor)) {
+      increment_counter<"membership.monitor_link_replaced">();
+      links_[index] = {};
+      if (content_.lease) {
+        content_.lease->drop_grant(monitor);
+      }
+    }
+  }
 }
 
 void HeartbeatClient::send_heartbeats() {
@@ -200,6 +214,7 @@ Status HeartbeatClient::handle_view_update(ViewUpdate update) {
   }
   const std::scoped_lock lock(mutex_);
   view_ = std::make_shared<const View>(std::move(*view));
+  drop_replaced_links();
   publish_view_if_fresh();
   return {};
 }

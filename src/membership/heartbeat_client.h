@@ -49,6 +49,7 @@ class HeartbeatClient {
 
   struct MonitorLink {
     std::unique_ptr<Connection<MonitorMessage, MemberMessage>> connection;
+    std::string address;
     // Timeouts count ticks, so that a pause of this process does not expire them.
     uint32_t silent_tick_count = 0;
     bool is_answering = true;
@@ -61,6 +62,7 @@ class HeartbeatClient {
   bool probe_served_loops();
   void maintain_link(MonitorId monitor);
   void close_link(MonitorId monitor, const Error& error);
+  void drop_replaced_links();  // Requires mutex_.
   void send_heartbeats();
   void handle_message(MonitorId monitor, MonitorMessage& message);
   void handle_acknowledgement(MonitorId monitor, const HeartbeatAcknowledgement& acknowledgement);

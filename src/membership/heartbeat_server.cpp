@@ -72,7 +72,7 @@ Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) const {
     return make_error(ErrorCode::invalid_argument, "target index is {}; the cluster has {} targets",
                       heartbeat.find_target()->target, context_.cluster.targets.size());
   }
-  return {};
+  return observer_.check_identity(heartbeat);
 }
 
 Status HeartbeatServer::register_heartbeat(Session& session, const Heartbeat& heartbeat) {

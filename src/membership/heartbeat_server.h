@@ -15,6 +15,8 @@ class HeartbeatServer {
    public:
     virtual ~Observer() = default;
 
+    // Fails if the sender of `heartbeat`, which is well-formed, may not use its identity.
+    virtual Status check_identity(const Heartbeat& heartbeat) = 0;
     // `heartbeat` is valid, and recorded in the registry. The call must not wait for a disk.
     virtual HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) = 0;
     virtual void on_offered_view(View view) = 0;

@@ -46,7 +46,7 @@ class HostRules {
 
   // A shard that waits for a host's reclaim has the role `primary`, so that is no outage.
   bool is_shard_healthy(ShardId shard) const {
-    return is_shard_serving(view_, evidence_, shard) &&
+    return is_shard_serving(view_, evidence_, shard) && view_.has_min_copies(shard) &&
            find_serving_report(view_, evidence_, shard)->commit_stall < get_short_outage() &&
            !is_unreachable_for_most_hosts(round_, shard);
   }
@@ -224,6 +224,7 @@ class HostRules {
 
   void start_epoch(HostEntry& entry, const Heartbeat& heartbeat) {
     entry.state = HostState::active;
+    entry.is_removed = false;
     entry.address = heartbeat.find_host()->address;
     entry.incarnation = heartbeat.incarnation;
     round_.draft.add_event("joined", entry.name, fmt::format("epoch {}", entry.epoch));

@@ -19,13 +19,16 @@ class LeaseGrantor {
   Duration grant_lease(const Heartbeat& heartbeat, const View& accepted, const View& committed,
                        TimePoint now);
 
+  // A predecessor of this process may have granted every lease until `time`.
+  void assume_grants_at(TimePoint time) { start_time_ = time; }
+
   // Returns the `fencing` hosts of `durable` that hold no grant of this monitor, nor of an earlier
   // process of it, in ascending order.
   std::vector<HostIdentity> list_expired_leases(const View& durable, TimePoint now) const;
 
  private:
   const Duration lease_timeout_;
-  const TimePoint start_time_;
+  TimePoint start_time_;
   std::vector<TimePoint> expiries_;  // Indexed by HostId; includes the drift margin.
 };
 

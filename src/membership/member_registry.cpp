@@ -47,10 +47,10 @@ bool MemberRegistry::record_heartbeat(const Heartbeat& heartbeat, bool is_direct
     record.report_time = now;
   }
   if (const TargetHeartbeat* target = heartbeat.find_target()) {
-    // A delayed heartbeat of a replaced process does not displace its running successor.
+    // Neither a second process nor a delayed heartbeat displaces a running process.
     Incarnation& incarnation = target_incarnations_.at(to_integer(target->target));
     const MemberRecord* current = find_record(incarnation);
-    if (is_new || current == nullptr || !is_recent(*current, now)) {
+    if (current == nullptr || !is_recent(*current, now)) {
       incarnation = heartbeat.incarnation;
     }
   }
@@ -88,6 +88,13 @@ const MemberRecord* MemberRegistry::find_record(Incarnation incarnation) const {
 Incarnation MemberRegistry::get_incarnation(TargetId target) const {
   return to_integer(target) < target_incarnations_.size() ? target_incarnations_[to_integer(target)]
                                                           : Incarnation{};
+}
+
+bool MemberRegistry::has_other_process(TargetId target, Incarnation incarnation,
+                                       TimePoint now) const {
+  const MemberRecord* current = find_record(get_incarnation(target));
+  return current != nullptr && current->heartbeat.incarnation != incarnation &&
+         is_recent(*current, now);
 }
 
 bool MemberRegistry::is_recent(const MemberRecord& record, TimePoint now) const {

@@ -55,8 +55,10 @@ class MemberRegistry {
 
   const std::map<Incarnation, MemberRecord>& get_records() const { return records_; }
   const MemberRecord* find_record(Incarnation incarnation) const;
-  // Returns the newest process of `target`; zero if none has been heard.
+  // Returns the running, or the last, process of `target`; zero if none has been heard.
   Incarnation get_incarnation(TargetId target) const;
+  // Whether a process other than `incarnation` is running as `target`.
+  bool has_other_process(TargetId target, Incarnation incarnation, TimePoint now) const;
   bool is_recent(const MemberRecord& record, TimePoint now) const;
   // Leaves Observation::expired_leases empty.
   Observation make_observation(const View& view, TimePoint now) const;

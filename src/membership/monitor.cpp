@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/counters.h"
 #include "base/log.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration min_tick_interval = 40ms;
 constexpr Duration tick_jitter = 20ms;
 constexpr uint64_t cleanup_tick_count = 100;
+constexpr size_t max_stored_event_bytes = 32 * kibibyte;  // About 300 events.
 // An ordinary recovery is over by then, and needs no views from members.
 constexpr Duration view_request_delay = 1s;
 constexpr Duration view_offer_timeout = 1s;
@@ -31,6 +33,18 @@ Result<MonitorIdentity> find_identity(const NodeContext& context) {
   return MonitorIdentity{context.cluster.cluster_id,
                          static_cast<MonitorId>(found - monitors.begin()),
                          static_cast<uint32_t>(monitors.size())};
+}
+
+void store_events(Decision& decision, const std::string& leader_name, Duration wall_time) {
+  std::vector<StoredEvent>& events = decision.view.events;
+  for (const ViewEvent& event : decision.events) {
+    events.push_back({wall_time, leader_name, event.kind, event.subject, event.detail});
+  }
+  auto oldest = events.begin();
+  for (size_t size = get_encoded_size(events); size > max_stored_event_bytes; ++oldest) {
+    size -= get_encoded_size(*oldest);
+  }
+  events.erase(events.begin(), oldest);
 }
 
 }  // namespace
@@ -85,7 +99,7 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
       grantor_(context.node.settings.lease_timeout, start_time_),
       registry_(context.node.settings, context.cluster.targets.size(), start_time_),
       server_(context, identity, registry_, *this),
-      links_(context, identity, *this),
+      links_(context, identity, conflicts_, *this),
       peers_(identity.monitor_count),
       tick_timer_(context.loop.create_timer([this] { run_tick(); })),
       step_timer_(context.loop.create_timer([this] { run_step(); })) {}
@@ -118,8 +132,10 @@ void Monitor::request_fence(HostIdentity host) {
 void Monitor::propose_decision(Decision decision) {
   track_leadership(context_.loop.get_time());
   publish_committed_view();
+  store_events(decision, context_.node.name, context_.loop.get_wall_time());
   leadership_->proposed_events = std::move(decision.events);
   consensus_.propose(std::move(decision.view));
+  links_.close_replaced_links();
   schedule_step(false);
 }
 
@@ -135,6 +151,29 @@ Status Monitor::force_recovery() {
                                              consensus_.get_accepted_view()->version));
     schedule_step(false);
   });
+}
+
+Status Monitor::check_identity(const Heartbeat& heartbeat) {
+  const TargetHeartbeat* target = heartbeat.find_target();
+  if (target == nullptr) {
+    return {};
+  }
+  const TimePoint now = context_.loop.get_time();
+  const size_t index = to_integer(target->target);
+  const std::string& name = context_.cluster.targets[index].name;
+  const std::vector<TargetEntry>& entries = consensus_.get_accepted_view()->targets;
+  std::string conflict;
+  if (index < entries.size() && entries[index].address != target->address) {
+    increment_counter<"membership.target_address_rejected">();
+    conflict = describe_address_conflict(name, target->address, entries[index].address);
+  } else if (registry_.has_other_process(target->target, heartbeat.incarnation, now)) {
+    increment_counter<"membership.second_target_rejected">();
+    conflict = describe_process_conflict(name);
+  } else {
+    return {};
+  }
+  conflicts_.record_conflict(name, conflict, now);
+  return make_error(ErrorCode::busy, "{}", conflict);
 }
 
 HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
@@ -156,7 +195,9 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
     return acknowledgement;
   }
   acknowledgement.accepted_version = accepted.version;
-  if (const ViewPointer& committed = consensus_.get_committed_view()) {
+  // I2: a member with an older view could add this grant to that of a replaced monitor.
+  if (const ViewPointer& committed = consensus_.get_committed_view();
+      committed && heartbeat.view_version >= accepted.monitor_change_version) {
     acknowledgement.lease_duration = grantor_.grant_lease(heartbeat, accepted, *committed, now);
   }
   return acknowledgement;
@@ -209,6 +250,11 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
                 std::ranges::any_of(observation.targets, [](const TargetPresence& target) {
                   return target.presence.is_disconnected;
                 }));
+  links_.close_replaced_links();
+}
+
+const std::string& Monitor::get_peer_address(MonitorId peer) const {
+  return get_monitor_address(consensus_.get_accepted_view().get(), context_.cluster, peer);
 }
 
 void Monitor::on_peer_disconnect(MonitorId peer) {
@@ -333,6 +379,8 @@ void Monitor::save_state(TimePoint now) {
     consensus_.finish_write(context_.loop.get_time());
     if (!was_current) {
       offered_view_.reset();
+      // I2: the monitor that this one replaces may have granted leases until now.
+      grantor_.assume_grants_at(context_.loop.get_time());
       context_.events.record_event(
           "monitor_recovery", context_.node.name,
           fmt::format("{}; it continues with view version {}", disk_description_,

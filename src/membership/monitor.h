@@ -25,6 +25,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   MonitorId get_id() const { return identity_.monitor; }
   const Consensus& get_consensus() const { return consensus_; }
   const MemberRegistry& get_registry() const { return registry_; }
+  const IdentityConflicts& get_conflicts() const { return conflicts_; }
   // The committed view, or the accepted one while this process knows of no commit.
   const View& get_view() const;
   // Describes get_view(). Valid until control returns to the loop.
@@ -58,12 +59,14 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   Monitor(const NodeContext& context, MonitorIdentity identity, std::unique_ptr<StateFile> file,
           LoadedState loaded);
 
+  Status check_identity(const Heartbeat& heartbeat) override;
   HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) override;
   void on_offered_view(View view) override;
   void on_target_disconnect() override;
   void on_peer_message(MonitorId peer, PeerPayload& payload,
                        std::optional<TimePoint> alive_time) override;
   void on_peer_disconnect(MonitorId peer) override;
+  const std::string& get_peer_address(MonitorId peer) const override;
 
   void run_tick();
   void schedule_step(bool is_policy_due);
@@ -86,6 +89,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   Consensus consensus_;
   LeaseGrantor grantor_;
   MemberRegistry registry_;
+  IdentityConflicts conflicts_;
   HeartbeatServer server_;
   PeerLinks links_;
   std::vector<PeerRecord> peers_;  // Indexed by MonitorId.

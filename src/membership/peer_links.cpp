@@ -12,9 +12,12 @@ constexpr size_t max_link_count = 64;
 
 }  // namespace
 
-PeerLinks::PeerLinks(const NodeContext& context, MonitorIdentity identity, Observer& observer)
+PeerLinks::PeerLinks(const NodeContext& context, MonitorIdentity identity,
+                     IdentityConflicts& conflicts, Observer& observer)
     : context_(context),
       identity_(identity),
+      incarnation_(Incarnation{context.loop.get_random()}),
+      conflicts_(conflicts),
       observer_(observer),
       peer_link_ids_(identity.monitor_count) {}
 
@@ -51,9 +54,21 @@ void PeerLinks::run_tick() {
   }
   for (uint32_t index = to_integer(identity_.monitor) + 1; index < peer_link_ids_.size(); ++index) {
     if (!peer_link_ids_[index]) {
-      peer_link_ids_[index] = add_link(
-          context_.loop.connect({context_.cluster.monitors[index].address, consensus_channel}),
-          MonitorId{index});
+      const std::string& address = observer_.get_peer_address(MonitorId{index});
+      const uint64_t id =
+          add_link(context_.loop.connect({address, consensus_channel}), MonitorId{index});
+      links_.at(id).peer_address = address;
+      peer_link_ids_[index] = id;
+    }
+  }
+}
+
+void PeerLinks::close_replaced_links() {
+  for (uint32_t index = 0; index < peer_link_ids_.size(); ++index) {
+    const std::optional<uint64_t> id = peer_link_ids_[index];
+    if (id && links_.at(*id).peer_address != observer_.get_peer_address(MonitorId{index})) {
+      increment_counter<"membership.peer_link_replaced">();
+      close_link(*id);
     }
   }
 }
@@ -67,6 +82,8 @@ void PeerLinks::send(MonitorId peer, PeerPayload payload) {
   Link& link = links_.at(*peer_link_ids_[to_integer(peer)]);
   link.connection->send({.receiver = {identity_.cluster_id, peer, identity_.monitor_count},
                          .sender = identity_.monitor,
+                         .sender_address = context_.node.address,
+                         .sender_incarnation = incarnation_,
                          .send_time = context_.loop.get_time().time_since_epoch(),
                          .echoed_time = link.peer_send_time,
                          .payload = std::move(payload)});
@@ -90,9 +107,35 @@ bool PeerLinks::is_acceptable(const Link& link, const Message& message) {
   return false;
 }
 
+// I16: the disk of a replaced monitor lacks the votes of its replacement, but its marker still
+// vouches for it.
+bool PeerLinks::is_sender_unique(const Link& link, const Message& message) {
+  const TimePoint now = context_.loop.get_time();
+  const std::string& name = context_.cluster.monitors[to_integer(message.sender)].name;
+  if (const std::string& address = observer_.get_peer_address(message.sender);
+      message.sender_address != address) {
+    increment_counter<"membership.peer_address_rejected">();
+    conflicts_.record_conflict(
+        name, describe_address_conflict(name, message.sender_address, address), now);
+    return false;
+  }
+  const std::optional<uint64_t> current_id = peer_link_ids_[to_integer(message.sender)];
+  if (link.peer || !current_id) {
+    return true;
+  }
+  const Link& current = links_.at(*current_id);
+  if (current.peer_incarnation != message.sender_incarnation &&
+      now - current.receive_time < peer_timeout) {
+    increment_counter<"membership.second_monitor_rejected">();
+    conflicts_.record_conflict(name, describe_process_conflict(name), now);
+    return false;
+  }
+  return true;
+}
+
 void PeerLinks::handle_message(uint64_t link_id, Message& message) {
   Link& link = links_.at(link_id);
-  if (!is_acceptable(link, message)) {
+  if (!is_acceptable(link, message) || !is_sender_unique(link, message)) {
     close_link(link_id);
     return;
   }
@@ -101,6 +144,8 @@ void PeerLinks::handle_message(uint64_t link_id, Message& message) {
       close_link(*previous);
     }
     link.peer = message.sender;
+    link.peer_address = message.sender_address;
+    link.peer_incarnation = message.sender_incarnation;
     peer_link_ids_[to_integer(message.sender)] = link_id;
   }
   link.receive_time = context_.loop.get_time();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "membership/consensus.h"
+#include "membership/identity_conflicts.h"
 #include "membership/member_registry.h"
 #include "protocol/connection.h"
 
@@ -29,13 +30,17 @@ class PeerLinks {
     virtual void on_peer_message(MonitorId peer, PeerPayload& payload,
                                  std::optional<TimePoint> alive_time) = 0;
     virtual void on_peer_disconnect(MonitorId peer) = 0;
+    virtual const std::string& get_peer_address(MonitorId peer) const = 0;
   };
 
-  PeerLinks(const NodeContext& context, MonitorIdentity identity, Observer& observer);
+  PeerLinks(const NodeContext& context, MonitorIdentity identity, IdentityConflicts& conflicts,
+            Observer& observer);
 
   Status listen();
   // Closes silent connections and opens missing ones.
   void run_tick();
+  // Closes the connections of processes that no longer have their monitor's address.
+  void close_replaced_links();
   // Whether there is a connection with room in its output queue.
   bool can_send(MonitorId peer) const;
   // Requires can_send().
@@ -45,6 +50,8 @@ class PeerLinks {
   struct Message {
     MonitorIdentity receiver;
     MonitorId sender{};
+    std::string sender_address;
+    Incarnation sender_incarnation{};
     Duration send_time{};
     std::optional<Duration> echoed_time;  // The last send_time received on this connection.
     PeerPayload payload;
@@ -55,15 +62,20 @@ class PeerLinks {
     std::optional<MonitorId> peer;  // Unknown until an accepted connection's first message.
     TimePoint receive_time;
     std::optional<Duration> peer_send_time;
+    std::string peer_address;
+    Incarnation peer_incarnation{};
   };
 
   uint64_t add_link(std::unique_ptr<Stream> stream, std::optional<MonitorId> peer);
   void handle_message(uint64_t link_id, Message& message);
   bool is_acceptable(const Link& link, const Message& message);
+  bool is_sender_unique(const Link& link, const Message& message);
   void close_link(uint64_t link_id);
 
   const NodeContext context_;
   const MonitorIdentity identity_;
+  const Incarnation incarnation_;
+  IdentityConflicts& conflicts_;
   Observer& observer_;
   std::map<uint64_t, Link> links_;
   std::vector<std::optional<uint64_t>> peer_link_ids_;  // Indexed by MonitorId.

@@ -178,7 +178,11 @@ View make_initial_view(const ClusterConfig& cluster, Duration lease_timeout) {
   View view{.cluster_id = cluster.cluster_id,
             .version = 1,
             .volume_size = cluster.volume_size,
-            .max_lease_timeout = lease_timeout};
+            .max_lease_timeout = lease_timeout,
+            .min_copies = cluster.min_copies};
+  for (const NodeConfig& monitor : cluster.monitors) {
+    view.monitors.push_back({monitor.name, monitor.address});
+  }
   for (const NodeConfig& target : cluster.targets) {
     view.targets.push_back({target.name, target.address});
   }

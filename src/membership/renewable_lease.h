@@ -21,6 +21,8 @@ class RenewableLease final : public Lease {
   HostEpoch get_epoch() const { return epoch_; }
   // Called from one thread only. The lease runs until the grants of a majority have expired.
   void add_grant(MonitorId monitor, TimePoint expiry, TimePoint now);
+  // Keeps the grant of a replaced monitor from counting with later ones. On the same thread.
+  void drop_grant(MonitorId monitor) { grants_.at(to_integer(monitor)) = {}; }
   // Ends the lease for ever. Thread-safe.
   void revoke() { is_revoked_.store(true); }
 

@@ -34,6 +34,7 @@ enum class ExclusionReason : uint8_t {
   peer_unreachable,  // Refused or reset connection.
   peer_silent,       // No message or no progress for target_timeout.
   peer_behind,       // Its log is shorter than the requester's, so the requester must be kept.
+  peer_drained,      // View::is_out_of_service(). Void if that no longer holds.
 };
 
 struct ShardChange {
@@ -82,6 +83,7 @@ struct ShardReport {
   uint64_t live_bytes = 0;
   uint64_t resync_copied_bytes = 0;
   uint64_t resync_remaining_bytes = 0;
+  Duration resync_duration{};  // Since the start of the running resync.
 };
 
 struct HostShardReport {

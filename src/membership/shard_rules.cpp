@@ -24,6 +24,8 @@ std::string_view describe_reason(ExclusionReason reason) {
       return "is silent to its peer";
     case ExclusionReason::peer_behind:
       return "is behind its peer";
+    case ExclusionReason::peer_drained:
+      return "is drained";
   }
   return "was excluded by its peer";
 }
@@ -77,7 +79,9 @@ class ShardRules {
   const ShardChange* find_exclusion_request(TargetId target) const {
     const ShardChange* request = find_request(target);
     return request != nullptr && request->kind == ShardChangeKind::exclude_peer &&
-                   request->peer != target && contains_target(entry_.replicas, request->peer)
+                   request->peer != target && contains_target(entry_.replicas, request->peer) &&
+                   (request->reason != ExclusionReason::peer_drained ||
+                    round_.view.is_out_of_service(request->peer))
                ? request
                : nullptr;
   }
@@ -203,6 +207,9 @@ class ShardRules {
       exclude_target(peer, requester, "is not in sync");
     } else if (request.reason == ExclusionReason::peer_behind) {
       increment_counter<"membership.excluded_behind">();
+      exclude_target(peer, requester, describe_reason(request.reason));
+    } else if (request.reason == ExclusionReason::peer_drained) {
+      increment_counter<"membership.excluded_drained">();
       exclude_target(peer, requester, describe_reason(request.reason));
     } else if (presence.is_disconnected || is_replaced_primary(peer)) {
       increment_counter<"membership.excluded_disconnected">();

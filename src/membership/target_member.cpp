@@ -19,7 +19,8 @@ class HeartbeatTargetMember final : public TargetMember {
   explicit HeartbeatTargetMember(const NodeContext& context)
       : target_(find_target_id(context)),
         lease_(std::make_shared<RenewableLease>(HostEpoch{}, context.cluster.monitors.size())),
-        client_(context, {TargetHeartbeat{.target = target_}, lease_}) {
+        client_(context,
+                {TargetHeartbeat{.target = target_, .address = context.node.address}, lease_}) {
     client_.serve_loop(context.loop, nullptr);
   }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/config.h"
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "protocol/record.h"
@@ -23,12 +24,29 @@ struct HostEntry {
   // the incremented value.
   HostEpoch epoch{};
   Incarnation incarnation{};  // The process that is, or last was, active.
+  bool is_removed = false;    // Not listed once its epoch has ended. Cleared if it rejoins.
   bool operator==(const HostEntry&) const = default;
 };
 
+// The monitors accept a target or a monitor only from the address in its entry.
 struct TargetEntry {
   std::string name;
   std::string address;
+  bool is_drained = false;  // It hands its shards over, and then leaves every in-sync set.
+};
+
+struct MonitorEntry {
+  std::string name;
+  std::string address;
+};
+
+// A decision of the monitors, kept in the view so that it outlives the leader that made it.
+struct StoredEvent {
+  Duration wall_time{};  // Of the proposal.
+  std::string leader_name;
+  std::string kind;
+  std::string subject;
+  std::string detail;
 };
 
 struct ShardEntry {
@@ -52,6 +70,12 @@ struct View {
   }
   const ShardEntry& get_shard(ShardId shard) const { return shards.at(to_integer(shard)); }
   const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
+  bool has_min_copies(ShardId shard) const { return get_shard(shard).in_sync.size() >= min_copies; }
+  bool is_in_any_sync_set(TargetId target) const;
+  // Returns the first replica that is not drained.
+  TargetId get_preferred_primary(ShardId shard) const;
+  // Whether `target` is drained and the primary of no shard, so that it is kept out of sync.
+  bool is_out_of_service(TargetId target) const;
 
   ClusterId cluster_id{};
   uint64_t version = 0;  // Members see committed views only, in ascending order, possibly not all.
@@ -62,6 +86,13 @@ struct View {
   // No monitor grants a longer lease. It never decreases, so it also bounds the leases that a
   // monitor granted before it restarted with another configuration (I2).
   Duration max_lease_timeout{};
+  // No record is acknowledged to a host while its shard has fewer in-sync targets.
+  uint32_t min_copies = 1;
+  std::vector<MonitorEntry> monitors;
+  uint64_t monitor_change_version = 0;  // Of the view that last changed a monitor's address.
+  // Incremented by every reconfiguration, which voids the delayed requests of earlier commands.
+  uint64_t operator_revision = 0;
+  std::vector<StoredEvent> events;  // The newest ones. Members do not receive them.
 };
 
 struct HostIdentity {
@@ -69,5 +100,9 @@ struct HostIdentity {
   HostEpoch epoch{};
   auto operator<=>(const HostIdentity&) const = default;
 };
+
+// Returns the address in `view`, or the configured one if `view` is null or empty.
+const std::string& get_monitor_address(const View* view, const ClusterConfig& cluster,
+                                       MonitorId monitor);
 
 }  // namespace fencevol

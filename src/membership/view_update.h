@@ -12,7 +12,7 @@ namespace fencevol {
 // Applies to any view from `base_version` on, since a host entry never returns to an earlier value.
 struct ViewUpdate {
   uint64_t base_version = 0;
-  View view;  // Without hosts.
+  View view;  // Without hosts and events.
   uint32_t host_count = 0;
   std::vector<std::pair<HostId, HostEntry>> changed_hosts;
 };

@@ -125,6 +125,40 @@ Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& clus
                                              change_call_timeout);
 }
 
+Result<TargetId> find_target(const ClusterConfig& cluster, const std::string& name) {
+  const auto found = std::ranges::find(cluster.targets, name, &NodeConfig::name);
+  if (found == cluster.targets.end()) {
+    return make_error(ErrorCode::not_found, "no target is named {}", name);
+  }
+  return static_cast<TargetId>(found - cluster.targets.begin());
+}
+
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::invalid_argument || error.code == ErrorCode::busy ||
+         error.code == ErrorCode::not_found || error.code == ErrorCode::unauthenticated;
+}
+
+// A change is idempotent, so it is repeated if its answer is lost.
+Task<Result<std::vector<std::string>>> request_change(EventLoop& loop, const ClusterConfig& cluster,
+                                                      OperatorChange change, Duration timeout) {
+  const TimePoint deadline = loop.get_time() + timeout;
+  while (true) {
+    const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
+    Result<std::vector<std::string>> changes;
+    if (leader) {
+      changes = co_await call_monitor<std::vector<std::string>>(
+          loop, *leader->leader, ReconfigureRequest{leader->status.view.operator_revision, change},
+          change_call_timeout);
+    } else {
+      changes = forward_error(leader);
+    }
+    if (changes || is_refusal(changes.error()) || loop.get_time() >= deadline) {
+      co_return changes;
+    }
+    co_await sleep_for(loop, retry_delay);
+  }
+}
+
 }  // namespace
 
 std::string_view get_state_name(MonitorState state) {
@@ -132,7 +166,7 @@ std::string_view get_state_name(MonitorState state) {
 }
 
 std::string_view get_state_name(TargetState state) {
-  return std::array{"in_sync", "resyncing", "down"}.at(to_integer(state));
+  return std::array{"in_sync", "resyncing", "down", "draining", "drained"}.at(to_integer(state));
 }
 
 std::string_view get_state_name(HostState state) {
@@ -203,6 +237,24 @@ Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster
   }
 }
 
+Task<Result<std::vector<std::string>>> apply_config(EventLoop& loop, const ClusterConfig& cluster,
+                                                    DesiredConfig desired, bool accepts_data_loss,
+                                                    Duration timeout) {
+  return request_change(loop, cluster, ConfigChange{std::move(desired), accepts_data_loss},
+                        timeout);
+}
+
+Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
+                                                          const ClusterConfig& cluster,
+                                                          std::string target_name, bool is_drained,
+                                                          Duration timeout) {
+  const Result<TargetId> target = find_target(cluster, target_name);
+  if (!target) {
+    co_return forward_error(target);
+  }
+  co_return co_await request_change(loop, cluster, DrainChange{*target, is_drained}, timeout);
+}
+
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster,
                            std::string monitor_name) {
   const Result<const NodeConfig*> monitor = find_monitor(cluster, monitor_name);
@@ -216,18 +268,16 @@ Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster,
 
 Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
                                                  std::string target_name) {
-  const auto target = std::ranges::find(cluster.targets, target_name, &NodeConfig::name);
-  if (target == cluster.targets.end()) {
-    co_return make_error(ErrorCode::not_found, "no target is named {}", target_name);
+  const Result<TargetId> target = find_target(cluster, target_name);
+  if (!target) {
+    co_return forward_error(target);
   }
   const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
   if (!leader) {
     co_return forward_error(leader);
   }
   co_return co_await call_monitor<std::vector<ShardId>>(
-      loop, *leader->leader,
-      ForcePrimaryRequest{static_cast<TargetId>(target - cluster.targets.begin())},
-      change_call_timeout);
+      loop, *leader->leader, ForcePrimaryRequest{*target}, change_call_timeout);
 }
 
 }  // namespace fencevol

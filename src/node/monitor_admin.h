@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "membership/reconfiguration.h"
 #include "membership/reports.h"
 #include "runtime/node_context.h"
 #include "runtime/task.h"
@@ -17,7 +18,8 @@ namespace fencevol {
 enum class MonitorState : uint8_t { down, waiting, follower, leader };
 // `in_sync`: in every shard's in-sync set, as a serving primary or a proven backup.
 // `resyncing`: sends heartbeats but is not `in_sync`; its shard reports give the reason.
-enum class TargetState : uint8_t { in_sync, resyncing, down };
+// `draining`: drained, but still in some in-sync set. `drained`: in none.
+enum class TargetState : uint8_t { in_sync, resyncing, down, draining, drained };
 
 std::string_view get_state_name(MonitorState state);
 std::string_view get_state_name(TargetState state);
@@ -92,10 +94,28 @@ struct ForcePrimaryRequest {
   TargetId target{};
 };
 
+struct ConfigChange {
+  DesiredConfig desired;
+  bool accepts_data_loss = false;
+};
+
+struct DrainChange {
+  TargetId target{};
+  bool is_drained = false;
+};
+
+using OperatorChange = std::variant<ConfigChange, DrainChange>;
+
+// To the leader. Response: a description of each change, once the view is committed.
+struct ReconfigureRequest {
+  uint64_t operator_revision = 0;  // The request is void unless the view has this value.
+  OperatorChange change;
+};
+
 using MonitorRequest = std::variant<GetClusterStatus, GetMonitorEvents, FenceHostRequest,
-                                    ForceMonitorRequest, ForcePrimaryRequest>;
+                                    ForceMonitorRequest, ForcePrimaryRequest, ReconfigureRequest>;
 using MonitorResponse = std::variant<std::monostate, ClusterStatus, std::vector<Event>, HostEpoch,
-                                     std::vector<ShardId>>;
+                                     std::vector<ShardId>, std::vector<std::string>>;
 
 // In the functions below, `loop` and `cluster` outlive the task.
 
@@ -106,7 +126,7 @@ Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterC
 
 // Returns the events of all monitors that answer, ordered by wall time. The kinds are "joined",
 // "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion", "in_sync",
-// "hand_over", "override", "leader" and "monitor_recovery".
+// "hand_over", "override", "configuration", "drain", "undrain", "leader" and "monitor_recovery".
 Task<Result<std::vector<Event>>> fetch_monitor_events(EventLoop& loop, const ClusterConfig& cluster,
                                                       Duration timeout = 2s);
 
@@ -114,6 +134,17 @@ Task<Result<std::vector<Event>>> fetch_monitor_events(EventLoop& loop, const Clu
 // `fenced` is committed. Returns at once if the host is already `fenced` or `stopped`.
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
                                    std::string host_name, Duration timeout = 60s);
+
+// Both retry across leader changes, and return a description of each change that they made.
+// Commits the values of `desired` that the view holds. `cluster` only locates the monitors.
+Task<Result<std::vector<std::string>>> apply_config(EventLoop& loop, const ClusterConfig& cluster,
+                                                    DesiredConfig desired, bool accepts_data_loss,
+                                                    Duration timeout);
+// Returns when the request is committed; the shards move afterwards.
+Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
+                                                          const ClusterConfig& cluster,
+                                                          std::string target_name, bool is_drained,
+                                                          Duration timeout);
 
 // Operator overrides of I16. They lose committed state if the disk is in fact stale.
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name);

@@ -109,11 +109,53 @@ class MonitorNode final : public Node {
         shards.push_back(ShardId{index});
       }
     }
-    const uint64_t version = decision->view.version;
-    monitor_->propose_decision(std::move(*decision));
-    status = co_await wait_as_leader(
-        [this, version] { return monitor_->get_view().version >= version; });
+    status = co_await commit_decision(std::move(*decision));
     co_return status.map([&shards] { return MonitorResponse{std::move(shards)}; });
+  }
+
+  Response handle_request(ReconfigureRequest request) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    if (const uint64_t revision = monitor_->get_view().operator_revision;
+        revision != request.operator_revision) {
+      co_return make_error(ErrorCode::stale, "operator_revision is {}; the request is for {}",
+                           revision, request.operator_revision);
+    }
+    Result<Decision> decision =
+        std::visit([this](const auto& change) { return decide_change(change); }, request.change);
+    if (!decision) {
+      co_return forward_error(decision);
+    }
+    std::vector<std::string> changes;
+    for (const ViewEvent& event : decision->events) {
+      changes.push_back(fmt::format("{}: {}", event.subject, event.detail));
+    }
+    status = co_await commit_decision(std::move(*decision));
+    co_return status.map([&changes] { return MonitorResponse{std::move(changes)}; });
+  }
+
+  Result<Decision> decide_change(const ConfigChange& change) {
+    std::vector<bool> is_running;
+    for (const MonitorStatus& status : make_cluster_status(context_, *monitor_).monitors) {
+      is_running.push_back(status.state != MonitorState::down);
+    }
+    return decide_reconfiguration(monitor_->get_view(), monitor_->collect_current_evidence(),
+                                  is_running, change.desired, change.accepts_data_loss);
+  }
+
+  Result<Decision> decide_change(const DrainChange& change) {
+    return decide_drain(monitor_->get_view(), monitor_->collect_current_evidence(), change.target,
+                        change.is_drained);
+  }
+
+  // Requires can_propose().
+  Task<Status> commit_decision(Decision decision) {
+    const uint64_t version = decision.view.version;
+    monitor_->propose_decision(std::move(decision));
+    co_return co_await wait_as_leader(
+        [this, version] { return monitor_->get_view().version >= version; });
   }
 
   bool can_propose() const { return monitor_->get_consensus().can_propose(); }

@@ -68,7 +68,9 @@ TargetStatus describe_target(const Monitor& monitor, const Evidence& evidence, T
                       .has_lease = target.has_lease(),
                       .silence = get_silence(monitor, target, evidence.now),
                       .shards = {target.get_reports().begin(), target.get_reports().end()}};
-  if (target.is_recent) {
+  if (view.get_target(id).is_drained) {
+    status.state = view.is_in_any_sync_set(id) ? TargetState::draining : TargetState::drained;
+  } else if (target.is_recent) {
     status.state = is_in_sync(view, target, id) ? TargetState::in_sync : TargetState::resyncing;
   }
   return status;
@@ -102,6 +104,8 @@ ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) 
                        .has_quorum = monitor.get_consensus().has_quorum(evidence.now),
                        .view = view,
                        .warnings = list_warnings(view, evidence)};
+  std::ranges::move(monitor.get_conflicts().list_conflicts(evidence.now),
+                    std::back_inserter(status.warnings));
   for (uint32_t index = 0; index < context.cluster.monitors.size(); ++index) {
     status.monitors.push_back(describe_monitor(context, monitor, MonitorId{index}, evidence.now));
   }

@@ -50,10 +50,20 @@ struct LockReportResponse {
   std::vector<ShardLockReport> shards;
 };
 
-using TargetAdminRequest = std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest,
-                                        TargetStatisticsRequest, LockReportRequest>;
+// To the primary of the metadata shard: replays the journal of `host` without writing anything, and
+// fails with ErrorCode::corruption if a replay after a fence would. The host may keep working.
+struct CheckJournalRequest {
+  HostIdentity host;
+};
+struct CheckJournalResponse {
+  uint64_t transaction_count = 0;  // Those that are not yet written in place.
+};
+
+using TargetAdminRequest =
+    std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
+                 LockReportRequest, CheckJournalRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
-                 TargetStatisticsResponse, LockReportResponse>;
+                 TargetStatisticsResponse, LockReportResponse, CheckJournalResponse>;
 
 }  // namespace fencevol

@@ -4,9 +4,25 @@
 #include "node/target_admin.h"
 #include "replication/replica_set.h"
 #include "shard/shard_server.h"
+#include "transaction/replay.h"
 
 namespace fencevol {
 namespace {
+
+// The versions of metadata blocks only increase, and are read after the journal, so a host that
+// works during the replay cannot make it fail (I19).
+class ReadOnlyReplayStorage final : public ReplayStorage {
+ public:
+  explicit ReadOnlyReplayStorage(ReplicaSet& replicas) : replicas_(replicas) {}
+
+  Task<Result<Bytes>> read_blocks(BlockSet blocks) override {
+    return replicas_.read_metadata_blocks(blocks);
+  }
+  void write_block(BlockIndex /*block*/, ByteView /*data*/) override {}
+
+ private:
+  ReplicaSet& replicas_;
+};
 
 class TargetNode final : public Node {
  public:
@@ -43,6 +59,13 @@ class TargetNode final : public Node {
   Answer answer_request(ScrubRequest) {
     co_return (co_await replicas_.scrub_replicas()).map([](auto shards) {
       return ScrubResponse{std::move(shards)};
+    });
+  }
+
+  Answer answer_request(CheckJournalRequest request) {
+    ReadOnlyReplayStorage storage(replicas_);
+    co_return (co_await replay_journal(storage, request.host)).map([](ReplaySummary summary) {
+      return CheckJournalResponse{summary.transaction_count};
     });
   }
 

@@ -77,4 +77,15 @@ void for_each_block_data(const BlockData& contents, const BlockMask& blocks, Vis
   });
 }
 
+// Returns `blocks`, ascending and packed, with zeros for those that are not mapped.
+inline Bytes expand_blocks(const BlockData& contents, const BlockMask& blocks) {
+  Bytes bytes(size_t{blocks.count_blocks()} * block_size);
+  uint8_t* next = bytes.data();
+  for_each_block_data(contents, blocks, [&](uint32_t, const uint8_t* block) {
+    copy_block(block, next);
+    next += block_size;
+  });
+  return bytes;
+}
+
 }  // namespace fencevol

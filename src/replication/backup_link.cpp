@@ -80,6 +80,9 @@ std::optional<ShardChange> BackupLink::get_change() const {
   if (const std::optional<ExclusionReason> reason = get_failure()) {
     return core_.make_exclusion(peer_, *reason);
   }
+  if (core_.view->is_out_of_service(peer_)) {
+    return core_.make_exclusion(peer_, ExclusionReason::peer_drained);
+  }
   if (!is_in_sync(core_.get_entry(), peer_) && acknowledged_lsn_ >= get_committed_lsn()) {
     return ShardChange{.kind = ShardChangeKind::add_peer,
                        .revision = core_.get_entry().revision,
@@ -336,6 +339,12 @@ void BackupLink::end_backoff_if_a_replica_joined() {
 void BackupLink::on_tick() {
   end_backoff_if_a_replica_joined();
   const TimePoint now = core_.get_time();
+  if (!is_required_ && core_.view->is_out_of_service(peer_)) {
+    if (state_ != State::disconnected) {
+      close_connection({ErrorCode::unavailable, "the peer is drained"});
+    }
+    return;
+  }
   if (get_commit_limit() >= core_.store.get_durable_lsn()) {
     last_progress_ = now;
   }

@@ -117,6 +117,7 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
   state_ = State::copying;
   core_.proof.mark_unproven();
   core_.resync_copied_bytes = 0;
+  core_.resync_start_time = core_.get_time();
   core_.schedule_update();
   if (base_lsn > committed_lsn) {
     store_.commit(base_lsn);

@@ -32,6 +32,12 @@ class FailBackSchedule {
 
   explicit FailBackSchedule(FailBackGate& gate) : gate_(gate) {}
 
+  // For when the preferred target has changed.
+  void reset_backoff() {
+    last_attempt_ = {};
+    delay_ = min_delay;
+  }
+
   // Returns true, and counts an attempt, if one may start now.
   bool try_start(TimePoint now, TimePoint stable_since) {
     if (now - last_attempt_ >= reset_interval) {

@@ -39,10 +39,8 @@ Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes
   const Lsn lsn = store_.get_appended_state().position.lsn + 1;
   UncommittedRecord& record = shipping_.records.emplace_back();
   record.data = std::move(data);
-  const AppendRecord& message = record.message.emplace<AppendRecord>(
-      AppendRecord{{{epoch_, lsn}, std::move(requests), std::move(body)},
-                   record.data,
-                   get_committed_position().lsn});
+  const AppendRecord& message = record.message.emplace<AppendRecord>(AppendRecord{
+      {{epoch_, lsn}, std::move(requests), std::move(body)}, record.data, get_store_commit().lsn});
   store_.append(message.header, message.data);
   for (const auto& link : links_) {
     link->ship_record(record);
@@ -59,7 +57,7 @@ void Primary::advance_commit() {
   for (const auto& link : links_) {
     lsn = std::min(lsn, link->get_commit_limit());
   }
-  if (lsn <= get_committed_position().lsn) {
+  if (lsn <= get_store_commit().lsn) {
     return;
   }
   core_.proof.record_durable_lsn(lsn);
@@ -80,6 +78,19 @@ void Primary::advance_commit() {
   if (!service_ || is_paused_) {
     core_.schedule_update();
   }
+  acknowledge_commit();
+}
+
+// Once StartEpoch is committed, every in-sync target has all that the store has committed (I15).
+void Primary::acknowledge_commit() {
+  if (!shipping_.is_log_committed || acknowledged_position_ == get_store_commit()) {
+    return;
+  }
+  if (!has_min_copies()) {
+    increment_counter<"replication.commit_withheld">();
+    return;
+  }
+  acknowledged_position_ = get_store_commit();
   if (service_) {
     service_->on_commit();
   }
@@ -186,6 +197,7 @@ void Primary::on_view() {
   if (service_) {
     service_->on_view(core_.view);
   }
+  acknowledge_commit();
 }
 
 void Primary::on_tick() {
@@ -213,7 +225,7 @@ TimePoint Primary::get_oldest_contact() const {
 void Primary::advance_change_floor() {
   const ShardEntry& entry = core_.get_entry();
   if (shipping_.is_log_committed && entry.in_sync.size() == entry.replicas.size()) {
-    shipping_.change_floor = get_committed_position().lsn;
+    shipping_.change_floor = get_store_commit().lsn;
     store_.set_change_floor(shipping_.change_floor);
   }
 }
@@ -237,14 +249,14 @@ void Primary::update_state() {
 void Primary::start_service() {
   core_.record_event(
       "serving", core_.get_self(),
-      fmt::format("primary from {}; in-sync targets: {}", format_position(get_committed_position()),
+      fmt::format("primary from {}; in-sync targets: {}", format_position(get_store_commit()),
                   core_.get_entry().in_sync.size()));
   service_ = create_service_(core_.shard, *this, core_.member.get_lease(), core_.view);
 }
 
 void Primary::start_hand_over_if_due() {
   const TimePoint now = core_.get_time();
-  const TargetId preferred = core_.get_entry().replicas.front();
+  const TargetId preferred = core_.view->get_preferred_primary(core_.shard);
   if (hand_over_ || has_tried_final_hand_over_ ||
       (!core_.is_stopping && preferred == core_.get_self())) {
     return;
@@ -331,6 +343,9 @@ void Primary::fill_report(ShardReport& report) const {
                                         core_.get_target_name(report.change->peer));
   } else if (!service_) {
     report.waiting_reason = fmt::format("committing the log of shard epoch {}", epoch_);
+  } else if (!has_min_copies()) {
+    report.waiting_reason = fmt::format(
+        "writes wait for another in-sync target, because min_copies is {}", core_.view->min_copies);
   }
 }
 

@@ -28,9 +28,8 @@ class Primary final : public PrimaryLog {
   void compare_replicas(Callback<ReplicaComparison> done);
 
   const ShardState& get_state() const override { return store_.get_appended_state(); }
-  LogPosition get_committed_position() const override {
-    return store_.get_committed_state().position;
-  }
+  LogPosition get_committed_position() const override { return acknowledged_position_; }
+  bool has_min_copies() const override { return core_.view->has_min_copies(core_.shard); }
   Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) override;
   void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override;
   BlockMask get_mapped_blocks(ExtentIndex extent) const override {
@@ -52,7 +51,9 @@ class Primary final : public PrimaryLog {
     bool is_requested = false;
   };
 
+  LogPosition get_store_commit() const { return store_.get_committed_state().position; }
   void advance_commit();
+  void acknowledge_commit();
   void start_service();
   void reserve_quota(uint64_t block_count);
   void deliver_quota_answer();
@@ -71,6 +72,9 @@ class Primary final : public PrimaryLog {
   const ShardEpoch epoch_;
   uint64_t revision_;
   Lsn start_lsn_ = 0;
+  // The store commits on one target regardless of min_copies, because a resync copies only
+  // committed data. The service, and so the hosts, follow this position instead.
+  LogPosition acknowledged_position_;
 
   ShippingState shipping_;
   uint64_t uncommitted_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "protocol/byte_range.h"
 #include "replication/log_history.h"
 
 namespace fencevol {
@@ -51,6 +52,10 @@ void Replica::adopt_view(ViewPointer view) {
   }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
   const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
+  if (previous_view && previous_view->get_preferred_primary(core_.shard) !=
+                           core_.view->get_preferred_primary(core_.shard)) {
+    fail_back_.reset_backoff();
+  }
   if (previous == nullptr || previous->epoch != entry.epoch ||
       previous->primary_incarnation != entry.primary_incarnation) {
     primary_.reset();
@@ -206,7 +211,10 @@ void Replica::fill_backup_report(ShardReport& report) {
   if (!core_.is_self_in_sync()) {
     report.role = session_ ? ReplicaRole::resyncing : ReplicaRole::waiting;
     report.resync_remaining_bytes = session_ ? session_->get_resync_remaining_bytes() : 0;
-    if (!last_session_error_.empty()) {
+    report.resync_duration = session_ ? core_.get_time() - core_.resync_start_time : Duration{};
+    if (core_.view->is_out_of_service(core_.get_self())) {
+      report.waiting_reason = "drained; `fencevol target undrain` resyncs it";
+    } else if (!last_session_error_.empty()) {
       report.waiting_reason = fmt::format("the last resync from {} failed: {}",
                                           core_.get_target_name(primary), last_session_error_);
     } else if (session_ && session_->get_quota_shortfall() > 0) {
@@ -268,8 +276,25 @@ void Replica::shut_down(Callback<> done) {
   core_.schedule_update();
 }
 
+void Replica::read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done) {
+  if (!is_serving()) {
+    done(make_error(ErrorCode::unavailable, "{} does not serve shard {}", core_.context.node.name,
+                    core_.shard));
+    return;
+  }
+  repairer_.read_blocks(
+      blocks, [blocks, done = std::move(done)](const StoreReadResult& result) mutable {
+        if (!result.corrupt.is_empty()) {
+          done(make_error(ErrorCode::corruption, "{} blocks in extent {} have no readable copy",
+                          result.corrupt.count_blocks(), blocks.extent));
+          return;
+        }
+        done(expand_blocks(result.blocks, blocks.mask));
+      });
+}
+
 void Replica::compare_replicas(Callback<std::optional<ReplicaComparison>> done) {
-  if (primary_ && core_.statistics.report.role == ReplicaRole::primary) {
+  if (is_serving()) {
     primary_->compare_replicas(std::move(done));
   } else {
     done(std::nullopt);

@@ -31,14 +31,20 @@ class Replica {
 
   // Passes nothing to `done` unless this target serves the shard.
   void compare_replicas(Callback<std::optional<ReplicaComparison>> done);
+  // Returns the committed blocks, ascending and packed, with zeros for those that are not mapped.
+  void read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done);
   void scrub_now(Callback<ScrubReport> done) {
     tasks_.spawn(scrubber_.scrub_now(), std::move(done));
   }
+  ShardId get_shard() const { return core_.shard; }
   const ReplicaStatistics& get_statistics() const { return core_.statistics; }
   // Null unless this target serves the shard.
   ShardService* get_service() const { return primary_ ? primary_->get_service() : nullptr; }
 
  private:
+  bool is_serving() const {
+    return primary_ && core_.statistics.report.role == ReplicaRole::primary;
+  }
   void on_request(PeerConnectionId id, PeerRequest& request);
   Status on_hello(PeerConnectionId id, Sender& sender);
   Status on_probe(PeerConnectionId id, Sender& sender);

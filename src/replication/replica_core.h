@@ -55,7 +55,8 @@ struct ReplicaCore {
   // What the primary last reserved here. A promoted backup keeps it for the hosts' credit (I18).
   uint64_t reserved_quota = 0;
   uint64_t resync_copied_bytes = 0;  // By this target as a joiner.
-  bool is_truncating = false;        // No role may start until ShardStore::truncate() completes.
+  TimePoint resync_start_time;
+  bool is_truncating = false;  // No role may start until ShardStore::truncate() completes.
   bool is_stopping = false;
 };
 

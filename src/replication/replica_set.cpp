@@ -258,6 +258,17 @@ Task<Result<std::vector<ShardLockReport>>> ReplicaSet::sample_locks(Duration sam
   co_return std::move(reports).map(collect_present_values<ShardLockReport>);
 }
 
+Task<Result<Bytes>> ReplicaSet::read_metadata_blocks(BlockSet blocks) {
+  auto results = co_await call_replicas<Result<Bytes>>([blocks](Replica& replica, auto done) {
+    if (replica.get_shard() == metadata_shard) {
+      replica.read_as_primary(blocks, std::move(done));
+    } else {
+      done(Bytes());
+    }
+  });
+  co_return results ? std::move(results->at(to_integer(metadata_shard))) : forward_error(results);
+}
+
 std::optional<StoreStatistics> ReplicaSet::get_store_statistics() const {
   return store_ ? std::optional(store_->get_statistics()) : std::nullopt;
 }

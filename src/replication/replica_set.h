@@ -31,6 +31,8 @@ class ReplicaSet {
   Task<Result<std::vector<ReplicaStatistics>>> collect_statistics();
   // Takes `sample_time`, and covers the shards that this target serves at its end.
   Task<Result<std::vector<ShardLockReport>>> sample_locks(Duration sample_time);
+  // See Replica::read_as_primary().
+  Task<Result<Bytes>> read_metadata_blocks(BlockSet blocks);
   // Empty until the store is open.
   std::optional<StoreStatistics> get_store_statistics() const;
 

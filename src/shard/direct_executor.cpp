@@ -77,12 +77,21 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
   const bool is_read = std::holds_alternative<DirectRead>(request.operation);
   auto operation = std::make_shared<Operation>(Operation{id, address, std::move(request)});
   locks_.request_direct(host.host, blocks, is_read ? LockMode::shared : LockMode::exclusive,
-                        [this, is_read, operation = std::move(operation)] {
+                        [this, is_read, blocks, operation = std::move(operation)] {
+                          if (is_read && overlaps_withheld_write(blocks)) {
+                            return false;
+                          }
                           if (is_read) {
                             execute_read(*operation);
                           }
                           return is_read || execute_write(operation);
                         });
+}
+
+// Below min_copies the store already holds such a write, which no reader may see yet.
+bool DirectExecutor::overlaps_withheld_write(const BlockSet& blocks) const {
+  return !log_.has_min_copies() &&
+         !(get_uncommitted_blocks(blocks.extent) & blocks.mask).is_empty();
 }
 
 void DirectExecutor::append_batch() {

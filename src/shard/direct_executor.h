@@ -81,6 +81,7 @@ class DirectExecutor {
     uint64_t allocated_blocks = 0;
   };
 
+  bool overlaps_withheld_write(const BlockSet& blocks) const;
   void execute_read(const Operation& operation);
   bool execute_write(const OperationPointer& operation);
   bool load_partial_blocks(const OperationPointer& operation);

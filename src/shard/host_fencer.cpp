@@ -40,16 +40,6 @@ class CollectingStorage final : public ReplayStorage {
   }
 
  private:
-  static Bytes expand_blocks(const BlockData& contents, const BlockMask& blocks) {
-    Bytes bytes(size_t{blocks.count_blocks()} * block_size);
-    uint8_t* next = bytes.data();
-    for_each_block_data(contents, blocks, [&](uint32_t, const uint8_t* block) {
-      copy_block(block, next);
-      next += block_size;
-    });
-    return bytes;
-  }
-
   PrimaryLog& log_;
   std::vector<std::pair<WriteBlocks, Bytes>> records_;
 };

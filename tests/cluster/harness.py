@@ -193,8 +193,8 @@ class Cluster:
             options += ["--set", setting]
         run_command(FENCEVOL, "cluster", "up", "--dir", self.directory, *options)
 
-    def reopen_cluster(self) -> None:
-        run_command(FENCEVOL, "cluster", "up", "--dir", self.directory)
+    def reopen_cluster(self, *options: Argument) -> None:
+        run_command(FENCEVOL, "cluster", "up", "--dir", self.directory, *options)
 
     def stop_cluster(self) -> None:
         run_command(FENCEVOL, "cluster", "down", "--dir", self.directory)
@@ -219,7 +219,8 @@ class Cluster:
 
     def get_node_status(self, node: Node) -> Any:
         status = self.get_status()
-        return {entry["name"]: entry for entry in status["hosts"] + status["targets"]}[node.name]
+        entries = status["hosts"] + status["targets"] + status["monitors"]
+        return {entry["name"]: entry for entry in entries}[node.name]
 
     def wait_for_state(self, node: Node, state: str) -> None:
         def has_state() -> bool:
@@ -227,8 +228,41 @@ class Cluster:
 
         wait_until(has_state, f"{node.name} is {state}")
 
+    def wait_for_health(self, health: str) -> Any:
+        """Returns the first status with this health."""
+
+        def poll_matching_status() -> Any:
+            status = self.get_status()
+            return status if status["health"] == health else None
+
+        return wait_until(poll_matching_status, f"the cluster's health is {health}")
+
+    def wait_for_exclusion(self, target: Node) -> None:
+        def is_excluded() -> bool:
+            return all(target.name not in shard["in_sync"] for shard in self.get_status()["shards"])
+
+        wait_until(is_excluded, f"{target.name} is in sync for no shard")
+
+    def list_events(self, kind: str) -> list[Any]:
+        events = json.loads(self.run_cli("events", "--json"))
+        return [event for event in events if event["kind"] == kind]
+
     def read_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())
+
+    def read_node_config(self, node: Node) -> Any:
+        entries = self.read_config()[node.name.split("-")[0] + "s"]
+        return next(entry for entry in entries if entry["name"] == node.name)
+
+    def replace_config_text(self, old: str, new: str) -> None:
+        text = self.config_path.read_text()
+        assert old in text, text
+        self.config_path.write_text(text.replace(old, new))
+
+    def make_unused_address(self, node: Node) -> str:
+        """Returns another port at the cluster's own loopback address."""
+        host, port = self.read_node_config(node)["address"].split(":")
+        return f"{host}:{int(port) + 100}"
 
     def check_logs(self) -> None:
         """Fails if a node's log shows a failed check or a sanitizer report."""

@@ -145,6 +145,9 @@ Task<> replace_disk(FaultContext& context) {
     peer->machine.cut_power();
   }
   co_await context.sleep_until_burst(downtime);
+  if (peer == nullptr && context.random.draw_chance(0.4)) {
+    co_await change_address(context, *node);
+  }
   context.release_node(*node);
   if (peer != nullptr) {
     co_await context.sleep_until_burst(context.draw_fault_duration());

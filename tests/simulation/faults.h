@@ -40,6 +40,7 @@ class FaultContext {
   std::map<Role, Duration> disk_replacement_times;
   std::map<size_t, DiskSnapshot> old_disks;  // By machine.
   std::map<std::string, uint64_t> fault_counts;
+  bool is_operator_busy = false;
 
  private:
   Workload& workload_;
@@ -69,6 +70,14 @@ Task<> cut_links_by_role(FaultContext& context);
 Task<> isolate_node(FaultContext& context);
 Task<> slow_down_links(FaultContext& context);
 Task<> reset_connections(FaultContext& context);
+
+// An operator's commands. Each does nothing while another one runs.
+Task<> drain_target(FaultContext& context);
+Task<> require_two_copies(FaultContext& context);
+Task<> grow_volume(FaultContext& context);
+Task<> move_node(FaultContext& context);
+// Restarts a claimed monitor or target at a new address.
+Task<> change_address(FaultContext& context, ClusterNode& node);
 
 // Faults that, one at a time, must get no host fenced.
 Task<> pause_node_briefly(FaultContext& context);

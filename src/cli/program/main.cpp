@@ -9,7 +9,9 @@
 #include "cli/locks_command.h"
 #include "cli/maintenance_commands.h"
 #include "cli/node_process.h"
+#include "cli/operation_commands.h"
 #include "cli/program/options.h"
+#include "cli/readiness.h"
 #include "cli/status_command.h"
 #include "cli/top_command.h"
 #include "runtime/tls.h"
@@ -35,6 +37,7 @@ class CommandLine {
     add_application_commands();
     add_node_commands();
     add_setup_commands();
+    add_operation_commands();
   }
 
   int run(int argument_count, char** arguments) {
@@ -110,6 +113,11 @@ class CommandLine {
         ->allow_extra_args(false);
   }
 
+  void add_data_loss_flag(CLI::App& command) {
+    command.add_flag("--accept-data-loss", cluster_options_.accepts_data_loss,
+                     "Allow a lower min_copies, or a new address for a target that is in sync");
+  }
+
   void add_cluster_commands(CLI::App& cluster) {
     CLI::App& up =
         add_command(cluster, "up", "Format or reopen DIR, and return when the cluster is ready",
@@ -120,7 +128,12 @@ class CommandLine {
                                  [this] { return stop_local_cluster(directory_); });
     CLI::App& destroy = add_command(cluster, "destroy", "Kill every node and delete all its data",
                                     [this] { return destroy_local_cluster(directory_); });
-    for (CLI::App* command : {&up, &start, &down, &destroy}) {
+    CLI::App& stop = add_command(cluster, "stop", "Stop one node cleanly",
+                                 [this] { return stop_local_node(directory_, name_); });
+    CLI::App& restart =
+        add_command(cluster, "restart", "Restart every node in turn, while clients keep working",
+                    [this] { return restart_local_cluster(directory_, timeout_); });
+    for (CLI::App* command : {&up, &start, &stop, &restart, &down, &destroy}) {
       command->add_option("--dir", directory_, "The cluster's directory")
           ->required()
           ->type_name("DIR");
@@ -135,9 +148,12 @@ class CommandLine {
                   "Disk space that each of the two targets takes; default 12G")
         ->type_name("SIZE");
     add_set_option(up);
+    add_data_loss_flag(up);
     add_timeout_option(up, 5min);
     start.add_option("NODE", name_, "Such as host-0")->required();
     add_timeout_option(start, 5min);
+    stop.add_option("NODE", name_, "Such as host-0")->required();
+    add_timeout_option(restart, 1h);
   }
 
   void add_disk_commands(CLI::App& disk) {
@@ -350,7 +366,9 @@ class CommandLine {
       const std::string role_name = get_node_role_name(role);
       CLI::App& command = add_command(application_, role_name,
                                       fmt::format("Run one {} in the foreground{}", role_name,
-                                                  role == NodeRole::host ? ", or fence one" : ""),
+                                                  role == NodeRole::host     ? ", or fence one"
+                                                  : role == NodeRole::target ? ", or drain one"
+                                                                             : ""),
                                       [this, role] { return run_configured_node(role); });
       command.add_option("NODE", name_, "The node's name in the configuration");
       add_set_option(command);
@@ -371,6 +389,43 @@ class CommandLine {
         ->required();
   }
 
+  Task<Status> apply_configuration(AdminContext context) const {
+    const Result<size_t> count =
+        co_await apply_config_file(context, cluster_options_.accepts_data_loss, timeout_);
+    co_return count.map(
+        [](size_t change_count) { fmt::print("changes applied: {}\n", change_count); });
+  }
+
+  void add_operation_commands() {
+    CLI::App& apply = add_admin_command(
+        *application_.get_subcommand("config"), "apply",
+        "Give the running cluster the file's volume_size, min_copies, addresses and hosts",
+        [this](AdminContext context) { return apply_configuration(context); });
+    add_data_loss_flag(apply);
+
+    CLI::App& target = *application_.get_subcommand("target");
+    CLI::App& drain = add_admin_command(
+        target, "drain", "Move all work off a target, which leaves one current copy of the data",
+        [this](AdminContext context) { return drain_target(context, name_, timeout_); });
+    CLI::App& undrain = add_admin_command(
+        target, "undrain", "Return a drained target to service",
+        [this](AdminContext context) { return undrain_target(context, name_, timeout_); });
+    for (CLI::App* command : {&drain, &undrain}) {
+      command->add_option("NODE", name_)->required();
+    }
+    for (CLI::App* command : {&apply, &drain, &undrain}) {
+      add_timeout_option(*command, 2min);
+    }
+
+    add_timeout_option(
+        add_admin_command(
+            application_, "wait", "Return when every node is healthy and the data is redundant",
+            [this](AdminContext context) {
+              return wait_for_cluster(context, {}, ReadinessGoal::redundant, timeout_);
+            }),
+        24h);
+  }
+
   void add_setup_commands() {
     CLI::App& format = add_command(application_, "format",
                                    "Write the initial state of a new cluster's monitors or targets",
@@ -389,7 +444,7 @@ class CommandLine {
         .add_option("FILE", name_)
         ->required();
 
-    CLI::App& config = *application_.add_subcommand("config", "Inspect the configuration");
+    CLI::App& config = *application_.add_subcommand("config", "Inspect or apply the configuration");
     add_set_option(
         add_command(config, "check", "Validate the configuration and print what it sets", [this] {
           return load_cluster_config()

@@ -1,0 +1,32 @@
+#include "membership/view.h"
+
+#include <algorithm>
+
+namespace fencevol {
+
+bool View::is_in_any_sync_set(TargetId target) const {
+  return std::ranges::any_of(shards, [target](const ShardEntry& entry) {
+    return std::ranges::count(entry.in_sync, target) != 0;
+  });
+}
+
+TargetId View::get_preferred_primary(ShardId shard) const {
+  const std::vector<TargetId>& replicas = get_shard(shard).replicas;
+  const auto found = std::ranges::find_if(
+      replicas, [this](TargetId target) { return !get_target(target).is_drained; });
+  return found != replicas.end() ? *found : replicas.front();
+}
+
+bool View::is_out_of_service(TargetId target) const {
+  return get_target(target).is_drained &&
+         std::ranges::count(shards, target, &ShardEntry::primary) == 0;
+}
+
+const std::string& get_monitor_address(const View* view, const ClusterConfig& cluster,
+                                       MonitorId monitor) {
+  const size_t index = to_integer(monitor);
+  return view != nullptr && index < view->monitors.size() ? view->monitors[index].address
+                                                          : cluster.monitors[index].address;
+}
+
+}  // namespace fencevol
