@@ -195,6 +195,14 @@ Status reconfigure_cluster(const std::string& directory, const LocalClusterOptio
     }
   }
   return check_formatted_values(*previous, *updated).and_then([&] {
+    for (size_t index = 0; index < updated->targets.size(); ++index) {
+      const NodeConfig& target = updated->targets[index];
+      if (target.settings.target.store_size !=
+          previous->targets[index].settings.target.store_size) {
+        print_note(fmt::format("the store of {0} keeps its size until `fencevol target grow {0}`",
+                               target.name));
+      }
+    }
     return write_text_file(path, format_config_document(document));
   });
 }

@@ -139,7 +139,6 @@ Status check_formatted_values(const ClusterConfig& formatted, const ClusterConfi
       const NodeConfig& target = cluster.targets[index];
       const std::string prefix = fmt::format("target-{}:", index);
       values[prefix + "name"] = target.name;
-      values[prefix + "target.store_size"] = format_size(target.settings.target.store_size);
     }
     return values;
   };
@@ -147,6 +146,15 @@ Status check_formatted_values(const ClusterConfig& formatted, const ClusterConfi
     return make_error(ErrorCode::invalid_argument,
                       "volume_size: {} is less than {}; a volume cannot shrink",
                       format_size(updated.volume_size), format_size(formatted.volume_size));
+  }
+  for (size_t index = 0; index < formatted.targets.size(); ++index) {
+    const uint64_t size = formatted.targets[index].settings.target.store_size;
+    const uint64_t updated_size = updated.targets.at(index).settings.target.store_size;
+    if (updated_size < size) {
+      return make_error(ErrorCode::invalid_argument,
+                        "target.store_size: {} is less than {}; a store cannot shrink",
+                        format_size(updated_size), format_size(size));
+    }
   }
   const ConfigValues updated_values = list_values(updated);
   for (const auto& [key, value] : list_values(formatted)) {

@@ -97,7 +97,7 @@ Status report_problems(const char* command, const std::vector<std::string>& prob
   if (problems.empty()) {
     return {};
   }
-  return make_error(ErrorCode::corruption, "{} failed:\n  {}", command,
+  return make_error(ErrorCode::corruption, "{} found problems:\n  {}", command,
                     fmt::join(problems, "\n  "));
 }
 

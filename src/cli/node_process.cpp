@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "base/log.h"
 #include "base/units.h"
@@ -15,6 +16,7 @@
 #include "node/node.h"
 #include "runtime/system_files.h"
 #include "runtime/system_runtime.h"
+#include "store/store.h"
 
 namespace fencevol {
 namespace {
@@ -167,6 +169,28 @@ Status format_node(const ClusterConfig& cluster, NodeReference node) {
   return add_error_context(fmt::format("cannot format {}{}", node.config->name,
                                        has_data ? ", which already has data" : ""),
                            status);
+}
+
+Status grow_target_store(const ClusterConfig& cluster, NodeReference node) {
+  const NodeConfig& target = *node.config;
+  if (node.role != NodeRole::target) {
+    return make_error(ErrorCode::invalid_argument, "{} is not a target", target.name);
+  }
+  const auto run_growth = [&](const NodeEnvironment& environment) {
+    const Result<uint64_t> size = std::filesystem::is_block_file(target.store_path)
+                                      ? get_file_size(target.store_path)
+                                      : target.settings.target.store_size;
+    return size.and_then([&](uint64_t byte_count) {
+      return environment.runtime->run_task(
+          grow_store(make_context(environment, cluster, target), byte_count,
+                     [&] { return extend_file(target.store_path, byte_count); }));
+    });
+  };
+  const Status status =
+      create_environment(cluster, target).and_then(run_growth).map([&](uint64_t size) {
+        fmt::print("the store of {} has {}\n", target.name, format_size(size));
+      });
+  return add_error_context("cannot grow the store of " + target.name, status);
 }
 
 Result<FileDescriptor> lock_directory(const std::string& path) {

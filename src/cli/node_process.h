@@ -16,6 +16,9 @@ Status run_node(const ClusterConfig& cluster, NodeReference node);
 // Writes the initial state of a monitor or a target (I3).
 Status format_node(const ClusterConfig& cluster, NodeReference node);
 
+// Grows the store of a stopped target to target.store_size, or to the size of its block device.
+Status grow_target_store(const ClusterConfig& cluster, NodeReference node);
+
 // Creates the directory if it is missing, and returns the descriptor that holds its exclusive lock.
 Result<FileDescriptor> lock_directory(const std::string& path);
 

@@ -239,6 +239,26 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
   return status ? sync_directory(directory) : status;
 }
 
+Status extend_file(const std::string& path, uint64_t size) {
+  return get_file_size(path)
+      .and_then([&](uint64_t old_size) {
+        return check_free_space(get_parent_directory(path), size - std::min(size, old_size));
+      })
+      .and_then([&] { return open_descriptor(path, O_WRONLY); })
+      .and_then([&](const FileDescriptor& file) { return allocate_file(file, path, size); });
+}
+
+Result<uint64_t> get_file_size(const std::string& path) {
+  return open_descriptor(path, O_RDONLY)
+      .and_then([&](const FileDescriptor& file) -> Result<uint64_t> {
+        const off_t size = ::lseek(file.get(), 0, SEEK_END);
+        if (size < 0) {
+          return make_system_error("cannot determine the size of", path);
+        }
+        return size;
+      });
+}
+
 Result<std::unique_ptr<VolatileRegion>> map_region_file(const std::string& path, size_t size) {
   const Result<FileDescriptor> file = create_directories(get_parent_directory(path)).and_then([&] {
     return open_descriptor(path, O_RDWR | O_CREAT | O_NOFOLLOW);

@@ -28,6 +28,11 @@ Status lock_exclusively(const FileDescriptor& file, const std::string& path);
 // Writes the zeros, because a durable write into an unwritten extent needs a file system commit.
 Status create_zeroed_file(const std::string& path, uint64_t size);
 
+// Appends zeros to a regular file until it has `size` bytes.
+Status extend_file(const std::string& path, uint64_t size);
+// Returns the size of a regular file or a block device.
+Result<uint64_t> get_file_size(const std::string& path);
+
 Result<std::unique_ptr<VolatileRegion>> map_region_file(const std::string& path, size_t size);
 
 }  // namespace fencevol

@@ -65,6 +65,11 @@ inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larg
 // Creates the file with context.node.settings.target.store_size bytes if the path does not exist.
 Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode);
 
+// Makes a store that is not open use `size` bytes, and returns the size that it then uses. Calls
+// `extend_file` first if the file is smaller. An interruption leaves the old or the new size.
+Task<Result<uint64_t>> grow_store(NodeContext context, uint64_t size,
+                                  Function<Status()> extend_file);
+
 // Fails with ErrorCode::not_found if the store is missing or blank, and with ErrorCode::corruption
 // if no copy of the superblock is intact.
 Task<Result<StoreParameters>> read_store_parameters(NodeContext context);

@@ -14,6 +14,13 @@ constexpr uint64_t max_segment_count = 131072;
 // The checkpoint stream retains two sweeps, each with a quarter of its size in other operations.
 // A block that is alone in its extent takes 51 bytes of a sweep; the rest is for tombstones.
 constexpr uint64_t checkpoint_bytes_per_block = 140;
+constexpr uint64_t max_fixed_root_size = 256;
+
+// The roots are spread evenly over the leading segments, which leaves them room to grow.
+uint32_t get_root_spacing(const StoreLayout& layout) {
+  return (layout.get_start(layout.get_first_segment()) - superblock_copy_count) /
+         (layout.group_count * root_copy_count);
+}
 
 }  // namespace
 
@@ -29,16 +36,23 @@ StoreLayout StoreLayout::make_for_size(uint64_t store_size, uint32_t group_count
 }
 
 uint32_t StoreLayout::get_root_block_count() const {
-  constexpr uint64_t max_fixed_root_size = 256;
   return count_blocks_for_bytes(max_fixed_root_size + segment_count * sizeof(SegmentIndex));
 }
 
 Location StoreLayout::get_root_location(uint32_t group, uint32_t copy) const {
-  return superblock_copy_count + (group * root_copy_count + copy) * get_root_block_count();
+  return superblock_copy_count + (group * root_copy_count + copy) * get_root_spacing(*this);
 }
 
 SegmentIndex StoreLayout::get_first_segment() const {
-  return get_segment(get_root_location(group_count, 0) - 1) + 1;
+  return get_segment(superblock_copy_count +
+                     group_count * root_copy_count * get_root_block_count() - 1) +
+         1;
+}
+
+uint32_t StoreLayout::get_max_segment_count() const {
+  const uint64_t root_size = uint64_t{get_root_spacing(*this)} * block_size;
+  return std::min((root_size - max_fixed_root_size) / sizeof(SegmentIndex),
+                  (max_store_size / block_size - 1) / segment_block_count);
 }
 
 uint32_t StoreLayout::get_checkpoint_budget() const {

@@ -46,6 +46,8 @@ struct StoreLayout {
   uint32_t get_root_block_count() const;
   Location get_root_location(uint32_t group, uint32_t copy) const;
   SegmentIndex get_first_segment() const;
+  // A store can grow to this count, with which its roots and its segments keep their locations.
+  uint32_t get_max_segment_count() const;
 
   // The space budget (I18), in segments.
   uint32_t get_checkpoint_budget() const;   // For the checkpoint streams of all groups.

@@ -1,4 +1,4 @@
-// The first two blocks of a store: identical copies of what never changes after format.
+// The first two blocks of a store: identical copies of what only format and growth change.
 #pragma once
 
 #include "store/store.h"

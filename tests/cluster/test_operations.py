@@ -24,6 +24,7 @@ def test_writes_wait_for_the_second_copy(unstarted_cluster):
     cluster.start_cluster(settings=["min_copies=2", "idle_fence_timeout=2s"])
     disk = cluster.create_disk()
     run_qemu_io(cluster.hosts[0], disk, "write -P 7 0 1M")
+    cluster.hosts[0].restart_process()  # Otherwise the reads would need it to write back.
     with open_disk(cluster.hosts[1], disk) as reader, run_load(cluster) as load:
         assert "min_copies is 2" in cluster.run_failing_cli("target", "drain", "target-0")
         for index, target in enumerate(cluster.targets):
@@ -145,7 +146,31 @@ def test_grown_volume_has_more_extents(unstarted_cluster):
         for index in range(64):
             handle.pwrite(b"new", index * MIB)
         cluster.create_disk(1024 * MIB)
-        assert {handle.pread(3, index * MIB) for index in range(64)} == {b"new"}
+        assert all(handle.pread(3, index * MIB) == b"new" for index in range(64))
+
+
+def test_grown_stores_hold_more_data(cluster):
+    disk = cluster.create_disk(128 * MIB)
+    run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 16M")
+    with run_load(cluster) as load:
+        assert "in use" in cluster.run_failing_cli("target", "grow", "target-0")
+        cluster.reopen_cluster("--store-size", "256M")
+        for target in cluster.targets:
+            target.stop_process()
+            assert "has 256M" in cluster.run_cli("target", "grow", target.name)
+            target.start_process()
+            cluster.run_cli("wait")
+            load.wait_for_writes()
+        for pattern in (2, 3, 4):  # More than the store's size in total, so it compacts.
+            run_qemu_io(cluster.hosts[0], disk, f"write -P {pattern} 16M 112M")
+    cluster.kill_nodes()
+    cluster.reopen_cluster()
+    run_qemu_io(cluster.hosts[1], disk, "read -P 1 0 16M", "read -P 4 16M 112M")
+    cluster.run_cli("scrub")
+
+    cluster.targets[0].stop_process()
+    cluster.replace_config_text('"256M"', '"1T"')
+    assert "can have 256M to" in cluster.run_failing_cli("target", "grow", "target-0")
 
 
 def test_restarts_every_node_in_turn(cluster, record_property):

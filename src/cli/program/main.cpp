@@ -367,7 +367,7 @@ class CommandLine {
       CLI::App& command = add_command(application_, role_name,
                                       fmt::format("Run one {} in the foreground{}", role_name,
                                                   role == NodeRole::host     ? ", or fence one"
-                                                  : role == NodeRole::target ? ", or drain one"
+                                                  : role == NodeRole::target ? ", or maintain one"
                                                                              : ""),
                                       [this, role] { return run_configured_node(role); });
       command.add_option("NODE", name_, "The node's name in the configuration");
@@ -410,7 +410,16 @@ class CommandLine {
     CLI::App& undrain = add_admin_command(
         target, "undrain", "Return a drained target to service",
         [this](AdminContext context) { return undrain_target(context, name_, timeout_); });
-    for (CLI::App* command : {&drain, &undrain}) {
+    CLI::App& grow = add_command(
+        target, "grow",
+        "Grow a stopped target's store to target.store_size, or to the size of its device", [this] {
+          return load_cluster_config().and_then([this](const ClusterConfig& cluster) {
+            return find_node(cluster, name_).and_then([&](NodeReference node) {
+              return grow_target_store(cluster, node);
+            });
+          });
+        });
+    for (CLI::App* command : {&drain, &undrain, &grow}) {
       command->add_option("NODE", name_)->required();
     }
     for (CLI::App* command : {&apply, &drain, &undrain}) {
