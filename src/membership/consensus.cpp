@@ -97,6 +97,7 @@ void Consensus::handle_message(MonitorId sender, ConsensusMessage message,
                                std::optional<TimePoint> alive_time, TimePoint now) {
   Peer& peer = peers_[to_integer(sender)];
   peer.standing = message.standing;
+  peer.address = std::move(message.address);
   peer.receive_time = now;
   peer.alive_time = alive_time;
   if (condition_ != DiskCondition::current) {
@@ -229,6 +230,12 @@ void Consensus::collect_report(ConsensusMessage message) {
   }
 }
 
+// The report of a replaced monitor does not cover what its replacement has accepted.
+bool Consensus::is_replaced(size_t peer_index) const {
+  const std::vector<MonitorEntry>& monitors = state_.view->monitors;
+  return peer_index < monitors.size() && monitors[peer_index].address != peers_[peer_index].address;
+}
+
 // I16. Either every monitor has reported and a majority of the disks are not known to be lost, or
 // enough current monitors have reported to intersect every quorum that included this one. In the
 // second case a quorum could still be forming, with a standing of this monitor's previous process,
@@ -237,8 +244,9 @@ bool Consensus::has_enough_reports() const {
   size_t report_count = 1;
   size_t intact_disk_count = condition_ != DiskCondition::lost ? 1 : 0;
   size_t late_current_count = 0;
-  for (const Peer& peer : peers_) {
-    if (!peer.standing || peer.standing->accepted > state_.get_ballot()) {
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    const Peer& peer = peers_[index];
+    if (!peer.standing || peer.standing->accepted > state_.get_ballot() || is_replaced(index)) {
       continue;
     }
     ++report_count;

@@ -56,6 +56,7 @@ struct Standing {
 struct ConsensusMessage {
   Standing standing;
   std::optional<View> view;  // The view of `standing.accepted`, if the receiver needs it.
+  std::string address;       // Of the sender.
 };
 
 class Consensus {
@@ -81,6 +82,7 @@ class Consensus {
   ConsensusMessage make_message(MonitorId receiver, TimePoint now);
 
   bool is_current() const { return durable_condition_ == DiskCondition::current; }
+  bool is_collecting_reports() const { return condition_ != DiskCondition::current; }
   bool is_leader() const { return role_ == ConsensusRole::leader; }
   bool can_propose() const { return is_leader() && committed_ == state_.get_ballot(); }
   // Whether this monitor is, or follows, a leader that has committed in its term.
@@ -98,6 +100,7 @@ class Consensus {
  private:
   struct Peer {
     std::optional<Standing> standing;
+    std::string address;
     TimePoint receive_time;
     std::optional<TimePoint> alive_time;  // Reset when the connection closes.
     Ballot sent_ballot;                   // Of the last view sent on this connection.
@@ -114,6 +117,7 @@ class Consensus {
   void count_standings(TimePoint now);
   void start_campaign(TimePoint now);
   void collect_report(ConsensusMessage message);
+  bool is_replaced(size_t peer_index) const;
   bool has_enough_reports() const;
   void finish_recovery();
 

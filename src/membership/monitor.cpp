@@ -253,8 +253,14 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
   links_.close_replaced_links();
 }
 
-const std::string& Monitor::get_peer_address(MonitorId peer) const {
-  return get_monitor_address(consensus_.get_accepted_view().get(), context_.cluster, peer);
+std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
+  std::vector addresses{
+      get_monitor_address(consensus_.get_accepted_view().get(), context_.cluster, peer)};
+  // The view on an old disk can have an outdated address for every peer.
+  if (consensus_.is_collecting_reports()) {
+    addresses.push_back(context_.cluster.monitors[to_integer(peer)].address);
+  }
+  return addresses;
 }
 
 void Monitor::on_peer_disconnect(MonitorId peer) {
@@ -291,6 +297,7 @@ void Monitor::schedule_step(bool is_policy_due) {
 
 void Monitor::run_step() {
   const TimePoint now = context_.loop.get_time();
+  links_.close_replaced_links();
   track_leadership(now);
   publish_committed_view();
   if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
@@ -400,7 +407,9 @@ void Monitor::send_peer_states(TimePoint now) {
         observation = make_observation(now);
       }
       peers_[index].sent_standing = standing;
-      links_.send(peer, PeerState{consensus_.make_message(peer, now), *observation});
+      ConsensusMessage message = consensus_.make_message(peer, now);
+      message.address = context_.node.address;
+      links_.send(peer, PeerState{std::move(message), *observation});
     }
   }
 }

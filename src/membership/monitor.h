@@ -66,7 +66,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void on_peer_message(MonitorId peer, PeerPayload& payload,
                        std::optional<TimePoint> alive_time) override;
   void on_peer_disconnect(MonitorId peer) override;
-  const std::string& get_peer_address(MonitorId peer) const override;
+  std::vector<std::string> list_peer_addresses(MonitorId peer) const override;
 
   void run_tick();
   void schedule_step(bool is_policy_due);

@@ -1,5 +1,7 @@
 #include "membership/peer_links.h"
 
+#include <algorithm>
+
 #include "base/counters.h"
 #include "base/log.h"
 #include "protocol/channels.h"
@@ -54,7 +56,8 @@ void PeerLinks::run_tick() {
   }
   for (uint32_t index = to_integer(identity_.monitor) + 1; index < peer_link_ids_.size(); ++index) {
     if (!peer_link_ids_[index]) {
-      const std::string& address = observer_.get_peer_address(MonitorId{index});
+      const std::vector<std::string> addresses = observer_.list_peer_addresses(MonitorId{index});
+      const std::string& address = addresses[context_.loop.get_random() % addresses.size()];
       const uint64_t id =
           add_link(context_.loop.connect({address, consensus_channel}), MonitorId{index});
       links_.at(id).peer_address = address;
@@ -63,10 +66,14 @@ void PeerLinks::run_tick() {
   }
 }
 
+bool PeerLinks::is_peer_address(MonitorId peer, const std::string& address) const {
+  return std::ranges::count(observer_.list_peer_addresses(peer), address) != 0;
+}
+
 void PeerLinks::close_replaced_links() {
   for (uint32_t index = 0; index < peer_link_ids_.size(); ++index) {
     const std::optional<uint64_t> id = peer_link_ids_[index];
-    if (id && links_.at(*id).peer_address != observer_.get_peer_address(MonitorId{index})) {
+    if (id && !is_peer_address(MonitorId{index}, links_.at(*id).peer_address)) {
       increment_counter<"membership.peer_link_replaced">();
       close_link(*id);
     }
@@ -112,8 +119,8 @@ bool PeerLinks::is_acceptable(const Link& link, const Message& message) {
 bool PeerLinks::is_sender_unique(const Link& link, const Message& message) {
   const TimePoint now = context_.loop.get_time();
   const std::string& name = context_.cluster.monitors[to_integer(message.sender)].name;
-  if (const std::string& address = observer_.get_peer_address(message.sender);
-      message.sender_address != address) {
+  if (!is_peer_address(message.sender, message.sender_address)) {
+    const std::string address = observer_.list_peer_addresses(message.sender).front();
     increment_counter<"membership.peer_address_rejected">();
     conflicts_.record_conflict(
         name, describe_address_conflict(name, message.sender_address, address), now);

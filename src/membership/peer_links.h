@@ -30,7 +30,8 @@ class PeerLinks {
     virtual void on_peer_message(MonitorId peer, PeerPayload& payload,
                                  std::optional<TimePoint> alive_time) = 0;
     virtual void on_peer_disconnect(MonitorId peer) = 0;
-    virtual const std::string& get_peer_address(MonitorId peer) const = 0;
+    // Returns where `peer` may be; the first address is the one in the view.
+    virtual std::vector<std::string> list_peer_addresses(MonitorId peer) const = 0;
   };
 
   PeerLinks(const NodeContext& context, MonitorIdentity identity, IdentityConflicts& conflicts,
@@ -69,6 +70,7 @@ class PeerLinks {
   uint64_t add_link(std::unique_ptr<Stream> stream, std::optional<MonitorId> peer);
   void handle_message(uint64_t link_id, Message& message);
   bool is_acceptable(const Link& link, const Message& message);
+  bool is_peer_address(MonitorId peer, const std::string& address) const;
   bool is_sender_unique(const Link& link, const Message& message);
   void close_link(uint64_t link_id);
 
