@@ -19,6 +19,7 @@ target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
 
 add_subdirectory(faults)
 add_subdirectory(guest)
+add_subdirectory(lint)
 add_subdirectory(simulation)
 add_subdirectory(restart_benchmark)
 add_subdirectory(application_benchmark)

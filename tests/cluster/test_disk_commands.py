@@ -111,7 +111,8 @@ def test_unsuitable_files_are_refused(shared_cluster, disk, tmp_path):
     os.mkfifo(tmp_path / "fifo")
     causes = {"qcow2": "qemu-img", "empty": "empty", "fifo": "regular", "missing": "No such"}
     for file_name, cause in causes.items():
-        assert cause in shared_cluster.run_failing_cli("disk", "import", "bad", tmp_path / file_name)
+        message = shared_cluster.run_failing_cli("disk", "import", "bad", tmp_path / file_name)
+        assert cause in message
     assert "bad" not in list_disk_names(shared_cluster)
     shared_cluster.run_cli("disk", "import", "bytes of qcow2", tmp_path / "qcow2", "--raw")
 
@@ -146,7 +147,8 @@ def test_export_fails_cleanly_when_its_host_leaves(cluster, tmp_path, ending):
     # Listing the extents of this disk takes long enough for the export to be paused in the middle.
     disk = cluster.create_disk(8192 * GIB)
     host = cluster.hosts[1]
-    with start_cli(cluster, "disk", "export", disk, tmp_path / "copy", "--host", host.name) as export:
+    copy_path = tmp_path / "copy"
+    with start_cli(cluster, "disk", "export", disk, copy_path, "--host", host.name) as export:
         wait_until(lambda: os.listdir(tmp_path), "the export has created its file")
         export.send_signal(signal.SIGSTOP)
         if ending == "stop":

@@ -124,7 +124,8 @@ def test_node_serves_without_its_metrics(unstarted_cluster):
     cluster = unstarted_cluster
     with socket.create_server(("127.0.0.1", 0)) as occupied:
         address = f"127.0.0.1:{occupied.getsockname()[1]}"
-        cluster.start_cluster(settings=[f"host-0:metrics_address={address}", "host-1:metrics=false"])
+        settings = [f"host-0:metrics_address={address}", "host-1:metrics=false"]
+        cluster.start_cluster(settings=settings)
     wait_until(lambda: f"cannot listen on {address}" in cluster.hosts[0].read_log(), "it is logged")
     cluster.create_disk()
     cluster.stop_cluster()

@@ -64,7 +64,8 @@ def test_adds_and_removes_a_host(cluster):
         assert "host-2 is running" in run_failing_command(*command)
         run_command(FENCEVOL, "cluster", "stop", "--dir", cluster.directory, "host-2")
         cluster.reopen_cluster("--hosts", 2)
-        assert sorted(host["name"] for host in cluster.get_status()["hosts"]) == ["host-0", "host-1"]
+        host_names = sorted(host["name"] for host in cluster.get_status()["hosts"])
+        assert host_names == ["host-0", "host-1"]
         run_qemu_io(cluster.hosts[0], disk, "read -P 3 0 1M")
         cluster.reopen_cluster("--hosts", 3)
         assert cluster.get_node_status(cluster.hosts[2])["epoch"] == 2

@@ -1,26 +1,27 @@
 #!/usr/bin/env python3
-"""Removes one invariant at a time from a copy of the sources, and requires that the simulator's
+"""Removes one invariant at a time from a copy of a source file, and requires that the simulator's
 checkers notice. Crashes, failed assertions and stalls do not count."""
 
 import argparse
-import filecmp
 import os
 import re
-import shutil
+import shlex
 import subprocess
 import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-COPIED_PATHS = ("CMakeLists.txt", "cmake", "src", "bench", "examples", "tests")
+BUILD_DIRECTORY = REPOSITORY / "build"
 WRONG_DATA = ("P1/P2", "P2/P6", "P3", "P5", "P6", "P8", "I7")
 
 
 @dataclass(frozen=True)
 class Mutation:
     name: str
-    path: str
+    path: str  # A .cpp file of a static library.
     original: str  # Occurs exactly once in the file.
     replacement: str
     expected_violations: tuple[str, ...]  # Values of Violation::promise.
@@ -143,33 +144,37 @@ def apply_mutation(mutation: Mutation) -> str:
     return text.replace(mutation.original, mutation.replacement)
 
 
-def copy_sources(work_directory: Path) -> None:
-    """Rewrites only the files that differ, so that an earlier build's objects stay valid."""
-    for name in COPIED_PATHS:
-        root = REPOSITORY / name
-        for source in [root, *root.rglob("*")]:
-            copy = work_directory / source.relative_to(REPOSITORY)
-            if source.is_file() and not (copy.exists() and filecmp.cmp(source, copy, False)):
-                copy.parent.mkdir(parents=True, exist_ok=True)
-                shutil.copyfile(source, copy)
-        for copy in (work_directory / name).rglob("*.cpp"):
-            if not (REPOSITORY / copy.relative_to(work_directory)).exists():
-                copy.unlink()
-
-
-def run_build_step(command: list[str], work_directory: Path) -> None:
-    result = subprocess.run(command, cwd=work_directory, capture_output=True, text=True)
+def run_build_step(command: list[str]) -> str:
+    result = subprocess.run(command, cwd=BUILD_DIRECTORY, capture_output=True, text=True)
     if result.returncode != 0:
-        sys.exit(f"{' '.join(command)} failed:\n{result.stdout}{result.stderr}")
+        sys.exit(f"{shlex.join(command)} failed:\n{result.stdout}{result.stderr}")
+    return result.stdout
+
+
+def build_mutant(mutation: Mutation, build_commands: list[str], output_directory: Path) -> Path:
+    """Returns a `simulate` program with the mutation. `build_commands` are those of the original.
+
+    The mutated object precedes the static libraries, so the linker ignores the original object.
+    """
+    source = output_directory / f"{mutation.name}.cpp"
+    source.write_text(apply_mutation(mutation))
+    object_file, program = source.with_suffix(".o"), source.with_suffix("")
+    (compile_line,) = (line for line in build_commands if line.endswith(f"/{mutation.path}"))
+    compiler = shlex.split(compile_line)
+    run_build_step([*compiler[: compiler.index("-MD")], "-o", str(object_file), "-c", str(source)])
+    linker = shlex.split(build_commands[-1].split(" && ")[1])
+    output_index = linker.index("-o")
+    linker[output_index:output_index + 2] = [str(object_file), "-o", str(program)]
+    run_build_step(linker)
+    return program
 
 
 def find_violation(
-    work_directory: Path, expected_violations: tuple[str, ...], seed_count: int, job_count: int
+    program: Path, expected_violations: tuple[str, ...], seed_count: int, job_count: int
 ) -> str | None:
-    """Builds the copy, and returns the first line that reports one of `expected_violations`."""
-    run_build_step(["ninja", "-C", "build", f"-j{job_count}", "simulate"], work_directory)
+    """Runs seeds, and returns the first line that reports one of `expected_violations`."""
     command = [
-        str(work_directory / "build/tests/simulate"),
+        str(program),
         f"--count={seed_count}",
         f"--max-failures={seed_count}",
         f"--jobs={job_count}",
@@ -189,8 +194,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutations to run; default: all")
     parser.add_argument("--seed-count", type=int, default=3000, help="seeds for each mutation")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--work-directory", type=Path, default=REPOSITORY / "build/mutations")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument(
         "--check-snippets", action="store_true", help="only check that every mutation applies"
     )
@@ -203,26 +207,26 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
-    mutated_texts = {
-        mutation: apply_mutation(mutation)
-        for mutation in MUTATIONS
-        if not arguments.names or mutation.name in arguments.names
-    }
+    mutations = [item for item in MUTATIONS if not arguments.names or item.name in arguments.names]
+    for mutation in mutations:
+        apply_mutation(mutation)
     if arguments.check_snippets:
         return 0
-    work_directory = arguments.work_directory.resolve()
-    copy_sources(work_directory)
-    run_build_step(["cmake", "-B", "build", "-G", "Ninja"], work_directory)
+    subprocess.run([REPOSITORY / "scripts/build", "release", "simulate"], check=True)
+    build_commands = run_build_step(["ninja", "-t", "commands", "simulate"]).splitlines()
     missed_count = 0
-    for mutation, text in mutated_texts.items():
-        (work_directory / mutation.path).write_text(text)
-        line = find_violation(
-            work_directory, mutation.expected_violations, arguments.seed_count, arguments.jobs
-        )
-        copy_sources(work_directory)
-        missed_count += line is None
-        result = line or f"NOT CAUGHT in {arguments.seed_count} seeds"
-        print(f"{mutation.name}: {result}", flush=True)
+    with tempfile.TemporaryDirectory(prefix="mutations.", dir=BUILD_DIRECTORY) as directory:
+        with ThreadPoolExecutor(arguments.jobs) as executor:
+            programs = executor.map(
+                lambda mutation: build_mutant(mutation, build_commands, Path(directory)), mutations
+            )
+        for mutation, program in zip(mutations, programs):
+            line = find_violation(
+                program, mutation.expected_violations, arguments.seed_count, arguments.jobs
+            )
+            missed_count += line is None
+            result = line or f"NOT CAUGHT in {arguments.seed_count} seeds"
+            print(f"{mutation.name}: {result}", flush=True)
     return 1 if missed_count else 0
 
 
