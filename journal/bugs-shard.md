@@ -17,3 +17,24 @@ was working through a gigabyte of resends from all hosts in turn, so a ping coul
 `fence_timeout`. (This is inferred from the logs and the code; the queues were not observed.) A host's
 last ping now remains valid for as long as its other messages keep arriving. A stuck host still says
 so in its next ping.
+
+## Space was promised twice after a failover or a restart (I18)
+
+Three paths, found by reading the code. Each has a test that fails without its fix. Up to a tenth of
+the store absorbs such an excess; beyond that, the log waits for space for ever.
+
+| Path | Test | Fix |
+|---|---|---|
+| Quotas are not stored. After a restart, a shard whose hosts had all reclaimed took the space behind another shard's unreclaimed credit: 5,633 live blocks for a capacity of 5,267. | `SpaceCredit.UnreclaimedCreditKeepsItsSpaceAfterBothTargetsRestart` | No quota grows until every in-sync shard on the committing targets has restored its own. |
+| A promoted backup keeps the quota, but granted the unreclaimed part of it to the hosts that came first: 9,344 blocks for 8,192. | `SpaceReclaim.UnreclaimedCreditIsNotGrantedAgainAfterAFailover` | No space is free during recovery. |
+| A new metadata primary did not know the blocks that were admitted but not written. | `SpaceReclaim.AnAdmittedMetadataBlockKeepsItsSpaceAfterAFailover` | Hosts reclaim them, and new requests wait for every reclaim. |
+
+The first four versions of the first test passed. Each recovering shard reserved a sixteenth of the
+free space as headroom, which happened to cover the credit in those tests.
+
+The alternative for the first path is a log record for each change of a quota. It would let one shard
+grow while another cannot serve, but puts a commit before each grant and changes the stored format.
+With the chosen fix, writes that need more space wait during such a partial outage.
+
+Not covered: the replay of a fenced host's journal writes its admitted blocks after its locks, and so
+its admissions, are gone. One journal bounds that excess.

@@ -133,6 +133,7 @@ struct ProbeAnswer {
 struct ReclaimDone {
   uint64_t credit = 0;  // Unused, and used by dirty or uncommitted blocks.
   std::vector<AdvisoryRequest> advisory_locks;
+  std::vector<BlockIndex> admitted_blocks;  // By MetadataSpaceReply, and perhaps not committed.
 };
 
 // I/O under cache locks

@@ -252,6 +252,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   is_peer_stopping_ = acknowledgement.is_stopping;
   peer_disk_stall_ = acknowledgement.disk_stall;
   unassigned_block_count_ = acknowledgement.unassigned_block_count;
+  are_all_quotas_restored_ = acknowledgement.are_all_quotas_restored;
   quota_answer_.sequence = std::max(quota_answer_.sequence, acknowledgement.quota.sequence);
   if (acknowledgement.quota.sequence >= lowering_sequence_) {
     quota_answer_.block_count = acknowledgement.quota.block_count;
@@ -307,6 +308,7 @@ void BackupLink::send_keepalive() {
         Keepalive{.committed_lsn = get_committed_lsn(),
                   .change_floor = shipping_.change_floor,
                   .quota = shipping_.quota,
+                  .is_quota_restored = core_.is_quota_restored,
                   .disk_stall = core_.store.get_write_stall(),
                   .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0});
   }

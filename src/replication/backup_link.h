@@ -47,6 +47,7 @@ class BackupLink {
   bool shares_quota() const { return is_required_ || state_ == State::streaming; }
   QuotaRequest get_quota_answer() const { return quota_answer_; }
   uint64_t get_unassigned_block_count() const { return unassigned_block_count_; }
+  bool are_all_quotas_restored() const { return are_all_quotas_restored_; }
   // Sends ShippingState::quota.
   void send_quota_request();
 
@@ -95,6 +96,7 @@ class BackupLink {
   CopyProgress acknowledged_progress_;
   QuotaRequest quota_answer_;
   uint64_t unassigned_block_count_ = 0;
+  bool are_all_quotas_restored_ = false;
   uint64_t requested_quota_ = 0;
   uint64_t lowering_sequence_ = 0;  // Answers to earlier requests overstate the peer's quota.
   Duration peer_disk_stall_{};

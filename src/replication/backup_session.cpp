@@ -249,10 +249,13 @@ void BackupSession::on_keepalive(const Keepalive& keepalive) {
   }
   quota_request_ = keepalive.quota;
   core_.reserved_quota = quota_request_.block_count;
+  // Other threads must see the flag cleared before the quota falls, and set after it has risen.
+  core_.set_quota_restored(core_.is_quota_restored && keepalive.is_quota_restored);
   // The store's quota can exceed the request only until pending discards commit.
   quota_answer_ = {
       quota_request_.sequence,
       std::min(quota_request_.block_count, store_.request_quota(quota_request_.block_count))};
+  core_.set_quota_restored(keepalive.is_quota_restored);
   resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
   primary_stall_start_.reset();
   if (keepalive.disk_stall >= core_.timeouts.get_timeout()) {
@@ -285,13 +288,15 @@ void BackupSession::send_acknowledgement() {
     durable_lsn = store_.get_durable_lsn();
     core_.proof.record_durable_lsn(durable_lsn);
   }
-  server_.send_reply(connection_id_,
-                     Acknowledgement{.durable_lsn = durable_lsn,
-                                     .progress = durable_progress_,
-                                     .quota = quota_answer_,
-                                     .unassigned_block_count = store_.get_unassigned_block_count(),
-                                     .disk_stall = store_.get_write_stall(),
-                                     .is_stopping = core_.is_stopping});
+  server_.send_reply(
+      connection_id_,
+      Acknowledgement{.durable_lsn = durable_lsn,
+                      .progress = durable_progress_,
+                      .quota = quota_answer_,
+                      .unassigned_block_count = store_.get_unassigned_block_count(),
+                      .are_all_quotas_restored = core_.conditions.unrestored.is_empty(),
+                      .disk_stall = store_.get_write_stall(),
+                      .is_stopping = core_.is_stopping});
 }
 
 void BackupSession::suspend_requests_until_durable() {

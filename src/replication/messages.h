@@ -85,6 +85,7 @@ struct Keepalive {
   Lsn committed_lsn = 0;
   Lsn change_floor = 0;
   QuotaRequest quota;
+  bool is_quota_restored = false;  // See ReplicaCore.
   Duration disk_stall{};
   uint64_t resync_remaining_bytes = 0;
 };
@@ -110,6 +111,7 @@ struct Acknowledgement {
   CopyProgress progress;
   QuotaRequest quota;  // The last request, with the granted block count.
   uint64_t unassigned_block_count = 0;
+  bool are_all_quotas_restored = false;  // On the sender.
   Duration disk_stall{};
   bool is_stopping = false;
 };

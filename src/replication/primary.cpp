@@ -149,6 +149,20 @@ void Primary::set_desired_quota(uint64_t block_count) {
   }
 }
 
+void Primary::mark_quota_restored() {
+  core_.set_quota_restored(true);
+  for (const auto& link : links_) {
+    link->send_quota_request();
+  }
+}
+
+bool Primary::are_all_quotas_restored() const {
+  return core_.conditions.unrestored.is_empty() &&
+         std::ranges::all_of(links_, [](const auto& link) {
+           return !link->shares_quota() || link->are_all_quotas_restored();
+         });
+}
+
 // Peers are asked for what the local store granted, so that the stores divide their space alike.
 void Primary::reserve_quota(uint64_t block_count) {
   core_.reserved_quota = store_.request_quota(block_count);

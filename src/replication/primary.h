@@ -39,6 +39,8 @@ class Primary final : public PrimaryLog {
   uint64_t get_quota() const override;
   uint64_t get_unassigned_block_count() const override;
   void set_desired_quota(uint64_t block_count) override;
+  void mark_quota_restored() override;
+  bool are_all_quotas_restored() const override;
   void set_fencing_report(FencingReport report) override;
   // Null until the primary serves.
   ShardService* get_service() const { return service_.get(); }

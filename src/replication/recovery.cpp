@@ -46,7 +46,7 @@ void Recovery::decide(TimePoint last_contact, ShardReport& report) {
                        .disk = core_.get_disk_state(),
                        .position = core_.store.get_appended_state().position,
                        .peers = peers_,
-                       .has_stale_shard = !core_.stale_shards.is_empty(),
+                       .has_stale_shard = !core_.conditions.stale.is_empty(),
                        .had_session = had_session_,
                        .has_timed_out = core_.timeouts.is_peer_silent(wait_start)});
   if (decision.is_proven && core_.proof.get_state() != DiskState::proven) {

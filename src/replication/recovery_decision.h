@@ -26,7 +26,7 @@ struct RecoveryInput {
   DiskState disk{};
   LogPosition position;
   std::vector<PeerObservation> peers;
-  bool has_stale_shard = false;  // See StaleShardSet.
+  bool has_stale_shard = false;  // See ShardConditions::stale.
   bool had_session = false;      // A refusal means that the primary died, not that it is starting.
   bool has_timed_out = false;    // The peers have had target_timeout to act.
 };

@@ -8,13 +8,13 @@
 namespace fencevol {
 
 Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
-                 PositionMarker marker, TargetMember& member, StaleShardSet& stale_shards,
+                 PositionMarker marker, TargetMember& member, ShardConditions& conditions,
                  FailBackGate& fail_back_gate, ShardServiceFactory create_service)
     : core_{.context = context,
             .shard = shard,
             .store = store,
             .member = member,
-            .stale_shards = stale_shards,
+            .conditions = conditions,
             .proof = DiskProof(store, std::move(marker)),
             .timeouts = PeerTimeouts(context, member.get_lease()),
             .update_timer = context.loop.create_timer([this] { update_state(); })},
@@ -51,6 +51,7 @@ void Replica::adopt_view(ViewPointer view) {
     return;
   }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
+  core_.set_quota_restored(core_.is_quota_restored);  // The view says whether that matters here.
   const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
   if (previous_view && previous_view->get_preferred_primary(core_.shard) !=
                            core_.view->get_preferred_primary(core_.shard)) {
@@ -240,7 +241,7 @@ void Replica::fill_backup_report(ShardReport& report) {
 }
 
 void Replica::publish_report() {
-  core_.stale_shards.set_stale(
+  core_.conditions.stale.set_membership(
       core_.shard,
       !core_.view || (core_.is_self_in_sync() && core_.get_disk_state() == DiskState::stale));
   const ShardState& state = core_.store.get_appended_state();

@@ -18,7 +18,7 @@ class Replica {
  public:
   // The arguments that are references outlive the replica.
   Replica(const NodeContext& context, ShardId shard, ShardStore& store, PositionMarker marker,
-          TargetMember& member, StaleShardSet& stale_shards, FailBackGate& fail_back_gate,
+          TargetMember& member, ShardConditions& conditions, FailBackGate& fail_back_gate,
           ShardServiceFactory create_service);
 
   // Starts to accept the connections of peers.

@@ -4,7 +4,7 @@
 #include "replication/disk_proof.h"
 #include "replication/peer_timeouts.h"
 #include "replication/replica_reports.h"
-#include "replication/stale_shard_set.h"
+#include "replication/shard_set.h"
 
 namespace fencevol {
 
@@ -28,6 +28,7 @@ struct ReplicaCore {
   // Records an event about `subject`; the detail is prefixed with the shard.
   void record_event(std::string kind, TargetId subject, const std::string& detail) const;
   ReplicaDigest compute_digest() const;
+  void set_quota_restored(bool is_restored);
 
   // The following functions require `view`.
   const ShardEntry& get_entry() const { return view->get_shard(shard); }
@@ -46,7 +47,7 @@ struct ReplicaCore {
   ShardId shard;
   ShardStore& store;
   TargetMember& member;
-  StaleShardSet& stale_shards;
+  ShardConditions& conditions;
   DiskProof proof;
   PeerTimeouts timeouts;
   std::unique_ptr<Timer> update_timer;
@@ -54,6 +55,7 @@ struct ReplicaCore {
   ReplicaStatistics statistics;
   // What the primary last reserved here. A promoted backup keeps it for the hosts' credit (I18).
   uint64_t reserved_quota = 0;
+  bool is_quota_restored = false;    // reserved_quota covers the credit from earlier primaries.
   uint64_t resync_copied_bytes = 0;  // By this target as a joiner.
   TimePoint resync_start_time;
   bool is_truncating = false;  // No role may start until ShardStore::truncate() completes.

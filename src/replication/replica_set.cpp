@@ -88,7 +88,7 @@ Task<Status> ReplicaSet::start_replicas() {
     co_return status;
   }
   replicas_.resize(parameters_.shard_groups.size());
-  stale_shards_.emplace(replicas_.size());
+  shard_conditions_.emplace(replicas_.size());
   for (uint32_t index = 0; index < replicas_.size(); ++index) {
     const ShardId shard{index};
     get_loop(shard).post([this, shard] {
@@ -171,7 +171,7 @@ Status ReplicaSet::start_replica(ShardId shard, EventLoop& loop) {
   }
   std::unique_ptr<Replica>& replica = replicas_[to_integer(shard)];
   replica = std::make_unique<Replica>(
-      context, shard, store_->get_shard(shard), std::move(*marker), *member_, *stale_shards_,
+      context, shard, store_->get_shard(shard), std::move(*marker), *member_, *shard_conditions_,
       fail_back_gate_,
       [this, context](ShardId served_shard, PrimaryLog& log, const Lease& lease, ViewPointer view) {
         return create_service_(context, served_shard, log, lease, std::move(view));

@@ -56,7 +56,7 @@ class ReplicaSet {
   StoreParameters parameters_;
   std::vector<EventLoop*> group_loops_;
   std::unique_ptr<Store> store_;
-  std::optional<StaleShardSet> stale_shards_;
+  std::optional<ShardConditions> shard_conditions_;
   FailBackGate fail_back_gate_;
   std::vector<std::unique_ptr<Replica>> replicas_;  // Each element belongs to its shard's loop.
   Callback<> on_stopped_;

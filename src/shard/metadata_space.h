@@ -11,21 +11,34 @@ namespace fencevol {
 
 class MetadataSpace {
  public:
-  MetadataSpace(PrimaryLog& log, const LockMaster& locks) : log_(log), locks_(locks) {}
+  MetadataSpace(PrimaryLog& log, const LockMaster& locks, HostSender& sender)
+      : log_(log), locks_(locks), sender_(sender) {}
 
-  // Returns whether `host`, which holds the exclusive lock of `block`, may write it. The space
+  // Sets space aside again for the blocks that an earlier primary admitted.
+  void reclaim_blocks(HostId host, const std::vector<BlockIndex>& blocks);
+  // No request is answered until every host has reclaimed.
+  void finish_recovery();
+  // Answers whether `host`, which holds the exclusive lock of `block`, may write it. The space
   // stays set aside until the block is committed or the host has lost the lock.
-  bool admit_block(HostId host, BlockIndex block);
-  // Forgets some of the blocks that need no space set aside any more. Called periodically.
-  void release_settled_blocks();
+  void request_block(HostId host, BlockIndex block);
+  // Drops the requests of a host whose session has ended.
+  void cancel_requests(HostId host);
+  // Answers the requests that had to wait, and releases settled blocks. Called periodically.
+  void run_maintenance();
 
  private:
+  void answer_requests();
+  bool admit_block(HostId host, BlockIndex block);
+  void release_settled_blocks();
   bool is_stored(BlockIndex block) const;
   uint64_t count_needed_blocks() const { return log_.get_live_block_count() + admitted_.size(); }
   void request_quota();
 
   PrimaryLog& log_;
   const LockMaster& locks_;
+  HostSender& sender_;
+  bool is_recovering_ = true;
+  std::map<BlockIndex, HostId> requests_;
   std::map<BlockIndex, HostId> admitted_;
   BlockIndex next_checked_block_ = 0;
   uint64_t requested_quota_ = 0;

@@ -34,7 +34,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
                 .uses_direct_mode = is_data_shard() && context.node.settings.target.direct_mode}),
         advisory_locks_(sessions_),
         space_(context.loop, log, sessions_),
-        metadata_space_(log, locks_),
+        metadata_space_(log, locks_, sessions_),
         cached_io_(log, locks_, is_data_shard() ? &space_ : nullptr, sessions_),
         direct_(context.loop, log, locks_, space_, sessions_),
         fencer_(
@@ -125,8 +125,10 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   void update_suspension() {
     const bool is_recovering = !unreclaimed_hosts_.empty();
-    if (!is_recovering) {
+    if (!is_recovering && is_data_shard()) {
       space_.finish_recovery();
+    } else if (!is_recovering) {
+      metadata_space_.finish_recovery();
     }
     locks_.set_suspended(is_recovering || is_paused_);
     advisory_locks_.set_suspended(is_recovering || is_paused_);
@@ -212,6 +214,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     cached_io_.cancel_requests(host);
     direct_.cancel_requests(host);
     space_.cancel_requests(host);
+    metadata_space_.cancel_requests(host);
     locks_.cancel_requests(host);
     advisory_locks_.cancel_requests(host);
   }
@@ -238,7 +241,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
             [&](const ZeroRequest& request) { status = cached_io_.handle_zero(identity, request); },
             [&](const CreditRequest& request) { space_.request_credit(host, request.block_count); },
             [&](const CreditReturn& credit) { space_.return_credit(host, credit.block_count); },
-            [&](const MetadataSpaceRequest& request) { status = admit_block(host, request.block); },
+            [&](const MetadataSpaceRequest& request) { status = request_space(host, request); },
             [&](DirectRequest& request) { status = submit_direct(identity, request); },
             [&](const AdvisoryRequest& request) { advisory_locks_.request_lock(host, request); },
             [&](const AdvisoryRelease& release) { advisory_locks_.release_lock(host, release.id); },
@@ -270,6 +273,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   void finish_reclaim(HostId host, const ReclaimDone& reclaim) {
     space_.set_credit(host, reclaim.credit);
     locks_.finish_reclaim(host);
+    metadata_space_.reclaim_blocks(host, reclaim.admitted_blocks);
     advisory_locks_.reclaim_locks(host, reclaim.advisory_locks);
     unreclaimed_hosts_.erase(host);
     update_suspension();
@@ -285,15 +289,15 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return {};
   }
 
-  Status admit_block(HostId host, BlockIndex block) {
+  Status request_space(HostId host, const MetadataSpaceRequest& request) {
+    const BlockIndex block = request.block;
     if (is_data_shard() ||
         !locks_.holds_lock(host, BlockSet::make_single(block), LockMode::exclusive)) {
       return make_error(ErrorCode::protocol_violation,
                         "host {} requests space for block {} of shard {} without a metadata lock",
                         host, block, shard_);
     }
-    sessions_.send_message(host,
-                           MetadataSpaceReply{block, metadata_space_.admit_block(host, block)});
+    metadata_space_.request_block(host, block);
     return {};
   }
 
@@ -332,7 +336,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
       space_.rebalance();
       direct_.drop_cold_images();
     } else {
-      metadata_space_.release_settled_blocks();
+      metadata_space_.run_maintenance();
     }
     send_report();
     tick_timer_->start(tick_interval);

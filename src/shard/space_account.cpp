@@ -21,6 +21,12 @@ SpaceAccount::SpaceAccount(EventLoop& loop, PrimaryLog& log, HostSender& sender)
       sender_(sender),
       waiter_timer_(loop.create_timer([this] { serve_waiters(); })) {}
 
+void SpaceAccount::finish_recovery() {
+  if (std::exchange(is_recovering_, false)) {
+    waiter_timer_->start(0ns);
+  }
+}
+
 void SpaceAccount::set_credit(HostId host, uint64_t block_count) {
   total_credit_ += block_count - std::exchange(credits_[host], block_count);
 }
@@ -118,7 +124,8 @@ uint64_t SpaceAccount::get_used_blocks() const {
 }
 
 uint64_t SpaceAccount::get_free_blocks() const {
-  const uint64_t quota = log_.get_quota();
+  // During recovery, the rest of the quota may back credit that is not reclaimed yet.
+  const uint64_t quota = is_recovering_ ? 0 : log_.get_quota();
   return quota - std::min(quota, get_used_blocks());
 }
 
@@ -132,8 +139,31 @@ bool SpaceAccount::is_scarce() const {
   return get_fair_share() < min_fair_share_blocks;
 }
 
+void SpaceAccount::request_quota(uint64_t block_count) {
+  is_quota_requested_ = true;
+  requested_quota_ = block_count;
+  log_.set_desired_quota(block_count);
+}
+
+// Covers what the hosts have reclaimed, and nothing more.
+void SpaceAccount::restore_quota() {
+  if (log_.get_quota() < get_used_blocks() && (!is_quota_refused_ || !is_quota_restored_)) {
+    request_quota(get_used_blocks());
+  }
+  if (!std::exchange(is_quota_restored_, true)) {
+    log_.mark_quota_restored();
+  }
+}
+
 void SpaceAccount::update_quota() {
-  if (is_quota_requested_) {
+  if (is_quota_requested_ || is_recovering_) {
+    return;
+  }
+  if (!is_quota_restored_ || !log_.are_all_quotas_restored()) {
+    if (is_quota_restored_ && !waiters_.empty()) {
+      increment_counter<"shard.wait_for_restored_quotas">();
+    }
+    restore_quota();
     return;
   }
   const uint64_t needed = get_used_blocks() + awaited_blocks_;
@@ -141,11 +171,9 @@ void SpaceAccount::update_quota() {
       is_scarce() ? 0 : std::min(log_.get_unassigned_block_count() / 16, max_headroom_blocks);
   const uint64_t quota = log_.get_quota();
   const bool is_low = quota < needed + headroom / 2 && !is_quota_refused_;
-  const bool is_high = quota > needed + 2 * headroom && !is_recovering_ && !has_served_waiter_;
+  const bool is_high = quota > needed + 2 * headroom && !has_served_waiter_;
   if (is_low || is_high) {
-    is_quota_requested_ = true;
-    requested_quota_ = needed + headroom;
-    log_.set_desired_quota(requested_quota_);
+    request_quota(needed + headroom);
   }
 }
 

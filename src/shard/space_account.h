@@ -16,8 +16,9 @@ class SpaceAccount {
  public:
   SpaceAccount(EventLoop& loop, PrimaryLog& log, HostSender& sender);
 
-  // Until every host has reclaimed, the credit is not fully known and the quota is not lowered.
-  void finish_recovery() { is_recovering_ = false; }
+  // Until every host has reclaimed, the credit is not fully known so the quota is not changed and
+  // no space is free.
+  void finish_recovery();
   // Replaces the host's credit: with its reclaimed amount, or with 0 when it is fenced.
   void set_credit(HostId host, uint64_t block_count);
   void request_credit(HostId host, uint64_t block_count);
@@ -53,6 +54,8 @@ class SpaceAccount {
   uint64_t get_free_blocks() const;
   uint64_t get_fair_share() const;
   bool is_scarce() const;
+  void request_quota(uint64_t block_count);
+  void restore_quota();
   void update_quota();
   void serve_waiters();
 
@@ -60,6 +63,7 @@ class SpaceAccount {
   PrimaryLog& log_;
   HostSender& sender_;
   bool is_recovering_ = true;
+  bool is_quota_restored_ = false;
   std::map<HostId, uint64_t> credits_;
   uint64_t total_credit_ = 0;
   uint64_t uncommitted_blocks_ = 0;

@@ -308,6 +308,11 @@ void ShardClient::request_block_space(BlockIndex block, Callback<bool> done) {
 void ShardClient::run_maintenance() {
   pipeline_.write_back_in_background();
   credit_.return_excess();
+  // An admitted block is pinned until its first write has committed or is abandoned.
+  std::erase_if(admitted_blocks_, [this](BlockIndex block) {
+    const CachedBlock* cached = cache_.find_block(shard_, block);
+    return cached == nullptr || cached->pin_count == 0;
+  });
 }
 
 bool ShardClient::has_pending_requests() const {
@@ -382,7 +387,9 @@ void ShardClient::fetch_blocks(const BlockSet& blocks, const CarriedRead& carrie
 
 void ShardClient::on_session_start() {
   locks_.send_reclaim();
-  session_.send_message(ReclaimDone{credit_.get_total(), advisory_locks_.list_granted_locks()});
+  session_.send_message(ReclaimDone{credit_.get_total(),
+                                    advisory_locks_.list_granted_locks(),
+                                    {admitted_blocks_.begin(), admitted_blocks_.end()}});
   pipeline_.resend_writes();
   for (const auto& [id, read] : reads_) {
     session_.send_message(ReadRequest{id, read.blocks});
@@ -420,6 +427,9 @@ void ShardClient::on_message(const PrimaryMessage& message) {
                  [&](const CreditRecall&) { credit_.return_all(); },
                  [&](const MetadataSpaceReply& reply) {
                    if (const auto request = space_requests_.extract(reply.block)) {
+                     if (reply.is_granted) {
+                       admitted_blocks_.insert(reply.block);
+                     }
                      request.mapped()(reply.is_granted);
                    }
                  },

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "lock/advisory_client.h"
 #include "volume/direct_client.h"
@@ -121,6 +122,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   DirectClient direct_;
   std::map<uint64_t, PendingRead> reads_;
   std::map<BlockIndex, Callback<bool>> space_requests_;
+  std::set<BlockIndex> admitted_blocks_;  // A new primary must set their space aside again.
 };
 
 }  // namespace fencevol

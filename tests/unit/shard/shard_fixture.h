@@ -69,6 +69,8 @@ class MemoryLog final : public PrimaryLog {
     quota_ = std::min(block_count, capacity);
     quota_timer_->start(100us);
   }
+  void mark_quota_restored() override {}
+  bool are_all_quotas_restored() const override { return true; }
   void set_fencing_report(FencingReport new_report) override { report = std::move(new_report); }
 
   // Begins the next epoch with the uncommitted records either kept or lost.

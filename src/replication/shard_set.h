@@ -1,0 +1,39 @@
+// Conditions of a target's shards that its other shards depend on.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <vector>
+
+#include "base/identifiers.h"
+
+namespace fencevol {
+
+// Thread-safe. It contains every shard until that shard's replica says otherwise.
+class ShardSet {
+ public:
+  explicit ShardSet(size_t shard_count) : is_cleared_(shard_count) {}
+
+  void set_membership(ShardId shard, bool is_member) {
+    is_cleared_[to_integer(shard)] = !is_member;
+  }
+  bool is_empty() const {
+    return std::ranges::all_of(is_cleared_,
+                               [](const auto& is_cleared) { return is_cleared.load(); });
+  }
+
+ private:
+  std::vector<std::atomic<bool>> is_cleared_;
+};
+
+struct ShardConditions {
+  explicit ShardConditions(size_t shard_count) : stale(shard_count), unrestored(shard_count) {}
+
+  // In sync, but with an old copy on this disk. While there is one, the current disk may still be
+  // put back. No other shard may then continue alone on the old disk, or neither would be complete.
+  ShardSet stale;
+  // In sync, with a quota that may not cover what hosts were promised before a restart (I18).
+  ShardSet unrestored;
+};
+
+}  // namespace fencevol
