@@ -19,7 +19,7 @@ COMMON_SECTIONS = r"""
 The configuration of the systemd units and of the fence agent.
 .TP
 .I /usr/share/fencevol/
-Examples of the configuration and of a libvirt domain.
+Examples of the configuration and of a libvirt domain, and alert rules for Prometheus.
 .TP
 .I /usr/share/doc/fencevol/docs/
 The manual. Start with deployment.md.

@@ -1,4 +1,4 @@
-"""A VM with ext4 on a fencevol disk: live migration, node restarts and fencing."""
+"""A VM with ext4 on a single-writer disk: live migration, node restarts and fencing."""
 
 import itertools
 import signal
@@ -27,7 +27,7 @@ def initramfs(directory):
 
 @pytest.fixture
 def disk(cluster, directory):
-    cluster.run_cli("disk", "create", "vm", "--size", DISK_SIZE)
+    cluster.run_cli("disk", "create", "vm", "--size", DISK_SIZE, "--single-writer")
     image = create_sparse_file(directory / "new.img", DISK_SIZE)
     run_system_program("mkfs.ext4", "-q", image)
     upload_image(image, cluster.hosts[0], "vm")
@@ -46,6 +46,13 @@ def check_file_system(cluster, disk):
     run_system_program("e2fsck", "-f", "-n", image)
     cluster.run_cli("check")
     return image
+
+
+def assert_cannot_write(guest):
+    status, output = guest.try_command(
+        "dd if=/dev/urandom of=/dev/vda bs=4096 count=16 oflag=direct conv=fsync"
+    )
+    assert status != 0 and "Input/output error" in output, output
 
 
 def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, initramfs, disk):
@@ -102,14 +109,8 @@ def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, init
     new_guest.run_command("umount /mnt")
     expected_image = check_file_system(cluster, disk)
 
-    def assert_old_guest_cannot_write():
-        status, output = old_guest.try_command(
-            "dd if=/dev/urandom of=/dev/vda bs=4096 count=16 oflag=direct conv=fsync"
-        )
-        assert status != 0 and "Input/output error" in output, output
-
     def has_been_refused():
-        assert_old_guest_cannot_write()
+        assert_cannot_write(old_guest)
         return f"process {old_guest.process.pid} is stale" in old_host.read_log()
 
     old_guest.process.send_signal(signal.SIGCONT)
@@ -117,14 +118,35 @@ def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, init
     status, errors = load.wait_for_exit()
     assert status == 1 and "wrong content" not in errors, errors
     cluster.wait_for_state(old_host, "active")
-    assert_old_guest_cannot_write()
+    assert_cannot_write(old_guest)
     # The restart closes the connection, so QEMU reconnects.
     old_host.restart_process()
     wait_until(has_been_refused, "the old QEMU has reconnected", GUEST_TIMEOUT)
-    assert_old_guest_cannot_write()
+    assert_cannot_write(old_guest)
     run_command("qemu-img", "compare", "-f", "raw", expected_image, third_host.get_uri(disk))
 
     # The old guest's count includes any fsync that returned after it woke.
     new_guest.run_command(MOUNT_COMMAND)
     load.verify_files(new_guest)
     new_load.verify_files(new_guest)
+
+
+def test_guest_that_is_started_twice_writes_from_one_host(cluster, guests, initramfs, disk):
+    old_host, new_host, _ = cluster.hosts
+    old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk))
+    load = start_load(old_guest)
+    new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
+    load.wait_for_progress()
+
+    # The policy starts at the first write, here to the unused boot sector. It does not cover what
+    # the guest has read before, so the mount comes afterwards (journal/guests.md).
+    new_guest.run_command("dd if=/dev/zero of=/dev/vda bs=512 count=1 oflag=direct")
+    new_guest.run_command("blockdev --flushbufs /dev/vda")
+    new_guest.run_command(MOUNT_COMMAND)
+    status, errors = load.wait_for_exit()
+    assert status == 1 and "wrong content" not in errors, errors
+    assert_cannot_write(old_guest)
+    assert cluster.get_node_status(old_host)["state"] == "active"
+    load.verify_files(new_guest)
+    new_guest.run_command("umount /mnt")
+    check_file_system(cluster, disk)

@@ -1,0 +1,58 @@
+# Real guests, and what they found
+
+## How a guest is built and driven
+
+The tests need Debian's kernel, because the development kernel has no OCFS2 and is newer than the
+oldest one that we support.
+
+| Question | Options | Choice |
+|---|---|---|
+| Kernel | Install `linux-image-amd64`; unpack it | Unpack. Installing changes how the developer's machine boots. Unpacking takes 2 s, and only the needed modules are kept |
+| Root file system | debootstrap (about 90 s here); the machine's root over 9p; an initramfs | An initramfs of busybox and the libraries that `ldd` names. A mounted 9p export blocks live migration |
+| Control | ssh; a script on the kernel command line; a shell on a serial port | The serial port. It needs no network, follows a migration, and still answers while the disk is blocked |
+
+The last point matters for the fence test: the count of fsynced files is read from the old guest
+after it has woken, so an fsync that wrongly succeeded late would count as a lost file.
+
+## A kernel panic after the first live migration
+
+The first run ended with a corrupt stack of the guest's idle task on the destination. A disk cannot
+reach that memory, so we suspected QEMU 7.2's dirty-page tracking under emulation. From memory of its
+source, which we did not open: it has a fast path for RAM whose size is a multiple of 64 pages, and
+that path does not rearm write detection for pages that are already in the emulated TLB.
+
+| Disk | Guest memory | Runs | Failed |
+|---|---|---|---|
+| fencevol, 10 migrations a run | 256 MiB | 11 | 2 kernel panics |
+| qemu-nbd, no fencevol, 10 a run | 256 MiB | 30 | 3 kernel panics |
+| A local file, 15 a run | 256 MiB | 4 | 1 hang |
+| fencevol, 10 a run | 256 MiB + 8 KiB | 14 | 0 |
+
+The panic therefore needs no fencevol, and the tests use the odd size. The counts alone are too small
+to prove that the size is the cure. Two other controls, a guest without a disk and an idle guest,
+survived 105 migrations at 256 MiB and nearly made us drop the hypothesis.
+
+## The single-writer policy does not make a double start harmless
+
+The first version of the test booted a second guest while the first was writing, and mounted the
+disk. The policy did what it promises: the first guest failed from the second one's first write on.
+But file 495 of 507 fsynced files was missing. The likely cause: ext4 scans its journal and only then
+writes, so the second guest had fixed the end of the journal while the first one was still committing.
+
+No policy that starts at the first write can prevent this. Starting it at the open or the first read
+would, but a migration's destination opens the disk while the source still runs. The manual now says
+so, and tells the operator to fence first. The test makes a write before the mount, and so checks the
+promise that the policy does make.
+
+## Linux 6.1
+
+The runtime's tests and a local cluster passed on 6.1 without a change, also with a store on a raw
+block device. With three monitors on one emulated core, `check` twice found no quorum: the idle
+cluster already used 75% of that core, and the monitors' 400 ms timeout is fixed. The test now has one
+monitor. Three monitors on 6.1 ran in the deployment below.
+
+## OCFS2
+
+It worked at the first attempt. The first test did not finish, though: each guest verified all of the
+other's files while that one kept creating more, and every lookup moved the directory's lock. During
+the load, the test now verifies only the newest files, and all of them afterwards.
