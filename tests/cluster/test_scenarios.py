@@ -1,6 +1,6 @@
 """The failure scenarios of fencevol-bench, which make their own assertions.
 
-With FENCEVOL_FULL_SIZE=1 they run at the size of the requirements: 64 hosts, 150,000 ops/s and two
+With FENCEVOL_FULL_SIZE=1 they run at the size of the fleet job: 64 hosts, 150,000 ops/s and two
 stores of 16 GiB.
 """
 
