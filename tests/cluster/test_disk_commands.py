@@ -34,7 +34,8 @@ def make_random_bytes(size):
 
 
 def start_cli(cluster, *arguments):
-    command = [FENCEVOL, "--config", cluster.config_path, *arguments]
+    # A background job of a shell inherits an ignored SIGINT.
+    command = ["env", "--default-signal", FENCEVOL, "--config", cluster.config_path, *arguments]
     return subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
 
 
@@ -137,6 +138,7 @@ def test_interrupted_import_never_takes_the_name(cluster, tmp_path, signal_numbe
         wait_until(lambda: list_disk_names(cluster), "the import has created its disk")
         process.send_signal(signal_number)
         assert process.wait(DEFAULT_TIMEOUT) != 0
+        assert signal_number == signal.SIGKILL or "interrupted" in process.stderr.read()
     names = list_disk_names(cluster)
     assert len(names) == (signal_number == signal.SIGKILL)
     assert all(name.startswith("incomplete-import-") for name in names)

@@ -193,7 +193,7 @@ def find_violation(
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutations to run; default: all")
-    parser.add_argument("--seed-count", type=int, default=3000, help="seeds for each mutation")
+    parser.add_argument("--seed-count", type=int, default=20000, help="seeds for each mutation")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument(
         "--check-snippets", action="store_true", help="only check that every mutation applies"
