@@ -29,7 +29,9 @@ add_subdirectory(store_benchmark)
 target_compile_definitions(base_test PRIVATE FENCEVOL_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 
 include(GoogleTest)
+add_custom_target(unit_tests)
 foreach(name ${modules} simulator simulation)
+  add_dependencies(unit_tests ${name}_test)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES)
 endforeach()
