@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/address.h"
+#include "base/config_loader.h"
 #include "base/log.h"
 #include "cli/metrics.h"
 
@@ -17,6 +18,10 @@ constexpr Duration collection_timeout = 2s;
 // One thread serves all callers, so each gets little time.
 constexpr Duration socket_timeout = 1s;
 constexpr int unavailable_status = 503;
+
+const std::string& get_bound_address(const NodeConfig& node) {
+  return node.listen_address.empty() ? node.address : node.listen_address;
+}
 
 // httplib's own options include SO_REUSEPORT, with which two nodes would share a port unnoticed.
 void set_socket_options(int socket) {
@@ -35,17 +40,23 @@ class InlineTaskQueue final : public httplib::TaskQueue {
 }  // namespace
 
 // A node on a loopback address keeps it, so that local clusters, whose ports are equal, coexist.
-Result<std::string> get_metrics_address(const NodeConfig& node) {
+Result<std::string> get_metrics_address(const ClusterConfig& cluster, const NodeConfig& node) {
   if (!node.metrics_address.empty()) {
     return node.metrics_address;
   }
-  return parse_address(node.listen_address.empty() ? node.address : node.listen_address)
-      .map([](const HostAndPort& address) {
+  return parse_address(get_bound_address(node))
+      .and_then([&](const HostAndPort& address) -> Result<std::string> {
+        // The default must never take the port of a node that starts later.
+        const uint32_t port = address.port + default_port_offset;
+        for (const NodeReference& other : list_nodes(cluster)) {
+          if (get_bound_address(*other.config).ends_with(fmt::format(":{}", port))) {
+            return make_error(ErrorCode::busy, "{} uses port {}", other.config->name, port);
+          }
+        }
         in_addr parsed{};
         const bool is_loopback = ::inet_pton(AF_INET, address.host.c_str(), &parsed) == 1 &&
                                  address.host.starts_with("127.");
-        return fmt::format("{}:{}", is_loopback ? address.host : "127.0.0.1",
-                           address.port + default_port_offset);
+        return fmt::format("{}:{}", is_loopback ? address.host : "127.0.0.1", port);
       });
 }
 

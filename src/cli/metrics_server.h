@@ -15,7 +15,7 @@ struct Response;
 namespace fencevol {
 
 // Returns NodeConfig::metrics_address or, if that is empty, the default.
-Result<std::string> get_metrics_address(const NodeConfig& node);
+Result<std::string> get_metrics_address(const ClusterConfig& cluster, const NodeConfig& node);
 
 // Destroy it after the node's loops have stopped, and before the node.
 class MetricsServer {

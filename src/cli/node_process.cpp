@@ -102,9 +102,11 @@ std::unique_ptr<MetricsServer> start_metrics_server(const NodeContext& context, 
     return nullptr;
   }
   auto server = std::make_unique<MetricsServer>(context, node);
-  const Status status = get_metrics_address(context.node).and_then([&](const std::string& address) {
-    return server->listen(address).map([&] { log_info("metrics at http://{}/metrics", address); });
-  });
+  const Status status =
+      get_metrics_address(context.cluster, context.node).and_then([&](const std::string& address) {
+        return server->listen(address).map(
+            [&] { log_info("metrics at http://{}/metrics", address); });
+      });
   if (!status) {
     log_error("metrics are unavailable: {}; set metrics_address", status.error().message);
   }

@@ -13,9 +13,11 @@ constexpr size_t operation_overhead = 1024;
 }  // namespace
 
 ApplicationSession::ApplicationSession(EventLoop& loop, ConnectionControl& control,
-                                       ClientSocket& socket, const Limits& limits, DiskHandle* disk)
+                                       ClientSocket& socket, TrafficRecorder& recorder,
+                                       const Limits& limits, DiskHandle* disk)
     : control_(control),
       socket_(socket),
+      recorder_(recorder),
       limits_(limits),
       disk_(disk),
       promise_timer_(loop.create_timer([this] { renew_promise(); })) {}
@@ -125,9 +127,13 @@ Status ApplicationSession::start_unlock(uint64_t cookie, uint64_t lock_cookie) {
 }
 
 void ApplicationSession::start_atomic(uint64_t cookie, AtomicCommand command, size_t payload_size) {
-  disk_->execute_atomic(command.offset, std::move(command.operation),
-                        [this, number = start_operation(cookie, payload_size)](
-                            const Result<uint64_t>& result) { finish_operation(number, result); });
+  auto finish = [this, number = start_operation(cookie, payload_size),
+                 length = get_operand_size(command.operation),
+                 start_time = recorder_.get_time()](const Result<uint64_t>& result) {
+    recorder_.record_request(RequestKind::write, length, start_time, !result);
+    finish_operation(number, result);
+  };
+  disk_->execute_atomic(command.offset, std::move(command.operation), finish);
 }
 
 uint64_t ApplicationSession::start_operation(uint64_t cookie, size_t payload_size) {

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "disk/traffic.h"
 #include "nbd/application_request.h"
 #include "nbd/client_socket.h"
 #include "nbd/connection_control.h"
@@ -16,7 +17,7 @@ class ApplicationSession {
  public:
   // `disk` is null if the epoch has already ended.
   ApplicationSession(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-                     const Limits& limits, DiskHandle* disk);
+                     TrafficRecorder& recorder, const Limits& limits, DiskHandle* disk);
 
   // If it is false, the connection makes progress when that may have changed.
   bool can_start_request(size_t payload_size);
@@ -60,6 +61,7 @@ class ApplicationSession {
 
   ConnectionControl& control_;
   ClientSocket& socket_;
+  TrafficRecorder& recorder_;
   const Limits& limits_;
   DiskHandle* disk_;
   std::map<uint64_t, Lock> locks_;  // By the cookie of the lock request.

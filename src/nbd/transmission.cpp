@@ -53,7 +53,8 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
       features_(features),
       disk_(disk) {
   if (features.has_application_commands) {
-    applications_ = std::make_unique<ApplicationSession>(loop, control, socket, limits, disk);
+    applications_ =
+        std::make_unique<ApplicationSession>(loop, control, socket, recorder, limits, disk);
   }
 }
 

@@ -3,8 +3,10 @@
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -130,7 +132,7 @@ def test_import_into_a_full_store_leaves_no_disk(cluster, tmp_path):
     cluster.run_cli("check")
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL], ids=["int", "kill"])
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["term", "kill"])
 def test_interrupted_import_never_takes_the_name(cluster, tmp_path, signal_number):
     source = write_sparse_file(tmp_path / "image", MIB, {0: b"data"})
     cluster.hosts[1].pause_process()
@@ -161,3 +163,32 @@ def test_export_fails_cleanly_when_its_host_leaves(cluster, tmp_path, ending):
         has_succeeded = export.wait(DEFAULT_TIMEOUT) == 0
     assert os.listdir(tmp_path) == (["copy"] if has_succeeded else [])
     cluster.run_cli("disk", "delete", disk)
+
+
+@pytest.fixture
+def loop_device(tmp_path):
+    """A block device of 8 MiB that contains no zeros."""
+    backing_file = write_sparse_file(tmp_path / "device", 8 * MIB, {0: b"\xff" * (8 * MIB)})
+    if os.geteuid() != 0 or not shutil.which("losetup"):
+        pytest.skip("a loop device needs root and losetup")
+    result = run_command("losetup", "--find", "--show", backing_file, check=False)
+    if result.returncode != 0:
+        pytest.skip(result.stderr)
+    yield Path(result.stdout.strip())
+    run_command("losetup", "--detach", result.stdout.strip())
+
+
+def test_block_device_is_written_in_full_and_imported(shared_cluster, host, disk, loop_device):
+    export = ["disk", "export", "--overwrite"]
+    assert "bytes" in shared_cluster.run_failing_cli(*export, disk, loop_device)
+    small_disk = shared_cluster.create_disk(7 * MIB)
+    run_qemu_io(host, small_disk, "write -P 7 1M 4k")
+    assert "--overwrite" in shared_cluster.run_failing_cli(*export[:2], small_disk, loop_device)
+    shared_cluster.run_cli(*export, small_disk, loop_device)
+    expected = bytes(MIB) + b"\7" * (4 * KIB) + bytes(6 * MIB - 4 * KIB) + b"\xff" * MIB
+    assert_same_bytes(loop_device.read_bytes(), expected)
+
+    shared_cluster.run_cli("disk", "import", "from a device", loop_device)
+    assert get_disk_info(shared_cluster, "from a device")["allocated_size"] == 2 * MIB
+    with open_disk(host, "from a device") as handle:
+        assert_same_bytes(handle.pread(8 * MIB, 0), expected)

@@ -89,6 +89,7 @@ def test_every_node_serves_valid_and_documented_metrics(shared_cluster, host):
             handle.pwrite(bytes(KIB), 0)
         with pytest.raises(nbd.Error):
             handle.pread(1, 1 << 40)
+        shared_cluster.run_cli("bit", "set", UNUSUAL_NAME, 0, "--host", host.name)
         texts = {node.name: fetch_metrics(node) for node in shared_cluster.nodes}
     for node in shared_cluster.nodes:
         assert get_metrics_url(node).startswith("http://127.")
@@ -98,8 +99,8 @@ def test_every_node_serves_valid_and_documented_metrics(shared_cluster, host):
         assert get_values(text, "fencevol_node_info", f'"{node.name}"', f'"{role}"') == [1]
 
     text, label = texts[host.name], "disk=" + json.dumps(UNUSUAL_NAME, ensure_ascii=False)
-    assert get_values(text, "fencevol_disk_requests_total", label, '"write"') == [3]
-    assert get_values(text, "fencevol_disk_request_bytes_total", label, '"write"') == [3 * KIB]
+    assert get_values(text, "fencevol_disk_requests_total", label, '"write"') == [4]
+    assert get_values(text, "fencevol_disk_request_bytes_total", label, '"write"') == [3 * KIB + 1]
     assert get_values(text, "fencevol_disk_request_errors_total", label, '"read"') == [1]
 
     all_text = "".join(texts.values())

@@ -98,3 +98,12 @@ def test_policy_changes_while_the_disk_is_open(shared_cluster, disk):
         newer.pwrite(b"e", 1)
         assert newer.pread(2, 0) == b"ce"
     assert "--single-writer" in shared_cluster.run_failing_cli("disk", "set", disk)
+
+
+def test_atomic_operation_counts_as_a_write(shared_cluster):
+    disk = create_single_writer_disk(shared_cluster, "atomic")
+    with open_disk(shared_cluster.hosts[0], disk) as older:
+        older.pwrite(b"a", 0)
+        shared_cluster.run_cli("bit", "set", disk, 0, "--host", "host-1")
+        with pytest.raises(nbd.Error):
+            older.flush()
