@@ -15,4 +15,8 @@ endfunction()
 # Defines fencevol_<name> from src/<name>; ARGN lists its dependencies.
 function(add_module name)
   add_directory_library(fencevol_${name} ${PROJECT_SOURCE_DIR}/src/${name} ${ARGN})
+  # Edge counters let the fuzzers of tests/fuzz link the objects of the ordinary ASan build.
+  if(FENCEVOL_SANITIZERS MATCHES address)
+    target_compile_options(fencevol_${name} PRIVATE -fsanitize-coverage=inline-8bit-counters,pc-table)
+  endif()
 endfunction()

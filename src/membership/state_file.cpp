@@ -14,6 +14,8 @@ constexpr uint64_t slot_magic = 0x4e4f4d4c4f564e46;  // "FNVOLMON"
 constexpr uint32_t format_version = 1;
 constexpr uint64_t slot_size = 2 * mebibyte;
 constexpr uint32_t slot_count = 2;
+// Above every lease_timeout that a configuration can set.
+constexpr Duration max_stored_lease_timeout = 24h;
 static_assert(max_host_count * (2 * max_name_size + 32) < slot_size - 128 * kibibyte);
 
 struct SlotHeader {
@@ -39,6 +41,22 @@ Marker& get_marker(VolatileRegion& region) {
 
 size_t align_size(size_t size) {
   return divide_round_up(size, file_alignment) * file_alignment;
+}
+
+// Whether every index, enumerator and duration is in range, which the checksum does not show.
+bool is_well_formed(const View& view) {
+  const auto is_target = [&](TargetId target) { return to_integer(target) < view.targets.size(); };
+  const auto is_valid_shard = [&](const ShardEntry& shard) {
+    const auto is_replica = [&](TargetId target) {
+      return std::ranges::count(shard.replicas, target) == 1;
+    };
+    return std::ranges::all_of(shard.replicas, is_target) && is_replica(shard.primary) &&
+           !shard.in_sync.empty() && std::ranges::all_of(shard.in_sync, is_replica);
+  };
+  return view.max_lease_timeout >= 0s && view.max_lease_timeout <= max_stored_lease_timeout &&
+         std::ranges::all_of(view.shards, is_valid_shard) &&
+         std::ranges::all_of(
+             view.hosts, [](const HostEntry& host) { return host.state <= HostState::stopped; });
 }
 
 uint32_t compute_checksum(ByteView slot, size_t payload_size) {
@@ -177,7 +195,12 @@ Task<Result<std::optional<StateFile::Slot>>> StateFile::read_slot(uint32_t index
     co_return make_error(ErrorCode::invalid_argument, "{} has format version {}; expected {}",
                          get_path(), header.version, format_version);
   }
-  co_return decode<Slot>(buffer_.get_bytes().subspan(header_size, header.payload_size));
+  std::optional<Slot> slot =
+      decode<Slot>(buffer_.get_bytes().subspan(header_size, header.payload_size));
+  if (slot && !is_well_formed(slot->view)) {
+    slot.reset();
+  }
+  co_return slot;
 }
 
 Task<Status> StateFile::save(ConsensusState state) {

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "store/recovery_validation.h"
 
 namespace fencevol {
 namespace {
@@ -72,7 +73,7 @@ void prefetch_changed_blocks(std::span<const DecodedOperation> operations,
 }  // namespace
 
 bool apply_chunk(ByteView chunk, StreamPosition position, const CheckpointRoot& root,
-                 GroupContents& contents) {
+                 const StoreLayout& layout, GroupContents& contents) {
   std::vector<DecodedOperation> operations;
   for (Decoder decoder(chunk); !decoder.get_remaining().empty();) {
     DecodedOperation& decoded = operations.emplace_back();
@@ -94,9 +95,13 @@ bool apply_chunk(ByteView chunk, StreamPosition position, const CheckpointRoot& 
         std::span(operations).subspan(first, std::min(batch_size, operations.size() - first));
     prefetch_changed_blocks(batch, contents);
     for (const auto& [operation, shard_index, is_superseded] : batch) {
-      if (!is_superseded) {
-        contents[shard_index].apply_operation(operation);
+      if (is_superseded) {
+        continue;
       }
+      if (!is_valid_operation(operation, contents[shard_index], layout)) {
+        return false;
+      }
+      contents[shard_index].apply_operation(operation);
     }
   }
   return true;

@@ -8,6 +8,6 @@ namespace fencevol {
 // Applies `chunk`, which includes page `position` of the stream of `root`, except for operations
 // that a later part of the stream supersedes. Returns false if the chunk is malformed.
 bool apply_chunk(ByteView chunk, StreamPosition position, const CheckpointRoot& root,
-                 GroupContents& contents);
+                 const StoreLayout& layout, GroupContents& contents);
 
 }  // namespace fencevol

@@ -54,9 +54,12 @@ ExtentSnapshot make_extent_snapshot(ExtentIndex extent, const ExtentEntry& entry
           {reinterpret_cast<const uint8_t*>(blocks.data()), blocks.size_bytes()}};
 }
 
+size_t count_mapped_blocks(const ExtentSnapshot& snapshot) {
+  return decode_mask(snapshot.mapped).count_blocks();
+}
+
 ExtentEntry restore_extent_entry(const ExtentSnapshot& snapshot) {
   const BlockMask mapped = decode_mask(snapshot.mapped);
-  // Every byte of a stream has passed its checksum, so only a defect in the writer can fail this.
   FENCEVOL_CHECK(snapshot.blocks.size() == mapped.count_blocks() * sizeof(StoredBlock));
   alignas(StoredBlock) std::array<uint8_t, blocks_per_extent * sizeof(StoredBlock)> aligned_bytes;
   copy_bytes(snapshot.blocks, aligned_bytes.data());

@@ -68,6 +68,7 @@ using EncodedMasks = std::array<std::array<uint8_t, sizeof(BlockMask)>, 2>;
 
 ExtentSnapshot make_extent_snapshot(ExtentIndex extent, const ExtentEntry& entry,
                                     EncodedMasks& masks);
+size_t count_mapped_blocks(const ExtentSnapshot& snapshot);
 ExtentEntry restore_extent_entry(const ExtentSnapshot& snapshot);
 
 // Counts the pages of a stream since format. Position p is in its segment number

@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "store/checkpoint_chunk.h"
 #include "store/checksummed_value.h"
+#include "store/recovery_validation.h"
 
 namespace fencevol {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 bool is_consistent(const CheckpointRoot& root, const GroupContext& context) {
   const StoreLayout& layout = context.layout;
   return root.nonce == context.nonce && root.group == context.group && root.begin <= root.end &&
+         is_valid_location(root.log.location, layout) &&
+         is_valid_location(root.compaction_location, layout) &&
          root.segments.size() == divide_round_up(root.end, layout.segment_block_count) -
                                      root.begin / layout.segment_block_count &&
          std::ranges::all_of(root.segments,
@@ -130,7 +133,8 @@ Task<Result<CheckpointRoot>> load_checkpoint(GroupContext& context, GroupContent
       if (page) {
         chunk.insert(chunk.end(), page->payload.begin(), page->payload.end());
       }
-      if (!page || (page->is_last && !apply_chunk(chunk, position, *root, contents))) {
+      if (!page ||
+          (page->is_last && !apply_chunk(chunk, position, *root, context.layout, contents))) {
         increment_counter<"store.corrupt_checkpoint">();
         co_return make_error(ErrorCode::corruption,
                              "page {} of the checkpoint of group {} is damaged", position,

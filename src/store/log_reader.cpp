@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/counters.h"
+#include "store/recovery_validation.h"
 
 namespace fencevol {
 namespace {
@@ -101,6 +102,9 @@ class LogReader {
         co_return std::nullopt;
       }
     }
+    if (!is_valid_placement(batch.placement, batch.header, layout_)) {
+      co_return std::nullopt;
+    }
     Bytes bytes;
     for (uint32_t index = 0; index < batch.header.get_metadata_block_count(); ++index) {
       const ByteView block =
@@ -111,7 +115,8 @@ class LogReader {
     const ByteView covered =
         ByteView(bytes).subspan(batch_header_size, list_size + batch.header.metadata_size);
     if (compute_crc32c(covered) != batch.header.metadata_checksum ||
-        !Decoder(covered.subspan(list_size)).read(batch.metadata)) {
+        !Decoder(covered.subspan(list_size)).read(batch.metadata) ||
+        !is_valid_metadata(batch.metadata, batch.header)) {
       co_return std::nullopt;
     }
     co_return batch;
@@ -159,7 +164,7 @@ class LogReader {
     };
     for (const CommitMark& mark : batch.metadata.marks) {
       ShardContents* shard = find_shard_contents(contents_, mark.shard);
-      if (shard == nullptr || mark.committed_lsn > shard->get_last_lsn()) {
+      if (shard == nullptr || !can_commit(*shard, mark.committed_lsn)) {
         return make_mismatch_error(mark.shard);
       }
       shard->commit(mark.committed_lsn);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "store/checkpoint_reader.h"
+#include "store/recovery_validation.h"
 
 namespace fencevol {
 namespace {
@@ -71,6 +72,11 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments) {
                                 SegmentState::open);
   }
   for (ShardContents& contents : contents_) {
+    if (!can_commit(contents, contents.get_last_lsn())) {
+      co_return make_error(ErrorCode::corruption,
+                           "the uncommitted records of shard {} are not consecutive",
+                           contents.get_shard());
+    }
     shards_.emplace_back(context_, contents, log_, compactor_);
   }
   co_return claim_segments(*root);

@@ -102,6 +102,9 @@ class MemoryLog final : public PrimaryLog {
     }
   }
 
+  // The committed blocks.
+  std::map<BlockIndex, Bytes>& get_blocks() { return blocks_; }
+
   std::unique_ptr<ShardService> service;
   FencingReport report;
   uint64_t capacity = 1 << 20;

@@ -1,0 +1,17 @@
+# Each NAME_fuzzer.cpp is a libFuzzer program; ARGN lists the test support that it reuses.
+add_custom_target(fuzzers)
+function(add_fuzzer name)
+  add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cpp ${ARGN})
+  set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(${name}_fuzzer fencevol_node fencevol_simulator GTest::gtest)
+  add_dependencies(fuzzers ${name}_fuzzer)
+endfunction()
+
+add_fuzzer(nbd ../unit/nbd/memory_disks.cpp)
+add_fuzzer(wire)
+add_fuzzer(store constant_checksum.cpp ../unit/store/store_harness.cpp)
+add_fuzzer(monitor_state constant_checksum.cpp)
+add_fuzzer(metadata ../unit/disk/disk_cluster.cpp)
+add_fuzzer(journal constant_checksum.cpp)

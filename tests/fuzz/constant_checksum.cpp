@@ -1,0 +1,11 @@
+// Takes the place of base/checksum.cpp at link time. Every checksum matches, so a damaged structure
+// reaches the parser behind it.
+#include "base/checksum.h"
+
+namespace fencevol {
+
+uint32_t compute_crc32c(ByteView /*data*/, uint32_t /*previous*/) {
+  return 0x600dc0de;
+}
+
+}  // namespace fencevol
