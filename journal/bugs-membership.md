@@ -72,3 +72,10 @@ Seven rules were removed from the code, one at a time.
   Forcing either target lost data.
 - Fix: shards with a newer running copy are forced only if no other shard is. The simulator now
   fails a run whose override lowers a floor.
+
+## A monitor with an old disk refused both of its peers
+
+- Symptom: a monitor waits for ever for "the state of monitor-0, monitor-2", which both run. Seed 532,
+  before the operations work was first committed.
+- Cause: both peers had moved to new addresses, and the view on the restored disk had the old ones.
+- Fix: a waiting monitor also accepts the configured addresses (journal/operations.md).

@@ -159,17 +159,8 @@ Task<DiskUsers> find_disk_users(AdminContext context, std::string name) {
   co_return users;
 }
 
-Task<Status> check_metadata(AdminContext context, Duration timeout,
-                            std::vector<std::string>& problems) {
-  const auto report = co_await query_host(context, CheckMetadataRequest{}, timeout);
-  if (!report) {
-    co_return forward_error(report);
-  }
-  fmt::print("metadata: {} disks, {} mapped extents, {} reserved extents, {} problems\n",
-             report->disk_count, report->mapped_extent_count, report->reserved_extent_count,
-             report->problems.size());
-  problems.insert(problems.end(), report->problems.begin(), report->problems.end());
-  co_return {};
+Task<Result<DiskCheckReport>> check_metadata(AdminContext context, Duration timeout) {
+  co_return co_await query_host(context, CheckMetadataRequest{}, timeout);
 }
 
 }  // namespace fencevol

@@ -30,8 +30,6 @@ struct DiskUsers {
 
 Task<DiskUsers> find_disk_users(AdminContext context, std::string name);
 
-// Prints a summary, and appends each inconsistency to `problems`.
-Task<Status> check_metadata(AdminContext context, Duration timeout,
-                            std::vector<std::string>& problems);
+Task<Result<DiskCheckReport>> check_metadata(AdminContext context, Duration timeout);
 
 }  // namespace fencevol

@@ -1,5 +1,6 @@
 """The procedures of docs/operations.md, each while clients save and verify data."""
 
+import json
 import shutil
 import signal
 import time
@@ -64,8 +65,7 @@ def test_adds_and_removes_a_host(cluster):
         assert "host-2 is running" in run_failing_command(*command)
         run_command(FENCEVOL, "cluster", "stop", "--dir", cluster.directory, "host-2")
         cluster.reopen_cluster("--hosts", 2)
-        host_names = sorted(host["name"] for host in cluster.get_status()["hosts"])
-        assert host_names == ["host-0", "host-1"]
+        assert {host["name"] for host in cluster.get_status()["hosts"]} == {"host-0", "host-1"}
         run_qemu_io(cluster.hosts[0], disk, "read -P 3 0 1M")
         cluster.reopen_cluster("--hosts", 3)
         assert cluster.get_node_status(cluster.hosts[2])["epoch"] == 2
@@ -218,9 +218,11 @@ def test_scrub_repairs_corrupt_blocks_and_check_replays_the_journals(unstarted_c
         handle.flush()
         assert "journals: 2 of 2 are valid" in cluster.run_cli("check")
         corrupt_stored_copies(cluster.targets[0], block)
-        cluster.run_cli("scrub")
+        replicas = json.loads(cluster.run_cli("scrub", "--json"))["replicas"]
+        assert sum(replica["repaired_block_count"] for replica in replicas) == 1
         assert [event["node"] for event in cluster.list_events("repair")] == ["target-0"]
-        cluster.run_cli("check")
+        report = json.loads(cluster.run_cli("check", "--json"))
+        assert report["problems"] == [] and report["journals"]["pending_transaction_count"] > 0
 
         for target in cluster.targets:
             corrupt_stored_copies(target, b"FVOLJRNL")

@@ -72,10 +72,9 @@ def test_nodes_without_the_key_can_neither_join_nor_replicate(cluster):
 
 def test_commands_without_the_key_are_refused(cluster):
     cluster.replace_config_text('"cluster.key"', f'"{create_other_key(cluster)}"')
-    for command in (["status"], ["events"], ["check"], ["scrub"], ["disk", "list"],
-                    ["config", "apply"], ["target", "drain", "target-0"],
-                    ["force", "target-0", "--accept-data-loss"]):
-        assert "key" in cluster.run_failing_cli(*command)
+    commands = ["status", "events", "check", "scrub", "disk list", "config apply"]
+    for command in [*commands, "target drain target-0", "force target-0 --accept-data-loss"]:
+        assert "key" in cluster.run_failing_cli(*command.split())
 
 
 @pytest.mark.parametrize("key", ["address", "listen_address"])
@@ -131,7 +130,7 @@ def test_host_with_a_longer_lease_timeout_gets_the_monitors_lease(cluster):
             time.sleep(1.5)  # Longer than the monitors' lease_timeout.
             cookie = handle.aio_pread(nbd.Buffer(4096), 0)
             handle.poll(500)
-            assert not handle.aio_command_completed(cookie), "a cached read completed with no lease"
+            assert not handle.aio_command_completed(cookie), "a read completed without a lease"
             for monitor in cluster.monitors:
                 monitor.resume_process()
             while not handle.aio_command_completed(cookie):

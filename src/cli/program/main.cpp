@@ -3,6 +3,7 @@
 
 #include "base/units.h"
 #include "cli/application_commands.h"
+#include "cli/check_commands.h"
 #include "cli/disk_commands.h"
 #include "cli/image_commands.h"
 #include "cli/local_cluster.h"
@@ -277,18 +278,19 @@ class CommandLine {
                         "How long to measure the rates; default 500ms");
     locks.add_option("--top", report_options_.range_count, "How many ranges to show; default 20")
         ->check(CLI::Range(size_t{0}, max_reported_range_count));
-    add_admin_command(application_, "statistics", "Print the targets' counters as JSON",
-                      print_target_statistics);
-    add_timeout_option(
-        add_admin_command(
-            application_, "check", "Verify the metadata and compare the replicas",
-            [this](AdminContext context) { return check_cluster(context, timeout_); }),
-        1h);
-    add_timeout_option(
-        add_admin_command(
-            application_, "scrub", "Verify every checksum and repair from the peer",
-            [this](AdminContext context) { return scrub_targets(context, timeout_); }),
-        24h);
+    add_json_flag(add_admin_command(application_, "statistics",
+                                    "Print the targets' counters as JSON",
+                                    print_target_statistics));
+    CLI::App& check = add_admin_command(
+        application_, "check", "Verify the maps, bitmaps and journals, and compare the replicas",
+        [this](AdminContext context) { return check_cluster(context, format_, timeout_); });
+    add_json_flag(check);
+    add_timeout_option(check, 1h);
+    CLI::App& scrub = add_admin_command(
+        application_, "scrub", "Verify every checksum and repair from the peer",
+        [this](AdminContext context) { return scrub_targets(context, format_, timeout_); });
+    add_json_flag(scrub);
+    add_timeout_option(scrub, 24h);
   }
 
   // Adds a command that opens its first argument, DISK, through the socket of one host.

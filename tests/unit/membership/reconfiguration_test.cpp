@@ -1,0 +1,55 @@
+// The refusals that the cluster tests cannot reach.
+#include "membership/reconfiguration.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulator.h"
+
+namespace fencevol {
+namespace {
+
+// Five monitors and two in-sync targets, none of which runs.
+class ReconfigurationTest : public testing::Test {
+ protected:
+  Result<Decision> decide_change() const {
+    return decide_reconfiguration(view, evidence, std::vector<bool>(5), desired, false);
+  }
+
+  ClusterConfig cluster = make_cluster_config(5, 2, 0);
+  View view = make_initial_view(cluster, 1s);
+  Evidence evidence{.targets = std::vector<TargetEvidence>(2)};
+  DesiredConfig desired = DesiredConfig::make_from_config(cluster);
+};
+
+TEST_F(ReconfigurationTest, MovesOnlyOneMonitorAtATime) {
+  desired.monitors[0].address = "new-0:7000";
+  const Result<Decision> decision = decide_change();
+  ASSERT_TRUE(decision);
+  EXPECT_EQ(decision->view.monitor_change_version, decision->view.version);
+
+  desired.monitors[1].address = "new-1:7000";
+  EXPECT_FALSE(decide_change());
+}
+
+TEST_F(ReconfigurationTest, RefusesTwoCopiesWhileATargetIsDrained) {
+  desired.min_copies = 2;
+  EXPECT_TRUE(decide_change());
+  view.targets[1].is_drained = true;
+  EXPECT_FALSE(decide_change());
+}
+
+TEST_F(ReconfigurationTest, RefusesToDrainWhileThePeerIsInSyncButDown) {
+  EXPECT_FALSE(decide_drain(view, evidence, TargetId{0}, true));
+}
+
+TEST_F(ReconfigurationTest, CommandWithoutAChangeStillVoidsEarlierRequests) {
+  for (const Result<Decision>& decision :
+       {decide_change(), decide_drain(view, evidence, TargetId{0}, false)}) {
+    ASSERT_TRUE(decision);
+    EXPECT_TRUE(decision->events.empty());
+    EXPECT_EQ(decision->view.operator_revision, view.operator_revision + 1);
+  }
+}
+
+}  // namespace
+}  // namespace fencevol
