@@ -63,6 +63,12 @@ The simulator found one bug (1 of the first 1,000 seeds): a monitor restored fro
 outdated addresses for both peers, refused them, and waited for ever. A waiting monitor now also
 accepts the configured addresses, and counts a report only from the address in the newest view.
 
+Seed 4975 then showed a limit: a host that is cut off while all three monitors move knows no address
+that works. That is documented, and the simulator now leaves some monitors where they are. Thinking it
+through exposed a bug that no seed had hit: with five monitors, one that missed a change refuses the
+moved monitor, and only the leader sends views, so it never follows if that one leads. Every monitor
+now passes on the committed addresses.
+
 ## Events
 
 Followers could record the events of each view that they learn, but they can skip views, and a restart

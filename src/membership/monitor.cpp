@@ -244,6 +244,10 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
     record.sent_standing.reset();
   }
   record.observation = std::move(state.observation);
+  if (state.addresses.change_version > reported_addresses_.change_version &&
+      state.addresses.monitors.size() == peers_.size()) {
+    reported_addresses_ = std::move(state.addresses);
+  }
   consensus_.handle_message(peer, std::move(state.consensus), alive_time, now);
   const Observation& observation = record.observation;
   schedule_step(!observation.absent_hosts.empty() || !observation.expired_leases.empty() ||
@@ -254,8 +258,10 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
 }
 
 std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
-  std::vector addresses{
-      get_monitor_address(consensus_.get_accepted_view().get(), context_.cluster, peer)};
+  const View& accepted = *consensus_.get_accepted_view();
+  std::vector addresses{reported_addresses_.change_version > accepted.monitor_change_version
+                            ? reported_addresses_.monitors[to_integer(peer)].address
+                            : get_monitor_address(&accepted, context_.cluster, peer)};
   // The view on an old disk can have an outdated address for every peer.
   if (consensus_.is_collecting_reports()) {
     addresses.push_back(context_.cluster.monitors[to_integer(peer)].address);
@@ -409,7 +415,11 @@ void Monitor::send_peer_states(TimePoint now) {
       peers_[index].sent_standing = standing;
       ConsensusMessage message = consensus_.make_message(peer, now);
       message.address = context_.node.address;
-      links_.send(peer, PeerState{std::move(message), *observation});
+      const ViewPointer& committed = consensus_.get_committed_view();
+      links_.send(peer, PeerState{std::move(message), *observation,
+                                  committed ? MonitorAddresses{committed->monitor_change_version,
+                                                               committed->monitors}
+                                            : MonitorAddresses{}});
     }
   }
 }

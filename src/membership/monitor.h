@@ -95,6 +95,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   std::vector<PeerRecord> peers_;  // Indexed by MonitorId.
   std::optional<Leadership> leadership_;
   ViewPointer offered_view_;  // The newest that a member sent while this monitor was waiting.
+  MonitorAddresses reported_addresses_;  // The newest that a peer has sent.
   bool is_policy_due_ = false;
   uint64_t tick_count_ = 0;
   const std::unique_ptr<Timer> tick_timer_;

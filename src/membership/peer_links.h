@@ -12,9 +12,17 @@
 
 namespace fencevol {
 
+// The monitors' addresses in a committed view.
+struct MonitorAddresses {
+  uint64_t change_version = 0;
+  std::vector<MonitorEntry> monitors;
+};
+
 struct PeerState {
   ConsensusMessage consensus;
   Observation observation;
+  // For a receiver that has missed a change, and so refuses the leader that would tell it.
+  MonitorAddresses addresses;
 };
 
 // A Heartbeat is relayed for a member that does not reach the receiver.
@@ -30,7 +38,7 @@ class PeerLinks {
     virtual void on_peer_message(MonitorId peer, PeerPayload& payload,
                                  std::optional<TimePoint> alive_time) = 0;
     virtual void on_peer_disconnect(MonitorId peer) = 0;
-    // Returns where `peer` may be; the first address is the one in the view.
+    // Returns where `peer` may be; the first address is the newest committed or accepted one.
     virtual std::vector<std::string> list_peer_addresses(MonitorId peer) const = 0;
   };
 

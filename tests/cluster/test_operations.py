@@ -8,7 +8,7 @@ import time
 import nbd
 import pytest
 
-from clients import open_disk, run_qemu_io
+from clients import QemuClient, open_disk, run_qemu_io
 from harness import FENCEVOL, MIB, run_command, run_failing_command, wait_until
 from verifying_load import run_load
 
@@ -22,23 +22,23 @@ def erase_machine(cluster, node):
 
 def test_writes_wait_for_the_second_copy(unstarted_cluster):
     cluster = unstarted_cluster
-    cluster.start_cluster(settings=["min_copies=2", "idle_fence_timeout=2s"])
+    cluster.start_cluster(settings=["min_copies=2"])
     disk = cluster.create_disk()
     run_qemu_io(cluster.hosts[0], disk, "write -P 7 0 1M")
     cluster.hosts[0].restart_process()  # Otherwise the reads would need it to write back.
-    with open_disk(cluster.hosts[1], disk) as reader, run_load(cluster) as load:
+    with QemuClient(cluster.hosts[1], disk, reconnect_delay=0) as reader, run_load(cluster) as load:
         assert "min_copies is 2" in cluster.run_failing_cli("target", "drain", "target-0")
         for index, target in enumerate(cluster.targets):
+            cluster.run_cli("wait")
             target.kill_process()
             status = cluster.wait_for_health("writes_wait")
             assert any("min_copies is 2" in detail for detail in status["health_details"])
             write_counts = load.count_writes()
-            assert reader.pread(4096, index * MIB // 2) == b"\7" * 4096
-            time.sleep(3)  # Longer than idle_fence_timeout.
+            assert reader.run_request(f"read -P 7 {index * MIB // 2} 4k")
+            time.sleep(3)  # Longer than fence_timeout.
             assert load.count_writes() == write_counts
             target.start_process()
             load.wait_for_writes()
-            cluster.run_cli("wait")
 
 
 def test_lowering_min_copies_needs_a_flag_and_releases_the_writes(unstarted_cluster):

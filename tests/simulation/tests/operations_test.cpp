@@ -118,6 +118,44 @@ TEST_F(Operations, ReplacedMachineIsRefusedWhenItReturns) {
   }
 }
 
+TEST(MonitorReplacement, MonitorThatMissedTheChangeFollowsTheMovedLeader) {
+  for (const auto& [moved, absent] : {std::pair<size_t, size_t>(0, 4), {4, 0}}) {
+    size_t moved_leader_count = 0;
+    for (uint64_t seed = 1; moved_leader_count == 0; ++seed) {
+      ASSERT_LT(seed, 100);
+      SimulatedCluster cluster(seed, make_cluster_config(5, 2, 0));
+      Simulator& simulator = cluster.get_simulator();
+      ClusterConfig& config = simulator.get_cluster_config();
+      ASSERT_TRUE(simulator.run_task(cluster.wait_until_healthy(30s)));
+      cluster.get_node(Role::monitor, absent).process->kill_process();
+      cluster.get_node(Role::monitor, moved).process->kill_process();
+      simulator.run_for(1s);
+      config.monitors[moved].address += "0";
+      ASSERT_TRUE(
+          simulator.run_task(apply_config(cluster.get_controller_loop(), config,
+                                          DesiredConfig::make_from_config(config), false, 5s)));
+      cluster.start_node(cluster.get_node(Role::monitor, moved));
+      simulator.run_for(2s);
+
+      // The restart causes an election.
+      for (size_t index = 0; index < 5; ++index) {
+        cluster.get_node(Role::monitor, index).process->kill_process();
+        if (index != absent) {
+          cluster.start_node(cluster.get_node(Role::monitor, index));
+        }
+      }
+      simulator.run_for(1s);
+      const ClusterStatus status = simulator.run_task(cluster.fetch_status()).value();
+      moved_leader_count += status.monitors[moved].state == MonitorState::leader ? 1 : 0;
+      cluster.start_node(cluster.get_node(Role::monitor, absent));
+      const Status health = simulator.run_task(cluster.wait_until_healthy(30s));
+      ASSERT_TRUE(health) << health.error().message;
+      const ClusterStatus last = simulator.run_task(cluster.fetch_status()).value();
+      EXPECT_GE(last.monitors[absent].view_version, last.view.monitor_change_version);
+    }
+  }
+}
+
 TEST_F(Operations, ResyncProgressPredictsItsEnd) {
   Client& client = open_client(0);
   get_target(1).machine.cut_power();
