@@ -118,6 +118,30 @@ This one came from the simulator during the review: one seed in 2,400. The readi
 - The scrub's verification of its repairs now has a test, `Repair.ScrubRepeatsARepairThatHadNoEffect`.
   It damages the repaired copy instead of racing compaction, and fails with one attempt.
 
+## Second reading of later changes
+
+Model-labelled, by a reader who wrote none of these changes. None of them weakens a check.
+
+| Change | Finding |
+|---|---|
+| `disk_faults.cpp` waits 500 ms before it trusts the status after a disk replacement | No checker changed. It withholds only a second replacement while the first disk is still stale, which the fault model already excluded. The time comparison also covers the condition that it replaced: a replacement during the status request makes it false. |
+| `tests/faults` runs `fencevol check` before the history checker | Both still run and both must pass. The history is complete and polling has stopped before either, so the order changes no input. |
+| `tests/faults` sets `target.cache_size` to 1M, and to 0 where both copies are corrupt | The tests were written without that cache, and these sizes keep their reads on the disks. `EIO` is still required. The suite does not run the default size. |
+| `cache_size = 0` in the store and replication harnesses | Those tests run the paths that they ran before the cache existed. The cache is on in most runs of the store's model test without bit flips, in two tests of its own, and in half of the simulator's seeds, which do combine it with bit flips. |
+
+### Lease promises
+
+No fault was found in `HostHeartbeat::has_promised_lease`. These cases were traced:
+
+- The flag only removes the shortcut of a confirmed fence. The fence then waits for the lease, as it
+  does for a silent host, so it cannot make a fence earlier.
+- The lease is revoked before the flag is computed, on the thread that makes promises, so no promise
+  follows it. The flag and `ended_epoch` change in one edit of the heartbeat.
+- A restarted process does not know the promises, but only the entry's own incarnation can confirm.
+- A clean stop does not wait for the lease, but leaves only after every connection has closed, and a
+  connection with a lock waits for its promise. That wait has no timeout.
+- Primaries keep the locks until the epoch ends, and a new primary grants none before every reclaim.
+
 ## Judged, and left as they are
 
 | Weakness | Reason |

@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include "simulation/final_checks.h"
+
 namespace fencevol {
 namespace {
 
@@ -56,13 +58,24 @@ Task<> wait_for_view_change(SimulatedCluster& cluster, Duration timeout) {
   });
 }
 
+// A run with a few long faults continues past `deadline`. An episode can also do nothing.
+bool needs_more_faults(const FaultContext& context, Duration deadline) {
+  constexpr Duration max_extension = 120s;
+  const bool has_too_few = context.fault_log.size() < min_fault_count;
+  return context.cluster.get_time() < deadline + (has_too_few ? max_extension : 0s);
+}
+
 Task<> inject_sequential_faults(FaultContext& context, Duration deadline) {
   const std::vector<Fault> faults = choose_faults(context.random, FaultProfile::sequential);
   SimulatedCluster& cluster = context.cluster;
-  while (cluster.get_time() < deadline) {
+  while (needs_more_faults(context, deadline)) {
     co_await context.sleep_until_burst(context.random.draw_duration(1s, 2s));
     co_await start_fault(context, faults);
     if (const Status status = co_await cluster.wait_until_healthy(60s); !status) {
+      // The recovery phase checks this state again, and that a deletion ends it.
+      if (co_await are_both_resyncs_out_of_space(cluster)) {
+        co_return;
+      }
       cluster.report_violation({"liveness", status.error().message});
     }
   }
@@ -80,7 +93,7 @@ Task<> inject_concurrent_faults(FaultContext& context, Duration deadline) {
   const auto max_interval = random.draw_one_of<Duration>({2s, 4s, 6s});
   size_t active_count = 0;
   TaskScope active_faults;
-  while (context.cluster.get_time() < deadline) {
+  while (needs_more_faults(context, deadline)) {
     if (random.draw_chance(0.3)) {
       co_await wait_for_view_change(context.cluster, max_interval);
       co_await context.sleep_until_burst(random.draw_duration(0ms, 5ms));

@@ -5,6 +5,8 @@
 
 namespace fencevol {
 
+inline constexpr size_t min_fault_count = 3;
+
 enum class FaultProfile : uint8_t {
   none,
   // One fault at a time, on a healthy cluster, including outages that must get no host fenced.

@@ -162,7 +162,7 @@ class SeedRun {
     if (!status && co_await override_stale_target()) {
       status = co_await cluster_.wait_until_healthy(recovery_timeout);
     }
-    if (!status && co_await are_both_resyncs_out_of_space()) {
+    if (!status && co_await are_both_resyncs_out_of_space(cluster_)) {
       faults_.record_fault("operator_deletion", "all disks, after the read-back");
       is_resync_waiting_for_space_ = true;
       status = {};
@@ -203,25 +203,6 @@ class SeedRun {
     co_return shards.has_value();
   }
 
-  // Each target can be the only copy of some shards, which together exceed one store. The resyncs
-  // must then say so, and wait until the operator deletes data.
-  Task<bool> are_both_resyncs_out_of_space() {
-    const auto is_out_of_space = [](const TargetStatus& target) {
-      return std::ranges::any_of(target.shards, [](const ShardReport& report) {
-        return report.waiting_reason.find("the store is full") != std::string::npos;
-      });
-    };
-    // A retry replaces the reason while it runs.
-    for (int attempt = 0; attempt < 10 && cluster_.get_history().is_space_limited; ++attempt) {
-      const Result<ClusterStatus> status = co_await cluster_.fetch_status();
-      if (status && std::ranges::all_of(status->targets, is_out_of_space)) {
-        co_return true;
-      }
-      co_await cluster_.sleep(300ms);
-    }
-    co_return false;
-  }
-
   Task<Status> cycle_power() {
     faults_.record_fault("final_power_cycle", "all nodes");
     for (ClusterNode& node : cluster_.get_all_nodes()) {
@@ -247,6 +228,7 @@ class SeedRun {
     }
     counts["run.fenced_epoch"] =
         std::ranges::count_if(cluster_.get_history().epochs, &EpochRecord::is_fenced);
+    counts["run.too_few_faults"] = faults_.fault_log.size() < min_fault_count ? 1 : 0;
     counts["run.simulated_second"] = cluster_.get_time() / 1s;
     counts["run.scheduler_event"] = cluster_.get_simulator().get_scheduler().get_event_count();
     return counts;
