@@ -25,6 +25,7 @@ corruption before the checksum is computed, or a collision.
 | `monitor_state` | about 250 | A target index in the stored view made the leader abort at each start. | Such a slot counts as corrupt. |
 | `monitor_state` | about 15,000 | A huge stored lease timeout overflowed a deadline. | The same. |
 
-The `nbd`, `wire`, `metadata` and `journal` fuzzers found nothing in runs of a few minutes. `metadata`
+The `nbd`, `wire`, `shard`, `metadata` and `journal` fuzzers found nothing in runs of 20 s to a few
+minutes. `metadata`
 runs a small cluster for each input and manages only about 10 inputs per second, so it has had the
 least exposure.

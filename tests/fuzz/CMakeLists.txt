@@ -11,6 +11,7 @@ endfunction()
 
 add_fuzzer(nbd ../unit/nbd/memory_disks.cpp)
 add_fuzzer(wire)
+add_fuzzer(shard)
 add_fuzzer(store constant_checksum.cpp ../unit/store/store_harness.cpp)
 add_fuzzer(monitor_state constant_checksum.cpp)
 add_fuzzer(metadata ../unit/disk/disk_cluster.cpp)
