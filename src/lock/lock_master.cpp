@@ -70,7 +70,7 @@ void LockMaster::release_lock(HostId host, const ExtentLock& lock) {
 }
 
 void LockMaster::retry_extent(ExtentIndex extent) {
-  retried_extents_.push_back(extent);
+  retried_extents_.insert(extent);
   retry_timer_->start_unless_pending(0ns);
 }
 

@@ -1,6 +1,8 @@
 // Grants the cache locks of one shard, calls holders back, and orders direct operations among them.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <list>
 #include <map>
 #include <optional>
@@ -112,7 +114,7 @@ class LockMaster {
   ContentionTracker contention_;
   ActivitySampler sampler_;
   std::map<ExtentIndex, Queue> queues_;  // Only extents with a waiter or a pending recall.
-  std::vector<ExtentIndex> retried_extents_;
+  absl::btree_set<ExtentIndex> retried_extents_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> slow_holder_timer_;
   std::unique_ptr<Timer> period_timer_;
