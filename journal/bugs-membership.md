@@ -79,3 +79,14 @@ Seven rules were removed from the code, one at a time.
   before the operations work was first committed.
 - Cause: both peers had moved to new addresses, and the view on the restored disk had the old ones.
 - Fix: a waiting monitor also accepts the configured addresses (journal/operations.md).
+
+## A target that had just lost power won the arbitration
+
+- Symptom: two seeds in 168,000. One target came back 10 ms after a power loss, with an empty disk.
+  The monitors had excluded the other, healthy one, and the shards waited for the operator.
+- Cause: the reboot reset the peer's connection, so the peer asked for an exclusion at once. It still
+  had a penalty from an earlier cut. The arbitration came 250 ms later, when the dead process's last
+  report was still recent, and ranked that process as the healthier one.
+- Fix: the arbitration does not decide for a peer that has made no request and missed a heartbeat. It
+  waits until that peer is heard or its report expires
+  (`PolicyTest.PeerThatHasFallenSilentDoesNotWinTheArbitration`).

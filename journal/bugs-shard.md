@@ -38,3 +38,13 @@ With the chosen fix, writes that need more space wait during such a partial outa
 
 Not covered: the replay of a fenced host's journal writes its admitted blocks after its locks, and so
 its admissions, are gone. One journal bounds that excess.
+
+## A closed client's write landed after the next open (I7)
+
+- Symptom: one seed in 168,000. A read after a new open of the disk returned the value from before an
+  unanswered write of a killed client, and a later read returned that write.
+- Cause: every primary numbers its probes from the same value. A host that was slow to answer one sent
+  the answer to the next primary, where it completed another probe with that number, and so an open.
+  The takeover of a single-writer disk uses the same probes.
+- Fix: a host answers only in the session in which it was asked. A primary repeats its open probes
+  in a new session (`ProbeFailover.AnAnswerToAnEarlierPrimaryCompletesNoProbe`).

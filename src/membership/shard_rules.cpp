@@ -236,6 +236,12 @@ class ShardRules {
         is_mutual ? std::pair(rank_health(peer), rank_preference(peer)) >
                         std::pair(rank_health(requester), rank_preference(requester))
                   : can_continue_alone(peer) && rank_health(peer) > rank_health(requester);
+    // The peer's last report may precede its failure, which is then the cause of the request.
+    if (is_peer_kept && !is_mutual &&
+        evidence_.get_target(peer).presence.silence >= settings_.heartbeat_interval * 3 / 2) {
+      increment_counter<"membership.arbitration_waits_for_peer">();
+      return false;
+    }
     increment_counter<"membership.excluded_by_arbitration">();
     // Its other shards must go the same way, also once it is the primary of none.
     if (const TargetId loser = is_peer_kept ? requester : peer; is_silent_to_hosts(loser)) {

@@ -32,6 +32,7 @@ class PrimarySession final : public PrimarySender {
   void record_committed_position(const LogPosition& position);
   void stop();
 
+  uint64_t get_session_number() const { return session_number_; }
   HostShardReport get_report() const;
 
  private:

@@ -265,10 +265,16 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   void on_probe(const Probe& probe) override {
     ++unanswered_probe_count_;
-    Callback<> answer = [this, id = probe.id] {
-      wait_for_lease([this, id] {
+    PrimarySession& session = get_shard(metadata_shard).get_session();
+    Callback<> answer = [this, &session, id = probe.id, number = session.get_session_number()] {
+      wait_for_lease([this, &session, id, number] {
         --unanswered_probe_count_;
-        get_shard(metadata_shard).get_session().send_message(ProbeAnswer{id});
+        // I7: a new primary uses `id` for another probe. The same primary repeats this one.
+        if (session.get_session_number() == number) {
+          session.send_message(ProbeAnswer{id});
+        } else {
+          increment_counter<"volume.probe_outlived_session">();
+        }
       });
     };
     if (probe_handler_) {

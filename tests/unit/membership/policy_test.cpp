@@ -247,6 +247,17 @@ TEST_F(PolicyTest, RequesterWithAStalledDiskLosesTheArbitration) {
   expect_only_replica(backup, 2);
 }
 
+TEST_F(PolicyTest, PeerThatHasFallenSilentDoesNotWinTheArbitration) {
+  request_change(primary, ShardChangeKind::exclude_peer);
+  get_report(primary).disk_stall = 400ms;
+  TargetEvidence& peer = evidence.targets[to_integer(backup)];
+  peer.presence.silence = 250ms;
+  EXPECT_FALSE(run_policy(350ms));
+  peer.is_recent = false;
+  ASSERT_TRUE(run_policy(1s));
+  expect_only_replica(primary, 1);
+}
+
 TEST_F(PolicyTest, TargetThatReceivesNothingLosesTheArbitration) {
   request_change(primary, ShardChangeKind::exclude_peer);
   request_change(backup, ShardChangeKind::exclude_peer);
