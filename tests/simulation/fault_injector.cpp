@@ -74,6 +74,7 @@ Task<> inject_sequential_faults(FaultContext& context, Duration deadline) {
     if (const Status status = co_await cluster.wait_until_healthy(60s); !status) {
       // The recovery phase checks this state again, and that a deletion ends it.
       if (co_await are_both_resyncs_out_of_space(cluster)) {
+        ++context.fault_counts["run.sequential_faults_ended_by_full_stores"];
         co_return;
       }
       cluster.report_violation({"liveness", status.error().message});

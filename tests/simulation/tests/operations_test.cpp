@@ -150,6 +150,8 @@ TEST(MonitorReplacement, MonitorThatMissedTheChangeFollowsTheMovedLeader) {
       cluster.start_node(cluster.get_node(Role::monitor, absent));
       const Status health = simulator.run_task(cluster.wait_until_healthy(30s));
       ASSERT_TRUE(health) << health.error().message;
+      // The monitor counts as a follower from its first message, which precedes its first view.
+      simulator.run_for(cluster.get_config().monitors[0].settings.heartbeat_interval * 2);
       const ClusterStatus last = simulator.run_task(cluster.fetch_status()).value();
       EXPECT_GE(last.monitors[absent].view_version, last.view.monitor_change_version);
     }
