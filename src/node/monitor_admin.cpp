@@ -83,12 +83,29 @@ Result<const NodeConfig*> find_monitor(const ClusterConfig& cluster, const std::
 }
 
 struct LeaderStatus {
-  const NodeConfig* leader = nullptr;
+  NodeConfig leader;
   ClusterStatus status;
 };
 
-Task<Result<LeaderStatus>> fetch_leader_status(EventLoop& loop, const ClusterConfig& cluster) {
+// Gives `cluster` the monitors' addresses of `view`. Returns whether any has changed.
+bool adopt_monitor_addresses(const View& view, ClusterConfig& cluster) {
+  bool has_changed = false;
+  for (NodeConfig& monitor : cluster.monitors) {
+    const auto entry = std::ranges::find(view.monitors, monitor.name, &MonitorEntry::name);
+    if (entry != view.monitors.end() && entry->address != monitor.address) {
+      monitor.address = entry->address;
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+Task<Result<LeaderStatus>> fetch_leader_status(EventLoop& loop, ClusterConfig cluster) {
   Result<ClusterStatus> status = co_await fetch_cluster_status(loop, cluster);
+  // The file may give the leader an address that is not applied yet.
+  if (status && !is_from_leader(*status) && adopt_monitor_addresses(status->view, cluster)) {
+    status = co_await fetch_cluster_status(loop, cluster);
+  }
   if (!status) {
     co_return forward_error(status);
   }
@@ -98,7 +115,7 @@ Task<Result<LeaderStatus>> fetch_leader_status(EventLoop& loop, const ClusterCon
                                             : "the monitors have no quorum");
   }
   co_return find_monitor(cluster, status->monitor_name).map([&status](const NodeConfig* leader) {
-    return LeaderStatus{leader, std::move(*status)};
+    return LeaderStatus{*leader, std::move(*status)};
   });
 }
 
@@ -121,7 +138,7 @@ Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& clus
     }
     host = {static_cast<HostId>(entry - hosts.begin()), entry->epoch};
   }
-  co_return co_await call_monitor<HostEpoch>(loop, *leader->leader, FenceHostRequest{*host},
+  co_return co_await call_monitor<HostEpoch>(loop, leader->leader, FenceHostRequest{*host},
                                              change_call_timeout);
 }
 
@@ -147,7 +164,7 @@ Task<Result<std::vector<std::string>>> request_change(EventLoop& loop, const Clu
     Result<std::vector<std::string>> changes;
     if (leader) {
       changes = co_await call_monitor<std::vector<std::string>>(
-          loop, *leader->leader, ReconfigureRequest{leader->status.view.operator_revision, change},
+          loop, leader->leader, ReconfigureRequest{leader->status.view.operator_revision, change},
           change_call_timeout);
     } else {
       changes = forward_error(leader);
@@ -277,7 +294,7 @@ Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterC
     co_return forward_error(leader);
   }
   co_return co_await call_monitor<std::vector<ShardId>>(
-      loop, *leader->leader, ForcePrimaryRequest{*target}, change_call_timeout);
+      loop, leader->leader, ForcePrimaryRequest{*target}, change_call_timeout);
 }
 
 }  // namespace fencevol

@@ -94,7 +94,7 @@ def test_replaces_every_target_and_monitor_with_an_empty_machine(cluster, has_ne
 
 def test_refuses_unsafe_changes_of_the_configuration(cluster):
     text = cluster.config_path.read_text()
-    for node in (cluster.targets[0], cluster.monitors[0]):
+    for node in (cluster.targets[0], *cluster.monitors):  # One of the monitors is the leader.
         address = cluster.read_node_config(node)["address"]
         cluster.replace_config_text(address, cluster.make_unused_address(node))
         assert "still running" in cluster.run_failing_cli("config", "apply")
