@@ -14,6 +14,9 @@ builds a valid sample with the production code at start-up, and its input is a l
 The ASan build gives the modules edge counters but no comparison tracing, so the `fuzz` stage compiles
 only the targets themselves.
 
+A fixed seed did not reproduce its run. I guessed comparison tracing and stack-depth features, but
+removing them changed nothing; turning off address randomization did.
+
 ## Findings
 
 Each needs a structure that is wrong but has a correct checksum: a defect in the writer, memory
