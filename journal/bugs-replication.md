@@ -28,3 +28,17 @@ A seed is valid only for the commit that is named with it.
 - Cause: metadata is never refused, so it can outgrow its reserve and take the source beyond its
   capacity. The joiner applied the capacity strictly.
 - Fix: a resync does not limit the metadata shard, and does not count its excess against data shards.
+
+## Two full sole copies between sequential faults (an error in the test)
+
+- Symptom: a seed failed liveness after one fault. Each target was the only copy of some shards, and
+  neither resync fitted.
+- Judgement: the system follows its documented limit. It serves every shard, loses nothing and names
+  the reason. To avoid the state, a sole copy would have to refuse writes for the sake of a peer whose
+  use of space it cannot know during a partition. In a sample of 16 such runs, the live data alone
+  exceeded one store in 15. In the other it fitted with a fifth to spare; the rest was presumably
+  credit, which a primary recalls only when its own store is short. The original seed was not
+  reproduced, because the code had changed.
+- Fix: the wait between sequential faults accepts the same state as the recovery phase, and ends the
+  faults. Both now also require that every shard is served. The cluster must still become healthy once
+  the disks are deleted.

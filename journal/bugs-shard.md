@@ -41,7 +41,7 @@ its admissions, are gone. One journal bounds that excess.
 
 ## A closed client's write landed after the next open (I7)
 
-- Symptom: one seed in 168,000. A read after a new open of the disk returned the value from before an
+- Symptom: one seed in 168,000, and one in a later batch. A read after a new open of the disk returned the value from before an
   unanswered write of a killed client, and a later read returned that write.
 - Cause: every primary numbers its probes from the same value. A host that was slow to answer one sent
   the answer to the next primary, where it completed another probe with that number, and so an open.
