@@ -90,3 +90,10 @@ Seven rules were removed from the code, one at a time.
 - Fix: the arbitration does not decide for a peer that has made no request and missed a heartbeat. It
   waits until that peer is heard or its report expires
   (`PolicyTest.PeerThatHasFallenSilentDoesNotWinTheArbitration`).
+
+## Two commands depended on which monitor led
+
+- Symptom: two cluster tests timed out in some runs, when monitor-0 was the leader.
+- Causes: `config apply` with a new address for the running leader could not reach it to be refused.
+  And `status` asks the leader, which never sees a second process with its own name.
+- Fixes: the command also uses the addresses in the view; monitors pass their refusals to each other.

@@ -123,6 +123,15 @@ std::string Monitor::describe_wait() const {
                      fmt::join(missing, ", "));
 }
 
+std::set<std::string> Monitor::list_conflicts(TimePoint now) const {
+  const std::vector<std::string> own = conflicts_.list_conflicts(now);
+  std::set<std::string> conflicts(own.begin(), own.end());
+  for (const PeerRecord& peer : peers_) {
+    conflicts.insert(peer.conflicts.begin(), peer.conflicts.end());
+  }
+  return conflicts;
+}
+
 void Monitor::request_fence(HostIdentity host) {
   if (leadership_ && leadership_->fence_requests.insert(host).second) {
     schedule_step(true);
@@ -244,6 +253,7 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
     record.sent_standing.reset();
   }
   record.observation = std::move(state.observation);
+  record.conflicts = std::move(state.conflicts);
   if (state.addresses.change_version > reported_addresses_.change_version &&
       state.addresses.monitors.size() == peers_.size()) {
     reported_addresses_ = std::move(state.addresses);
@@ -419,7 +429,8 @@ void Monitor::send_peer_states(TimePoint now) {
       links_.send(peer, PeerState{std::move(message), *observation,
                                   committed ? MonitorAddresses{committed->monitor_change_version,
                                                                committed->monitors}
-                                            : MonitorAddresses{}});
+                                            : MonitorAddresses{},
+                                  conflicts_.list_conflicts(now)});
     }
   }
 }

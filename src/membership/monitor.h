@@ -25,7 +25,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   MonitorId get_id() const { return identity_.monitor; }
   const Consensus& get_consensus() const { return consensus_; }
   const MemberRegistry& get_registry() const { return registry_; }
-  const IdentityConflicts& get_conflicts() const { return conflicts_; }
+  // Describes the processes that this monitor or a peer refuses.
+  std::set<std::string> list_conflicts(TimePoint now) const;
   // The committed view, or the accepted one while this process knows of no commit.
   const View& get_view() const;
   // Describes get_view(). Valid until control returns to the loop.
@@ -44,6 +45,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
  private:
   struct PeerRecord {
     Observation observation;
+    std::vector<std::string> conflicts;
     std::optional<Standing> sent_standing;  // Reset to have the state sent again.
     bool has_echoed = false;                // On the current connection.
   };

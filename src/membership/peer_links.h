@@ -23,6 +23,7 @@ struct PeerState {
   Observation observation;
   // For a receiver that has missed a change, and so refuses the leader that would tell it.
   MonitorAddresses addresses;
+  std::vector<std::string> conflicts;  // For `status`: the leader cannot see a duplicate of itself.
 };
 
 // A Heartbeat is relayed for a member that does not reach the receiver.

@@ -83,7 +83,7 @@ def test_second_process_with_a_nodes_identity_has_no_effect(cluster, key):
     with run_load(cluster) as load:
         cluster.run_cli("wait")
         epochs = [shard["epoch"] for shard in cluster.get_status()["shards"]]
-        for node in (cluster.hosts[0], cluster.targets[0], cluster.monitors[0]):
+        for node in (cluster.hosts[0], cluster.targets[0], *cluster.monitors[:2]):
             setting = f"{node.name}:{key}={cluster.make_unused_address(node)}"
             with run_second_process(cluster, node.name, setting) as process:
                 wait_for_warning(cluster, f"process named {node.name}")
