@@ -44,13 +44,19 @@ void acquire_locks(ScenarioRun& run) {
   flush_disk(run);
 }
 
-// Each first write is a transaction. Returns the status that shows the precondition of S2.
+// Each first write is a transaction. Returns the status that shows the precondition of S2. The
+// status counts earlier transactions too, whose blocks the write-back may have written in place,
+// so the required number must have been made here, since the journal's last checkpoint.
 Json fill_journal(ScenarioRun& run) {
   const ScenarioOptions& options = run.options;
+  uint64_t own_count = 0;
+  uint64_t previous_count = 0;
   for (uint64_t extent = options.lock_count;; extent += first_writes_per_step) {
     Json host = get_lost_host(run.cluster.fetch_status());
     const uint64_t pending_count = host.at("journal_pending_transactions");
-    if (host.at("lock_count") >= options.lock_count && pending_count >= options.transaction_count &&
+    own_count = pending_count < std::exchange(previous_count, pending_count) ? 0 : own_count;
+    if (host.at("lock_count") >= options.lock_count && own_count >= options.transaction_count &&
+        pending_count >= options.transaction_count &&
         pending_count <= options.transaction_count + max_excess_transaction_count) {
       return host;
     }
@@ -62,6 +68,7 @@ Json fill_journal(ScenarioRun& run) {
         Command::write, extent * extent_size, first_writes_per_step, bytes_per_block, extent_size);
     operations.push_back({.command = Command::flush});
     run.fleet.wait_for_clients(run.start_batch(0, std::move(operations), 1));
+    own_count += first_writes_per_step;
   }
 }
 
