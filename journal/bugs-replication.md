@@ -42,3 +42,13 @@ A seed is valid only for the commit that is named with it.
 - Fix: the wait between sequential faults accepts the same state as the recovery phase, and ends the
   faults. Both now also require that every shard is served. The cluster must still become healthy once
   the disks are deleted.
+
+## A hand-over left the shard with one copy
+
+- Symptom: `test_crash_during_fail_back[new_primary]` failed once on a loaded machine. 8 ms after the
+  hand-over the new primary excluded the old one as behind; it was then killed, and the shard waited.
+- Cause: the peer received the new view first and closed the replication connection. The old primary
+  took that as a failed hand-over, resumed, and appended a record in the old epoch, so its log diverged.
+  No data was at risk, so the simulator's checkers, which accept a resync, did not notice.
+- Fix: once the hand-over is requested, a lost link ends it only after `target_timeout`. The monitors
+  answer every request with a new revision, which ends it sooner.

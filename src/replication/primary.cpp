@@ -296,9 +296,13 @@ void Primary::continue_hand_over() {
     return;
   }
   // Resuming is safe even if the request is granted later: the peer acknowledges nothing after it
-  // adopts the new epoch, and has everything that committed before.
-  if (!hand_over_->link->get_stable_since() ||
-      (!hand_over_->is_requested && core_.timeouts.has_elapsed(hand_over_->start_time))) {
+  // adopts the new epoch, and has everything that committed before. But one more record would
+  // exclude this target from the in-sync set, and the peer closes the link when it adopts the
+  // epoch, so a lost link does not end the wait for the monitors' answer.
+  const bool is_link_lost = !hand_over_->link->get_stable_since();
+  const bool has_timed_out = core_.timeouts.has_elapsed(hand_over_->start_time);
+  if (hand_over_->is_requested ? is_link_lost && (has_timed_out || core_.is_stopping)
+                               : is_link_lost || has_timed_out) {
     increment_counter<"replication.hand_over_abandoned">();
     end_hand_over();
   } else if (!hand_over_->is_requested && shipping_.records.empty()) {

@@ -142,6 +142,27 @@ TEST(Failover, TargetThatIsBehindIsNeverPromoted) {
   cluster.verify_replicas();
 }
 
+TEST(Failover, OldPrimaryStaysInSyncIfItsPeerLearnsOfTheHandOverFirst) {
+  const uint64_t incompatible_count = get_counter("replication.backup_log_incompatible");
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TestCluster cluster({.seed = seed, .workload = {.interval = 2ms}});
+    Simulator& simulator = cluster.get_simulator();
+    // The new primary's greeting, which carries the view, arrives several writes after its close.
+    cluster.get_network().get_link(cluster.get_machine(1), cluster.get_machine(0)).conditions = {
+        .min_latency = 5ms, .max_latency = 5ms};
+    for (const NodeConfig& monitor : simulator.get_cluster_config().monitors) {
+      cluster.get_network()
+          .get_link(simulator.get_machine(monitor.name), cluster.get_machine(0))
+          .conditions = {.min_latency = 30ms, .max_latency = 30ms};
+    }
+    cluster.kill_target(1);
+    ASSERT_TRUE(cluster.wait_for_commits());
+    cluster.start_target(1);
+    cluster.verify_replicas();
+  }
+  EXPECT_EQ(get_counter("replication.backup_log_incompatible"), incompatible_count);
+}
+
 TEST(Failover, CleanStopHandsOverBeforeTheProcessExits) {
   TestCluster cluster;
   bool is_stopped = false;
