@@ -1,0 +1,33 @@
+# The cost of `make test`
+
+## Problem
+
+`make test` should end within 90 minutes on two cores, which offer 10,800 CPU seconds, and the tests
+on real processes spend much of their time waiting. The first estimate was over 13,000 CPU seconds.
+All figures are CPU seconds on a 32-core virtual machine with a load of 40 to 60, at about 310 C++
+files.
+
+| Part | CPU seconds |
+|---|---|
+| Release build | 1,510 |
+| ASan build | 2,090 |
+| TSan stage, with its build | 1,250 |
+| clang-tidy, extrapolated from three files | about 6,000 |
+| The mutations' own build of the simulator, estimated | about 1,000 |
+
+## Options
+
+| Option | Gain alone | Choice |
+|---|---|---|
+| A plugin that hides system headers from clang-tidy's matchers (`tests/lint`) | 6 to 11 s per file: 14.7 to 4.1, 12.9 to 7.0, 31.2 to 22.4. The whole lint stage then took 2,370 | Taken. With five whole families of checks enabled, two files gave the same 1,035 findings with and without it |
+| The static analyzer's `max-nodes` at 75,000 instead of 225,000 | 21.3 to 10.7 s on `lock_client.cpp` | Taken. It shortens the search in the largest functions |
+| Compile only the mutated file, and link it before the release libraries | The whole second build | Taken |
+| `lint` and `models` in the idle scheduling class, beside the other stages | No CPU time; they use what the fault tests leave | Taken |
+| A precompiled header of library headers | Release 0.4 to 1.8 s of 5 to 9; ASan 0 to 1.6 s of 7 to 13 | Rejected: little gain, and ccache needs relaxed checks for it |
+| ASan at `-O0` | 55% of its build, together with that header | Rejected: the same programs run the cluster tests against real timeouts |
+| Unity builds | Not measured | Rejected: files reuse names in anonymous namespaces |
+
+The wrong guess was that parsing headers dominates compilation. The whole front end takes 2 to 3.5 s per
+file, and optimization and code generation take the rest.
+
+The suite has not been timed on two cores.
