@@ -75,3 +75,10 @@ and the last fix above.
 - Application locks and atomic operations, five monitors, and more than three hosts.
 - That a flush covers the other connections of the same host: the checker credits a flush only to
   its own client.
+
+## Simultaneous kills
+
+`test_force_an_in_sync_target_whose_peer_is_lost` failed once on a loaded machine. The harness sent
+SIGKILL to the two targets about 15 ms apart, and the second one correctly took over in between, so the test's
+precondition, two in-sync targets, no longer held. A kill of several nodes now stops all of them with
+SIGSTOP first. No assertion or timeout changed.

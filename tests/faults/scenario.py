@@ -14,7 +14,7 @@ from unittest import mock
 
 from checker import check_history
 from client import Client
-from harness import FENCEVOL, MIB, Cluster, Node, wait_until
+from harness import FENCEVOL, MIB, Cluster, Node, get_thread_states, wait_until
 from history import NO_SPACE, SUCCESS, History, Isolation
 from load import DiskLayout, Load
 from observer import Observer
@@ -98,6 +98,10 @@ class Scenario:
 
     def kill_nodes(self, *nodes: Node) -> None:
         self.record_fault("kill", nodes)
+        if len(nodes) > 1:
+            # Otherwise a node could react to the closed connections of one that is killed earlier.
+            for pid in [node.send_signal(signal.SIGSTOP) for node in nodes]:
+                wait_until(lambda: "T" in get_thread_states(pid), f"process {pid} has paused")
         for node in nodes:
             node.send_signal(signal.SIGKILL)
         for node in nodes:
