@@ -30,4 +30,5 @@ files.
 The wrong guess was that parsing headers dominates compilation. The whole front end takes 2 to 3.5 s per
 file, and optimization and code generation take the rest.
 
-The suite has not been timed on two cores.
+The sum is now about 10,000 CPU seconds, of which the fault tests take 1,400. That leaves little margin on
+two cores, where the suite has not been timed.
