@@ -59,6 +59,8 @@ worked out these rules by hand; the Spin models do not cover them.
 | A monitor assumes that it granted every lease when it recovers, not only when it starts | The new machine may have been started long before the old one's last grant |
 | A target moves only while it is out of sync, or with a flag | Moving back to an earlier machine would let its marker prove an outdated store |
 
+These rules missed a monitor that moves back to an earlier machine (`review.md`).
+
 The simulator found one bug (1 of the first 1,000 seeds): a monitor restored from an old disk had
 outdated addresses for both peers, refused them, and waited for ever. A waiting monitor now also
 accepts the configured addresses, and counts a report only from the address in the newest view.

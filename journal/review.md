@@ -142,6 +142,55 @@ No fault was found in `HostHeartbeat::has_promised_lease`. These cases were trac
   connection with a lock waits for its promise. That wait has no timeout.
 - Primaries keep the locks until the epoch ends, and a new primary grants none before every reclaim.
 
+## Review of operations, the single-writer policy and later optimizations
+
+Model-labelled, by a reader who wrote none of the code.
+
+### An outdated configuration file could split the monitors (I16)
+
+- **Symptom.** Monitor C was replaced by C' at another address, and the old machine came back. The
+  leader A was cut off from C', and a second later from B. `config apply` with the old file then
+  succeeded: A and C committed one view, while B and C' elected a leader and committed another
+  (`Operations.OutdatedConfigurationDoesNotReadmitAReplacedMonitor`).
+- **Cause.** The design assumed that majorities intersect if one address changes. That holds for
+  adding or removing a member, but not for exchanging one: {A, C} and {B, C'} are disjoint. A
+  replacement is safe for another reason: the new machine first needs the state of A and B. A former
+  machine skips that step, because its marker vouches for its disk. The random simulation has one
+  machine for each monitor, so it cannot reach this.
+- **Fix.** The view keeps the last 64 former addresses, and a move to one needs `--accept-data-loss`.
+- **Still open.** A former machine that is given an unused address, and was neither erased nor
+  rebooted, is not detected. The manual says to erase it. The complete fix is to store in each
+  monitor's entry the version that set its address, and to make a monitor recover when it learns of a
+  newer one than its disk has. That adds a transition to the consensus, and needs a model first.
+
+### Read without a finding
+
+| Part | What was traced |
+|---|---|
+| `min_copies = 2` | Cached writes, direct replies, resends and the fence all wait for the withheld position. A raise applies once the primary has the view, which can be after `config apply` returns |
+| Drain | The exclusion is checked again in the view that grants it, and comes from an in-sync primary |
+| Store growth | The roots and the first segment keep their locations. The file is synced before either superblock changes, and a crash between the copies leaves a valid size |
+| Single-writer policy | The drain covers running requests and closing handles. A wait for an application lock is not a running request, so it cannot block a takeover |
+| Write combining | It can reorder overlapping writes, but only while none of them is answered |
+| Read-ahead | The pin excludes this host's writers as well as recalls, and a cached block is never replaced |
+| Offloaded sends | One send at a time for each stream; the buffer and the socket outlive the request |
+
+One suspicion was not reproduced. A target's move does not change the shards' revisions, so an
+`add_peer` request for the old machine could be granted after it. The new machine would then be in
+sync without a resync, which matters only if it has an outdated store with a marker and its peer
+fails at once.
+
+### Second reading of changes to the tests
+
+| Change | Finding |
+|---|---|
+| After seed 4975, only the first majority of the monitors moves | **Narrower than before.** No checker changed, but the workload now avoids a documented limit of availability instead of the system removing it. The last monitor, which only accepts connections, moves only in scripted and cluster tests. Choosing the fixed monitors by seed would restore that coverage |
+| `check_errors` accepts the errors of superseded clients | Unchanged for shared disks. On single-writer disks it also excused a client that had only read, which must be able to go on. It now requires a write of that client. It still cannot order two clients whose opens overlap or repeat; the scripted scenarios cover the winner |
+| Guests have 256 MiB + 8 KiB | No assertion changed, and the panic also occurred without fencevol |
+| The guest that is started twice writes before it mounts | **Weaker than its first version**, which lost fsynced files. It is exact for the promise in `docs/disks.md`, and the manual states the limit. Nothing protects a guest that mounts first |
+| The OCFS2 test verifies only the newest files under load | Every file is still verified by the other guest afterwards |
+| S2 counts only its own transactions | Stricter: one more condition, and the check of the replayed count is unchanged |
+
 ## Judged, and left as they are
 
 | Weakness | Reason |

@@ -12,6 +12,8 @@
 namespace fencevol {
 namespace {
 
+constexpr size_t max_former_address_count = 64;
+
 Decision finish_operator_change(ViewDraft& draft) {
   ++draft.edit_view().operator_revision;
   return *draft.take_decision();
@@ -107,7 +109,9 @@ class Reconfiguration {
     return {};
   }
 
-  // One at a time, so that a majority of the old addresses intersects one of the new.
+  // A majority with the old machine need not intersect one with the new machine. The change is safe
+  // because the new machine first needs the state of the others (I16), which then refuse the old
+  // one. That holds for one monitor at a time, and only if no marker vouches for the new machine.
   Status move_monitor(const std::vector<bool>& is_running) {
     bool has_moved = false;
     for (uint32_t index = 0; index < view_.monitors.size(); ++index) {
@@ -124,8 +128,16 @@ class Reconfiguration {
                           "{}: address: only one monitor can change its address at a time",
                           entry.name);
       }
+      if (std::ranges::count(view_.former_monitor_addresses, address) != 0 && !accepts_data_loss_) {
+        return make_error(ErrorCode::invalid_argument,
+                          "{}: address: {} is the address of a replaced monitor, whose disk lacks "
+                          "later votes; update the file, or stop that monitor, erase its data "
+                          "directory and pass --accept-data-loss",
+                          entry.name, address);
+      }
       increment_counter<"membership.monitor_moved">();
       View& next = draft_.edit_view();
+      record_former_address(next.former_monitor_addresses, entry.address);
       next.monitors[index].address = address;
       next.monitor_change_version = next.version;
       record_change(entry.name, entry.address, address);
@@ -154,6 +166,15 @@ class Reconfiguration {
   static Status make_running_error(std::string_view name, std::string_view address) {
     return make_error(ErrorCode::busy, "{}: address: it is still running at {}; stop it first",
                       name, address);
+  }
+
+  static void record_former_address(std::vector<std::string>& addresses,
+                                    const std::string& address) {
+    std::erase(addresses, address);
+    if (addresses.size() >= max_former_address_count) {
+      addresses.erase(addresses.begin());
+    }
+    addresses.push_back(address);
   }
 
   void record_change(std::string subject, std::string_view previous, std::string_view next) {

@@ -55,7 +55,12 @@ std::vector<Duration> compute_takeover_times(const History& history) {
 }
 
 bool may_be_superseded(const History& history, const ClientRecord& client, Duration time) {
+  const auto is_own_write = [&](const OperationRecord& operation) {
+    return &history.get_client(operation) == &client && modifies_disk(operation) &&
+           operation.start_time <= time;
+  };
   return history.disks[client.disk].policy_request_time <= time &&
+         std::ranges::any_of(history.operations, is_own_write) &&
          std::ranges::any_of(history.operations, [&](const OperationRecord& operation) {
            const ClientRecord& other = history.get_client(operation);
            return other.disk == client.disk && other.host != client.host &&

@@ -11,7 +11,8 @@ namespace fencevol {
 // completed a write under the policy; `never` if none did.
 std::vector<Duration> compute_takeover_times(const History& history);
 
-// Returns whether a client on another host that may be newer has sent a write by `time`.
+// Returns whether both `client` and a client on another host that may be newer have sent a write by
+// `time`.
 bool may_be_superseded(const History& history, const ClientRecord& client, Duration time);
 
 // After the takeover, no write of the older client succeeds or is read, and no request of an older

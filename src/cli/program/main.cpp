@@ -116,7 +116,8 @@ class CommandLine {
 
   void add_data_loss_flag(CLI::App& command) {
     command.add_flag("--accept-data-loss", cluster_options_.accepts_data_loss,
-                     "Allow a lower min_copies, or a new address for a target that is in sync");
+                     "Allow a lower min_copies, a new address for a target that is in sync, or a "
+                     "former address for a monitor");
   }
 
   void add_cluster_commands(CLI::App& cluster) {
