@@ -57,3 +57,23 @@ cores that compilers kept saturated (load average 29 to 54), so these are upper 
 
 During that prefill the hosts used under 3 cores together. A first write ran through about ten
 coroutine frames then; metadata-contention.md has the synchronous path that replaced them.
+
+## The long stall at the end of the prefill
+
+Two full-size runs on a busy machine ended their prefill with no bulk transfer and a longest stall
+that grew to 11 s and 18 s. Wrong guess: a lost wake-up, ended by the 30 s `idle_pool_timeout`.
+
+The stalled requests were the prefill's final flushes. The generator counts a byte when its write is
+acknowledged, which is when it enters a host's cache, and the first 4 s had filled those caches with
+about 4 GB.
+
+| run | rate once the caches were full | 8.6 GB at that rate | measured prefill |
+|---|---|---|---|
+| `host-killed` | about 255 MB/s | 34 s | 38 s |
+| `host-paused` | about 150 MB/s | 57 s | 57 s |
+
+`fencevol status` confirmed it with 4 hosts and 512 MiB, and with 64 hosts and 1 GiB: during the
+stall the hosts' dirty bytes fell, and the targets' data rose, in every sample (440, 144 and 9 MiB
+dirty with 64 hosts), and the stall ended when they reached zero. Both small runs had
+`host.dirty_timeout` at 1 h on every host and lasted under 10 s, so neither the checkpoint timer nor
+`idle_pool_timeout` ended a wait. The generator now shows these flushes as the phase `write-back`.

@@ -121,7 +121,6 @@ void Fleet::open_disks() {
 void Fleet::prefill_disks() {
   sweep_private_disks(Command::write, workload_.disk_count);
   sweep_shared_disk(Command::write);
-  flush_disks();
 }
 
 void Fleet::read_back_disks() {

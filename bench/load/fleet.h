@@ -48,8 +48,9 @@ class Fleet {
   void wait_for_clients(const PendingCount& pending);
 
   void open_disks();
-  // Writes and saves every block that is expected on the disks that receive load.
+  // Writes every block that is expected on the disks that receive load. It does not flush.
   void prefill_disks();
+  void flush_disks();
   // Reads every block that is expected on any disk.
   void read_back_disks();
 
@@ -74,7 +75,6 @@ class Fleet {
   void run_on_workers(const std::function<void(Worker&)>& action);
   void sweep_private_disks(Command command, uint32_t disk_count);
   void sweep_shared_disk(Command command);
-  void flush_disks();
 
   Workload workload_;
   FleetState state_;  // Without the snapshots, which the models hold.

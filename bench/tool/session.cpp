@@ -164,7 +164,11 @@ void Session::run_script(const std::function<void()>& script) {
     if (needs_prefill_) {
       recorder_->begin_phase("prefill", false);
       fleet_->prefill_disks();
-      report_["prefill_seconds"] = to_seconds(recorder_->end_phase().length);
+      const Duration write_time = recorder_->end_phase().length;
+      // A phase of its own: while the hosts write back gigabytes, no request completes.
+      recorder_->begin_phase("write-back", false);
+      fleet_->flush_disks();
+      report_["prefill_seconds"] = to_seconds(write_time + recorder_->end_phase().length);
     }
     script();
   } catch (const std::exception& error) {
