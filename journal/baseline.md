@@ -31,3 +31,25 @@ from huge pages; the virtual disk pays for each scatter segment:
 | 64 KiB x 1 | 473 MB/s | 459 MB/s |
 | 128 KiB x 4 | 918 MB/s | 1,466 MB/s |
 | 1 MiB x 2 | 1,468 MB/s | 3,463 MB/s |
+
+## Against commit 61e2d57
+
+Three alternating runs, by the method of docs/performance.md, which has the later commit's figures.
+The baseline's saved writes, p50 / p99 in ms:
+
+| Period | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 100,000 ops/s, first | 575 / 3,926 | 2.4 / 5.9 | 419 / 5,302 |
+| 100,000 ops/s, second | 3.6 / 906 | 3.0 / 10 | 3.4 / 24 |
+| 100,000 ops/s, compaction starting | 3.8 / 612 | 6.3 / 684 | 5.5 / 1,233 |
+| Achieved of 150,000 ops/s | 145,518 | 121,679 | 132,724 |
+| One saved write, p50 | 0.70 | 0.71 | 0.73 |
+
+**No gain for the fleet job is established.** The runs of one commit differ by more than the commits
+do, although the target cache raised the store's own rate by a third and polling shortened a single
+saved write. Both commits stall when compaction starts, so that is the next thing to fix: start it
+earlier, and slow the log before it has to stop.
+
+An attempt to compare the fleet with and without its shared traffic was invalid: changing
+`--shared-fraction` between runs gave p99 values of 6.4 and 18.7 ms with it and 12.6 and 2.8 ms without,
+and the runs took so long that the working set was probably prefilled again each time.

@@ -23,7 +23,7 @@ the fleet job, and not measurements.
 
 The last row decided it: with masters on hosts, a 30 s pause of one hypervisor (S3) stalls 1/64 of
 every other host's lock traffic until it is fenced, and so forces an early fence even if nobody needs
-its data. The price is the reclaim after a target failover, which docs/performance.md measures.
+its data. The price is the reclaim after a target failover, which docs/failures.md measures.
 
 ## Interval trees or masks
 
