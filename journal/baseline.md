@@ -53,3 +53,13 @@ earlier, and slow the log before it has to stop.
 An attempt to compare the fleet with and without its shared traffic was invalid: changing
 `--shared-fraction` between runs gave p99 values of 6.4 and 18.7 ms with it and 12.6 and 2.8 ms without,
 and the runs took so long that the working set was probably prefilled again each time.
+
+## The failure scenarios at full size
+
+`primary-ahead` and `backup-behind` exceeded the generator's 60 s stall timeout at 100,000 ops/s on a
+busy machine whose disk gave 0.9 to 1.1 GB/s: requests kept completing, more slowly than they arrived.
+Nothing was changed for that. Both pass at 50,000 ops/s with 64 hosts, 2,400 disks, the full 1 GiB
+backlog and a 2 GiB working set. They should be repeated at the full rate once the system sustains it.
+
+One `target-silent` run at 100,000 ops/s left about 45% of the saved writes waiting for up to 17 s. Six
+later runs of various sizes did not repeat it, and its cause is not known.
