@@ -1,9 +1,9 @@
 // Requests from the command line to the nodes of a cluster.
 #pragma once
 
+#include "admin/host_admin.h"
+#include "admin/target_admin.h"
 #include "base/config.h"
-#include "node/host_admin.h"
-#include "node/target_admin.h"
 #include "runtime/system_runtime.h"
 
 namespace fencevol {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "admin/monitor_admin.h"
 #include "cli/disk_commands.h"
-#include "node/monitor_admin.h"
 
 namespace fencevol {
 namespace {

@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "admin/monitor_admin.h"
 #include "base/units.h"
 #include "cli/local_node.h"
 #include "cli/node_process.h"
@@ -15,7 +16,6 @@
 #include "cli/output.h"
 #include "cli/readiness.h"
 #include "cli/runtime_directories.h"
-#include "node/monitor_admin.h"
 #include "runtime/reactor.h"
 #include "runtime/tls.h"
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "admin/monitor_admin.h"
 #include "base/config_loader.h"
-#include "node/monitor_admin.h"
 
 namespace fencevol {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "admin/monitor_admin.h"
 #include "base/config_loader.h"
 #include "base/units.h"
 #include "cli/output.h"
-#include "node/monitor_admin.h"
 
 namespace fencevol {
 namespace {

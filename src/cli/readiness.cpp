@@ -1,8 +1,8 @@
 #include "cli/readiness.h"
 
+#include "admin/monitor_admin.h"
 #include "base/units.h"
 #include "cli/output.h"
-#include "node/monitor_admin.h"
 
 namespace fencevol {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "admin/cluster_health.h"
+#include "admin/monitor_admin.h"
 #include "base/config_loader.h"
 #include "base/units.h"
-#include "node/cluster_health.h"
-#include "node/monitor_admin.h"
 
 namespace fencevol {
 namespace {

@@ -1,11 +1,11 @@
 // The host role: connects membership, the per-epoch volume and disks, and the NBD server.
+#include "admin/host_admin_service.h"
+#include "admin/host_transfer_service.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "disk/disk_manager.h"
 #include "membership/member.h"
 #include "nbd/server.h"
-#include "node/host_admin_service.h"
-#include "node/host_transfer_service.h"
 #include "node/node.h"
 #include "node/node_statistics.h"
 #include "volume/volume.h"

@@ -1,9 +1,9 @@
 // What a node reports about itself for metrics.
 #pragma once
 
-#include "node/host_admin.h"
-#include "node/monitor_admin.h"
-#include "node/target_admin.h"
+#include "admin/host_admin.h"
+#include "admin/monitor_admin.h"
+#include "admin/target_admin.h"
 
 namespace fencevol {
 

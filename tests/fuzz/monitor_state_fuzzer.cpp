@@ -1,7 +1,7 @@
 // Damages the state file of a monitor, behind its checksum. The monitor must refuse the file, or
 // run and answer.
+#include "admin/monitor_admin.h"
 #include "fuzz/file_samples.h"
-#include "node/monitor_admin.h"
 #include "node/node.h"
 
 namespace fencevol {

@@ -1,7 +1,7 @@
 // Decodes the input as a message of each protocol between nodes, alone and as a stream of frames.
+#include "admin/host_transfer.h"
 #include "fuzz/fuzz_target.h"
 #include "membership/peer_links.h"
-#include "node/host_transfer.h"
 #include "node/node_statistics.h"
 #include "protocol/shard_messages.h"
 #include "replication/messages.h"

@@ -1,7 +1,7 @@
 #include "simulation/cluster.h"
 
+#include "admin/host_admin.h"
 #include "base/check.h"
-#include "node/host_admin.h"
 #include "simulation/checkers.h"
 
 namespace fencevol {

@@ -1,8 +1,8 @@
 // The production nodes on simulated machines, and a controller process that no fault reaches.
 #pragma once
 
+#include "admin/monitor_admin.h"
 #include "disk/disk_manager.h"
-#include "node/monitor_admin.h"
 #include "node/node.h"
 #include "simulation/client.h"
 #include "simulation/membership_observer.h"

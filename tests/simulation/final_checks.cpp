@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "node/host_admin.h"
-#include "node/target_admin.h"
+#include "admin/host_admin.h"
+#include "admin/target_admin.h"
 
 namespace fencevol {
 namespace {

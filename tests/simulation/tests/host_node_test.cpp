@@ -1,7 +1,7 @@
 // The host's administration requests and its clean stop, at the start and the end of an epoch.
 #include <gtest/gtest.h>
 
-#include "node/host_admin.h"
+#include "admin/host_admin.h"
 #include "simulation/cluster.h"
 
 namespace fencevol {

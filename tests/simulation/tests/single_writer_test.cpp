@@ -1,4 +1,4 @@
-#include "node/host_admin.h"
+#include "admin/host_admin.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {

@@ -1,4 +1,4 @@
-#include "node/monitor_admin.h"
+#include "admin/monitor_admin.h"
 
 #include "node/node.h"
 #include "unit/membership/test_cluster.h"

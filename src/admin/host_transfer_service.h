@@ -1,4 +1,4 @@
-// Answers the requests of node/host_transfer.h during one host epoch.
+// Answers the requests of admin/host_transfer.h during one host epoch.
 #pragma once
 
 #include <map>

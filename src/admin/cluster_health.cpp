@@ -1,4 +1,4 @@
-#include "node/cluster_health.h"
+#include "admin/cluster_health.h"
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "admin/monitor_admin.h"
 #include "membership/monitor.h"
-#include "node/monitor_admin.h"
 
 namespace fencevol {
 

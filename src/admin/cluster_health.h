@@ -1,7 +1,7 @@
 // What `fencevol status` says first: whether the data is redundant, and what waits for what.
 #pragma once
 
-#include "node/monitor_admin.h"
+#include "admin/monitor_admin.h"
 
 namespace fencevol {
 

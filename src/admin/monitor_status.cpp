@@ -1,4 +1,4 @@
-#include "node/monitor_status.h"
+#include "admin/monitor_status.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "node/monitor_admin.h"
+#include "admin/monitor_admin.h"
 
 #include <algorithm>
 #include <map>

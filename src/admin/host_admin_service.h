@@ -1,9 +1,9 @@
-// Answers the requests of node/host_admin.h.
+// Answers the requests of admin/host_admin.h.
 #pragma once
 
 #include <map>
 
-#include "node/host_admin.h"
+#include "admin/host_admin.h"
 #include "runtime/node_context.h"
 
 namespace fencevol {

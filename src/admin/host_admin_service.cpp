@@ -1,4 +1,4 @@
-#include "node/host_admin_service.h"
+#include "admin/host_admin_service.h"
 
 #include "base/counters.h"
 #include "base/overloaded.h"

@@ -1,7 +1,7 @@
-#include "node/host_transfer_service.h"
+#include "admin/host_transfer_service.h"
 
+#include "admin/host_transfer.h"
 #include "base/log.h"
-#include "node/host_transfer.h"
 #include "protocol/channels.h"
 #include "protocol/connection.h"
 
