@@ -1,6 +1,7 @@
 add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_node fencevol_client
                       nlohmann_json::nlohmann_json PkgConfig::httplib PkgConfig::prometheus)
 
-add_executable(fencevol program/main.cpp)
+file(GLOB sources CONFIGURE_DEPENDS program/*.cpp)
+add_executable(fencevol ${sources})
 target_compile_definitions(fencevol PRIVATE FENCEVOL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fencevol fencevol_cli CLI11::CLI11)

@@ -1,0 +1,93 @@
+#include "cli/program/command_line.h"
+
+#include "base/config_loader.h"
+#include "base/posix.h"
+
+namespace fencevol {
+namespace {
+
+constexpr int usage_exit_status = 2;
+
+}  // namespace
+
+CommandLine::CommandLine() {
+  application_.set_version_flag("--version", "fencevol " FENCEVOL_VERSION);
+  application_.add_option("-c,--config", config_path_, "The cluster's TOML file")
+      ->envname("FENCEVOL_CONFIG")
+      ->type_name("FILE");
+  application_.fallthrough()->require_subcommand(0, 1);
+}
+
+int CommandLine::run_command(int argument_count, char** arguments) {
+  arguments_.assign(arguments, arguments + argument_count);
+  try {
+    application_.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return application_.exit(error) == 0 ? EXIT_SUCCESS : usage_exit_status;
+  }
+  const CLI::App* command = &application_;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+  }
+  if (!actions_.contains(command)) {
+    fmt::print(stderr, "{}", application_.help());
+    return usage_exit_status;
+  }
+  Status status = actions_.at(command)();
+  if (std::fflush(stdout) != 0 && status) {
+    status = make_system_error("cannot write", "the output");
+  }
+  if (!status) {
+    print_note(status.error().message);
+  }
+  return status ? exit_status_ : EXIT_FAILURE;
+}
+
+CLI::App& CommandLine::add_command(CLI::App& parent, const std::string& name,
+                                   const std::string& description, Function<Status()> action) {
+  CLI::App* command = parent.add_subcommand(name, description);
+  actions_.emplace(command, std::move(action));
+  return *command;
+}
+
+CLI::App& CommandLine::add_admin_command(
+    CLI::App& parent, const char* name, const char* description,
+    const std::function<Task<Status>(AdminContext)>& create_task) {
+  return add_command(parent, name, description, [this, create_task] {
+    return load_cluster_config().and_then(
+        [&](const ClusterConfig& cluster) { return run_admin_command(cluster, create_task); });
+  });
+}
+
+void CommandLine::add_timeout_option(CLI::App& command, Duration default_timeout) {
+  command.preparse_callback([this, default_timeout](size_t) { timeout_ = default_timeout; });
+  add_duration_option(command, "--timeout", timeout_,
+                      "How long to wait; default " + format_duration(default_timeout));
+}
+
+void CommandLine::add_json_flag(CLI::App& command) {
+  command.add_flag_callback(
+      "--json", [this] { format_ = OutputFormat::json; }, "Print JSON");
+}
+
+void CommandLine::add_set_option(CLI::App& command) {
+  command.add_option("--set", assignments_, "Set a configuration key")
+      ->type_name("[NODE:]KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+Result<ClusterConfig> CommandLine::load_cluster_config() const {
+  if (config_path_.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "this command needs --config FILE or the variable FENCEVOL_CONFIG");
+  }
+  return load_config(config_path_, assignments_);
+}
+
+void add_data_loss_flag(CLI::App& command, bool& accepts_data_loss) {
+  command.add_flag("--accept-data-loss", accepts_data_loss,
+                   "Allow a lower min_copies, a new address for a target that is in sync, or a "
+                   "former address for a monitor");
+}
+
+}  // namespace fencevol

@@ -1,0 +1,88 @@
+// The tree of commands, and the options that several groups of commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "base/units.h"
+#include "cli/admin_client.h"
+#include "cli/output.h"
+
+namespace fencevol {
+
+class CommandLine {
+ public:
+  CommandLine();
+
+  // Parses the arguments, runs the command that they name, and returns the exit status.
+  int run_command(int argument_count, char** arguments);
+
+  CLI::App& get_root() { return application_; }
+  CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                        Function<Status()> action);
+  // Adds a command that loads the configuration and runs a task against the cluster.
+  CLI::App& add_admin_command(CLI::App& parent, const char* name, const char* description,
+                              const std::function<Task<Status>(AdminContext)>& create_task);
+  void add_timeout_option(CLI::App& command, Duration default_timeout);
+  void add_json_flag(CLI::App& command);
+  void add_set_option(CLI::App& command);
+
+  // These are for actions, which run after the parsing.
+  const std::vector<std::string>& get_arguments() const { return arguments_; }
+  const std::string& get_config_path() const { return config_path_; }
+  const std::vector<std::string>& get_assignments() const { return assignments_; }
+  Duration get_timeout() const { return timeout_; }
+  OutputFormat get_format() const { return format_; }
+  Result<ClusterConfig> load_cluster_config() const;
+  // Applies if the action returns no error.
+  void set_exit_status(int exit_status) { exit_status_ = exit_status; }
+
+ private:
+  CLI::App application_{"A replicated block volume that many hosts share and cache", "fencevol"};
+  std::map<const CLI::App*, Function<Status()>> actions_;
+  std::vector<std::string> arguments_;
+  std::string config_path_;
+  std::vector<std::string> assignments_;
+  Duration timeout_{};
+  OutputFormat format_ = OutputFormat::text;
+  int exit_status_ = EXIT_SUCCESS;
+};
+
+// Holds the option values of some commands, and must exist while run_command() runs.
+class CommandGroup {
+ public:
+  virtual ~CommandGroup() = default;
+};
+
+std::unique_ptr<CommandGroup> add_cluster_group(CommandLine& line);
+std::unique_ptr<CommandGroup> add_disk_group(CommandLine& line);
+std::unique_ptr<CommandGroup> add_inspection_group(CommandLine& line);
+std::unique_ptr<CommandGroup> add_application_group(CommandLine& line);
+std::unique_ptr<CommandGroup> add_node_group(CommandLine& line);
+
+void add_data_loss_flag(CLI::App& command, bool& accepts_data_loss);
+
+// Lets an option of type uint64_t accept the text that `parse` does.
+template <class Parser>
+CLI::Validator make_unit_transformer(Parser parse) {
+  return {[parse](std::string& text) {
+            const Result<uint64_t> value = parse(text);
+            text = std::to_string(value.value_or(0));
+            return value ? std::string() : value.error().message;
+          },
+          ""};
+}
+
+// `value` is a Duration or an optional one.
+template <class Value>
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Value& value,
+                                 const std::string& description) {
+  return command
+      .add_option_function<uint64_t>(
+          name, [&value](uint64_t ticks) { value = Duration(ticks); }, description)
+      ->type_name("DURATION")
+      ->transform(make_unit_transformer([](const std::string& text) {
+        return parse_duration(text).map([](Duration time) -> uint64_t { return time.count(); });
+      }));
+}
+
+}  // namespace fencevol

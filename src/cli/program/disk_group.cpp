@@ -1,0 +1,136 @@
+// The options of `disk ...`.
+#include "cli/disk_commands.h"
+#include "cli/image_commands.h"
+#include "cli/program/command_line.h"
+
+namespace fencevol {
+namespace {
+
+class DiskGroup final : public CommandGroup {
+ public:
+  explicit DiskGroup(CommandLine& line) : line_(line) {
+    add_disk_commands(*line.get_root().add_subcommand("disk", "Manage thin disks"));
+  }
+
+ private:
+  void add_disk_commands(CLI::App& disk) {
+    CLI::App& create = line_.add_admin_command(
+        disk, "create", "Create disks, or none if a name is invalid or taken",
+        [this](AdminContext context) {
+          return create_disks(context, names_, size_, get_policy(), line_.get_timeout());
+        });
+    create.add_option("NAME", names_, "The NBD export names")->required();
+    add_size_option(create);
+    add_single_writer_flag(create);
+
+    CLI::App& list =
+        line_.add_admin_command(disk, "list", "List the disks", [this](AdminContext context) {
+          return print_disks(context, line_.get_format(), line_.get_timeout());
+        });
+    line_.add_json_flag(list);
+
+    CLI::App& resize = line_.add_admin_command(
+        disk, "resize", "Change the size of a disk", [this](AdminContext context) {
+          return resize_disk(context, name_, size_, may_shrink_, line_.get_timeout());
+        });
+    resize.add_option("NAME", name_)->required();
+    add_size_option(resize);
+    resize.add_flag("--shrink", may_shrink_, "Allow a smaller size, which discards data");
+
+    CLI::App& remove = line_.add_admin_command(
+        disk, "delete", "Delete disks that no host has open", [this](AdminContext context) {
+          return delete_disks(context, names_, line_.get_timeout());
+        });
+    remove.add_option("NAME", names_)->required();
+
+    CLI::App& info = line_.add_admin_command(
+        disk, "info", "Show a disk's allocated size, its policy and the hosts that have it open",
+        [this](AdminContext context) {
+          return print_disk_description(context, name_, line_.get_format(), line_.get_timeout());
+        });
+    info.add_option("NAME", name_)->required();
+    line_.add_json_flag(info);
+
+    CLI::App& rename = line_.add_admin_command(
+        disk, "rename", "Rename a disk that no host has open", [this](AdminContext context) {
+          return rename_disk(context, name_, new_name_, line_.get_timeout());
+        });
+    rename.add_option("NAME", name_)->required();
+    rename.add_option("NEW_NAME", new_name_)->required();
+
+    CLI::App& set = line_.add_admin_command(
+        disk, "set", "Change the policy of a disk, which may be open",
+        [this](AdminContext context) {
+          return set_disk_policy(context, name_, get_policy(), line_.get_timeout());
+        });
+    set.add_option("NAME", name_)->required();
+    add_single_writer_flag(set).required();
+
+    for (CLI::App* command : {&create, &list, &resize, &remove, &info, &rename, &set}) {
+      line_.add_timeout_option(*command, 2min);
+    }
+    add_image_commands(disk);
+  }
+
+  void add_image_commands(CLI::App& disk) {
+    CLI::App& importer = line_.add_admin_command(
+        disk, "import", "Create a disk from a raw image; convert other formats with qemu-img",
+        [this](AdminContext context) {
+          return import_disk(context, image_options_, get_policy(), line_.get_timeout());
+        });
+    CLI::App& exporter = line_.add_admin_command(
+        disk, "export", "Copy a disk to a raw image; convert to other formats with qemu-img",
+        [this](AdminContext context) {
+          return export_disk(context, image_options_, line_.get_timeout());
+        });
+    for (CLI::App* command : {&importer, &exporter}) {
+      command->add_option("NAME", image_options_.disk_name, "The disk")->required();
+      command->add_option("FILE", image_options_.path, "A file or a block device")->required();
+      command
+          ->add_option("--host", image_options_.host_name,
+                       "The host that carries the data; default the first ready one")
+          ->type_name("NODE");
+      command->add_flag("--quiet", image_options_.is_quiet, "Print no progress");
+      line_.add_timeout_option(*command, 2min);
+    }
+    add_single_writer_flag(importer);
+    importer.add_flag("--raw", image_options_.is_raw,
+                      "Copy the bytes even if FILE has another format, such as qcow2");
+    exporter.add_flag("--overwrite", image_options_.may_overwrite,
+                      "Replace an existing file, or write to a block device");
+  }
+
+  void add_size_option(CLI::App& command) {
+    command.add_option("--size", size_, "The disk's size, such as 3G")
+        ->required()
+        ->type_name("SIZE")
+        ->transform(make_unit_transformer(parse_size));
+  }
+
+  CLI::Option& add_single_writer_flag(CLI::App& command) {
+    return *command.add_flag("--single-writer,!--shared", is_single_writer_,
+                             "With --single-writer, a client's first write makes older writers on "
+                             "other hosts stale; with --shared, any number of hosts can write");
+  }
+
+  DiskPolicy get_policy() const {
+    return is_single_writer_ ? DiskPolicy::single_writer : DiskPolicy::shared;
+  }
+
+  CommandLine& line_;
+  std::string name_;
+  std::string new_name_;
+  std::vector<std::string> names_;
+  uint64_t size_ = 0;
+  bool may_shrink_ = false;
+  bool is_single_writer_ = false;
+  ImageOptions image_options_;
+};
+
+}  // namespace
+
+std::unique_ptr<CommandGroup> add_disk_group(CommandLine& line) {
+  return std::make_unique<DiskGroup>(line);
+}
+
+}  // namespace fencevol

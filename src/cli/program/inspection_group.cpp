@@ -1,0 +1,85 @@
+// The options of the commands that report or verify the cluster's state.
+#include "cli/check_commands.h"
+#include "cli/locks_command.h"
+#include "cli/maintenance_commands.h"
+#include "cli/program/command_line.h"
+#include "cli/status_command.h"
+#include "cli/top_command.h"
+
+namespace fencevol {
+namespace {
+
+class InspectionGroup final : public CommandGroup {
+ public:
+  explicit InspectionGroup(CommandLine& line) : line_(line) {
+    add_inspection_commands();
+    add_top_command();
+  }
+
+ private:
+  void add_inspection_commands() {
+    line_.add_json_flag(line_.add_admin_command(
+        line_.get_root(), "status", "Show the state of every node and shard",
+        [this](AdminContext context) { return print_status(context, line_.get_format()); }));
+    line_.add_json_flag(line_.add_admin_command(
+        line_.get_root(), "events", "Show recent fences, failovers and repairs",
+        [this](AdminContext context) { return print_events(context, line_.get_format()); }));
+    CLI::App& locks = line_.add_admin_command(
+        line_.get_root(), "locks", "Show lock holders, waiters and the hottest ranges",
+        [this](AdminContext context) {
+          return print_locks(context, report_options_, line_.get_format());
+        });
+    line_.add_json_flag(locks);
+    add_duration_option(locks, "--interval", report_options_.sample_time,
+                        "How long to measure the rates; default 500ms");
+    locks.add_option("--top", report_options_.range_count, "How many ranges to show; default 20")
+        ->check(CLI::Range(size_t{0}, max_reported_range_count));
+    line_.add_json_flag(line_.add_admin_command(line_.get_root(), "statistics",
+                                                "Print the targets' counters as JSON",
+                                                print_target_statistics));
+    CLI::App& check = line_.add_admin_command(
+        line_.get_root(), "check",
+        "Verify the maps, bitmaps and journals, and compare the replicas",
+        [this](AdminContext context) {
+          return check_cluster(context, line_.get_format(), line_.get_timeout());
+        });
+    line_.add_json_flag(check);
+    line_.add_timeout_option(check, 1h);
+    CLI::App& scrub = line_.add_admin_command(
+        line_.get_root(), "scrub", "Verify every checksum and repair from the peer",
+        [this](AdminContext context) {
+          return scrub_targets(context, line_.get_format(), line_.get_timeout());
+        });
+    line_.add_json_flag(scrub);
+    line_.add_timeout_option(scrub, 24h);
+  }
+
+  void add_top_command() {
+    CLI::App& top = line_.add_admin_command(
+        line_.get_root(), "top", "Show live request rates and latencies of hosts and disks",
+        [this](AdminContext context) {
+          return print_top(context, top_options_, line_.get_format());
+        });
+    line_.add_json_flag(top);
+    add_duration_option(top, "--interval", top_options_.interval,
+                        "The time that one report covers; default 1s");
+    top.add_option(
+        "--count", top_options_.report_count,
+        "Number of reports, or 0 for no limit; default 0 for text on a terminal, otherwise 1");
+    top.add_flag_callback(
+        "--once", [this] { top_options_.report_count = 1; }, "The same as --count 1");
+    top.add_option("--rows", top_options_.row_limit, "Rows of each text table; default 20");
+  }
+
+  CommandLine& line_;
+  LockReportOptions report_options_;
+  TopOptions top_options_;
+};
+
+}  // namespace
+
+std::unique_ptr<CommandGroup> add_inspection_group(CommandLine& line) {
+  return std::make_unique<InspectionGroup>(line);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,170 @@
+// The options of the commands that set up, run and maintain nodes.
+#include "cli/local_config.h"
+#include "cli/maintenance_commands.h"
+#include "cli/node_process.h"
+#include "cli/operation_commands.h"
+#include "cli/program/command_line.h"
+#include "cli/readiness.h"
+#include "runtime/tls.h"
+
+namespace fencevol {
+namespace {
+
+class NodeGroup final : public CommandGroup {
+ public:
+  explicit NodeGroup(CommandLine& line) : line_(line) {
+    add_node_commands();
+    add_setup_commands();
+    add_operation_commands();
+  }
+
+ private:
+  void add_node_commands() {
+    for (const NodeRole role : node_roles) {
+      const std::string role_name = get_node_role_name(role);
+      CLI::App& command =
+          line_.add_command(line_.get_root(), role_name,
+                            fmt::format("Run one {} in the foreground{}", role_name,
+                                        role == NodeRole::host     ? ", or fence one"
+                                        : role == NodeRole::target ? ", or maintain one"
+                                                                   : ""),
+                            [this, role] { return run_configured_node(role); });
+      command.add_option("NODE", name_, "The node's name in the configuration");
+      line_.add_set_option(command);
+    }
+    CLI::App& fence = line_.add_admin_command(
+        *line_.get_root().get_subcommand("host"), "fence",
+        "Fence a host, which drops its unflushed writes, and return once it is fenced",
+        [this](AdminContext context) {
+          return fence_host_by_name(context, name_, line_.get_timeout());
+        });
+    fence.add_option("NODE", name_)->required();
+    line_.add_timeout_option(fence, 1min);
+
+    CLI::App& force = line_.add_admin_command(
+        line_.get_root(), "force", "Declare the disk of a waiting monitor or target current",
+        [this](AdminContext context) { return force_node(context, name_); });
+    force.add_option("NODE", name_)->required();
+    force.add_flag("--accept-data-loss")
+        ->description("Saved writes are lost if the disk is not current")
+        ->required();
+  }
+
+  void add_setup_commands() {
+    CLI::App& format =
+        line_.add_command(line_.get_root(), "format",
+                          "Write the initial state of a new cluster's monitors or targets",
+                          [this] { return format_configured_nodes(); });
+    format.add_option("NODE", names_, "Nodes whose data directories are on this machine")
+        ->required();
+    line_.add_set_option(format);
+
+    CLI::App& key = *line_.get_root().add_subcommand("key", "Manage the cluster key");
+    line_
+        .add_command(key, "generate", "Write a new key file, and print a new cluster_id",
+                     [this] {
+                       return generate_key_file(key_path_).map([] {
+                         fmt::print("cluster_id = \"{}\"\n",
+                                    format_cluster_id(generate_cluster_id()));
+                       });
+                     })
+        .add_option("FILE", key_path_)
+        ->required();
+
+    CLI::App& config =
+        *line_.get_root().add_subcommand("config", "Inspect or apply the configuration");
+    line_.add_set_option(line_.add_command(
+        config, "check", "Validate the configuration and print what it sets", [this] {
+          return line_.load_cluster_config()
+              .and_then([this](const ClusterConfig&) {
+                return read_config_document(line_.get_config_path(), line_.get_assignments());
+              })
+              .map([](const ConfigDocument& document) {
+                fmt::print("{}", format_config_document(document));
+              });
+        }));
+  }
+
+  void add_operation_commands() {
+    CLI::App& apply = line_.add_admin_command(
+        *line_.get_root().get_subcommand("config"), "apply",
+        "Give the running cluster the file's volume_size, min_copies, addresses and hosts",
+        [this](AdminContext context) { return apply_configuration(context); });
+    add_data_loss_flag(apply, accepts_data_loss_);
+
+    CLI::App& target = *line_.get_root().get_subcommand("target");
+    CLI::App& drain = line_.add_admin_command(
+        target, "drain", "Move all work off a target, which leaves one current copy of the data",
+        [this](AdminContext context) { return drain_target(context, name_, line_.get_timeout()); });
+    CLI::App& undrain = line_.add_admin_command(
+        target, "undrain", "Return a drained target to service", [this](AdminContext context) {
+          return undrain_target(context, name_, line_.get_timeout());
+        });
+    CLI::App& grow = line_.add_command(
+        target, "grow",
+        "Grow a stopped target's store to target.store_size, or to the size of its device", [this] {
+          return line_.load_cluster_config().and_then([this](const ClusterConfig& cluster) {
+            return find_node(cluster, name_).and_then([&](NodeReference node) {
+              return grow_target_store(cluster, node);
+            });
+          });
+        });
+    for (CLI::App* command : {&drain, &undrain, &grow}) {
+      command->add_option("NODE", name_)->required();
+    }
+    for (CLI::App* command : {&apply, &drain, &undrain}) {
+      line_.add_timeout_option(*command, 2min);
+    }
+
+    line_.add_timeout_option(
+        line_.add_admin_command(
+            line_.get_root(), "wait", "Return when every node is healthy and the data is redundant",
+            [this](AdminContext context) {
+              return wait_for_cluster(context, {}, ReadinessGoal::redundant, line_.get_timeout());
+            }),
+        24h);
+  }
+
+  Task<Status> apply_configuration(AdminContext context) const {
+    const Result<size_t> count =
+        co_await apply_config_file(context, accepts_data_loss_, line_.get_timeout());
+    co_return count.map(
+        [](size_t change_count) { fmt::print("changes applied: {}\n", change_count); });
+  }
+
+  Status run_configured_node(NodeRole role) const {
+    return line_.load_cluster_config().and_then([&](const ClusterConfig& cluster) -> Status {
+      const Result<NodeReference> node = find_node(cluster, name_);
+      if (!node || node->role != role) {
+        return make_error(ErrorCode::not_found, "{} has no {} named \"{}\"",
+                          line_.get_config_path(), get_node_role_name(role), name_);
+      }
+      return run_node(cluster, *node);
+    });
+  }
+
+  Status format_configured_nodes() const {
+    return line_.load_cluster_config().and_then([this](const ClusterConfig& cluster) {
+      Status status;
+      for (const std::string& name : names_) {
+        status = status.and_then([&] { return find_node(cluster, name); })
+                     .and_then([&](NodeReference node) { return format_node(cluster, node); });
+      }
+      return status;
+    });
+  }
+
+  CommandLine& line_;
+  std::string name_;
+  std::vector<std::string> names_;
+  std::string key_path_;
+  bool accepts_data_loss_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<CommandGroup> add_node_group(CommandLine& line) {
+  return std::make_unique<NodeGroup>(line);
+}
+
+}  // namespace fencevol
