@@ -8,7 +8,7 @@
 namespace fencevol {
 namespace {
 
-constexpr size_t reclaim_batch_size = 4096;
+constexpr size_t reclaim_batch_region_count = 256;
 constexpr size_t max_pooled_activities = 256;
 constexpr size_t max_direct_extents = 4096;
 // A hold ends early if the lock goes unused for max_hold_time divided by this.
@@ -151,14 +151,16 @@ void LockClient::handle_commit(uint64_t sequence) {
 }
 
 void LockClient::send_reclaim() {
-  ReclaimLocks batch;
+  boost::unordered_flat_map<RegionIndex, RegionRights> regions;
   for (const auto& [index, extent] : extents_) {
-    if (extent->rights == all_rights) {
-      batch.whole_extents.push_back(index);
-    } else if (!extent->rights.is_empty()) {
-      batch.partial_extents.push_back({index, extent->rights});
+    if (!extent->rights.is_empty()) {
+      regions[get_region(index)].set_rights(index, extent->rights);
     }
-    if (batch.whole_extents.size() + batch.partial_extents.size() == reclaim_batch_size) {
+  }
+  ReclaimLocks batch;
+  for (auto& [region, rights] : regions) {
+    batch.locks.push_back({region, std::move(rights)});
+    if (batch.locks.size() == reclaim_batch_region_count) {
       sender_.send_message(std::exchange(batch, {}));
     }
   }

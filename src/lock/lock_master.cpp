@@ -9,7 +9,7 @@ namespace {
 
 // Shared requests pass a waiter whose callback has been unanswered for this long.
 constexpr Duration slow_holder_timeout = 20ms;
-constexpr size_t free_slice_record_count = 1024;
+constexpr size_t free_slice_region_count = 256;
 constexpr Duration free_slice_interval = 500us;
 
 }  // namespace
@@ -34,7 +34,7 @@ LockMaster::LockMaster(EventLoop& loop, HostSender& sender, Delegate& delegate,
         }
       })),
       free_timer_(loop.create_timer([this] {
-        if (table_.free_dropped_records(free_slice_record_count)) {
+        if (table_.free_dropped_regions(free_slice_region_count)) {
           free_timer_->start(free_slice_interval);
         }
       })) {}
@@ -86,16 +86,8 @@ void LockMaster::start_reclaim(HostId host) {
   table_.start_reclaim(host);
 }
 
-bool LockMaster::reclaim_lock(HostId host, const ExtentLock& lock) {
-  bool is_conflicting = false;
-  table_.for_each_holder(lock.extent, [&](HostId holder, const LockRights& rights) {
-    is_conflicting |= holder != host && (rights.exclusive.intersects(lock.rights.shared) ||
-                                         rights.get_readable().intersects(lock.rights.exclusive));
-  });
-  if (!is_conflicting) {
-    table_.set_rights(host, lock.extent, lock.rights);
-  }
-  return !is_conflicting;
+bool LockMaster::reclaim_region(HostId host, RegionLock lock) {
+  return table_.reclaim_region(host, std::move(lock));
 }
 
 void LockMaster::finish_reclaim(HostId host) {

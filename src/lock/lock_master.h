@@ -56,7 +56,7 @@ class LockMaster {
   // I10: the locks that the host reclaims in a new session replace its earlier ones.
   void start_reclaim(HostId host);
   // Returns false if `lock` conflicts with a lock of another host.
-  [[nodiscard]] bool reclaim_lock(HostId host, const ExtentLock& lock);
+  [[nodiscard]] bool reclaim_region(HostId host, RegionLock lock);
   void finish_reclaim(HostId host);
   // The host is fenced or stopped. Its waiters go first; its records are freed in slices.
   void drop_host(HostId host);

@@ -1,76 +1,90 @@
 #include "lock/lock_table.h"
 
+#include <algorithm>
+
 namespace fencevol {
 
-LockTable::~LockTable() {
-  for (auto& [host, owner] : owners_) {
-    dropped_owners_.push_back(std::move(owner));
+// Calls `edit` with the owner's rights in `region`, and stores the result unless it is empty.
+void LockTable::edit_rights(Owner& owner, RegionIndex region, const auto& edit) {
+  std::vector<Holder>& holders = holders_[region];
+  auto holder = std::ranges::find(holders, &owner, &Holder::owner);
+  if (holder == holders.end()) {
+    holder = holders.insert(holder, {&owner});
+    owner.regions.insert(region);
   }
-  for (const auto& owner : dropped_owners_) {
-    owner->records.clear_and_dispose(std::default_delete<Record>());
+  owner.record_count -= holder->rights.count_extents();
+  edit(holder->rights);
+  owner.record_count += holder->rights.count_extents();
+  if (holder->rights.count_extents() == 0) {
+    owner.regions.erase(region);
+    erase_holder(owner, region);
   }
 }
 
 LockRights LockTable::get_rights(HostId host, ExtentIndex extent) const {
-  const Record* record = find_record(host, extent);
-  return record == nullptr ? LockRights{} : record->rights;
+  for (const Holder& holder : get_holders(get_region(extent))) {
+    if (holder.rights.holds_extent(extent) && holder.owner->host == host &&
+        !holder.owner->is_dropped) {
+      return holder.rights.get_rights(extent);
+    }
+  }
+  return {};
 }
 
 void LockTable::set_rights(HostId host, ExtentIndex extent, const LockRights& rights) {
-  Record* record = find_record(host, extent);
-  if (rights.is_empty()) {
-    if (record != nullptr) {
-      erase_record(*record);
-    }
-    return;
-  }
-  if (record == nullptr) {
-    record = new Record;
-    record->extent = extent;
-    record->owner = &get_owner(host);
-    record->next = std::exchange(extents_[extent], record);
-    record->owner->records.push_back(*record);
-  }
-  record->rights = rights;
-  record->generation = record->owner->generation;
-}
-
-void LockTable::start_reclaim(HostId host) {
-  ++get_owner(host).generation;
-}
-
-void LockTable::finish_reclaim(HostId host) {
-  Owner& owner = get_owner(host);
-  for (auto next = owner.records.begin(); next != owner.records.end();) {
-    Record& record = *next++;
-    if (record.generation != owner.generation) {
-      erase_record(record);
-    }
-  }
+  edit_rights(get_owner(host), get_region(extent),
+              [&](RegionRights& stored) { stored.set_rights(extent, rights); });
 }
 
 std::map<HostId, uint64_t> LockTable::count_records() const {
   std::map<HostId, uint64_t> counts;
   for (const auto& [host, owner] : owners_) {
-    counts[host] = owner->records.size();
+    counts[host] = owner->record_count;
   }
   return counts;
+}
+
+void LockTable::start_reclaim(HostId host) {
+  Owner& owner = get_owner(host);
+  owner.unreclaimed_regions = owner.regions;
+}
+
+bool LockTable::reclaim_region(HostId host, RegionLock lock) {
+  Owner& owner = get_owner(host);
+  if (std::ranges::any_of(get_holders(lock.region), [&](const Holder& holder) {
+        return holder.rights.conflicts_with(lock.rights) && holder.owner != &owner &&
+               !holder.owner->is_dropped;
+      })) {
+    return false;
+  }
+  owner.unreclaimed_regions.erase(lock.region);
+  edit_rights(owner, lock.region, [&](RegionRights& stored) { stored = std::move(lock.rights); });
+  return true;
+}
+
+void LockTable::finish_reclaim(HostId host) {
+  Owner& owner = get_owner(host);
+  for (const RegionIndex region : std::exchange(owner.unreclaimed_regions, {})) {
+    edit_rights(owner, region, [](RegionRights& stored) { stored = {}; });
+  }
 }
 
 void LockTable::drop_host(HostId host) {
   if (const auto found = owners_.find(host); found != owners_.end()) {
     found->second->is_dropped = true;
-    dropped_owners_.push_back(std::move(found->second));
+    const auto first_region = found->second->regions.cbegin();
+    dropped_owners_.push_back({std::move(found->second), first_region});
     owners_.erase(found);
   }
 }
 
-bool LockTable::free_dropped_records(size_t limit) {
+bool LockTable::free_dropped_regions(size_t limit) {
   for (; limit > 0 && !dropped_owners_.empty(); --limit) {
-    if (dropped_owners_.front()->records.empty()) {
+    auto& [owner, next_region] = dropped_owners_.front();
+    if (next_region == owner->regions.cend()) {
       dropped_owners_.pop_front();
     } else {
-      erase_record(dropped_owners_.front()->records.front());
+      erase_holder(*owner, *next_region++);
     }
   }
   return !dropped_owners_.empty();
@@ -79,33 +93,22 @@ bool LockTable::free_dropped_records(size_t limit) {
 LockTable::Owner& LockTable::get_owner(HostId host) {
   std::unique_ptr<Owner>& owner = owners_[host];
   if (!owner) {
-    owner = std::make_unique<Owner>();
-    owner->host = host;
+    owner = std::make_unique<Owner>(Owner{host});
   }
   return *owner;
 }
 
-LockTable::Record* LockTable::find_record(HostId host, ExtentIndex extent) const {
-  const auto found = extents_.find(extent);
-  Record* record = found == extents_.end() ? nullptr : found->second;
-  while (record != nullptr && (record->owner->host != host || record->owner->is_dropped)) {
-    record = record->next;
-  }
-  return record;
+std::span<const LockTable::Holder> LockTable::get_holders(RegionIndex region) const {
+  const auto found = holders_.find(region);
+  return found == holders_.end() ? std::span<const Holder>{} : found->second;
 }
 
-void LockTable::erase_record(Record& record) {
-  const auto found = extents_.find(record.extent);
-  Record** link = &found->second;
-  while (*link != &record) {
-    link = &(*link)->next;
+void LockTable::erase_holder(const Owner& owner, RegionIndex region) {
+  const auto found = holders_.find(region);
+  std::erase_if(found->second, [&owner](const Holder& holder) { return holder.owner == &owner; });
+  if (found->second.empty()) {
+    holders_.erase(found);
   }
-  *link = record.next;
-  if (found->second == nullptr) {
-    extents_.erase(found);
-  }
-  auto& records = record.owner->records;
-  records.erase_and_dispose(records.iterator_to(record), std::default_delete<Record>());
 }
 
 }  // namespace fencevol

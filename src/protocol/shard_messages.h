@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "protocol/byte_range.h"
+#include "protocol/lock_rights.h"
 #include "protocol/operations.h"
 #include "protocol/record.h"
 
@@ -36,43 +37,14 @@ struct Pong {};
 
 // Cache locks
 
-// Two independent rights per block. The master only adds rights and the host only removes them,
-// so a grant and a release that cross commute, and the host's rights are a subset of the master's
-// record at all times. An exclusive right includes the right to read.
-struct LockRights {
-  BlockMask get_readable() const { return shared | exclusive; }
-  BlockMask get_blocks(LockMode mode) const {
-    return mode == LockMode::exclusive ? exclusive : get_readable();
-  }
-  // The blocks on which these rights exclude another host's use in `mode`.
-  BlockMask get_conflicting(LockMode mode) const {
-    return mode == LockMode::exclusive ? get_readable() : exclusive;
-  }
-  void add_blocks(const BlockMask& blocks, LockMode mode) {
-    (mode == LockMode::exclusive ? exclusive : shared) |= blocks;
-  }
-  bool is_empty() const { return get_readable().is_empty(); }
-
-  LockRights operator|(const LockRights& other) const {
-    return {shared | other.shared, exclusive | other.exclusive};
-  }
-  LockRights operator&(const LockRights& other) const {
-    return {shared & other.shared, exclusive & other.exclusive};
-  }
-  LockRights operator-(const LockRights& other) const {
-    return {shared - other.shared, exclusive - other.exclusive};
-  }
-  bool operator==(const LockRights&) const = default;
-
-  BlockMask shared;
-  BlockMask exclusive;
-};
-
-inline constexpr LockRights all_rights{BlockMask::make_full(), BlockMask::make_full()};
-
 struct ExtentLock {
   ExtentIndex extent = 0;
   LockRights rights;
+};
+
+struct RegionLock {
+  RegionIndex region = 0;
+  RegionRights rights;
 };
 
 struct LockRequest {
@@ -99,8 +71,7 @@ struct LockRelease {
 };
 
 struct ReclaimLocks {
-  std::vector<ExtentIndex> whole_extents;  // Held with all_rights.
-  std::vector<ExtentLock> partial_extents;
+  std::vector<RegionLock> locks;  // A reclaim names each region at most once.
 };
 
 // Advisory locks, on the metadata shard

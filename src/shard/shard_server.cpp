@@ -134,13 +134,22 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     advisory_locks_.set_suspended(is_recovering || is_paused_);
   }
 
+  void end_wait_for_reclaim(HostId host) {
+    if (unreclaimed_hosts_.erase(host) != 0 && unreclaimed_hosts_.empty()) {
+      context_.events.record_event(
+          "reclaimed", context_.node.name,
+          fmt::format("shard {} epoch {}: grants resume; the last wait was for {}", shard_,
+                      view_->get_shard(shard_).epoch, view_->find_host(host)->name));
+    }
+  }
+
   void drop_host(HostIdentity host) {
     const auto count_served = [this] {
       return locks_.get_served_count() + advisory_locks_.get_served_count();
     };
     const uint64_t served_count = count_served();
     host_epochs_.erase(host.host);
-    unreclaimed_hosts_.erase(host.host);
+    end_wait_for_reclaim(host.host);
     sessions_.close_session(host.host);
     fencer_.forget_host(host.host);
     space_.set_credit(host.host, 0);
@@ -232,7 +241,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
               blockers_.record_ping(host, ping, context_.loop.get_time());
               sessions_.send_message(host, Pong{});
             },
-            [&](const ReclaimLocks& reclaim) { status = reclaim_locks(host, reclaim); },
+            [&](ReclaimLocks& reclaim) { status = reclaim_locks(host, reclaim); },
             [&](const ReclaimDone& reclaim) { finish_reclaim(host, reclaim); },
             [&](const LockRequest& request) { status = request_lock(host, request); },
             [&](const LockRelease& release) { locks_.release_lock(host, release.lock); },
@@ -253,19 +262,17 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return status;
   }
 
-  Status reclaim_locks(HostId host, const ReclaimLocks& reclaim) {
+  Status reclaim_locks(HostId host, ReclaimLocks& reclaim) {
     blockers_.record_progress(host, context_.loop.get_time());
-    const auto reclaim_partial = [&](const ExtentLock& lock) {
-      return lock.extent < max_extent_count && locks_.reclaim_lock(host, lock);
-    };
-    const auto reclaim_whole = [&](ExtentIndex extent) {
-      return reclaim_partial({extent, all_rights});
-    };
-    if (!std::ranges::all_of(reclaim.whole_extents, reclaim_whole) ||
-        !std::ranges::all_of(reclaim.partial_extents, reclaim_partial)) {
-      return make_error(ErrorCode::protocol_violation,
-                        "host {} reclaims a lock of shard {} that another host holds", host,
-                        shard_);
+    for (RegionLock& lock : reclaim.locks) {
+      const RegionIndex region = lock.region;
+      if (region >= max_region_count || !lock.rights.is_valid() ||
+          !locks_.reclaim_region(host, std::move(lock))) {
+        return make_error(ErrorCode::protocol_violation,
+                          "the reclaim of host {} for region {} of shard {} is malformed, or "
+                          "conflicts with a lock of another host",
+                          host, region, shard_);
+      }
     }
     return {};
   }
@@ -275,7 +282,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     locks_.finish_reclaim(host);
     metadata_space_.reclaim_blocks(host, reclaim.admitted_blocks);
     advisory_locks_.reclaim_locks(host, reclaim.advisory_locks);
-    unreclaimed_hosts_.erase(host);
+    end_wait_for_reclaim(host);
     update_suspension();
   }
 

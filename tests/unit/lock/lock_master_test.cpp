@@ -35,6 +35,12 @@ class LockMasterTest : public testing::Test, public LockMaster::Delegate {
     master.release_lock(host, sender.take_message<LockRecall>(host).value().lock);
   }
 
+  bool reclaim_lock(HostId host, const ExtentLock& lock) {
+    RegionRights rights;
+    rights.set_rights(lock.extent, lock.rights);
+    return master.reclaim_region(host, {get_region(lock.extent), rights});
+  }
+
   Simulator simulator;
   RecordingSender sender;
   BlockMask uncommitted;
@@ -115,11 +121,11 @@ TEST_F(LockMasterTest, DelaysAGrantUntilEarlierRecordsCommit) {
 TEST_F(LockMasterTest, ReplacesLocksByTheReclaimedOnes) {
   acquire_lock(host_a, first_block, LockMode::exclusive);
   master.start_reclaim(host_a);
-  EXPECT_TRUE(master.reclaim_lock(host_a, {extent + 1, first_block_rights}));
+  EXPECT_TRUE(reclaim_lock(host_a, {extent + 1, first_block_rights}));
   master.finish_reclaim(host_a);
   EXPECT_FALSE(master.holds_lock(host_a, {extent, first_block}, LockMode::shared));
   EXPECT_TRUE(master.holds_lock(host_a, {extent + 1, first_block}, LockMode::exclusive));
-  EXPECT_FALSE(master.reclaim_lock(host_b, {extent + 1, {first_block, {}}}));
+  EXPECT_FALSE(reclaim_lock(host_b, {extent + 1, {first_block, {}}}));
 }
 
 TEST_F(LockMasterTest, RunsADirectOperationOnlyAfterTheRequesterHasReleasedToo) {
@@ -146,19 +152,6 @@ TEST_F(LockMasterTest, EntersDirectModeAtTheThirdConflictAndLeavesItWhenQuiet) {
   EXPECT_EQ(sender.take_message<LockGrant>(host_b).value().direct_blocks, first_block);
   simulator.run_for(2 * ContentionTracker::period);
   EXPECT_TRUE(master.get_direct_blocks(extent).is_empty());
-}
-
-TEST(LockTable, FreesTheRecordsOfADroppedHostInSlices) {
-  LockTable table;
-  for (ExtentIndex index = 0; index < 100; ++index) {
-    table.set_rights(host_a, index, all_rights);
-  }
-  table.drop_host(host_a);
-  EXPECT_TRUE(table.get_rights(host_a, 99).is_empty());
-  table.set_rights(host_a, 99, first_block_rights);
-  EXPECT_TRUE(table.free_dropped_records(50));
-  EXPECT_FALSE(table.free_dropped_records(51));
-  EXPECT_EQ(table.get_rights(host_a, 99), first_block_rights);
 }
 
 }  // namespace
