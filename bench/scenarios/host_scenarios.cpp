@@ -73,18 +73,18 @@ Json fill_journal(ScenarioRun& run) {
 }
 
 // I5: the fence and the replay precede the first grant. Returns the replayed transactions.
-uint64_t check_event_order(const Json& events, uint64_t fault_wall_time_ns) {
+uint64_t check_event_order(const Json& events, Duration fault_time) {
   const std::array<std::string, 4> kinds = {"fencing", "replay", "fenced", "first_grant"};
   std::map<std::string, Json> first_events;
   for (const Json& event : events) {
-    if (event.at("subject") == lost_host && event.at("wall_time_ns") >= fault_wall_time_ns) {
+    if (event.at("subject") == lost_host && get_event_time(event) >= fault_time) {
       first_events.try_emplace(event.at("kind").get<std::string>(), event);
     }
   }
   for (size_t index = 0; index < kinds.size(); ++index) {
     if (!first_events.contains(kinds[index]) ||
-        (index > 0 && first_events[kinds[index]].at("wall_time_ns") <
-                          first_events[kinds[index - 1]].at("wall_time_ns"))) {
+        (index > 0 && get_event_time(first_events[kinds[index]]) <
+                          get_event_time(first_events[kinds[index - 1]]))) {
       throw CheckError("expected the events {} of {} in that order, got {}", fmt::join(kinds, ", "),
                        lost_host, Json(first_events).dump());
     }
@@ -92,10 +92,6 @@ uint64_t check_event_order(const Json& events, uint64_t fault_wall_time_ns) {
   // The detail reads "epoch E: N transactions, ...".
   const std::string detail = first_events["replay"].at("detail");
   return std::stoull(detail.substr(detail.find(':') + 1));
-}
-
-uint64_t get_wall_time_ns() {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 void wait_for_rejoin(ScenarioRun& run) {
@@ -130,19 +126,20 @@ void run_host_loss(ScenarioRun& run, bool is_killed) {
   const ScenarioOptions& options = run.options;
   run.fleet.expect_host_loss(lost_host_index);
   acquire_locks(run);
-  run.measure_baseline();
+  const Phase baseline = run.measure_baseline();
   const Json host = fill_journal(run);
+  run.session.add_finding(
+      {"baseline_stall_ms", to_milliseconds(baseline.statistics.find_longest_private_stall())});
   run.session.add_finding({"lock_count", host.at("lock_count")});
 
   run.recorder.begin_phase("fault", true);
   run.fleet.begin_host_loss();
-  const uint64_t fault_wall_time_ns = get_wall_time_ns();
   const TimePoint fault_time = run.fleet.get_time();
   const auto add_takeover_time = [&](const char* name) {
     run.session.add_finding(
         {name, to_milliseconds(run.fleet.get_time() - fault_time), takeover_target_ms});
   };
-  is_killed ? run.kill_node(lost_host) : run.pause_node(lost_host);
+  const Duration signal_time = is_killed ? run.kill_node(lost_host) : run.pause_node(lost_host);
   run.fleet.wait_for_clients(run.fleet.restart_clients(lost_host_index));
   add_takeover_time("disks_usable_ms");
   const uint64_t stride = divide_round_up(options.lock_count, sampled_lock_count);
@@ -160,13 +157,13 @@ void run_host_loss(ScenarioRun& run, bool is_killed) {
                            unrelated_stall_target_ms});
 
   run.recorder.begin_phase("rejoin", true);
-  const uint64_t replayed_count = check_event_order(run.cluster.fetch_events(), fault_wall_time_ns);
+  const uint64_t replayed_count = check_event_order(run.events.fetch_events(), signal_time);
   run.session.add_finding({"replayed_transaction_count", static_cast<double>(replayed_count)});
   if (replayed_count < options.transaction_count) {
     throw CheckError("precondition lost: {} transactions were replayed, expected at least {}",
                      replayed_count, options.transaction_count);
   }
-  is_killed ? run.cluster.start_node(lost_host) : run.resume_node(lost_host);
+  is_killed ? run.start_node(lost_host) : run.resume_node(lost_host);
   wait_for_rejoin(run);
   run.verify_recovery();
   run.assert_hosts_unfenced({lost_host});
@@ -213,7 +210,7 @@ void run_storm_host_killed(ScenarioRun& run) {
       {"direct_stall_ms", to_milliseconds(latencies.get_max()), unrelated_stall_target_ms});
 
   run.recorder.begin_phase("rejoin", true);
-  run.cluster.start_node(lost_host);
+  run.start_node(lost_host);
   wait_for_rejoin(run);
   run.verify_recovery();
   run.assert_hosts_unfenced({lost_host});

@@ -43,7 +43,7 @@ void run_monitor_killed(ScenarioRun& run) {
       {"longest_stall_ms", to_milliseconds(fault.statistics.find_longest_stall())});
 
   run.recorder.begin_phase("rejoin", true);
-  run.cluster.start_node(leader);
+  run.start_node(leader);
   run.wait_for_status(leader + " to vote again", [&leader](const Json& status) {
     const Json& state = get_node_status(status, "monitors", leader).at("state");
     return state == "follower" || state == "leader";
@@ -102,6 +102,8 @@ const std::vector<ScenarioDefinition>& get_scenarios() {
        make_backup_behind_plan, run_backup_behind},
       {"target-killed", "SIGKILL of a target, and its return", make_empty_plan, run_target_killed},
       {"target-silent", "SIGSTOP of a target, and its return", make_empty_plan, run_target_silent},
+      {"target-drained", "Drain of a target, which hands its shards over, and its return",
+       make_empty_plan, run_target_drained},
       {"resync", "Latency and copied bytes while a target catches up", make_empty_plan, run_resync},
       {"monitor-killed", "SIGKILL of the monitors' leader", make_empty_plan, run_monitor_killed},
   };
@@ -143,6 +145,7 @@ ScenarioRun::ScenarioRun(Session& session, const LocalCluster& cluster, const Wo
       cluster(cluster),
       options(options),
       initial_status(cluster.fetch_status()),
+      events(recorder, cluster),
       first_auxiliary_index_(workload.disk_count) {
   recorder.begin_phase("prepare", false);
   wait_for_full_replication();
@@ -154,17 +157,20 @@ ScenarioRun::~ScenarioRun() {
   }
 }
 
-void ScenarioRun::measure_baseline() {
+Phase ScenarioRun::measure_baseline() {
   session.start_load_and_warm_up();
   recorder.begin_phase("baseline", true);
   fleet.wait_for_duration(session.get_options().duration);
+  Phase baseline = recorder.end_phase();
   recorder.begin_phase("prepare", false);
+  return baseline;
 }
 
 void ScenarioRun::verify_recovery() {
   recorder.begin_phase("recovered", true);
   fleet.wait_for_duration(session.get_options().duration);
   session.finish_load();
+  session.set_events(events.fetch_events());
   cluster.check_consistency();
 }
 
@@ -213,20 +219,29 @@ pid_t ScenarioRun::send_signal(const std::string& node_name, int signal_number) 
   return *pid;
 }
 
-void ScenarioRun::kill_node(const std::string& node_name) {
+Duration ScenarioRun::kill_node(const std::string& node_name) {
   const pid_t pid = send_signal(node_name, SIGKILL);
+  const Duration time = events.record_action("kill", node_name);
   paused_pids_.erase(pid);
   if (!fleet.wait_until([pid] { return !read_process_usage(pid); }, options.timeout, 1ms)) {
     throw CheckError("{} (pid {}) did not exit after SIGKILL", node_name, pid);
   }
+  return time;
 }
 
-void ScenarioRun::pause_node(const std::string& node_name) {
+Duration ScenarioRun::pause_node(const std::string& node_name) {
   paused_pids_.insert(send_signal(node_name, SIGSTOP));
+  return events.record_action("pause", node_name);
 }
 
 void ScenarioRun::resume_node(const std::string& node_name) {
   paused_pids_.erase(send_signal(node_name, SIGCONT));
+  events.record_action("resume", node_name);
+}
+
+void ScenarioRun::start_node(const std::string& node_name) {
+  events.record_action("start", node_name);
+  cluster.start_node(node_name);
 }
 
 Fleet::PendingCount ScenarioRun::start_batch(uint32_t index, std::vector<Operation> operations,

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "bench/scenarios/event_timeline.h"
 #include "bench/tool/session.h"
 
 namespace fencevol::bench {
@@ -31,8 +32,8 @@ class ScenarioRun {
   // Resumes the nodes that are still paused.
   ~ScenarioRun();
 
-  // Warms up, then measures the phase "baseline".
-  void measure_baseline();
+  // Warms up, then measures and returns the phase "baseline".
+  Phase measure_baseline();
   // Measures the phase "recovered", reads everything back and runs `fencevol check`.
   void verify_recovery();
 
@@ -42,10 +43,11 @@ class ScenarioRun {
   // Throws CheckError if a host outside `lost_host_names` has changed its epoch since the start.
   void assert_hosts_unfenced(const std::set<std::string>& lost_host_names = {}) const;
 
-  // Returns once the process has exited.
-  void kill_node(const std::string& node_name);
-  void pause_node(const std::string& node_name);
+  // Each records an action. The first two return its time on the timeline.
+  Duration kill_node(const std::string& node_name);  // Returns once the process has exited.
+  Duration pause_node(const std::string& node_name);
   void resume_node(const std::string& node_name);
+  void start_node(const std::string& node_name);
 
   // `index` counts the scenario's auxiliary disks.
   Fleet::PendingCount start_batch(uint32_t index, std::vector<Operation> operations,
@@ -57,6 +59,7 @@ class ScenarioRun {
   const LocalCluster& cluster;
   const ScenarioOptions& options;
   const Json initial_status;
+  EventTimeline events;
 
  private:
   pid_t send_signal(const std::string& node_name, int signal_number);

@@ -15,6 +15,7 @@ const std::string other_target = "target-1";
 
 constexpr double killed_stall_target_ms = 500;
 constexpr double silent_stall_target_ms = 1200;
+constexpr double drain_stall_target_ms = 100;
 constexpr double resync_saved_write_target_ms = 5;
 constexpr double resync_copy_factor_target = 2;
 // Enough disks that every data shard is the home of some.
@@ -37,10 +38,14 @@ void wait_for_exclusion(ScenarioRun& run, const std::string& target_name) {
   });
 }
 
-void add_stall_finding(ScenarioRun& run, const char* name, std::optional<double> target_ms) {
+void add_stall_finding(ScenarioRun& run, double target_ms) {
   const Phase phase = run.recorder.end_phase();
   run.session.add_finding(
-      {name, to_milliseconds(phase.statistics.find_longest_stall()), target_ms});
+      {"longest_stall_ms", to_milliseconds(phase.statistics.find_longest_stall()), target_ms});
+}
+
+double compute_saved_write_p99_ms(const Phase& phase) {
+  return to_milliseconds(phase.statistics.merge_saved_writes().compute_percentile(99));
 }
 
 // Measures the phase "rejoin", which has begun, and completes the scenario.
@@ -50,24 +55,43 @@ void complete_rejoin(ScenarioRun& run) {
   run.assert_hosts_unfenced();
 }
 
-void run_target_failure(ScenarioRun& run, bool is_killed) {
-  run.measure_baseline();
+// Measures the baseline, and begins the phase "fault".
+void prepare_target_fault(ScenarioRun& run) {
+  const Phase baseline = run.measure_baseline();
   const Json status = run.cluster.fetch_status();
   double lock_count = 0;
   for (const Json& host : status.at("hosts")) {
     lock_count += host.at("lock_count").get<double>();
   }
   run.session.add_finding({"lock_count", lock_count});
-
+  run.session.add_finding(
+      {"baseline_stall_ms", to_milliseconds(baseline.statistics.find_longest_stall())});
   run.recorder.begin_phase("fault", true);
-  is_killed ? run.kill_node(failing_target) : run.pause_node(failing_target);
+}
+
+// Reports how long after `fault_time` the last shard completed each step of its failover.
+void add_failover_step_findings(ScenarioRun& run, Duration fault_time) {
+  const Json events = run.events.fetch_events();
+  for (const std::string kind : {"failover", "serving", "reclaimed"}) {
+    Duration last_time = fault_time;
+    for (const Json& event : events) {
+      last_time = event.at("kind") == kind ? std::max(last_time, get_event_time(event)) : last_time;
+    }
+    run.session.add_finding({kind + "_after_ms", to_milliseconds(last_time - fault_time)});
+  }
+}
+
+void run_target_failure(ScenarioRun& run, bool is_killed) {
+  prepare_target_fault(run);
+  const Duration fault_time =
+      is_killed ? run.kill_node(failing_target) : run.pause_node(failing_target);
   wait_for_exclusion(run, failing_target);
   run.fleet.wait_for_duration(run.options.outage_length);
-  add_stall_finding(run, "longest_stall_ms",
-                    is_killed ? killed_stall_target_ms : silent_stall_target_ms);
+  add_failover_step_findings(run, fault_time);
+  add_stall_finding(run, is_killed ? killed_stall_target_ms : silent_stall_target_ms);
 
   run.recorder.begin_phase("rejoin", true);
-  is_killed ? run.cluster.start_node(failing_target) : run.resume_node(failing_target);
+  is_killed ? run.start_node(failing_target) : run.resume_node(failing_target);
   complete_rejoin(run);
 }
 
@@ -173,7 +197,7 @@ void run_primary_ahead(ScenarioRun& run) {
 
   // `fencevol check` then shows that the old primary has dropped its tail.
   run.recorder.begin_phase("rejoin", true);
-  run.cluster.start_node(failing_target);
+  run.start_node(failing_target);
   complete_rejoin(run);
 }
 
@@ -208,7 +232,7 @@ void run_backup_behind(ScenarioRun& run) {
     return false;
   };
   run.kill_node(failing_target);
-  run.cluster.start_node(other_target);
+  run.start_node(other_target);
   probe.send_request(Command::write, {0, sectors_per_block});
   run.wait_for_status("every shard to name what it waits for", [](const Json& status) {
     return std::ranges::all_of(status.at("shards"), [](const Json& shard) {
@@ -222,7 +246,7 @@ void run_backup_behind(ScenarioRun& run) {
   }
 
   run.recorder.begin_phase("rejoin", true);
-  run.cluster.start_node(failing_target);
+  run.start_node(failing_target);
   if (probe.wait_for_replies(options.timeout) != 1) {
     throw CheckError("a write that waited for {} failed after its return", failing_target);
   }
@@ -236,18 +260,36 @@ void run_target_silent(ScenarioRun& run) {
   run_target_failure(run, false);
 }
 
+void run_target_drained(ScenarioRun& run) {
+  prepare_target_fault(run);
+  run.events.record_action("drain", failing_target);
+  run.cluster.set_target_drained(failing_target, true);
+  wait_for_exclusion(run, failing_target);
+  run.fleet.wait_for_duration(run.options.outage_length);
+  add_stall_finding(run, drain_stall_target_ms);
+
+  run.recorder.begin_phase("rejoin", true);
+  run.events.record_action("undrain", failing_target);
+  run.cluster.set_target_drained(failing_target, false);
+  complete_rejoin(run);
+}
+
 void run_resync(ScenarioRun& run) {
-  run.measure_baseline();
+  const Phase baseline = run.measure_baseline();
   std::map<uint32_t, Version> versions_at_fault;
   run.fleet.visit_private_disks(
       [&](PrivateDisk& disk) { versions_at_fault[disk.index] = disk.model.get_next_version(); });
   run.recorder.begin_phase("outage", true);
   run.kill_node(failing_target);
   wait_for_exclusion(run, failing_target);
-  run.fleet.wait_for_duration(run.options.outage_length);
+  run.fleet.wait_for_duration(run.options.outage_length / 2);
+  // The backlog of the failover has drained by now.
+  run.recorder.begin_phase("degraded", true);
+  run.fleet.wait_for_duration(run.options.outage_length / 2);
+  const Phase degraded = run.recorder.end_phase();
 
   run.recorder.begin_phase("resync", true);
-  run.cluster.start_node(failing_target);
+  run.start_node(failing_target);
   uint64_t copied_bytes = 0;
   run.wait_for_status(failing_target + " to be in sync", [&](const Json& status) {
     const Json& target = get_failing_target(status);
@@ -263,10 +305,10 @@ void run_resync(ScenarioRun& run) {
         disk.model.count_blocks_written_since(versions_at_fault[disk.index]) * bytes_per_block);
   });
   run.session.add_finding({"resync_ms", to_milliseconds(resync.length)});
+  run.session.add_finding({"baseline_saved_write_p99_ms", compute_saved_write_p99_ms(baseline)});
+  run.session.add_finding({"degraded_saved_write_p99_ms", compute_saved_write_p99_ms(degraded)});
   run.session.add_finding(
-      {"saved_write_p99_ms",
-       to_milliseconds(resync.statistics.merge_saved_writes().compute_percentile(99)),
-       resync_saved_write_target_ms});
+      {"saved_write_p99_ms", compute_saved_write_p99_ms(resync), resync_saved_write_target_ms});
   run.session.add_finding({"changed_bytes", changed_bytes});
   run.session.add_finding({"copied_bytes", static_cast<double>(copied_bytes),
                            resync_copy_factor_target * changed_bytes});

@@ -13,6 +13,7 @@ void run_backup_behind(ScenarioRun& run);
 
 void run_target_killed(ScenarioRun& run);
 void run_target_silent(ScenarioRun& run);
+void run_target_drained(ScenarioRun& run);
 void run_resync(ScenarioRun& run);
 
 }  // namespace fencevol::bench

@@ -55,6 +55,10 @@ void ClusterCommands::create_disks(const std::vector<std::string>& names, uint64
       concatenate(concatenate({"disk", "create"}, names), {"--size", std::to_string(size)})));
 }
 
+void ClusterCommands::set_target_drained(const std::string& target_name, bool is_drained) const {
+  run_successfully(make_command({"target", is_drained ? "drain" : "undrain", target_name}));
+}
+
 Json ClusterCommands::fetch_status() const {
   return Json::parse(run_successfully(make_command({"status", "--json"})));
 }

@@ -38,6 +38,8 @@ class Recorder {
 
   std::vector<Phase> get_reported_phases();
   Json get_timeline();
+  // The present time on the timeline.
+  Duration get_elapsed_time() const { return fleet_.get_time() - start_time_; }
 
  private:
   using UsageByProcess = std::map<std::pair<std::string, pid_t>, ProcessUsage>;

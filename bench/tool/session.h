@@ -46,6 +46,7 @@ class Session {
   // The steps of a script.
   void start_load_and_warm_up();
   void add_finding(const Finding& finding);
+  void set_events(Json events) { report_["events"] = std::move(events); }
   // Stops the load, reads the disks back if that is requested, and saves their expected state.
   void finish_load();
 

@@ -19,6 +19,7 @@ SCENARIOS = [
     "backup-behind",
     "target-killed",
     "target-silent",
+    "target-drained",
     "resync",
     "monitor-killed",
 ]
