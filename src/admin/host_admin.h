@@ -33,6 +33,7 @@ struct ResizeDiskRequest {
   using Response = std::monostate;
   std::string name;
   uint64_t size = 0;
+  bool may_shrink = false;
 };
 
 struct RenameDiskRequest {
@@ -109,16 +110,10 @@ using HostAdminResponse =
 template <class Request>
 Task<Result<typename Request::Response>> call_host(EventLoop& loop, std::string address,
                                                    Request request, Duration timeout) {
-  Result<HostAdminResponse> response = co_await call_remote<HostAdminResponse>(
-      loop, Endpoint{address, admin_channel}, HostAdminRequest(std::move(request)), timeout);
-  if (!response) {
-    co_return forward_error(response);
-  }
-  if (auto* value = std::get_if<typename Request::Response>(&*response)) {
-    co_return std::move(*value);
-  }
-  co_return make_error(ErrorCode::protocol_violation, "{} answered with unexpected alternative {}",
-                       address, response->index());
+  co_return take_alternative<typename Request::Response>(
+      co_await call_remote<HostAdminResponse>(loop, Endpoint{address, admin_channel},
+                                              HostAdminRequest(std::move(request)), timeout),
+      address);
 }
 
 }  // namespace fencevol

@@ -96,7 +96,7 @@ void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCall
             disks_->delete_disks(std::move(remove.names), finish);
           },
           [&](ResizeDiskRequest& resize) {
-            disks_->resize_disk(std::move(resize.name), resize.size, finish);
+            disks_->resize_disk(std::move(resize.name), resize.size, resize.may_shrink, finish);
           },
           [&](RenameDiskRequest& rename) {
             disks_->rename_disk(std::move(rename.name), std::move(rename.new_name), finish);

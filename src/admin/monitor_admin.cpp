@@ -4,29 +4,13 @@
 #include <map>
 #include <tuple>
 
-#include "protocol/channels.h"
-#include "protocol/rpc.h"
+#include "base/config_loader.h"
 
 namespace fencevol {
 namespace {
 
 constexpr Duration retry_delay = 100ms;
 constexpr Duration change_call_timeout = 3 * monitor_request_timeout;
-
-template <class Response>
-Task<Result<Response>> call_monitor(EventLoop& loop, const NodeConfig& monitor,
-                                    MonitorRequest request, Duration timeout) {
-  Result<MonitorResponse> response = co_await call_remote<MonitorResponse>(
-      loop, {monitor.address, admin_channel}, request, timeout);
-  if (!response) {
-    co_return forward_error(response);
-  }
-  if (!std::holds_alternative<Response>(*response)) {
-    co_return make_error(ErrorCode::protocol_violation, "{} sent a response of type {}",
-                         monitor.name, response->index());
-  }
-  co_return std::get<Response>(std::move(*response));
-}
 
 // Asks every monitor at once. Returns the answers when one `is_final` or all calls have ended.
 template <class Response>
@@ -40,20 +24,21 @@ Task<Result<std::vector<Response>>> call_all_monitors(EventLoop& loop, const Clu
   Condition finished;
   TaskScope calls;
   for (const NodeConfig& monitor : cluster.monitors) {
-    calls.spawn(
-        call_monitor<Response>(loop, monitor, request, timeout), [&](Result<Response> response) {
-          --pending_count;
-          if (response) {
-            responses.push_back(std::move(*response));
-          } else {
-            error.message += fmt::format("; {}: {}", monitor.name, response.error().message);
-            if (response.error().code == ErrorCode::unauthenticated &&
-                ++unauthenticated_count > cluster.monitors.size() / 2) {
-              error.code = ErrorCode::unauthenticated;
-            }
-          }
-          finished.notify_all();
-        });
+    calls.spawn(call_monitor<Response>(loop, monitor.address, request, timeout),
+                [&](Result<Response> response) {
+                  --pending_count;
+                  if (response) {
+                    responses.push_back(std::move(*response));
+                  } else {
+                    error.message +=
+                        fmt::format("; {}: {}", monitor.name, response.error().message);
+                    if (response.error().code == ErrorCode::unauthenticated &&
+                        ++unauthenticated_count > cluster.monitors.size() / 2) {
+                      error.code = ErrorCode::unauthenticated;
+                    }
+                  }
+                  finished.notify_all();
+                });
   }
   while (pending_count != 0 && std::ranges::none_of(responses, is_final)) {
     co_await finished.wait();
@@ -72,14 +57,6 @@ const MonitorStatus* find_own_status(const ClusterStatus& status) {
 bool is_from_leader(const ClusterStatus& status) {
   const MonitorStatus* own = find_own_status(status);
   return status.has_quorum && own != nullptr && own->state == MonitorState::leader;
-}
-
-Result<const NodeConfig*> find_monitor(const ClusterConfig& cluster, const std::string& name) {
-  const auto found = std::ranges::find(cluster.monitors, name, &NodeConfig::name);
-  if (found == cluster.monitors.end()) {
-    return make_error(ErrorCode::not_found, "no monitor is named {}", name);
-  }
-  return &*found;
 }
 
 struct LeaderStatus {
@@ -114,9 +91,10 @@ Task<Result<LeaderStatus>> fetch_leader_status(EventLoop& loop, ClusterConfig cl
                          status->has_quorum ? "the leader of the monitors does not answer"
                                             : "the monitors have no quorum");
   }
-  co_return find_monitor(cluster, status->monitor_name).map([&status](const NodeConfig* leader) {
-    return LeaderStatus{*leader, std::move(*status)};
-  });
+  co_return find_node(cluster, NodeRole::monitor, status->monitor_name)
+      .map([&status](const NodeConfig* leader) {
+        return LeaderStatus{*leader, std::move(*status)};
+      });
 }
 
 // `host` is set by the first attempt that reaches the leader, so that a retry never fences the
@@ -138,16 +116,14 @@ Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& clus
     }
     host = {static_cast<HostId>(entry - hosts.begin()), entry->epoch};
   }
-  co_return co_await call_monitor<HostEpoch>(loop, leader->leader, FenceHostRequest{*host},
+  co_return co_await call_monitor<HostEpoch>(loop, leader->leader.address, FenceHostRequest{*host},
                                              change_call_timeout);
 }
 
 Result<TargetId> find_target(const ClusterConfig& cluster, const std::string& name) {
-  const auto found = std::ranges::find(cluster.targets, name, &NodeConfig::name);
-  if (found == cluster.targets.end()) {
-    return make_error(ErrorCode::not_found, "no target is named {}", name);
-  }
-  return static_cast<TargetId>(found - cluster.targets.begin());
+  return find_node(cluster, NodeRole::target, name).map([&cluster](const NodeConfig* target) {
+    return static_cast<TargetId>(target - cluster.targets.data());
+  });
 }
 
 bool is_refusal(const Error& error) {
@@ -164,8 +140,8 @@ Task<Result<std::vector<std::string>>> request_change(EventLoop& loop, const Clu
     Result<std::vector<std::string>> changes;
     if (leader) {
       changes = co_await call_monitor<std::vector<std::string>>(
-          loop, leader->leader, ReconfigureRequest{leader->status.view.operator_revision, change},
-          change_call_timeout);
+          loop, leader->leader.address,
+          ReconfigureRequest{leader->status.view.operator_revision, change}, change_call_timeout);
     } else {
       changes = forward_error(leader);
     }
@@ -215,27 +191,6 @@ Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterC
   co_return best;
 }
 
-Task<Result<std::vector<Event>>> fetch_monitor_events(EventLoop& loop, const ClusterConfig& cluster,
-                                                      Duration timeout) {
-  const auto answers = co_await call_all_monitors<std::vector<Event>>(
-      loop, cluster, GetMonitorEvents{}, timeout, [](const auto&) { return false; });
-  if (!answers) {
-    co_return forward_error(answers);
-  }
-  std::multimap<Duration, const Event*> ordered;
-  for (const std::vector<Event>& answer : *answers) {
-    for (const Event& event : answer) {
-      ordered.emplace(event.wall_time, &event);
-    }
-  }
-  std::vector<Event> events;
-  events.reserve(ordered.size());
-  for (const auto& [wall_time, event] : ordered) {
-    events.push_back(*event);
-  }
-  co_return events;
-}
-
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
                                    std::string host_name, Duration timeout) {
   const TimePoint deadline = loop.get_time() + timeout;
@@ -274,12 +229,12 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
 
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster,
                            std::string monitor_name) {
-  const Result<const NodeConfig*> monitor = find_monitor(cluster, monitor_name);
+  const Result<const NodeConfig*> monitor = find_node(cluster, NodeRole::monitor, monitor_name);
   if (!monitor) {
     co_return forward_error(monitor);
   }
   const Result<std::monostate> response = co_await call_monitor<std::monostate>(
-      loop, **monitor, ForceMonitorRequest{}, change_call_timeout);
+      loop, (*monitor)->address, ForceMonitorRequest{}, change_call_timeout);
   co_return response.map([](std::monostate) {});
 }
 
@@ -294,7 +249,7 @@ Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterC
     co_return forward_error(leader);
   }
   co_return co_await call_monitor<std::vector<ShardId>>(
-      loop, leader->leader, ForcePrimaryRequest{*target}, change_call_timeout);
+      loop, leader->leader.address, ForcePrimaryRequest{*target}, change_call_timeout);
 }
 
 }  // namespace fencevol

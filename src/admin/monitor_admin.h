@@ -9,8 +9,9 @@
 
 #include "membership/reconfiguration.h"
 #include "membership/reports.h"
+#include "protocol/channels.h"
+#include "protocol/rpc.h"
 #include "runtime/node_context.h"
-#include "runtime/task.h"
 
 namespace fencevol {
 
@@ -76,7 +77,10 @@ inline constexpr Duration monitor_request_timeout = 1s;
 // Response: ClusterStatus.
 struct GetClusterStatus {};
 
-// Response: the events that this monitor recorded. View changes are recorded by the leader.
+// Response: the events that this monitor recorded. View changes are recorded by the leader. The
+// kinds are "joined", "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion",
+// "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "leader" and
+// "monitor_recovery".
 struct GetMonitorEvents {};
 
 // To the leader. Response: the host's new epoch, once the view has ended `host.epoch`.
@@ -117,18 +121,21 @@ using MonitorRequest = std::variant<GetClusterStatus, GetMonitorEvents, FenceHos
 using MonitorResponse = std::variant<std::monostate, ClusterStatus, std::vector<Event>, HostEpoch,
                                      std::vector<ShardId>, std::vector<std::string>>;
 
+template <class Response>
+Task<Result<Response>> call_monitor(EventLoop& loop, std::string address, MonitorRequest request,
+                                    Duration timeout) {
+  co_return take_alternative<Response>(
+      co_await call_remote<MonitorResponse>(loop, Endpoint{address, admin_channel}, request,
+                                            timeout),
+      address);
+}
+
 // In the functions below, `loop` and `cluster` outlive the task.
 
 // Returns the status from the best-informed monitor: the leader if one has quorum, otherwise the
 // monitor with the newest view. Fails only if no monitor answers within `timeout`.
 Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterConfig& cluster,
                                                  Duration timeout = 2s);
-
-// Returns the events of all monitors that answer, ordered by wall time. The kinds are "joined",
-// "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion", "in_sync",
-// "hand_over", "override", "configuration", "drain", "undrain", "leader" and "monitor_recovery".
-Task<Result<std::vector<Event>>> fetch_monitor_events(EventLoop& loop, const ClusterConfig& cluster,
-                                                      Duration timeout = 2s);
 
 // Fences the current epoch of the host, across leader changes, and returns its new epoch once
 // `fenced` is committed. Returns at once if the host is already `fenced` or `stopped`.

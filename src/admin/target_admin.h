@@ -1,5 +1,4 @@
-// The administration protocol of a target: call_remote<TargetAdminResponse, TargetAdminRequest> on
-// admin_channel. The response is the alternative with the same index as the request.
+// The administration protocol of a target: protocol/rpc.h on admin_channel.
 #pragma once
 
 #include <map>
@@ -7,56 +6,68 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/channels.h"
 #include "protocol/lock_report.h"
+#include "protocol/rpc.h"
 #include "replication/replica_reports.h"
 #include "runtime/event_log.h"
 #include "store/store.h"
 
 namespace fencevol {
 
-// Compares the replicas of each shard that the target serves as primary; I/O continues. Ask every
-// target to cover every shard.
-struct CompareReplicasRequest {};
 struct CompareReplicasResponse {
   std::vector<ReplicaComparison> shards;
 };
+// Compares the replicas of each shard that the target serves as primary; I/O continues. Ask every
+// target to cover every shard.
+struct CompareReplicasRequest {
+  using Response = CompareReplicasResponse;
+};
 
-// Verifies the checksum of every block on this target now, and repairs from the peer. Ask every
-// target to cover every replica. The duration is proportional to the stored data.
-struct ScrubRequest {};
 struct ScrubResponse {
   std::vector<ScrubReport> shards;
 };
+// Verifies the checksum of every block on this target now, and repairs from the peer. Ask every
+// target to cover every replica. The duration is proportional to the stored data.
+struct ScrubRequest {
+  using Response = ScrubResponse;
+};
 
-struct TargetEventsRequest {};
 struct TargetEventsResponse {
   std::vector<Event> events;
 };
+struct TargetEventsRequest {
+  using Response = TargetEventsResponse;
+};
 
-struct TargetStatisticsRequest {};
 struct TargetStatisticsResponse {
   std::vector<ReplicaStatistics> shards;
   std::map<std::string, uint64_t> counters;  // See base/counters.h.
   StoreStatistics store;
 };
+struct TargetStatisticsRequest {
+  using Response = TargetStatisticsResponse;
+};
 
 inline constexpr Duration max_lock_sample_time = 60s;
 
-// Answered after `sample_time`, for each shard that the target serves as primary.
-struct LockReportRequest {
-  Duration sample_time{};
-};
 struct LockReportResponse {
   std::vector<ShardLockReport> shards;
 };
+// Answered after `sample_time`, for each shard that the target serves as primary.
+struct LockReportRequest {
+  using Response = LockReportResponse;
+  Duration sample_time{};
+};
 
+struct CheckJournalResponse {
+  uint64_t transaction_count = 0;  // Those that are not yet written in place.
+};
 // To the primary of the metadata shard: replays the journal of `host` without writing anything, and
 // fails with ErrorCode::corruption if a replay after a fence would. The host may keep working.
 struct CheckJournalRequest {
+  using Response = CheckJournalResponse;
   HostIdentity host;
-};
-struct CheckJournalResponse {
-  uint64_t transaction_count = 0;  // Those that are not yet written in place.
 };
 
 using TargetAdminRequest =
@@ -65,5 +76,15 @@ using TargetAdminRequest =
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse>;
+
+// Sends `request` to the target at `address` (HOST:PORT) and returns its answer.
+template <class Request>
+Task<Result<typename Request::Response>> call_target(EventLoop& loop, std::string address,
+                                                     Request request, Duration timeout) {
+  co_return take_alternative<typename Request::Response>(
+      co_await call_remote<TargetAdminResponse>(loop, Endpoint{address, admin_channel},
+                                                TargetAdminRequest(request), timeout),
+      address);
+}
 
 }  // namespace fencevol

@@ -252,6 +252,20 @@ Result<NodeReference> find_node(const ClusterConfig& cluster, const std::string&
   return make_error(ErrorCode::not_found, "the configuration has no node named \"{}\"", name);
 }
 
+Result<const NodeConfig*> find_node(const ClusterConfig& cluster, NodeRole role,
+                                    const std::string& name) {
+  const Result<NodeReference> node = find_node(cluster, name);
+  if (!node || node->role != role) {
+    return make_error(ErrorCode::not_found, "the configuration has no {} named \"{}\"",
+                      get_node_role_name(role), name);
+  }
+  return node->config;
+}
+
+const std::string& get_bound_address(const NodeConfig& node) {
+  return node.listen_address.empty() ? node.address : node.listen_address;
+}
+
 std::string format_cluster_id(ClusterId cluster_id) {
   return fmt::format("{:016x}", to_integer(cluster_id));
 }

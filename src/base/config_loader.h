@@ -27,6 +27,11 @@ struct NodeReference {
 // Monitors, then targets, then hosts.
 std::vector<NodeReference> list_nodes(const ClusterConfig& cluster);
 Result<NodeReference> find_node(const ClusterConfig& cluster, const std::string& name);
+Result<const NodeConfig*> find_node(const ClusterConfig& cluster, NodeRole role,
+                                    const std::string& name);
+
+// Returns `listen_address` or, if that is empty, `address`.
+const std::string& get_bound_address(const NodeConfig& node);
 
 std::string format_cluster_id(ClusterId cluster_id);
 

@@ -1,5 +1,7 @@
 #include "cli/admin_client.h"
 
+#include "admin/monitor_admin.h"
+
 namespace fencevol {
 namespace {
 
@@ -33,6 +35,19 @@ Status run_admin_command(const ClusterConfig& cluster,
   return create_system_runtime({.key_file = cluster.key_file}).and_then([&](auto runtime) {
     return runtime->run_task(command({runtime->get_main_loop(), cluster}));
   });
+}
+
+Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole role,
+                                                   std::string address) {
+  if (role == NodeRole::host) {
+    co_return co_await call_host(loop, address, HostEventsRequest{}, query_timeout);
+  }
+  if (role == NodeRole::target) {
+    const auto response = co_await call_target(loop, address, TargetEventsRequest{}, query_timeout);
+    co_return response.map(&TargetEventsResponse::events);
+  }
+  co_return co_await call_monitor<std::vector<Event>>(loop, address, GetMonitorEvents{},
+                                                      query_timeout);
 }
 
 Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext context) {

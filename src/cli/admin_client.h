@@ -3,7 +3,8 @@
 
 #include "admin/host_admin.h"
 #include "admin/target_admin.h"
-#include "base/config.h"
+#include "base/config_loader.h"
+#include "runtime/concurrency.h"
 #include "runtime/system_runtime.h"
 
 namespace fencevol {
@@ -21,27 +22,6 @@ struct AdminContext {
 Status run_admin_command(const ClusterConfig& cluster,
                          Function<Task<Status>(AdminContext)> command);
 
-template <class Response>
-Task<Result<Response>> call_target(EventLoop& loop, std::string address, TargetAdminRequest request,
-                                   Duration timeout) {
-  Result<TargetAdminResponse> response = co_await call_remote<TargetAdminResponse>(
-      loop, Endpoint{address, admin_channel}, request, timeout);
-  if (!response) {
-    co_return forward_error(response);
-  }
-  if (auto* value = std::get_if<Response>(&*response)) {
-    co_return std::move(*value);
-  }
-  co_return make_error(ErrorCode::protocol_violation, "{} answered with unexpected alternative {}",
-                       address, response->index());
-}
-
-template <class Value>
-Task<Status> store_result(Task<Result<Value>> task, Result<Value>& result) {
-  result = co_await task;
-  co_return {};
-}
-
 // Runs `call(node)` for all `nodes` concurrently, and returns the results in their order.
 template <class Value, class Call>
 Task<std::vector<Result<Value>>> call_each_node(const std::vector<NodeConfig>& nodes, Call call) {
@@ -57,24 +37,28 @@ Task<std::vector<Result<Value>>> call_each_node(const std::vector<NodeConfig>& n
 
 // Asks every target. `timeout` applies to a target that first answers within query_timeout, so that
 // a silent one does not delay the command.
-template <class Response>
-Task<std::vector<Result<Response>>> call_each_target(AdminContext context,
-                                                     TargetAdminRequest request, Duration timeout) {
-  const auto call = [](EventLoop& loop, std::string address, TargetAdminRequest request,
+template <class Request, class Response = Request::Response>
+Task<std::vector<Result<Response>>> call_each_target(AdminContext context, Request request,
+                                                     Duration timeout) {
+  const auto call = [](EventLoop& loop, std::string address, Request request,
                        Duration timeout) -> Task<Result<Response>> {
     if (timeout > query_timeout) {
-      const auto probe = co_await call_target<TargetStatisticsResponse>(
-          loop, address, TargetStatisticsRequest{}, 5 * query_timeout);
+      const auto probe =
+          co_await call_target(loop, address, TargetStatisticsRequest{}, 5 * query_timeout);
       if (!probe) {
         co_return forward_error(probe);
       }
     }
-    co_return co_await call_target<Response>(loop, address, request, timeout);
+    co_return co_await call_target(loop, address, request, timeout);
   };
   co_return co_await call_each_node<Response>(context.cluster.targets, [&](const NodeConfig& node) {
     return call(context.loop, node.address, request, timeout);
   });
 }
+
+// Answered at once, in every state.
+Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole role,
+                                                   std::string address);
 
 // Indexed like the configuration's hosts.
 Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext context);

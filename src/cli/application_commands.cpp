@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/config_loader.h"
 #include "cli/output.h"
 #include "cli/supervised_command.h"
 #include "client/fencevol.h"
@@ -90,15 +91,15 @@ Result<HeldLock> acquire_lock(const DiskLocation& location, const LockOptions& o
 }  // namespace
 
 Result<std::string> find_host_socket(const ClusterConfig& cluster, const std::string& host_name) {
+  if (!host_name.empty()) {
+    return find_node(cluster, NodeRole::host, host_name).map(&NodeConfig::nbd_socket);
+  }
   for (const NodeConfig& host : cluster.hosts) {
-    if (host_name.empty() ? access(host.nbd_socket.c_str(), F_OK) == 0 : host.name == host_name) {
+    if (access(host.nbd_socket.c_str(), F_OK) == 0) {
       return host.nbd_socket;
     }
   }
-  if (host_name.empty()) {
-    return make_error(ErrorCode::not_found, "no host has an NBD socket on this machine");
-  }
-  return make_error(ErrorCode::not_found, "the configuration has no host named \"{}\"", host_name);
+  return make_error(ErrorCode::not_found, "no host has an NBD socket on this machine");
 }
 
 Result<int> run_under_lock(const DiskLocation& disk, const LockOptions& options) {

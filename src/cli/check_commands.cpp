@@ -29,8 +29,7 @@ Task<Comparisons> compare_replicas(AdminContext context, size_t shard_count, Dur
        attempt < max_comparison_attempt_count && std::ranges::any_of(comparisons, is_unavailable);
        ++attempt) {
     co_await sleep_for(context.loop, attempt * 100ms);
-    const auto responses = co_await call_each_target<CompareReplicasResponse>(
-        context, CompareReplicasRequest{}, timeout);
+    const auto responses = co_await call_each_target(context, CompareReplicasRequest{}, timeout);
     for (const auto& response : responses) {
       for (const ReplicaComparison& shard : response.value_or(CompareReplicasResponse{}).shards) {
         const auto known = comparisons.find(shard.shard);
@@ -53,8 +52,8 @@ Task<Result<CheckJournalResponse>> check_journal(AdminContext context, TargetId 
   const std::vector<NodeConfig>& targets = context.cluster.targets;
   for (size_t attempt = 0;; ++attempt) {
     const std::string& address = targets[(to_integer(primary) + attempt) % targets.size()].address;
-    Result<CheckJournalResponse> response = co_await call_target<CheckJournalResponse>(
-        context.loop, address, CheckJournalRequest{host}, timeout);
+    Result<CheckJournalResponse> response =
+        co_await call_target(context.loop, address, CheckJournalRequest{host}, timeout);
     if (response || response.error().code != ErrorCode::unavailable ||
         attempt == max_comparison_attempt_count) {
       co_return response;
@@ -152,7 +151,7 @@ Task<Status> check_cluster(AdminContext context, OutputFormat format, Duration t
 }
 
 Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {
-  const auto responses = co_await call_each_target<ScrubResponse>(context, ScrubRequest{}, timeout);
+  const auto responses = co_await call_each_target(context, ScrubRequest{}, timeout);
   Table table{{"TARGET", "SHARD", "VERIFIED BLOCKS", "REPAIRED", "UNREPAIRED"}};
   Json replicas = Json::array();
   std::vector<std::string> problems;

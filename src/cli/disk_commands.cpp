@@ -63,18 +63,7 @@ Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, 
 
 Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, bool may_shrink,
                          Duration timeout) {
-  const auto disks = co_await fetch_disks(context, timeout);
-  if (!disks) {
-    co_return forward_error(disks);
-  }
-  const auto disk = std::ranges::find(*disks, name, &DiskInfo::name);
-  if (disk != disks->end() && size < disk->size && !may_shrink) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "shrinking {} from {} to {} discards the data beyond the new size; add "
-                         "--shrink to confirm",
-                         name, format_size(disk->size), format_size(size));
-  }
-  co_return co_await send_change(context, ResizeDiskRequest{name, size}, timeout);
+  return send_change(context, ResizeDiskRequest{std::move(name), size, may_shrink}, timeout);
 }
 
 Task<Status> rename_disk(AdminContext context, std::string name, std::string new_name,

@@ -8,8 +8,8 @@
 #include "cli/disk_commands.h"
 #include "cli/image_file.h"
 #include "cli/transfer_client.h"
-#include "disk/concurrency.h"
 #include "disk/disk_name.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 namespace {
@@ -197,14 +197,8 @@ class Transfer {
 };
 
 Task<Result<const NodeConfig*>> select_host(AdminContext context, std::string name) {
-  if (name.empty()) {
-    co_return co_await find_ready_host(context);
-  }
-  const auto host = std::ranges::find(context.cluster.hosts, name, &NodeConfig::name);
-  if (host == context.cluster.hosts.end()) {
-    co_return make_error(ErrorCode::not_found, "the configuration has no host named \"{}\"", name);
-  }
-  co_return &*host;
+  co_return name.empty() ? co_await find_ready_host(context)
+                         : find_node(context.cluster, NodeRole::host, name);
 }
 
 Result<SourceImage> open_raw_image(const ImageOptions& options) {

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/units.h"
 #include "cli/block_names.h"
 
 namespace fencevol {
@@ -33,9 +32,8 @@ void add_rates(Json& entry, const ShardLockReport& report, const LockActivity& a
 Task<Result<Reports>> fetch_reports(AdminContext context, Duration sample_time, Json& warnings) {
   auto responses = co_await call_each_node<LockReportResponse>(
       context.cluster.targets, [&](const NodeConfig& target) {
-        return call_target<LockReportResponse>(context.loop, target.address,
-                                               LockReportRequest{sample_time},
-                                               sample_time + query_timeout);
+        return call_target(context.loop, target.address, LockReportRequest{sample_time},
+                           sample_time + query_timeout);
       });
   Reports reports;
   for (size_t index = 0; index < responses.size(); ++index) {
@@ -176,29 +174,15 @@ std::string format_holders(const Json& holders) {
   return parts.empty() ? "-" : fmt::format("{}", fmt::join(parts, ", "));
 }
 
-std::string format_cell(const std::string& key, const Json& value) {
-  if (key == "holders") {
-    return format_holders(value);
-  }
-  if (key == "offset" || key == "length") {
-    return format_size(value.get<uint64_t>());
-  }
-  return value.is_string() ? value.get<std::string>() : std::to_string(value.get<uint64_t>());
-}
-
-// Each column is a heading and a key.
-void print_section(const char* title, const Json& entries,
-                   std::initializer_list<std::pair<const char*, const char*>> columns) {
+void print_section(const char* title, Json entries, std::initializer_list<Column> columns) {
   fmt::print("\n{}:{}\n", title, entries.empty() ? " none" : "");
-  Table table(entries.size() + 1);
-  for (const auto& [heading, key] : columns) {
-    table[0].emplace_back(heading);
-    for (size_t index = 0; index < entries.size(); ++index) {
-      table[index + 1].push_back(format_cell(key, entries[index][key]));
+  for (Json& entry : entries) {
+    if (entry.contains("holders")) {
+      entry["holders"] = format_holders(entry["holders"]);
     }
   }
   if (!entries.empty()) {
-    print_table(table);
+    print_json_table(entries, columns);
   }
 }
 

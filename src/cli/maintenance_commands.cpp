@@ -16,27 +16,6 @@ struct NodeEvent {
   Event event;
 };
 
-Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole role,
-                                                   std::string address) {
-  if (role == NodeRole::host) {
-    co_return co_await call_host(loop, address, HostEventsRequest{}, query_timeout);
-  }
-  if (role == NodeRole::target) {
-    const auto response = co_await call_target<TargetEventsResponse>(
-        loop, address, TargetEventsRequest{}, query_timeout);
-    co_return response.map(&TargetEventsResponse::events);
-  }
-  const auto response = co_await call_remote<MonitorResponse>(
-      loop, Endpoint{address, admin_channel}, MonitorRequest(GetMonitorEvents{}), query_timeout);
-  if (!response) {
-    co_return forward_error(response);
-  }
-  if (const auto* events = std::get_if<std::vector<Event>>(&*response)) {
-    co_return *events;
-  }
-  co_return make_error(ErrorCode::protocol_violation, "{} did not answer with events", address);
-}
-
 // Adds the decisions that no running monitor has recorded: their leader has stopped or restarted,
 // or lost its term before the commit. A recorded event is preferred; it has the time of the commit.
 void add_stored_events(const View& view, std::vector<NodeEvent>& events) {

@@ -19,10 +19,6 @@ constexpr Duration collection_timeout = 2s;
 constexpr Duration socket_timeout = 1s;
 constexpr int unavailable_status = 503;
 
-const std::string& get_bound_address(const NodeConfig& node) {
-  return node.listen_address.empty() ? node.address : node.listen_address;
-}
-
 // httplib's own options include SO_REUSEPORT, with which two nodes would share a port unnoticed.
 void set_socket_options(int socket) {
   const int is_enabled = 1;

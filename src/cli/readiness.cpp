@@ -64,30 +64,15 @@ Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
   co_return reason;
 }
 
-// The probes use the bound address if there is one, so they bypass a proxy in front of the node.
-std::string get_probe_address(const NodeConfig& node) {
-  return node.listen_address.empty() ? node.address : node.listen_address;
-}
-
+// The probes use the bound address, so they bypass a proxy in front of the node.
 Task<std::string> probe_listener(EventLoop& loop, const LocalNode& node) {
-  const std::string address = get_probe_address(node.get_config());
-  const auto describe_failure = [](const auto& response) {
-    return response ? std::string() : response.error().message;
-  };
-  if (node.get_role() == NodeRole::host) {
-    co_return describe_failure(
-        co_await call_host(loop, address, HostReadinessRequest{}, query_timeout));
-  }
-  if (node.get_role() == NodeRole::target) {
-    co_return describe_failure(co_await call_target<TargetEventsResponse>(
-        loop, address, TargetEventsRequest{}, query_timeout));
-  }
-  co_return describe_failure(co_await call_remote<MonitorResponse>(
-      loop, Endpoint{address, admin_channel}, MonitorRequest(GetMonitorEvents{}), query_timeout));
+  const auto events =
+      co_await fetch_node_events(loop, node.get_role(), get_bound_address(node.get_config()));
+  co_return events ? "" : events.error().message;
 }
 
 Task<std::string> probe_host(EventLoop& loop, const NodeConfig& host) {
-  co_return describe_unready_host(host, co_await call_host(loop, get_probe_address(host),
+  co_return describe_unready_host(host, co_await call_host(loop, get_bound_address(host),
                                                            HostReadinessRequest{}, query_timeout));
 }
 

@@ -153,44 +153,11 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
   return output;
 }
 
-std::string format_cell(const std::string& key, const Json& value) {
-  if (value.is_string()) {
-    return value.get<std::string>();
-  }
-  if (value.is_boolean()) {
-    return value.get<bool>() ? "yes" : "no";
-  }
-  if (value.is_array()) {
-    std::vector<std::string> elements;
-    for (const Json& element : value) {
-      elements.push_back(format_cell(key, element));
-    }
-    return fmt::to_string(fmt::join(elements, ","));
-  }
-  return key.ends_with("_bytes") ? format_rounded_size(value.get<uint64_t>()) : value.dump();
-}
-
-struct Column {
-  const char* title;
-  const char* key;
-};
-
 void print_section(const Json& entries, std::initializer_list<Column> columns) {
-  if (entries.empty()) {
-    return;
+  if (!entries.empty()) {
+    fmt::print("\n");
+    print_json_table(entries, columns);
   }
-  Table table(1);
-  for (const Column& column : columns) {
-    table.front().emplace_back(column.title);
-  }
-  for (const Json& entry : entries) {
-    table.emplace_back();
-    for (const Column& column : columns) {
-      table.back().push_back(format_cell(column.key, entry[column.key]));
-    }
-  }
-  fmt::print("\n");
-  print_table(table);
 }
 
 void print_health(const Json& status) {
@@ -285,8 +252,8 @@ Task<Status> print_status(AdminContext context, OutputFormat format) {
 }
 
 Task<Status> print_target_statistics(AdminContext context) {
-  const auto responses = co_await call_each_target<TargetStatisticsResponse>(
-      context, TargetStatisticsRequest{}, query_timeout);
+  const auto responses =
+      co_await call_each_target(context, TargetStatisticsRequest{}, query_timeout);
   Json targets = Json::array();
   Status status;
   for (size_t index = 0; index < responses.size(); ++index) {

@@ -15,15 +15,8 @@ class TransferClient {
 
   template <class Command>
   Task<Result<typename Command::Response>> run_command(Command command) {
-    Result<TransferResult> result = co_await send_request({next_id_++, std::move(command)});
-    if (!result) {
-      co_return forward_error(result);
-    }
-    if (auto* value = std::get_if<typename Command::Response>(&*result)) {
-      co_return std::move(*value);
-    }
-    co_return make_error(ErrorCode::protocol_violation,
-                         "{} answered with unexpected alternative {}", host_name_, result->index());
+    co_return take_alternative<typename Command::Response>(
+        co_await send_request({next_id_++, std::move(command)}), host_name_);
   }
 
   // Closes the connection, and fails all running and future requests with `error`.

@@ -3,8 +3,8 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/counters.h"
-#include "disk/concurrency.h"
 #include "disk/disk_name.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 namespace {

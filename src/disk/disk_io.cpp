@@ -1,6 +1,6 @@
 #include "disk/disk_io.h"
 
-#include "disk/concurrency.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 namespace {

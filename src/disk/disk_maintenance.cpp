@@ -4,8 +4,9 @@
 #include <set>
 
 #include "base/counters.h"
-#include "disk/concurrency.h"
+#include "base/units.h"
 #include "disk/disk_name.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 namespace {
@@ -13,12 +14,6 @@ namespace {
 constexpr uint64_t creation_lock_id = 0;
 // A deletion is about ten round trips and two commits, which concurrent deletions share.
 constexpr size_t delete_concurrency = 64;
-
-// Always succeeds, so that for_each_index() continues after a failure of `task`.
-Task<Status> capture_result(Task<Status> task, Status& result) {
-  result = co_await task;
-  co_return {};
-}
 
 uint64_t round_up(uint64_t value, uint64_t alignment) {
   return divide_round_up(value, alignment) * alignment;
@@ -72,15 +67,24 @@ Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint6
   if (!status) {
     co_return status;
   }
-  Result<JournalPosition> position = 0;
+  JournalPosition position = 0;
+  size_t created_count = 0;
   for (std::string& name : names) {
-    position = co_await catalog_.insert_entry(std::move(name), size, policy);
-    if (!position) {
-      co_return forward_error(position);
+    const Result<JournalPosition> inserted =
+        co_await catalog_.insert_entry(std::move(name), size, policy);
+    if (!inserted) {
+      status = forward_error(inserted);
+      break;
     }
+    position = *inserted;
+    ++created_count;
   }
-  co_await store_.get_journal().commit(*position);
-  co_return {};
+  co_await store_.get_journal().commit(position);
+  co_return created_count == 0
+      ? status
+      : add_error_context(
+            fmt::format("only the first {} of {} disks were created", created_count, names.size()),
+            status);
 }
 
 Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
@@ -94,7 +98,7 @@ Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
 Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names) {
   std::vector<Status> results(names.size());
   static_cast<void>(co_await for_each_index(names.size(), delete_concurrency, [&](uint64_t index) {
-    return capture_result(delete_disk(names[index]), results[index]);
+    return store_result(delete_disk(names[index]), results[index]);
   }));
   std::erase_if(results, [](const Status& status) { return status.has_value(); });
   if (results.empty()) {
@@ -115,7 +119,7 @@ Task<Status> DiskMaintenance::delete_disk(std::string name) {
   co_return co_await truncate_disk(*entry, 0, true);
 }
 
-Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size) {
+Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool may_shrink) {
   if (Status status = validate_size(size); !status) {
     co_return status;
   }
@@ -123,6 +127,13 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size) {
   Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
   if (!entry) {
     co_return forward_error(entry);
+  }
+  // Checked under the maintenance lock, because another command may have grown the disk.
+  if (size < entry->size && !may_shrink) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "shrinking {} from {} to {} discards the data beyond the new size; add "
+                         "--shrink to confirm",
+                         entry->name, format_size(entry->size), format_size(size));
   }
   if (size < entry->size) {
     co_return co_await truncate_disk(*entry, size, false);

@@ -16,7 +16,7 @@ class DiskMaintenance {
 
   Task<Status> create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy);
   Task<Status> delete_disks(std::vector<std::string> names);
-  Task<Status> resize_disk(std::string name, uint64_t size);
+  Task<Status> resize_disk(std::string name, uint64_t size, bool may_shrink);
   Task<Status> rename_disk(std::string name, std::string new_name);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();

@@ -34,8 +34,9 @@ class DiskManagerImpl final : public DiskManager {
     start_request(maintenance_.delete_disks(std::move(names)), std::move(done));
   }
 
-  void resize_disk(std::string name, uint64_t size, Callback<Status> done) override {
-    start_request(maintenance_.resize_disk(std::move(name), size), std::move(done));
+  void resize_disk(std::string name, uint64_t size, bool may_shrink,
+                   Callback<Status> done) override {
+    start_request(maintenance_.resize_disk(std::move(name), size, may_shrink), std::move(done));
   }
 
   void rename_disk(std::string name, std::string new_name, Callback<Status> done) override {

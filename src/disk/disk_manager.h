@@ -122,14 +122,16 @@ class DiskManager {
  public:
   virtual ~DiskManager() = default;
 
-  // Creates all of the disks, durably, or none if a name is invalid, repeated or taken.
+  // Creates all of the disks, durably, or none if a name is invalid, repeated or taken. After
+  // another error, such as a full store, the message says how many of them exist.
   virtual void create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
                             Callback<Status> done) = 0;
   // Frees the extents and the store space of each disk. Attempts every name, and returns the error
   // of the first that fails: ErrorCode::busy if a host has that disk open.
   virtual void delete_disks(std::vector<std::string> names, Callback<Status> done) = 0;
-  // Shrinking fails with ErrorCode::busy if a host has the disk open.
-  virtual void resize_disk(std::string name, uint64_t size, Callback<Status> done) = 0;
+  // Shrinking fails unless `may_shrink` is set, and with ErrorCode::busy if the disk is open.
+  virtual void resize_disk(std::string name, uint64_t size, bool may_shrink,
+                           Callback<Status> done) = 0;
   // Atomic. Fails with ErrorCode::busy if a host has the disk open.
   virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done) = 0;
   // Completes when the policy applies to the disk's current clients on every host.

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/counters.h"
-#include "disk/concurrency.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 namespace {

@@ -9,8 +9,8 @@
 #include <set>
 
 #include "base/counters.h"
-#include "disk/concurrency.h"
 #include "disk/disk_name.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 namespace {

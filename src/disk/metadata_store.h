@@ -9,6 +9,9 @@
 
 namespace fencevol {
 
+// How many metadata blocks a scan requests at a time.
+inline constexpr size_t scan_concurrency = 32;
+
 template <class Value>
 struct Pinned {
   BlockPin pin;

@@ -1,7 +1,7 @@
 #include "disk/open_disk_table.h"
 
 #include "base/counters.h"
-#include "disk/concurrency.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 

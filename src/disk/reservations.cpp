@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/counters.h"
-#include "disk/concurrency.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 namespace {

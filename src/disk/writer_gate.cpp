@@ -2,7 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
-#include "disk/concurrency.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 

@@ -27,6 +27,19 @@ Task<Result<Response>> call_remote(EventLoop& loop, Endpoint endpoint, Request r
   });
 }
 
+// Returns the alternative `Value` of a response from `sender`, or an error if it holds another one.
+template <class Value, class Variant>
+Result<Value> take_alternative(Result<Variant> response, const std::string& sender) {
+  if (!response) {
+    return forward_error(response);
+  }
+  if (auto* value = std::get_if<Value>(&*response)) {
+    return std::move(*value);
+  }
+  return make_error(ErrorCode::protocol_violation, "{} answered with unexpected alternative {}",
+                    sender, response->index());
+}
+
 // Runs `handler` for each request. A handler continues if its caller disconnects.
 template <class Request, class Response>
 class RpcServer {

@@ -17,16 +17,9 @@ inline Endpoint get_peer_endpoint(const View& view, ShardId shard, TargetId targ
 template <class Reply>
 Task<Result<Reply>> call_peer(EventLoop& loop, Endpoint endpoint, PeerRequest request,
                               Duration timeout) {
-  Result<PeerReply> reply =
-      co_await call_remote<PeerReply>(loop, endpoint, std::move(request), timeout);
-  if (!reply) {
-    co_return forward_error(reply);
-  }
-  if (!std::holds_alternative<Reply>(*reply)) {
-    co_return make_error(ErrorCode::protocol_violation, "{} sent a reply of unexpected type {}",
-                         endpoint.address, reply->index());
-  }
-  co_return std::get<Reply>(std::move(*reply));
+  co_return take_alternative<Reply>(
+      co_await call_remote<PeerReply>(loop, endpoint, std::move(request), timeout),
+      endpoint.address);
 }
 
 // Checks that the view of `sender` belongs to `cluster_id` and can be indexed by the identifiers

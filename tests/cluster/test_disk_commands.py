@@ -1,4 +1,4 @@
-"""`disk info`, `rename`, `import` and `export`."""
+"""`disk info`, `rename`, `resize`, `import` and `export`."""
 
 import json
 import os
@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -192,3 +193,14 @@ def test_block_device_is_written_in_full_and_imported(shared_cluster, host, disk
     assert get_disk_info(shared_cluster, "from a device")["allocated_size"] == 2 * MIB
     with open_disk(host, "from a device") as handle:
         assert_same_bytes(handle.pread(8 * MIB, 0), expected)
+
+
+def test_concurrent_resizes_never_shrink_without_the_flag(shared_cluster):
+    disk = shared_cluster.create_disk(MIB)
+    command = [FENCEVOL, "--config", shared_cluster.config_path, "disk", "resize", disk, "--size"]
+    for first_size in range(2, 82, 8):
+        sizes = [size * MIB for size in range(first_size, first_size + 8)]
+        with ThreadPoolExecutor(len(sizes)) as executor:
+            results = executor.map(lambda size: run_command(*command, size, check=False), sizes)
+        assert all(result.returncode == 0 or "--shrink" in result.stderr for result in results)
+        assert get_disk_info(shared_cluster, disk)["size"] == max(sizes)

@@ -61,7 +61,7 @@ Task<> use_volume(DiskCluster::Host& host, Bytes& buffer) {
     disks.create_disks({"a", "b"}, mebibyte, DiskPolicy::shared, done);
   });
   co_await run_request([&](auto done) { disks.rename_disk("other", "renamed", done); });
-  co_await run_request([&](auto done) { disks.resize_disk("disk", mebibyte + 1, done); });
+  co_await run_request([&](auto done) { disks.resize_disk("disk", mebibyte + 1, true, done); });
   co_await run_request<DiskCheckReport>([&](auto done) { disks.check_metadata(done); });
   co_await run_request([&](auto done) { disks.delete_disks({"disk", "renamed"}, done); });
 }

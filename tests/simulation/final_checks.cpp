@@ -13,15 +13,6 @@ constexpr Duration request_timeout = 30s;
 constexpr int max_attempt_count = 10;
 constexpr Duration retry_interval = 1s;
 
-template <class Response>
-Task<Result<Response>> call_target(SimulatedCluster& cluster, const NodeConfig& target,
-                                   TargetAdminRequest request) {
-  Result<TargetAdminResponse> response = co_await call_remote<TargetAdminResponse>(
-      cluster.get_controller_loop(), {target.address, admin_channel}, request, request_timeout);
-  co_return response.map(
-      [](const TargetAdminResponse& value) { return std::get<Response>(value); });
-}
-
 // Repeats `check` while it fails with ErrorCode::unavailable.
 Task<Status> retry_while_unavailable(SimulatedCluster& cluster,
                                      Task<Status> (*check)(SimulatedCluster&)) {
@@ -36,7 +27,8 @@ Task<Status> retry_while_unavailable(SimulatedCluster& cluster,
 
 Task<Status> scrub_targets_once(SimulatedCluster& cluster) {
   for (const NodeConfig& target : cluster.get_config().targets) {
-    const auto response = co_await call_target<ScrubResponse>(cluster, target, ScrubRequest{});
+    const auto response = co_await call_target(cluster.get_controller_loop(), target.address,
+                                               ScrubRequest{}, request_timeout);
     if (!response) {
       co_return forward_error(response);
     }
@@ -55,8 +47,8 @@ Task<Status> scrub_targets_once(SimulatedCluster& cluster) {
 Task<Status> compare_replicas_once(SimulatedCluster& cluster) {
   std::set<ShardId> equal_shards;
   for (const NodeConfig& target : cluster.get_config().targets) {
-    const auto response =
-        co_await call_target<CompareReplicasResponse>(cluster, target, CompareReplicasRequest{});
+    const auto response = co_await call_target(cluster.get_controller_loop(), target.address,
+                                               CompareReplicasRequest{}, request_timeout);
     if (!response) {
       co_return forward_error(response);
     }

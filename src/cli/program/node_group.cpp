@@ -133,13 +133,10 @@ class NodeGroup final : public CommandGroup {
   }
 
   Status run_configured_node(NodeRole role) const {
-    return line_.load_cluster_config().and_then([&](const ClusterConfig& cluster) -> Status {
-      const Result<NodeReference> node = find_node(cluster, name_);
-      if (!node || node->role != role) {
-        return make_error(ErrorCode::not_found, "{} has no {} named \"{}\"",
-                          line_.get_config_path(), get_node_role_name(role), name_);
-      }
-      return run_node(cluster, *node);
+    return line_.load_cluster_config().and_then([&](const ClusterConfig& cluster) {
+      return find_node(cluster, role, name_).and_then([&](const NodeConfig* node) {
+        return run_node(cluster, {role, node});
+      });
     });
   }
 

@@ -85,6 +85,17 @@ TEST_F(CheckTest, AnInvalidMapEntryIsAnErrorAndNotData) {
             ErrorCode::corruption);
 }
 
+TEST_F(CheckTest, ACreationThatFailsMidwayCommitsAndCountsTheEarlierDisks) {
+  modify_block<DiskHeader>(get_header_block(get_pool_slot(0, 3)),
+                           [](DiskHeader& header) { header.is_in_use = true; });
+  const Status status = cluster.create_disks(0, {"b", "c", "d", "e"}, mebibyte);
+  ASSERT_EQ(get_error_code(status), ErrorCode::corruption);
+  EXPECT_TRUE(status.error().message.starts_with("only the first 2 of 4 disks were created"))
+      << status.error().message;
+  cluster.fence_host(0);
+  EXPECT_EQ(cluster.list_disks(1).size(), 3);
+}
+
 TEST_F(CheckTest, AHostRefusesAVolumeWithAnUnknownRequiredFeature) {
   modify_block<VolumeSuperblock>(superblock_index,
                                  [](VolumeSuperblock& value) { value.required_features = 4; });

@@ -69,7 +69,7 @@ class Client {
       }
       const Status status = co_await await_callback<Status>([&](auto done) {
         kept_count == 0 ? manager.delete_disks({name_}, done)
-                        : manager.resize_disk(name_, kept_count * extent_size, done);
+                        : manager.resize_disk(name_, kept_count * extent_size, true, done);
       });
       EXPECT_TRUE(status || status.error().code == ErrorCode::not_found) << status.error().message;
       std::ranges::fill(dropped_cells, Cell{});
@@ -79,7 +79,7 @@ class Client {
     });
     EXPECT_TRUE(status || status.error().code == ErrorCode::already_exists);
     EXPECT_TRUE(co_await await_callback<Status>(
-        [&](auto done) { manager.resize_disk(name_, client_region_size, done); }));
+        [&](auto done) { manager.resize_disk(name_, client_region_size, false, done); }));
   }
 
   Task<> run_session() {

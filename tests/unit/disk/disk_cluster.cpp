@@ -1,6 +1,6 @@
 #include "unit/disk/disk_cluster.h"
 
-#include "disk/concurrency.h"
+#include "runtime/concurrency.h"
 
 namespace fencevol {
 
@@ -108,7 +108,8 @@ Status DiskCluster::delete_disk(size_t host, const std::string& name) {
 }
 
 Status DiskCluster::resize_disk(size_t host, const std::string& name, uint64_t size) {
-  return run_operation<Status>([&](auto done) { get_manager(host).resize_disk(name, size, done); });
+  return run_operation<Status>(
+      [&](auto done) { get_manager(host).resize_disk(name, size, true, done); });
 }
 
 std::vector<DiskInfo> DiskCluster::list_disks(size_t host) {

@@ -60,7 +60,7 @@ class MemoryDiskManager final : public DiskManager {
   void set_policy(std::string, DiskPolicy, Callback<Status>) override { abort(); }
   void describe_disk(std::string, Callback<Result<DiskDescription>>) override { abort(); }
   void delete_disks(std::vector<std::string>, Callback<Status>) override { abort(); }
-  void resize_disk(std::string, uint64_t, Callback<Status>) override { abort(); }
+  void resize_disk(std::string, uint64_t, bool, Callback<Status>) override { abort(); }
   void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }
   void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
     abort();

@@ -73,7 +73,15 @@ TEST_F(MonitorAdminTest, FenceSurvivesALeaderChangeAndEndsOneEpoch) {
   EXPECT_EQ(simulator.run_task(fence_host(loop, config, "host-1")).value(), HostEpoch{2});
 
   leader.resume_process();
-  const std::vector<Event> events = simulator.run_task(fetch_monitor_events(loop, config)).value();
+  std::vector<Event> events;
+  for (const NodeConfig& monitor : config.monitors) {
+    std::ranges::copy(simulator
+                          .run_task(call_monitor<std::vector<Event>>(loop, monitor.address,
+                                                                     GetMonitorEvents{}, 2s))
+                          .value(),
+                      std::back_inserter(events));
+  }
+  std::ranges::sort(events, {}, &Event::wall_time);
   const auto fencing = std::ranges::find(events, "fencing", &Event::kind);
   const auto fenced = std::ranges::find(events, "fenced", &Event::kind);
   ASSERT_LT(fencing, fenced);

@@ -1,4 +1,4 @@
-#include "disk/concurrency.h"
+#include "runtime/concurrency.h"
 
 #include <algorithm>
 
