@@ -150,6 +150,13 @@ Result<FileDescriptor> open_for_direct_io(const std::string& path, int flags) {
   return file;
 }
 
+// Runs when no request of the file is in flight. A close alone may keep the lock: the kernel can
+// hold a completed request's reference to the file until this thread enters its ring again.
+void unlock_and_close(FileDescriptor* file) {
+  ::flock(file->get(), LOCK_UN);
+  delete file;
+}
+
 // A file system that cannot preallocate gets a sparse file.
 Status allocate_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
   const auto length = static_cast<off_t>(size);
@@ -200,7 +207,7 @@ Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::
     if (const Status status = lock_exclusively(*file, path); !status) {
       return forward_error(status);
     }
-    entry = descriptor = std::make_shared<FileDescriptor>(std::move(*file));
+    entry = descriptor = {new FileDescriptor(std::move(*file)), unlock_and_close};
   }
   return std::make_unique<RingFile>(reactor, std::move(descriptor), path, size);
 }

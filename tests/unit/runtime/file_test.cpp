@@ -86,6 +86,20 @@ TEST_F(FileTest, FileIsSharedWithinARuntimeAndExclusiveBetweenRuntimes) {
   EXPECT_TRUE(other->get_main_loop().open_file(path));
 }
 
+// The kernel's worker thread sometimes drops its reference to the file after the completion.
+TEST_F(FileTest, FileCanBeReopenedInTheCallbackOfItsLastRequest) {
+  for (int index = 0; index < 20000; ++index) {
+    std::optional<Result<std::unique_ptr<File>>> reopened;
+    file->read(0, buffer.get_bytes().first(file_alignment), [&](Status) {
+      file.reset();
+      reopened = loop->open_file(path);
+    });
+    wait_until([&] { return reopened.has_value(); });
+    ASSERT_TRUE(*reopened) << "index " << index << ": " << reopened->error().message;
+    file = std::move(**reopened);
+  }
+}
+
 TEST_F(FileTest, VolatileRegionPersistsUntilAReboot) {
   const std::string region_path = get_path("run/region");
   runtime->map_volatile_region(region_path, 100).value()->get_bytes()[99] = 7;
