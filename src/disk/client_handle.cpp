@@ -131,6 +131,7 @@ ClientHandle::Request& ClientHandle::start_request(BlockPin map_pin, Callback<St
   return request;
 }
 
+// I21: the map stays pinned until the data is in the cache or committed.
 void ClientHandle::finish_request(Request& request, Status status) {
   request.map_pin.unpin();
   free_requests_.push_back(&request);

@@ -9,7 +9,7 @@ constexpr size_t transfer_concurrency = 8;
 constexpr size_t zero_concurrency = 64;
 constexpr std::array<uint8_t, block_size> zero_block{};
 
-// Runs `create_task(offset, length)` for the part of [begin, end) in each extent.
+// Runs `create_task(offset, length)` for the part of [begin, end) in each extent (I11).
 template <class Factory>
 Task<Status> for_each_part(uint64_t begin, uint64_t end, size_t concurrency, Factory create_task) {
   const uint64_t first_extent = begin / extent_size;

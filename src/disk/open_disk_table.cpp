@@ -62,6 +62,7 @@ void OpenDiskTable::Reference::remove_client() {
   }
 }
 
+// I7: an open completes only after this probe.
 Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {
   co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
   co_await await_callback(

@@ -211,7 +211,7 @@ bool LockMaster::redirect_waiter(const Waiter& waiter) {
   return true;
 }
 
-// Grants or executes the waiter, unless a holder or an uncommitted record is in the way.
+// Grants or executes the waiter, unless a holder or an uncommitted record (I9) conflicts.
 bool LockMaster::serve_waiter(Waiter& waiter, const Queue* queue) {
   const LockRequest& request = waiter.request;
   const ExtentIndex extent = request.blocks.extent;

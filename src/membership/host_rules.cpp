@@ -198,6 +198,7 @@ class HostRules {
     return std::nullopt;
   }
 
+  // I2: the epoch ends only when every shard rejects it and its lease cannot be in use.
   void finish_fencing(uint32_t index) {
     if (mentions_[index].fenced_shard_count < view_.shards.size()) {
       return;

@@ -22,6 +22,7 @@ bool is_renewable(const View& accepted, HostIdentity identity, Incarnation incar
 
 }  // namespace
 
+// I2: no lease is renewed for an epoch that is `fencing` or over.
 Duration LeaseGrantor::grant_lease(const Heartbeat& heartbeat, const View& accepted,
                                    const View& committed, TimePoint now) {
   const Duration duration = std::max(
@@ -46,7 +47,7 @@ Duration LeaseGrantor::grant_lease(const Heartbeat& heartbeat, const View& accep
 std::vector<HostIdentity> LeaseGrantor::list_expired_leases(const View& durable,
                                                             TimePoint now) const {
   std::vector<HostIdentity> expired;
-  // The previous process may have granted every lease just before this one started.
+  // I2: the previous process may have granted every lease just before this one started.
   if (now < start_time_ + add_drift_margin(durable.max_lease_timeout)) {
     return expired;
   }

@@ -391,7 +391,7 @@ class ShardRules {
     }
   }
 
-  // I14.
+  // I14: every start or change of a primary takes a new shard epoch.
   void start_epoch(TargetId primary, std::string kind, std::string_view reason) {
     ShardEntry& entry = round_.draft.edit_shard(shard_);
     entry.epoch = get_next(entry.epoch);

@@ -106,6 +106,7 @@ Task<Status> StateFile::format(ConsensusState state) {
   co_return status ? co_await save(std::move(state)) : status;
 }
 
+// I3: a missing or empty file is a lost disk, never the state of a new cluster.
 Task<Result<LoadedState>> StateFile::load() {
   Status status = open();
   if (!status && status.error().code == ErrorCode::not_found) {

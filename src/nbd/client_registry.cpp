@@ -107,6 +107,7 @@ bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_i
   return record != records_.end() && record->second.slot->state == SlotState::suspended;
 }
 
+// I6: after a clean stop, only an open by another host makes the client stale.
 void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
                                         const OpenHistory& history) {
   if (!is_suspended(client, disk_id)) {
@@ -168,6 +169,7 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
   }
 }
 
+// I6: these clients may have lost acknowledged writes.
 size_t ClientRegistry::mark_open_clients_stale() {
   size_t count = 0;
   for (auto& [key, record] : records_) {

@@ -100,6 +100,7 @@ Status BackupSession::resume_streaming() {
   return {};
 }
 
+// I14: a backup truncates only here, to the last record that it shares with the primary.
 Status BackupSession::begin_resync(Lsn base_lsn) {
   // An in-sync target never truncates: the order may come from an old copy of the primary's disk.
   if (core_.is_self_in_sync()) {
@@ -202,6 +203,7 @@ void BackupSession::report_progress_when_durable() {
       });
 }
 
+// I15: the position, the fence table and the resend results are installed last, together.
 Status BackupSession::install_state(const ShardState& state) {
   if (state.position.epoch != core_.get_entry().epoch || state.epoch_starts.empty() ||
       state.epoch_starts.back().epoch != state.position.epoch) {

@@ -244,6 +244,7 @@ void Primary::advance_change_floor() {
   }
 }
 
+// I14: the service starts only after the whole log is committed.
 void Primary::update_state() {
   advance_commit();
   if (!service_ && shipping_.is_log_committed) {

@@ -116,6 +116,7 @@ bool is_backed_by_peer(const ShardChange& change, const RecoveryInput& input) {
 
 }  // namespace
 
+// I16: a target's own disk is no proof that it is current.
 RecoveryDecision decide_recovery(const RecoveryInput& input) {
   const ShardEntry& entry = input.view.get_shard(input.shard);
   const bool is_proven = input.position >= entry.committed_floor &&

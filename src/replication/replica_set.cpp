@@ -125,6 +125,7 @@ Task<Status> ReplicaSet::open_existing_store() {
   co_return {};
 }
 
+// I3: an empty store is created only once another target serves every shard.
 Task<Status> ReplicaSet::replace_store(Error cause) {
   log_warning("the store is unusable: {}; waiting until another target serves every shard",
               cause.message);

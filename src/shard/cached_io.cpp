@@ -90,7 +90,7 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
   return {};
 }
 
-// I8.
+// I8: a cached write needs an exclusive lock on each of its blocks.
 bool CachedIo::is_covered_by_locks(HostId host, const RecordBody& body) const {
   if (const auto* zero = std::get_if<ZeroBlocks>(&body)) {
     return locks_.holds_lock(host, zero->blocks, LockMode::exclusive);

@@ -77,6 +77,7 @@ void HostFencer::set_paused(bool is_paused) {
   changed_.notify_all();
 }
 
+// I5: the shard reports the fence only after the fence record and the replay are committed.
 Task<> HostFencer::fence_host(HostIdentity host, std::string host_name) {
   co_await wait_until_unpaused();
   if (log_.get_state().is_fenced(host.host, host.epoch)) {

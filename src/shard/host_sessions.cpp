@@ -64,6 +64,7 @@ void HostSessions::accept_stream(std::unique_ptr<Stream> stream) {
   peer.connection->set_input_gate([this] { return delegate_.is_accepting_messages(); });
 }
 
+// I4: the epochs are checked for every message, not once for the connection.
 Status HostSessions::handle_message(uint64_t peer_id, Peer& peer, HostMessage& message) {
   peer.has_new_message = true;
   if (!peer.host) {

@@ -123,6 +123,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     run_tick();
   }
 
+  // I10: nothing is granted until every host has reclaimed its locks or lost its epoch.
   void update_suspension() {
     const bool is_recovering = !unreclaimed_hosts_.empty();
     if (!is_recovering && is_data_shard()) {
@@ -165,6 +166,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     }
   }
 
+  // I1: a primary without a lease handles no message.
   bool is_accepting_messages() override {
     if (!is_paused_ && lease_.is_held(context_.loop.get_time())) {
       return true;
@@ -180,6 +182,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     }
   }
 
+  // I4: the host's epoch must be active and have no fence record in the log.
   Status check_epochs(HostIdentity host, ShardEpoch shard_epoch) const override {
     const HostEntry* entry = view_->find_host(host.host);
     if (entry == nullptr || entry->state != HostState::active || entry->epoch != host.epoch ||

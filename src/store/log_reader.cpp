@@ -44,6 +44,7 @@ class LogReader {
       cursor = next_cursor;
     }
     if (co_await has_batch_after(cursor)) {
+      // I17: only the last batch can be torn.
       increment_counter<"store.corrupt_log">();
       co_return make_error(ErrorCode::corruption,
                            "batch {} of the log of group {} is damaged, but a later batch exists",

@@ -25,6 +25,7 @@ PrimarySession::PrimarySession(const NodeContext& context, HostIdentity identity
   ping_timer_->start(ping_interval);
 }
 
+// I10: closing the connection discards every message of an older shard epoch.
 void PrimarySession::set_view(const View& view) {
   const ShardEntry& entry = view.get_shard(shard_);
   std::optional<std::string> address;

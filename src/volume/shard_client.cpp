@@ -156,6 +156,7 @@ void ShardClient::write(GroupWrites& group, ExtentIndex extent, uint32_t offset,
   });
 }
 
+// I18: without credit the write goes to the primary, so ENOSPC reaches the writer.
 void ShardClient::take_write_credit(WriteOperation write) {
   const uint32_t block_count = write.blocks.mask.count_blocks();
   if (credit_.try_take(block_count)) {
@@ -173,6 +174,7 @@ void ShardClient::take_write_credit(WriteOperation write) {
   });
 }
 
+// I8: a block is dirtied only under an exclusive lock.
 void ShardClient::lock_for_write(WriteOperation write) {
   const BlockSet partial{write.blocks.extent, write.range.get_partial_blocks()};
   if (partial.mask.is_empty() && locks_.try_use(write.blocks, LockMode::exclusive)) {
@@ -385,6 +387,7 @@ void ShardClient::fetch_blocks(const BlockSet& blocks, const CarriedRead& carrie
   }
 }
 
+// I10: the reclaim precedes the resends, and both precede new requests.
 void ShardClient::on_session_start() {
   locks_.send_reclaim();
   session_.send_message(ReclaimDone{credit_.get_total(),

@@ -182,6 +182,7 @@ void WritePipeline::handle_commit(const CommitNotice& notice) {
   }
 }
 
+// I13: the same sequences let the primary recognize those that have taken effect.
 void WritePipeline::resend_writes() {
   for (const UncommittedWrite& write : uncommitted_) {
     increment_counter<"volume.resend_write">();
