@@ -14,12 +14,6 @@ TEST_TIMEOUT = float(os.environ.get("FENCEVOL_TEST_TIMEOUT", 600))
 
 
 @pytest.fixture
-def unstarted_cluster():
-    with create_cluster() as cluster:
-        yield cluster
-
-
-@pytest.fixture
 def cluster(unstarted_cluster):
     """A running cluster of two hosts that the test may damage."""
     unstarted_cluster.start_cluster()

@@ -1,15 +1,12 @@
 """Fixtures and options of the fault tests. They use the harness of tests/cluster."""
 
 import shutil
-import sys
 from pathlib import Path
 
 import pytest
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
-
-from harness import create_cluster  # noqa: E402
-from scenario import create_scenario  # noqa: E402
+from harness import create_cluster
+from scenario import create_scenario
 
 
 def pytest_addoption(parser):

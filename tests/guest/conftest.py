@@ -1,20 +1,8 @@
 """Fixtures of the guest tests. They use the harness of tests/cluster."""
 
-import sys
-from pathlib import Path
-
 import pytest
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
-
-from guest import GuestGroup  # noqa: E402
-from harness import create_cluster  # noqa: E402
-
-
-@pytest.fixture
-def unstarted_cluster():
-    with create_cluster() as cluster:
-        yield cluster
+from guest import GuestGroup
 
 
 @pytest.fixture

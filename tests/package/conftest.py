@@ -1,13 +1,8 @@
 """Fixtures of the package tests. The package is unpacked into a temporary directory."""
 
-import sys
-from pathlib import Path
-
 import pytest
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
-
-from harness import REPOSITORY, create_cluster, run_command  # noqa: E402
+from harness import REPOSITORY, run_command
 
 
 @pytest.fixture(scope="session")
@@ -26,7 +21,6 @@ def prefix(package_path, tmp_path_factory):
 
 
 @pytest.fixture
-def cluster():
-    with create_cluster() as cluster:
-        cluster.start_cluster(settings=["idle_fence_timeout=1h"])
-        yield cluster
+def cluster(unstarted_cluster):
+    unstarted_cluster.start_cluster(settings=["idle_fence_timeout=1h"])
+    return unstarted_cluster
