@@ -53,8 +53,8 @@ class EventLoop {
   // Runs `callback` on this loop. Thread-safe, and FIFO for each calling thread.
   virtual void post(Callback<> callback) = 0;
 
-  // Streams between nodes are authenticated and encrypted with the cluster key. A stream has no
-  // timeout of its own: a silent peer is the caller's to detect.
+  // Streams between nodes are encrypted with the cluster key, and reach only the listener of
+  // `endpoint`. A stream has no timeout of its own: a silent peer is the caller's to detect.
   virtual std::unique_ptr<Stream> connect(const Endpoint& endpoint) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint,
                                                    AcceptHandler on_accept) = 0;

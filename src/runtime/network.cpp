@@ -117,10 +117,12 @@ class Network::Port {
 
 class Network::ChannelListener final : public Listener {
  public:
-  ChannelListener(Network& network, Reactor& reactor, ChannelKey key, AcceptHandler on_accept)
+  ChannelListener(Network& network, Reactor& reactor, ChannelKey key, const Endpoint& endpoint,
+                  AcceptHandler on_accept)
       : network_(network),
         reactor_(reactor),
         key_(std::move(key)),
+        endpoints_{endpoint, {key_.first, key_.second}},
         on_accept_(std::make_shared<AcceptHandler>(std::move(on_accept))),
         pending_(reactor, network.options_) {}
 
@@ -143,7 +145,7 @@ class Network::ChannelListener final : public Listener {
     handshake.stream = std::make_unique<SocketStream>(reactor_, get_peer_address(socket.get()));
     handshake.stream->set_handler(handshake);
     handshake.stream->accept_remote(
-        std::move(socket), *network_.tls_, key_.second, [this, position] {
+        std::move(socket), *network_.tls_, endpoints_, [this, position] {
           std::unique_ptr<Stream> stream = std::move(position->connection->stream);
           pending_.remove_entry(position);
           const auto on_accept = on_accept_;
@@ -163,6 +165,7 @@ class Network::ChannelListener final : public Listener {
   Network& network_;
   Reactor& reactor_;
   const ChannelKey key_;
+  const std::vector<Endpoint> endpoints_;  // With the advertised and with the bound address.
   const std::shared_ptr<AcceptHandler> on_accept_;  // Outlives a call that destroys the listener.
   PendingConnections<Handshake> pending_;
 };
@@ -177,7 +180,7 @@ std::unique_ptr<Stream> Network::connect(Reactor& reactor, const Endpoint& endpo
   const std::string& address =
       found == options_.address_overrides.end() ? endpoint.address : found->second;
   auto stream = std::make_unique<SocketStream>(reactor, address);
-  stream->connect_remote(start_connection(address), tls_.get(), endpoint.channel);
+  stream->connect_remote(start_connection(address), tls_.get(), endpoint);
   return stream;
 }
 
@@ -217,7 +220,8 @@ Result<std::unique_ptr<Listener>> Network::listen(Reactor& reactor, const Endpoi
   if (const Status status = bind_port(key.first); !status) {
     return forward_error(status);
   }
-  auto listener = std::make_unique<ChannelListener>(*this, reactor, key, std::move(on_accept));
+  auto listener =
+      std::make_unique<ChannelListener>(*this, reactor, key, endpoint, std::move(on_accept));
   listeners_[key] = listener.get();
   return listener;
 }

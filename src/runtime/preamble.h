@@ -1,5 +1,5 @@
 // What precedes TLS on a TCP connection: the connector sends a Preamble, and the acceptor answers
-// with one PreambleReply. The TLS handshake then authenticates the channel.
+// with one PreambleReply. The TLS handshake then authenticates the whole Endpoint.
 #pragma once
 
 #include <array>

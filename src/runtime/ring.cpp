@@ -193,7 +193,7 @@ void Ring::dispatch_completion() {
 }
 
 void Ring::wait_for_release(Operation& operation) {
-  // Disk requests cannot be cancelled; they complete by themselves.
+  // A disk request that has reached the device cannot be cancelled; it completes by itself.
   operation.request_cancellation();
   while (operation.is_linked()) {
     check_enter_result(io_uring_submit_and_wait(&ring_, 1));

@@ -63,24 +63,24 @@ void SocketStream::accept_local(FileDescriptor socket) {
 }
 
 void SocketStream::connect_remote(Result<FileDescriptor> socket, const TlsContext* tls,
-                                  uint32_t channel) {
+                                  const Endpoint& endpoint) {
   if (!socket) {
     fail_output(std::move(socket.error()));
     return;
   }
   // The send of the preamble waits for the connection, and reports its failure.
   socket_ = std::move(*socket);
-  channel_ = channel;
-  tls_ = std::make_unique<TlsSession>(*tls, TlsRole::client, channel, wire_output_);
-  wire_output_.append(encode(Preamble{.channel = channel}));
+  channel_ = endpoint.channel;
+  tls_ = std::make_unique<TlsSession>(*tls, TlsRole::client, std::span(&endpoint, 1), wire_output_);
+  wire_output_.append(encode(Preamble{.channel = channel_}));
   output_timer_.start_in_output_phase();
 }
 
-void SocketStream::accept_remote(FileDescriptor socket, const TlsContext& tls, uint32_t channel,
-                                 Callback<> on_authenticated) {
+void SocketStream::accept_remote(FileDescriptor socket, const TlsContext& tls,
+                                 std::span<const Endpoint> endpoints, Callback<> on_authenticated) {
   socket_ = std::move(socket);
   on_authenticated_ = std::move(on_authenticated);
-  tls_ = std::make_unique<TlsSession>(tls, TlsRole::server, channel, wire_output_);
+  tls_ = std::make_unique<TlsSession>(tls, TlsRole::server, endpoints, wire_output_);
   state_ = State::handshaking;
   wire_output_.append(encode(PreambleReply::accepted));
   output_timer_.start_in_output_phase();
@@ -349,8 +349,8 @@ void SocketStream::fail_output(Error error) {
 }
 
 bool SocketStream::is_peer_closed() const {
-  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
-  return close_error_ || ::poll(&request, 1, 0) > 0;
+  pollfd request{.fd = socket_.get(), .events = POLLHUP};
+  return has_output_failed_ || ::poll(&request, 1, 0) > 0;
 }
 
 Result<ProcessIdentity> SocketStream::get_peer_process() const {

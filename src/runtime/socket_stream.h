@@ -20,10 +20,11 @@ class SocketStream final : public Stream {
   void connect_local();
   void accept_local(FileDescriptor socket);
   // A failure in `socket` is reported through on_close(); `tls` is then unused.
-  void connect_remote(Result<FileDescriptor> socket, const TlsContext* tls, uint32_t channel);
+  void connect_remote(Result<FileDescriptor> socket, const TlsContext* tls,
+                      const Endpoint& endpoint);
   // The preamble has been read. `on_authenticated` may destroy the stream or replace its handler.
-  void accept_remote(FileDescriptor socket, const TlsContext& tls, uint32_t channel,
-                     Callback<> on_authenticated);
+  void accept_remote(FileDescriptor socket, const TlsContext& tls,
+                     std::span<const Endpoint> endpoints, Callback<> on_authenticated);
 
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   MutableByteView append_output(size_t size) override;

@@ -61,6 +61,7 @@ class Stream {
   virtual void resume_input() = 0;
 
   // Local streams only. Asks the operating system, so it is true even if input remains unread.
+  // A peer that has shut down only its sending side is not closed: it waits for replies.
   virtual bool is_peer_closed() const = 0;
   virtual Result<ProcessIdentity> get_peer_process() const = 0;
 };

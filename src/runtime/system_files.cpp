@@ -12,21 +12,35 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/log.h"
 
 namespace fencevol {
+
+// The kernel can keep a completed request's reference to the file until the next system call on its
+// ring, so closing `descriptor` would not reliably release a lock.
+struct LockedFile {
+  ~LockedFile() { ::flock(descriptor.get(), LOCK_UN); }
+
+  FileDescriptor descriptor;
+  FileDescriptor device_claim;  // Empty for a regular file. Never passed to a ring.
+};
+
 namespace {
 
 constexpr Duration lock_timeout = 3s;
 constexpr size_t max_transfer_size = 1 * gibibyte;
+constexpr Duration resubmission_delay = 1ms;
+
+// These results do not come from the device. io_uring passes on EAGAIN from a congested block
+// layer, and cancels a request for which it cannot start a worker thread.
+bool is_transient_failure(int result) {
+  return result == -EAGAIN || result == -ECANCELED || result == -EINTR;
+}
 
 class RingFile final : public File {
  public:
-  RingFile(Reactor& reactor, std::shared_ptr<FileDescriptor> descriptor, std::string path,
-           uint64_t size)
-      : reactor_(reactor),
-        descriptor_(std::move(descriptor)),
-        path_(std::move(path)),
-        size_(size) {}
+  RingFile(Reactor& reactor, std::shared_ptr<LockedFile> file, std::string path, uint64_t size)
+      : reactor_(reactor), file_(std::move(file)), path_(std::move(path)), size_(size) {}
 
   // One callback may own the buffer of another request, so all requests end before any is dropped.
   ~RingFile() override {
@@ -38,7 +52,7 @@ class RingFile final : public File {
   uint64_t get_size() const override { return size_; }
 
   uint64_t find_unwritten_offset(uint64_t start) const override {
-    const off_t hole = ::lseek(descriptor_->get(), static_cast<off_t>(start), SEEK_HOLE);
+    const off_t hole = ::lseek(file_->descriptor.get(), static_cast<off_t>(start), SEEK_HOLE);
     return hole < 0 ? size_ : hole;
   }
 
@@ -67,6 +81,7 @@ class RingFile final : public File {
     Transfer transfer;
     Callback<Status> done;
     std::optional<Operation> operation;
+    std::unique_ptr<Timer> resubmission_timer;  // Null until a transient failure.
   };
   using Position = std::list<Request>::iterator;
 
@@ -87,13 +102,20 @@ class RingFile final : public File {
   void start_request(Request& request) {
     const Transfer& transfer = request.transfer;
     io_uring_sqe* entry = request.operation->start();
-    io_uring_prep_rw(transfer.opcode, entry, descriptor_->get(), transfer.remaining.data(),
+    io_uring_prep_rw(transfer.opcode, entry, file_->descriptor.get(), transfer.remaining.data(),
                      std::min(transfer.remaining.size(), max_transfer_size), transfer.offset);
     entry->rw_flags = transfer.flags;
+    if (request.resubmission_timer) {
+      entry->flags |= IOSQE_ASYNC;  // A worker thread waits for the block layer instead of failing.
+    }
     reactor_.request_early_submission();
   }
 
   void handle_completion(Position request, int result) {
+    if (is_transient_failure(result)) {
+      schedule_resubmission(*request, -result);
+      return;
+    }
     Transfer& transfer = request->transfer;
     if (result > 0 && static_cast<size_t>(result) < transfer.remaining.size()) {
       transfer.offset += result;
@@ -110,6 +132,16 @@ class RingFile final : public File {
     done(std::move(status));
   }
 
+  void schedule_resubmission(Request& request, int error_number) {
+    if (!request.resubmission_timer) {
+      log_warning("{}; retrying",
+                  make_transfer_error(request.transfer, error_number).error().message);
+      request.resubmission_timer =
+          std::make_unique<ReactorTimer>(reactor_, [this, &request] { start_request(request); });
+    }
+    request.resubmission_timer->start(resubmission_delay);
+  }
+
   Status make_transfer_error(const Transfer& transfer, int error_number) const {
     if (transfer.opcode == IORING_OP_FSYNC) {
       return make_system_error("cannot sync", path_, error_number);
@@ -121,7 +153,7 @@ class RingFile final : public File {
   }
 
   Reactor& reactor_;
-  const std::shared_ptr<FileDescriptor> descriptor_;
+  const std::shared_ptr<LockedFile> file_;
   const std::string path_;
   const uint64_t size_;
   std::list<Request> requests_;
@@ -150,11 +182,30 @@ Result<FileDescriptor> open_for_direct_io(const std::string& path, int flags) {
   return file;
 }
 
-// Runs when no request of the file is in flight. A close alone may keep the lock: the kernel can
-// hold a completed request's reference to the file until this thread enters its ring again.
-void unlock_and_close(FileDescriptor* file) {
-  ::flock(file->get(), LOCK_UN);
-  delete file;
+// Repeats `try_lock`, which fails with ErrorCode::busy while another process has the lock.
+Status wait_for_lock(const std::string& path, Function<Status()> try_lock) {
+  for (const TimePoint deadline = read_boot_clock() + lock_timeout;;) {
+    Status status = try_lock();
+    if (status || status.error().code != ErrorCode::busy) {
+      return status;
+    }
+    if (read_boot_clock() >= deadline) {
+      return make_error(ErrorCode::busy, "{} is in use by another process", path);
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
+// An flock covers only one device node. O_EXCL covers the device and its partitions, and also
+// conflicts with a mounted file system, LVM and MD.
+Result<FileDescriptor> claim_block_device(const std::string& path) {
+  FileDescriptor claim;
+  const Status status = wait_for_lock(path, [&] {
+    return open_descriptor(path, O_RDWR | O_EXCL).map([&](FileDescriptor device) {
+      claim = std::move(device);
+    });
+  });
+  return status.map([&] { return std::move(claim); });
 }
 
 // A file system that cannot preallocate gets a sparse file.
@@ -200,30 +251,30 @@ Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::
   if (size < 0 || ::fstat(file->get(), &attributes) != 0) {
     return make_system_error("cannot get the size of", path);
   }
+  const bool is_device = S_ISBLK(attributes.st_mode);
+  const FileKey key =
+      is_device ? FileKey(attributes.st_rdev, 0) : FileKey(attributes.st_dev, attributes.st_ino);
   const std::scoped_lock lock(mutex_);
-  std::weak_ptr<FileDescriptor>& entry = descriptors_[{attributes.st_dev, attributes.st_ino}];
-  std::shared_ptr<FileDescriptor> descriptor = entry.lock();
-  if (!descriptor) {
-    if (const Status status = lock_exclusively(*file, path); !status) {
-      return forward_error(status);
+  std::shared_ptr<LockedFile> locked_file = files_[key].lock();
+  if (!locked_file) {
+    Result<FileDescriptor> claim = lock_exclusively(*file, path).and_then([&] {
+      return is_device ? claim_block_device(path) : FileDescriptor();
+    });
+    if (!claim) {
+      return forward_error(claim);
     }
-    entry = descriptor = {new FileDescriptor(std::move(*file)), unlock_and_close};
+    files_[key] = locked_file = std::make_shared<LockedFile>(std::move(*file), std::move(*claim));
   }
-  return std::make_unique<RingFile>(reactor, std::move(descriptor), path, size);
+  return std::make_unique<RingFile>(reactor, std::move(locked_file), path, size);
 }
 
 Status lock_exclusively(const FileDescriptor& file, const std::string& path) {
-  const TimePoint deadline = read_boot_clock() + lock_timeout;
-  while (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) {
-      return make_system_error("cannot lock", path);
+  return wait_for_lock(path, [&]() -> Status {
+    if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+      return make_system_error("cannot lock", path, errno == EWOULDBLOCK ? EBUSY : errno);
     }
-    if (read_boot_clock() >= deadline) {
-      return make_error(ErrorCode::busy, "{} is in use by another process", path);
-    }
-    std::this_thread::sleep_for(2ms);
-  }
-  return {};
+    return {};
+  });
 }
 
 Status create_zeroed_file(const std::string& path, uint64_t size) {

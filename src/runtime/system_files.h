@@ -8,6 +8,8 @@
 
 namespace fencevol {
 
+struct LockedFile;
+
 // Opens the files of one process. Thread-safe.
 //
 // All Files of one path share one descriptor, which holds an exclusive flock. A request in the
@@ -18,14 +20,17 @@ class FileTable {
   Result<std::unique_ptr<File>> open_file(Reactor& reactor, const std::string& path);
 
  private:
+  // The file system and the inode, or a block device's number and 0.
+  using FileKey = std::pair<dev_t, ino_t>;
+
   std::mutex mutex_;
-  std::map<std::pair<dev_t, ino_t>, std::weak_ptr<FileDescriptor>> descriptors_;
+  std::map<FileKey, std::weak_ptr<LockedFile>> files_;
 };
 
 // Takes an exclusive flock on `file`, waiting up to 3 s for a process that is exiting.
 Status lock_exclusively(const FileDescriptor& file, const std::string& path);
 
-// Writes the zeros, because a durable write into an unwritten extent needs a file system commit.
+// Implements Runtime::create_file(). The extents are allocated but unwritten.
 Status create_zeroed_file(const std::string& path, uint64_t size);
 
 // Appends zeros to a regular file until it has `size` bytes.

@@ -25,6 +25,18 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "closed by the peer";
 }
 
+tl::unexpected<Error> make_connection_error() {
+  return make_error(ErrorCode::connection_closed, "TLS: {}", take_openssl_error());
+}
+
+std::vector<std::string> make_key_identities(std::span<const Endpoint> endpoints) {
+  std::vector<std::string> identities;
+  for (const Endpoint& endpoint : endpoints) {
+    identities.push_back(fmt::format("{} channel {}", endpoint.address, endpoint.channel));
+  }
+  return identities;
+}
+
 }  // namespace
 
 struct TlsSession::Callbacks {
@@ -44,8 +56,9 @@ struct TlsSession::Callbacks {
 
   static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
                        size_t* identity_size, SSL_SESSION** session) {
-    *identity = reinterpret_cast<const unsigned char*>(get_session(ssl).identity_.data());
-    *identity_size = get_session(ssl).identity_.size();
+    const std::string& offered = get_session(ssl).identities_.front();
+    *identity = reinterpret_cast<const unsigned char*>(offered.data());
+    *identity_size = offered.size();
     *session = create_key_session(ssl);
     return 1;
   }
@@ -53,7 +66,8 @@ struct TlsSession::Callbacks {
   static int find_key(SSL* ssl, const unsigned char* identity, size_t identity_size,
                       SSL_SESSION** session) {
     const std::string_view offered(reinterpret_cast<const char*>(identity), identity_size);
-    *session = offered == get_session(ssl).identity_ ? create_key_session(ssl) : nullptr;
+    const bool is_own_identity = std::ranges::count(get_session(ssl).identities_, offered) != 0;
+    *session = is_own_identity ? create_key_session(ssl) : nullptr;
     return 1;
   }
 
@@ -147,10 +161,10 @@ TlsContext::~TlsContext() {
   OPENSSL_cleanse(key_.data(), key_.size());
 }
 
-TlsSession::TlsSession(const TlsContext& context, TlsRole role, uint32_t channel,
+TlsSession::TlsSession(const TlsContext& context, TlsRole role, std::span<const Endpoint> endpoints,
                        ByteQueue& wire_output, uint64_t records_per_key)
     : context_(context),
-      identity_(fmt::format("fencevol channel {}", channel)),
+      identities_(make_key_identities(endpoints)),
       records_per_key_(records_per_key),
       wire_output_(wire_output),
       session_(SSL_new(context.context_)) {
@@ -174,18 +188,22 @@ TlsSession::~TlsSession() {
 }
 
 Status TlsSession::advance_handshake() {
-  ERR_clear_error();
   const int result = SSL_do_handshake(session_);
   is_established_ = result == 1 && SSL_session_reused(session_) == 1;
   if (is_established_ || SSL_get_error(session_, result) == SSL_ERROR_WANT_READ) {
     return {};
   }
   return make_error(ErrorCode::unauthenticated,
-                    "authentication failed; both sides must have the same cluster key (TLS: {})",
-                    take_openssl_error());
+                    "authentication failed; both sides must have the same cluster key, and agree "
+                    "that the listener is {} (TLS: {})",
+                    identities_.front(), take_openssl_error());
 }
 
 Status TlsSession::decrypt(ByteView wire_input, ByteQueue& plaintext) {
+  // SSL_get_error() needs an empty error queue. To peek is cheaper than to clear.
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
   wire_input_ = wire_input;
   if (!is_established_) {
     if (Status status = advance_handshake(); !status || !is_established_) {
@@ -198,8 +216,8 @@ Status TlsSession::decrypt(ByteView wire_input, ByteQueue& plaintext) {
     size_t size = 0;
     if (SSL_read_ex(session_, space.data(), space.size(), &size) == 1) {
       plaintext.commit(size);
-    } else if (!SSL_want_read(session_) || !wire_input_.empty()) {
-      return make_error(ErrorCode::connection_closed, "TLS: {}", take_openssl_error());
+    } else if (SSL_get_error(session_, 0) != SSL_ERROR_WANT_READ || !wire_input_.empty()) {
+      return make_connection_error();
     }
   }
   return {};
@@ -208,14 +226,16 @@ Status TlsSession::decrypt(ByteView wire_input, ByteQueue& plaintext) {
 Status TlsSession::encrypt(ByteView plaintext) {
   if (record_count_ >= records_per_key_) {
     record_count_ = 0;
-    SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED);
+    if (SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+      return make_connection_error();
+    }
   }
   const size_t record_count = divide_round_up(plaintext.size(), max_record_size);
   record_count_ += record_count;
   wire_output_.reserve(plaintext.size() + record_count * SSL3_RT_SEND_MAX_ENCRYPTED_OVERHEAD);
   size_t written_size = 0;
   if (SSL_write_ex(session_, plaintext.data(), plaintext.size(), &written_size) != 1) {
-    return make_error(ErrorCode::connection_closed, "TLS: {}", take_openssl_error());
+    return make_connection_error();
   }
   return {};
 }

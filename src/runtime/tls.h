@@ -6,10 +6,13 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "runtime/byte_queue.h"
+#include "runtime/stream.h"
 
 namespace fencevol {
 
@@ -42,9 +45,11 @@ class TlsSession {
   // RFC 8446 allows 2^24.5 records for each AES-GCM key.
   static constexpr uint64_t default_records_per_key = 1 << 23;
 
-  // The handshake succeeds only if both ends have the same key and the same `channel`.
-  TlsSession(const TlsContext& context, TlsRole role, uint32_t channel, ByteQueue& wire_output,
-             uint64_t records_per_key = default_records_per_key);
+  // The handshake succeeds only if both ends have the same key, and the client's one endpoint is
+  // among the server's `endpoints`. All nodes share the key, so without the endpoint a connection
+  // could be redirected to any node, or back to the one that opened it.
+  TlsSession(const TlsContext& context, TlsRole role, std::span<const Endpoint> endpoints,
+             ByteQueue& wire_output, uint64_t records_per_key = default_records_per_key);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
@@ -63,7 +68,7 @@ class TlsSession {
   Status advance_handshake();
 
   const TlsContext& context_;
-  const std::string identity_;
+  const std::vector<std::string> identities_;  // Of the pre-shared key, one for each endpoint.
   const uint64_t records_per_key_;
   ByteQueue& wire_output_;
   ByteView wire_input_;

@@ -77,6 +77,28 @@ def test_commands_without_the_key_are_refused(cluster):
         assert "key" in cluster.run_failing_cli(*command.split())
 
 
+def test_target_does_not_take_itself_for_its_peer(cluster):
+    """After a reboot only the peer can show that a target's disk is current."""
+    target, config = cluster.targets[0], cluster.read_node_config(cluster.targets[0])
+    cluster.kill_nodes()
+    shutil.rmtree(config["runtime_directory"])
+    for monitor in cluster.monitors:
+        monitor.start_process()
+
+    def list_serving_shards():
+        return [shard for shard in cluster.get_status()["shards"] if shard["is_serving"]]
+
+    setting = f"{target.name}:peer_address.target-1={config['address']}"
+    command = [FENCEVOL, "--config", cluster.config_path, "target", target.name, "--set", setting]
+    log_path = target.directory / "log"
+    with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+        try:
+            wait_until(lambda: "rejected" in target.read_log(), "the target refuses its own probe")
+            assert not list_serving_shards()
+        finally:
+            process.kill()
+
+
 @pytest.mark.parametrize("key", ["address", "listen_address"])
 def test_second_process_with_a_nodes_identity_has_no_effect(cluster, key):
     """With listen_address it has the same `address` too, as a cloned machine does."""

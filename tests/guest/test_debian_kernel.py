@@ -5,11 +5,13 @@ from image import TEST_PROGRAM_DIRECTORY, build_initramfs, create_sparse_file, r
 
 
 def boot_machine(guests, directory, programs):
-    """Returns a guest with ext4 on /var/tmp, and an empty /dev/vdb."""
+    """Returns a guest with ext4 on /var/tmp, and an empty /dev/vdb with 4 KiB sectors."""
     options = ["-m", "1024"]
-    for name, size in [("vda", 512 * MIB), ("vdb", 64 * MIB)]:
+    for name, size, sector_size in [("vda", 512 * MIB, 512), ("vdb", 64 * MIB, 4096)]:
         image = create_sparse_file(directory / name, size)
-        options += ["-drive", f"file={image},format=raw,if=virtio,cache=unsafe"]
+        options += ["-drive", f"id={name},file={image},format=raw,if=none,cache=unsafe"]
+        sector_sizes = f"logical_block_size={sector_size},physical_block_size=4096"
+        options += ["-device", f"virtio-blk-pci,drive={name},{sector_sizes}"]
     run_system_program("mkfs.ext4", "-q", "-b", "4096", directory / "vda")
     guest = guests.boot_guest(build_initramfs(directory / "initramfs", programs), options)
     assert guest.run_command("uname -r").startswith("6.1.")
@@ -19,7 +21,8 @@ def boot_machine(guests, directory, programs):
 
 def test_runtime_tests_pass(guests, directory):
     guest = boot_machine(guests, directory, [TEST_PROGRAM_DIRECTORY / "runtime_test"])
-    guest.run_command("cd /var/tmp && TEST_TMPDIR=/var/tmp/ runtime_test --gtest_brief=1")
+    environment = "TEST_TMPDIR=/var/tmp/ FENCEVOL_TEST_BLOCK_DEVICE=/dev/vdb"
+    guest.run_command(f"cd /var/tmp && {environment} runtime_test --gtest_brief=1")
 
 
 def test_cluster_serves_from_a_raw_block_device(guests, directory):

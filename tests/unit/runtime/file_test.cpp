@@ -1,3 +1,6 @@
+#include <sys/resource.h>
+#include <sys/stat.h>
+
 #include "unit/runtime/system_fixture.h"
 
 namespace fencevol {
@@ -98,6 +101,55 @@ TEST_F(FileTest, FileCanBeReopenedInTheCallbackOfItsLastRequest) {
     ASSERT_TRUE(*reopened) << "index " << index << ": " << reopened->error().message;
     file = std::move(**reopened);
   }
+}
+
+// Exits with 0 if a sync succeeds that starts while the process may create no thread.
+[[noreturn]] void sync_at_the_thread_limit(const std::string& path) {
+  const auto runtime = std::move(create_system_runtime().value());
+  const auto file = std::move(runtime->get_main_loop().open_file(path).value());
+  // The limit does not apply to root.
+  constexpr uid_t unprivileged_user = 65534;
+  rlimit limit{};
+  FENCEVOL_CHECK((::geteuid() != 0 || ::setuid(unprivileged_user) == 0) &&
+                 ::getrlimit(RLIMIT_NPROC, &limit) == 0);
+  const rlimit reached_limit{0, limit.rlim_max};
+  FENCEVOL_CHECK(::setrlimit(RLIMIT_NPROC, &reached_limit) == 0);
+  const auto timer =
+      runtime->get_main_loop().create_timer([&] { ::setrlimit(RLIMIT_NPROC, &limit); });
+  timer->start(500ms);
+  file->sync([](const Status& status) {
+    fmt::print(stderr, "{}", status ? "" : status.error().message);
+    std::_Exit(status ? 0 : 1);
+  });
+  static_cast<void>(runtime->run());
+  std::abort();
+}
+
+// The kernel cancels a request for which it cannot start a worker thread.
+TEST_F(FileTest, RequestWaitsUntilAWorkerThreadCanStart) {
+  file.reset();
+  EXPECT_EXIT(sync_at_the_thread_limit(path), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(FileTest, BlockDeviceIsExclusiveThroughAnyDeviceNode) {
+  const char* device_path = ::secure_getenv("FENCEVOL_TEST_BLOCK_DEVICE");
+  if (device_path == nullptr) {
+    GTEST_SKIP() << "tests/guest sets FENCEVOL_TEST_BLOCK_DEVICE";
+  }
+  struct stat attributes {};
+  const std::string second_node = get_path("device");
+  ASSERT_EQ(::stat(device_path, &attributes), 0);
+  ASSERT_EQ(::mknod(second_node.c_str(), S_IFBLK | 0600, attributes.st_rdev), 0);
+
+  file = std::move(loop->open_file(device_path).value());
+  EXPECT_TRUE(read_file(file_alignment));
+  EXPECT_TRUE(loop->open_file(second_node));
+  const auto other = std::move(create_system_runtime().value());
+  const auto refused = other->get_main_loop().open_file(second_node);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::busy);
+  file.reset();
+  EXPECT_TRUE(other->get_main_loop().open_file(second_node));
 }
 
 TEST_F(FileTest, VolatileRegionPersistsUntilAReboot) {

@@ -130,9 +130,36 @@ TEST_F(NetworkTest, PendingHandshakesAreBoundedAndHarmNoValidClient) {
 TEST_F(NetworkTest, AddressesCanBeOverridden) {
   restart_runtime(
       {.listen_address = port.address, .address_overrides = {{"peer:1", port.address}}});
-  const auto listener = loop->listen({"advertised:1", 1}, get_accept_handler());
+  const auto listener = loop->listen({"peer:1", 1}, get_accept_handler());
+  for (const std::string& address : {std::string("peer:1"), port.address}) {
+    server.stream.reset();
+    client.attach_stream(loop->connect({address, 1}));
+    wait_until([this] { return server.stream != nullptr; });
+  }
+}
+
+// All nodes have the same key, so the key alone does not show which node has answered.
+TEST_F(NetworkTest, ConnectionThatReachesAnotherNodeIsUnauthenticated) {
+  restart_runtime({.address_overrides = {{"peer:1", port.address}}});
+  const auto listener = listen(1);
   client.attach_stream(loop->connect({"peer:1", 1}));
+  wait_until([this] { return client.close_error || server.stream; });
+  ASSERT_EQ(server.stream, nullptr);
+  EXPECT_EQ(client.close_error->code, ErrorCode::unauthenticated);
+}
+
+TEST_F(NetworkTest, PeerThatHasOnlyStoppedSendingIsNotClosed) {
+  const auto listener = loop->listen_local(get_path("socket"), [this](auto stream) {
+    server.attach_stream(std::move(stream));
+    server.stream->pause_input();
+  });
+  const FileDescriptor peer = std::move(connect_to_unix_socket(get_path("socket")).value());
   wait_until([this] { return server.stream != nullptr; });
+  ::shutdown(peer.get(), SHUT_WR);
+  run_for(20ms);
+  EXPECT_FALSE(server.stream->is_peer_closed());
+  ::shutdown(peer.get(), SHUT_RD);
+  EXPECT_TRUE(server.stream->is_peer_closed());
 }
 
 TEST_F(NetworkTest, UnixSocketIsPrivateAndWorksWithALongPath) {
@@ -164,7 +191,8 @@ TEST_F(NetworkTest, OnlyAnUnusedSocketFileIsReplaced) {
 // One end of a TLS connection in memory.
 struct TlsEnd {
   TlsEnd(const TlsContext& context, TlsRole role, uint32_t channel)
-      : session(context, role, channel, wire, /*records_per_key=*/2) {}
+      : session(context, role, std::array{Endpoint{"node:1", channel}}, wire,
+                /*records_per_key=*/2) {}
 
   // Passes the peer's output byte by byte.
   Status receive_from(TlsEnd& peer) {
@@ -189,7 +217,7 @@ TEST_F(NetworkTest, TlsHidesDataUpdatesKeysAndDetectsModification) {
               sender.receive_from(receiver) && receiver.receive_from(sender));
   const Bytes data = make_random_bytes(100);
   std::vector<size_t> wire_sizes;
-  for (int index = 0; index < 3; ++index) {
+  for (int index = 0; index < 1000; ++index) {
     ASSERT_TRUE(sender.session.encrypt(data));
     wire_sizes.push_back(sender.wire.get_size());
     EXPECT_TRUE(std::ranges::search(sender.wire.get_bytes(), data).empty());
