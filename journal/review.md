@@ -162,6 +162,7 @@ Model-labelled, by a reader who wrote none of the code.
   rebooted, is not detected. The manual says to erase it. The complete fix is to store in each
   monitor's entry the version that set its address, and to make a monitor recover when it learns of a
   newer one than its disk has. That adds a transition to the consensus, and needs a model first.
+  It was fixed later in another way: `monitor-generations.md`.
 
 ### Read without a finding
 

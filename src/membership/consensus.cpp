@@ -11,25 +11,32 @@ namespace {
 
 // After it has voted, a monitor leaves the election this long to finish.
 constexpr Duration campaign_delay = 150ms;
+// An override may have lost the generations with the disks. A monitor that returns with its disk
+// must not supersede those that were forced.
+constexpr uint64_t override_generation_increment = 1'000'000;
 
 }  // namespace
 
-Consensus::Consensus(MonitorId self, size_t monitor_count, DiskCondition condition,
+Consensus::Consensus(MonitorId self, size_t monitor_count, Incarnation process,
                      ConsensusState state, TimePoint now)
     : self_(self),
-      start_time_(now),
+      process_(process),
       peers_(monitor_count),
-      condition_(condition),
-      state_(state),
-      write_time_(now - campaign_delay),
-      durable_condition_(condition),
-      durable_(std::move(state)) {}
+      state_(std::move(state)),
+      write_time_(now - campaign_delay) {
+  state_.generations.values.resize(monitor_count);
+  durable_ = state_;
+  if (is_collecting_reports()) {
+    start_recovery();
+  }
+}
 
+// I16: every majority is counted through this function, so none includes a superseded monitor.
 const Standing* Consensus::find_standing(MonitorId peer_id, TimePoint now) const {
   const Peer& peer = peers_[to_integer(peer_id)];
-  const bool is_recent = peer.alive_time && now - *peer.alive_time < standing_lifetime &&
-                         now - peer.receive_time < peer_timeout;
-  return is_recent ? &*peer.standing : nullptr;
+  const bool is_valid = peer.receive_time && now - *peer.receive_time < peer_timeout &&
+                        !state_.generations.is_superseded(peer_id, peer.standing->generations);
+  return is_valid ? &*peer.standing : nullptr;
 }
 
 template <class Predicate>
@@ -65,14 +72,16 @@ bool Consensus::has_quorum(TimePoint now) const {
 }
 
 Standing Consensus::get_standing(TimePoint now) const {
-  return {.condition = durable_condition_,
-          .role = durable_.term == state_.term ? role_ : ConsensusRole::follower,
-          .term = durable_.term,
-          .vote = durable_.vote,
-          .accepted = durable_.get_ballot(),
-          .committed = committed_,
-          .is_ready_to_vote =
-              is_current() && is_durable() && !is_leader() && find_leader(now) == nullptr};
+  return {
+      .condition = durable_.condition,
+      .generations = (durable_.condition == DiskCondition::lost ? state_ : durable_).generations,
+      .role = durable_.term == state_.term ? role_ : ConsensusRole::follower,
+      .term = durable_.term,
+      .vote = durable_.vote,
+      .accepted = durable_.get_ballot(),
+      .committed = committed_,
+      .is_ready_to_vote =
+          is_current() && is_durable() && !is_leader() && find_leader(now) == nullptr};
 }
 
 ConsensusMessage Consensus::make_message(MonitorId receiver, TimePoint now) {
@@ -80,7 +89,7 @@ ConsensusMessage Consensus::make_message(MonitorId receiver, TimePoint now) {
   ConsensusMessage message{.standing = get_standing(now)};
   const Ballot accepted = message.standing.accepted;
   const bool is_proposal = is_leader() && accepted.term == state_.term;
-  if (peer.alive_time && accepted > peer.standing->accepted && accepted != peer.sent_ballot &&
+  if (peer.receive_time && accepted > peer.standing->accepted && accepted != peer.sent_ballot &&
       (is_proposal || peer.standing->condition != DiskCondition::current)) {
     message.view = *durable_.view;
     peer.sent_ballot = accepted;
@@ -89,22 +98,33 @@ ConsensusMessage Consensus::make_message(MonitorId receiver, TimePoint now) {
 }
 
 void Consensus::handle_disconnect(MonitorId peer) {
-  peers_[to_integer(peer)].alive_time.reset();
+  peers_[to_integer(peer)].receive_time.reset();
   peers_[to_integer(peer)].sent_ballot = {};
 }
 
-void Consensus::handle_message(MonitorId sender, ConsensusMessage message,
-                               std::optional<TimePoint> alive_time, TimePoint now) {
+void Consensus::handle_message(MonitorId sender, ConsensusMessage message, TimePoint now) {
   Peer& peer = peers_[to_integer(sender)];
+  if (peer.standing && peer.standing->generations != message.standing.generations) {
+    peer.sent_ballot = {};  // It may have ignored the view of a superseded monitor.
+  }
   peer.standing = message.standing;
-  peer.address = std::move(message.address);
   peer.receive_time = now;
-  peer.alive_time = alive_time;
-  if (condition_ != DiskCondition::current) {
+  record_generations(message.standing.generations);
+  if (is_collecting_reports()) {
     collect_report(std::move(message));
-  } else if (message.standing.condition == DiskCondition::current) {
+  } else if (message.standing.condition == DiskCondition::current &&
+             find_standing(sender, now) != nullptr) {
     follow_standing(sender, std::move(message));
     count_standings(now);
+  }
+}
+
+void Consensus::record_generations(const Generations& generations) {
+  const Generation own = state_.generations.get_generation(self_);
+  is_dirty_ = state_.generations.merge_generations(generations) || is_dirty_;
+  if (state_.generations.get_generation(self_) != own) {
+    increment_counter<"membership.monitor_superseded">();
+    start_recovery();
   }
 }
 
@@ -172,7 +192,7 @@ void Consensus::propose(View view) {
 }
 
 void Consensus::run_tick(TimePoint now) {
-  if (condition_ != DiskCondition::current) {
+  if (is_collecting_reports()) {
     if (has_enough_reports()) {
       finish_recovery();
     }
@@ -204,7 +224,8 @@ void Consensus::start_campaign(TimePoint now) {
 }
 
 std::optional<ConsensusState> Consensus::start_write(TimePoint now) {
-  if (writing_ || !std::exchange(is_dirty_, false)) {
+  // A lost disk stays untouched until the recovery, since it may be another node's.
+  if (writing_ || state_.condition == DiskCondition::lost || !std::exchange(is_dirty_, false)) {
     return std::nullopt;
   }
   writing_ = state_;
@@ -214,9 +235,24 @@ std::optional<ConsensusState> Consensus::start_write(TimePoint now) {
 
 void Consensus::finish_write(TimePoint now) {
   durable_ = *std::exchange(writing_, std::nullopt);
-  durable_condition_ = DiskCondition::current;
   last_write_duration_ = now - std::exchange(write_time_, now);
   count_standings(now);
+}
+
+// A superseded disk is not `lost`: its successor may have ended before it did anything.
+void Consensus::start_recovery(uint64_t generation_increment) {
+  const auto revoke_proof = [](ConsensusState& state) {
+    state.condition = std::max(state.condition, DiskCondition::unproven);
+  };
+  revoke_proof(state_);
+  revoke_proof(durable_);
+  if (writing_) {
+    revoke_proof(*writing_);
+  }
+  Generation& generation = state_.generations.values[to_integer(self_)];
+  generation = {generation.number + generation_increment, process_};
+  role_ = ConsensusRole::follower;
+  is_dirty_ = true;
 }
 
 void Consensus::collect_report(ConsensusMessage message) {
@@ -230,46 +266,40 @@ void Consensus::collect_report(ConsensusMessage message) {
   }
 }
 
-// The report of a replaced monitor does not cover what its replacement has accepted.
-bool Consensus::is_replaced(size_t peer_index) const {
-  const std::vector<MonitorEntry>& monitors = state_.view->monitors;
-  return peer_index < monitors.size() && monitors[peer_index].address != peers_[peer_index].address;
+bool Consensus::has_reported(MonitorId peer) const {
+  const std::optional<Standing>& standing = peers_[to_integer(peer)].standing;
+  return standing && !state_.generations.is_superseded(peer, standing->generations) &&
+         standing->generations.get_generation(self_) == state_.generations.get_generation(self_);
 }
 
 // I16. Either every monitor has reported and a majority of the disks are not known to be lost, or
-// enough current monitors have reported to intersect every quorum that included this one. In the
-// second case a quorum could still be forming, with a standing of this monitor's previous process,
-// so only reports from after that standing's lifetime count.
+// enough current monitors have reported to intersect every majority that included this one.
 bool Consensus::has_enough_reports() const {
   size_t report_count = 1;
-  size_t intact_disk_count = condition_ != DiskCondition::lost ? 1 : 0;
-  size_t late_current_count = 0;
-  for (size_t index = 0; index < peers_.size(); ++index) {
-    const Peer& peer = peers_[index];
-    if (!peer.standing || peer.standing->accepted > state_.get_ballot() || is_replaced(index)) {
-      continue;
-    }
-    ++report_count;
-    intact_disk_count += peer.standing->condition != DiskCondition::lost ? 1 : 0;
-    if (peer.standing->condition == DiskCondition::current && peer.alive_time &&
-        *peer.alive_time > start_time_ + add_drift_margin(standing_lifetime)) {
-      ++late_current_count;
+  size_t intact_disk_count = state_.condition != DiskCondition::lost ? 1 : 0;
+  size_t current_count = 0;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const std::optional<Standing>& standing = peers_[index].standing;
+    if (has_reported(MonitorId{index}) && standing->accepted <= state_.get_ballot()) {
+      ++report_count;
+      intact_disk_count += standing->condition != DiskCondition::lost ? 1 : 0;
+      current_count += standing->condition == DiskCondition::current ? 1 : 0;
     }
   }
   const size_t majority = get_majority(peers_.size());
   return (report_count == peers_.size() && intact_disk_count >= majority) ||
-         late_current_count >= majority;
+         current_count >= majority;
 }
 
 void Consensus::finish_recovery() {
   increment_counter<"membership.monitor_recovered">();
-  condition_ = DiskCondition::current;
+  state_.condition = DiskCondition::current;
   state_.vote = self_;  // It may have voted in this term; this vote elects nobody.
   is_dirty_ = true;
 }
 
 Status Consensus::force_recovery(const ViewPointer& member_view) {
-  if (condition_ == DiskCondition::current) {
+  if (!is_collecting_reports()) {
     return make_error(ErrorCode::invalid_argument, "the monitor is not waiting");
   }
   if (member_view && member_view->version > state_.view->version) {
@@ -280,6 +310,7 @@ Status Consensus::force_recovery(const ViewPointer& member_view) {
                       "no view is available from its disk, another monitor, a target or a host");
   }
   ++state_.term;
+  start_recovery(override_generation_increment);
   finish_recovery();
   return {};
 }

@@ -11,15 +11,13 @@
 
 #include "base/error.h"
 #include "base/time.h"
+#include "membership/generations.h"
 #include "membership/member.h"
 
 namespace fencevol {
 
 // A monitor that has not been heard for this long is neither followed nor counted for quorum.
 inline constexpr Duration peer_timeout = 400ms;
-// A standing counts only for this long after a moment at which its sender was certainly alive.
-// Safety depends on it, so it is not configurable: see Consensus::has_enough_reports().
-inline constexpr Duration standing_lifetime = 2s;
 
 // Identifies one proposed view.
 struct Ballot {
@@ -28,22 +26,26 @@ struct Ballot {
   auto operator<=>(const Ballot&) const = default;
 };
 
+// `unproven` may be current. `lost` is known to lack writes: it is empty, foreign or an old copy.
+enum class DiskCondition : uint8_t { current, unproven, lost };
+
 struct ConsensusState {
   Ballot get_ballot() const { return {accepted_term, view->version}; }
 
+  DiskCondition condition{};
+  Generations generations;
   uint64_t term = 0;
   std::optional<MonitorId> vote;  // In `term`.
   uint64_t accepted_term = 0;
   ViewPointer view = std::make_shared<const View>();  // The accepted view.
 };
 
-// `unproven` may be current. `lost` is known to lack writes: it is empty, foreign or an old copy.
-enum class DiskCondition : uint8_t { current, unproven, lost };
 enum class ConsensusRole : uint8_t { follower, candidate, leader };
 
-// Everything in it is durable on the sender.
+// Everything in it is durable on the sender, except for the generations of one whose disk is lost.
 struct Standing {
   DiskCondition condition{};  // Unless it is `current`, the rest serves recovery only (I16).
+  Generations generations;
   ConsensusRole role{};
   uint64_t term = 0;
   std::optional<MonitorId> vote;
@@ -56,19 +58,16 @@ struct Standing {
 struct ConsensusMessage {
   Standing standing;
   std::optional<View> view;  // The view of `standing.accepted`, if the receiver needs it.
-  std::string address;       // Of the sender.
 };
 
 class Consensus {
  public:
-  Consensus(MonitorId self, size_t monitor_count, DiskCondition condition, ConsensusState state,
+  Consensus(MonitorId self, size_t monitor_count, Incarnation process, ConsensusState state,
             TimePoint now);
 
   // Inputs. Call run_tick() at randomized intervals; that separates competing candidates.
   void run_tick(TimePoint now);
-  // `alive_time` is a time on this clock after which the sender sent `message`.
-  void handle_message(MonitorId sender, ConsensusMessage message,
-                      std::optional<TimePoint> alive_time, TimePoint now);
+  void handle_message(MonitorId sender, ConsensusMessage message, TimePoint now);
   void handle_disconnect(MonitorId peer);
   void finish_write(TimePoint now);
   // Requires can_propose(). `view.version` follows that of the committed view.
@@ -81,29 +80,28 @@ class Consensus {
   Standing get_standing(TimePoint now) const;
   ConsensusMessage make_message(MonitorId receiver, TimePoint now);
 
-  bool is_current() const { return durable_condition_ == DiskCondition::current; }
-  bool is_collecting_reports() const { return condition_ != DiskCondition::current; }
+  bool is_current() const { return durable_.condition == DiskCondition::current; }
+  bool is_collecting_reports() const { return state_.condition != DiskCondition::current; }
   bool is_leader() const { return role_ == ConsensusRole::leader; }
   bool can_propose() const { return is_leader() && committed_ == state_.get_ballot(); }
   // Whether this monitor is, or follows, a leader that has committed in its term.
   bool has_quorum(TimePoint now) const;
+  const Generations& get_generations() const { return state_.generations; }
   uint64_t get_term() const { return state_.term; }
   const ViewPointer& get_accepted_view() const { return state_.view; }
   const ViewPointer& get_durable_view() const { return durable_.view; }
   // Null until this process has learned of a commit.
   const ViewPointer& get_committed_view() const { return committed_view_; }
-  // Returns null unless `peer` is connected and its standing is recent.
+  // Returns null unless `peer` is connected, and its standing is recent and not superseded.
   const Standing* find_standing(MonitorId peer, TimePoint now) const;
-  // Whether `peer` has reported at all since this process started.
-  bool has_reported(MonitorId peer) const { return peers_[to_integer(peer)].standing.has_value(); }
+  // Whether `peer` has reported its state after it recorded this monitor's generation.
+  bool has_reported(MonitorId peer) const;
 
  private:
   struct Peer {
     std::optional<Standing> standing;
-    std::string address;
-    TimePoint receive_time;
-    std::optional<TimePoint> alive_time;  // Reset when the connection closes.
-    Ballot sent_ballot;                   // Of the last view sent on this connection.
+    std::optional<TimePoint> receive_time;  // Reset when the connection closes.
+    Ballot sent_ballot;                     // Of the last view sent on this connection.
   };
 
   // Counts this monitor, and the peers with a current disk and a recent standing that `matches`.
@@ -112,21 +110,21 @@ class Consensus {
   const Standing* find_leader(TimePoint now) const;
   bool is_durable() const { return !is_dirty_ && !writing_; }
 
+  void record_generations(const Generations& generations);
   void follow_standing(MonitorId sender, ConsensusMessage message);
   void learn_commit(Ballot committed);
   void count_standings(TimePoint now);
   void start_campaign(TimePoint now);
+  void start_recovery(uint64_t generation_increment = 1);
   void collect_report(ConsensusMessage message);
-  bool is_replaced(size_t peer_index) const;
   bool has_enough_reports() const;
   void finish_recovery();
 
   const MonitorId self_;
-  const TimePoint start_time_;
+  const Incarnation process_;
   std::vector<Peer> peers_;  // Indexed by MonitorId. The own element stays empty.
 
-  // Until condition_ is `current`, state_ collects the newest term and view of all reports.
-  DiskCondition condition_;
+  // Until its condition is `current`, it collects the newest term and view of all reports.
   ConsensusState state_;
   ConsensusRole role_ = ConsensusRole::follower;
   bool is_dirty_ = false;
@@ -134,7 +132,6 @@ class Consensus {
   std::optional<ConsensusState> writing_;
   TimePoint write_time_;  // When the write in progress started, or the last one ended.
   Duration last_write_duration_{};
-  DiskCondition durable_condition_;
   ConsensusState durable_;
 
   Ballot committed_;

@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "membership/generations.h"
 #include "membership/reports.h"
 #include "membership/view_update.h"
 
@@ -70,6 +71,7 @@ struct HeartbeatAcknowledgement {
   // From a waiting monitor: the member's view is newer than its own, and an override would use it.
   bool is_view_requested = false;
   std::optional<uint64_t> accepted_version;  // Of the view, from a monitor that is current.
+  Generations generations;
 };
 
 struct HeartbeatRejection {

@@ -19,7 +19,8 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content)
     : context_(context.with_loop(context.runtime.create_loop("heartbeat"))),
       incarnation_(Incarnation{context.loop.get_random() | 1}),
       content_(std::move(content)),
-      links_(context.cluster.monitors.size()) {
+      links_(context.cluster.monitors.size()),
+      accepted_versions_(links_.size()) {
   context_.loop.post([this] {
     timer_ = context_.loop.create_timer([this] { run_tick(); });
     run_tick();
@@ -112,18 +113,15 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
   }
   link.is_answering = false;
   link.connection.reset();
+  accepted_versions_.erase_answer(monitor);
 }
 
-// I2: nothing that a replaced monitor has said counts together with an answer to this view.
-void HeartbeatClient::drop_replaced_links() {
+void HeartbeatClient::close_moved_links() {
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const MonitorId monitor{index};
     if (links_[index].address != get_monitor_address(view_.get(), context_.cluster, monitor)) {
       increment_counter<"membership.monitor_link_replaced">();
       links_[index] = {};
-      if (content_.lease) {
-        content_.lease->drop_grant(monitor);
-      }
     }
   }
 }
@@ -187,16 +185,17 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
     link.offered_view_version = view_->version;
     link.connection->send(*view_);
   }
-  link.accepted_version = acknowledgement.accepted_version;
   const std::scoped_lock lock(mutex_);
-  if (!is_view_fresh_) {
+  if (!is_view_fresh_ && acknowledgement.accepted_version) {
+    accepted_versions_.set_answer(monitor, *acknowledgement.accepted_version,
+                                  acknowledgement.generations);
     publish_view_if_fresh();
   }
   if (content_.lease && content_.lease->get_epoch() == acknowledgement.epoch) {
     // I1: counted from the sending of the heartbeat, so no delay can lengthen the lease.
     content_.lease->add_grant(monitor,
                               TimePoint{acknowledgement.send_time + acknowledgement.lease_duration},
-                              context_.loop.get_time());
+                              acknowledgement.generations, context_.loop.get_time());
   }
 }
 
@@ -214,18 +213,15 @@ Status HeartbeatClient::handle_view_update(ViewUpdate update) {
   }
   const std::scoped_lock lock(mutex_);
   view_ = std::make_shared<const View>(std::move(*view));
-  drop_replaced_links();
+  close_moved_links();
   publish_view_if_fresh();
   return {};
 }
 
 // I16: a majority had accepted every view that was committed before this process started.
 void HeartbeatClient::publish_view_if_fresh() {
-  const auto is_covered = [this](const MonitorLink& link) {
-    return view_ && link.accepted_version && *link.accepted_version <= view_->version;
-  };
-  const auto covered_count = static_cast<size_t>(std::ranges::count_if(links_, is_covered));
-  is_view_fresh_ = is_view_fresh_ || covered_count >= get_majority(links_.size());
+  const auto is_covered = [this](uint64_t version) { return view_ && version <= view_->version; };
+  is_view_fresh_ = is_view_fresh_ || accepted_versions_.has_majority(is_covered);
   if (is_view_fresh_) {
     for (ServedLoop& served : served_loops_) {
       post_view(served);

@@ -54,7 +54,6 @@ class HeartbeatClient {
     uint32_t silent_tick_count = 0;
     bool is_answering = true;
     uint64_t offered_view_version = 0;
-    std::optional<uint64_t> accepted_version;
     std::string logged_error;
   };
 
@@ -62,7 +61,7 @@ class HeartbeatClient {
   bool probe_served_loops();
   void maintain_link(MonitorId monitor);
   void close_link(MonitorId monitor, const Error& error);
-  void drop_replaced_links();  // Requires mutex_.
+  void close_moved_links();
   void send_heartbeats();
   void handle_message(MonitorId monitor, MonitorMessage& message);
   void handle_acknowledgement(MonitorId monitor, const HeartbeatAcknowledgement& acknowledgement);
@@ -83,6 +82,7 @@ class HeartbeatClient {
 
   // Of the heartbeat thread.
   std::vector<MonitorLink> links_;
+  MonitorAnswers<uint64_t> accepted_versions_;  // Until is_view_fresh_.
   std::unique_ptr<Timer> timer_;
   uint64_t sequence_ = 0;
   bool is_stuck_ = false;

@@ -92,9 +92,10 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
     : context_(context),
       identity_(identity),
       file_(std::move(file)),
-      disk_description_(std::move(loaded.description)),
+      disk_description_(loaded.description.empty() ? "another disk has been used in its name"
+                                                   : std::move(loaded.description)),
       start_time_(context.loop.get_time()),
-      consensus_(identity.monitor, identity.monitor_count, loaded.condition,
+      consensus_(identity.monitor, identity.monitor_count, Incarnation{context.loop.get_random()},
                  std::move(loaded.state), start_time_),
       grantor_(context.node.settings.lease_timeout, start_time_),
       registry_(context.node.settings, context.cluster.targets.size(), start_time_),
@@ -204,9 +205,8 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
     return acknowledgement;
   }
   acknowledgement.accepted_version = accepted.version;
-  // I2: a member with an older view could add this grant to that of a replaced monitor.
-  if (const ViewPointer& committed = consensus_.get_committed_view();
-      committed && heartbeat.view_version >= accepted.monitor_change_version) {
+  acknowledgement.generations = consensus_.get_generations();
+  if (const ViewPointer& committed = consensus_.get_committed_view()) {
     acknowledgement.lease_duration = grantor_.grant_lease(heartbeat, accepted, *committed, now);
   }
   return acknowledgement;
@@ -236,8 +236,7 @@ void Monitor::on_target_disconnect() {
   schedule_step(true);
 }
 
-void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
-                              std::optional<TimePoint> alive_time) {
+void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
   const TimePoint now = context_.loop.get_time();
   if (const Heartbeat* heartbeat = std::get_if<Heartbeat>(&payload)) {
     if (server_.validate_heartbeat(*heartbeat) &&
@@ -248,8 +247,8 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
   }
   auto& state = std::get<PeerState>(payload);
   PeerRecord& record = peers_[to_integer(peer)];
-  // Answer at once until both sides have had their time echoed.
-  if (!std::exchange(record.has_echoed, alive_time.has_value())) {
+  // The answer to a first standing may carry a view.
+  if (!std::exchange(record.is_heard, true)) {
     record.sent_standing.reset();
   }
   record.observation = std::move(state.observation);
@@ -258,7 +257,7 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload,
       state.addresses.monitors.size() == peers_.size()) {
     reported_addresses_ = std::move(state.addresses);
   }
-  consensus_.handle_message(peer, std::move(state.consensus), alive_time, now);
+  consensus_.handle_message(peer, std::move(state.consensus), now);
   const Observation& observation = record.observation;
   schedule_step(!observation.absent_hosts.empty() || !observation.expired_leases.empty() ||
                 std::ranges::any_of(observation.targets, [](const TargetPresence& target) {
@@ -400,7 +399,7 @@ void Monitor::save_state(TimePoint now) {
     }
     const bool was_current = consensus_.is_current();
     consensus_.finish_write(context_.loop.get_time());
-    if (!was_current) {
+    if (!was_current && consensus_.is_current()) {
       offered_view_.reset();
       // I2: the monitor that this one replaces may have granted leases until now.
       grantor_.assume_grants_at(context_.loop.get_time());
@@ -423,10 +422,8 @@ void Monitor::send_peer_states(TimePoint now) {
         observation = make_observation(now);
       }
       peers_[index].sent_standing = standing;
-      ConsensusMessage message = consensus_.make_message(peer, now);
-      message.address = context_.node.address;
       const ViewPointer& committed = consensus_.get_committed_view();
-      links_.send(peer, PeerState{std::move(message), *observation,
+      links_.send(peer, PeerState{consensus_.make_message(peer, now), *observation,
                                   committed ? MonitorAddresses{committed->monitor_change_version,
                                                                committed->monitors}
                                             : MonitorAddresses{},

@@ -47,7 +47,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
     Observation observation;
     std::vector<std::string> conflicts;
     std::optional<Standing> sent_standing;  // Reset to have the state sent again.
-    bool has_echoed = false;                // On the current connection.
+    bool is_heard = false;                  // On the current connection.
   };
 
   // The state of one term as the leader.
@@ -65,8 +65,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) override;
   void on_offered_view(View view) override;
   void on_target_disconnect() override;
-  void on_peer_message(MonitorId peer, PeerPayload& payload,
-                       std::optional<TimePoint> alive_time) override;
+  void on_peer_message(MonitorId peer, PeerPayload& payload) override;
   void on_peer_disconnect(MonitorId peer) override;
   std::vector<std::string> list_peer_addresses(MonitorId peer) const override;
 

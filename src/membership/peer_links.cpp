@@ -91,8 +91,6 @@ void PeerLinks::send(MonitorId peer, PeerPayload payload) {
                          .sender = identity_.monitor,
                          .sender_address = context_.node.address,
                          .sender_incarnation = incarnation_,
-                         .send_time = context_.loop.get_time().time_since_epoch(),
-                         .echoed_time = link.peer_send_time,
                          .payload = std::move(payload)});
 }
 
@@ -114,8 +112,7 @@ bool PeerLinks::is_acceptable(const Link& link, const Message& message) {
   return false;
 }
 
-// I16: the disk of a replaced monitor lacks the votes of its replacement, but its marker still
-// vouches for it.
+// Two processes of one monitor are safe, but would keep superseding each other.
 bool PeerLinks::is_sender_unique(const Link& link, const Message& message) {
   const TimePoint now = context_.loop.get_time();
   const std::string& name = context_.cluster.monitors[to_integer(message.sender)].name;
@@ -156,10 +153,7 @@ void PeerLinks::handle_message(uint64_t link_id, Message& message) {
     peer_link_ids_[to_integer(message.sender)] = link_id;
   }
   link.receive_time = context_.loop.get_time();
-  link.peer_send_time = message.send_time;
-  observer_.on_peer_message(
-      message.sender, message.payload,
-      message.echoed_time ? std::optional(TimePoint{*message.echoed_time}) : std::nullopt);
+  observer_.on_peer_message(message.sender, message.payload);
 }
 
 void PeerLinks::close_link(uint64_t link_id) {

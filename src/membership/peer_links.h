@@ -35,9 +35,7 @@ class PeerLinks {
    public:
     virtual ~Observer() = default;
 
-    // `payload` was sent after `alive_time`, a time on this monitor's clock.
-    virtual void on_peer_message(MonitorId peer, PeerPayload& payload,
-                                 std::optional<TimePoint> alive_time) = 0;
+    virtual void on_peer_message(MonitorId peer, PeerPayload& payload) = 0;
     virtual void on_peer_disconnect(MonitorId peer) = 0;
     // Returns where `peer` may be; the first address is the newest committed or accepted one.
     virtual std::vector<std::string> list_peer_addresses(MonitorId peer) const = 0;
@@ -62,8 +60,6 @@ class PeerLinks {
     MonitorId sender{};
     std::string sender_address;
     Incarnation sender_incarnation{};
-    Duration send_time{};
-    std::optional<Duration> echoed_time;  // The last send_time received on this connection.
     PeerPayload payload;
   };
 
@@ -71,7 +67,6 @@ class PeerLinks {
     std::unique_ptr<Connection<Message, Message>> connection;
     std::optional<MonitorId> peer;  // Unknown until an accepted connection's first message.
     TimePoint receive_time;
-    std::optional<Duration> peer_send_time;
     std::string peer_address;
     Incarnation peer_incarnation{};
   };

@@ -12,8 +12,6 @@
 namespace fencevol {
 namespace {
 
-constexpr size_t max_former_address_count = 64;
-
 Decision finish_operator_change(ViewDraft& draft) {
   ++draft.edit_view().operator_revision;
   return *draft.take_decision();
@@ -109,11 +107,8 @@ class Reconfiguration {
     return {};
   }
 
-  // A majority with the old machine need not intersect one with the new machine. The change is safe
-  // because the new machine first needs the state of the others (I16), which then refuse the old
-  // one. That holds for one monitor at a time, and only if no marker vouches for the new machine.
-  Status move_monitor(const std::vector<bool>& is_running) {
-    bool has_moved = false;
+  // An address only locates a monitor: see generations.h.
+  Status move_monitors(const std::vector<bool>& is_running) {
     for (uint32_t index = 0; index < view_.monitors.size(); ++index) {
       const MonitorEntry& entry = view_.monitors[index];
       const std::string& address = desired_.monitors[index].address;
@@ -123,21 +118,8 @@ class Reconfiguration {
       if (is_running[index]) {
         return make_running_error(entry.name, entry.address);
       }
-      if (std::exchange(has_moved, true)) {
-        return make_error(ErrorCode::invalid_argument,
-                          "{}: address: only one monitor can change its address at a time",
-                          entry.name);
-      }
-      if (std::ranges::count(view_.former_monitor_addresses, address) != 0 && !accepts_data_loss_) {
-        return make_error(ErrorCode::invalid_argument,
-                          "{}: address: {} is the address of a replaced monitor, whose disk lacks "
-                          "later votes; update the file, or stop that monitor, erase its data "
-                          "directory and pass --accept-data-loss",
-                          entry.name, address);
-      }
       increment_counter<"membership.monitor_moved">();
       View& next = draft_.edit_view();
-      record_former_address(next.former_monitor_addresses, entry.address);
       next.monitors[index].address = address;
       next.monitor_change_version = next.version;
       record_change(entry.name, entry.address, address);
@@ -166,15 +148,6 @@ class Reconfiguration {
   static Status make_running_error(std::string_view name, std::string_view address) {
     return make_error(ErrorCode::busy, "{}: address: it is still running at {}; stop it first",
                       name, address);
-  }
-
-  static void record_former_address(std::vector<std::string>& addresses,
-                                    const std::string& address) {
-    std::erase(addresses, address);
-    if (addresses.size() >= max_former_address_count) {
-      addresses.erase(addresses.begin());
-    }
-    addresses.push_back(address);
   }
 
   void record_change(std::string subject, std::string_view previous, std::string_view next) {
@@ -247,7 +220,7 @@ Result<Decision> decide_reconfiguration(const View& view, const Evidence& eviden
       .and_then([&] { return change.change_volume_size(); })
       .and_then([&] { return change.change_min_copies(); })
       .and_then([&] { return change.move_targets(evidence); })
-      .and_then([&] { return change.move_monitor(is_monitor_running); })
+      .and_then([&] { return change.move_monitors(is_monitor_running); })
       .map([&] {
         change.remove_hosts(evidence);
         return change.take_decision();

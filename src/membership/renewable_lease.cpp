@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/counters.h"
-#include "membership/heartbeat.h"
 
 namespace fencevol {
 
@@ -20,17 +19,20 @@ TimePoint RenewableLease::promise_expiry() const {
   return expiry;
 }
 
-void RenewableLease::add_grant(MonitorId monitor, TimePoint expiry, TimePoint now) {
-  TimePoint& grant = grants_.at(to_integer(monitor));
-  grant = std::max(grant, expiry);
+void RenewableLease::add_grant(MonitorId monitor, TimePoint expiry, const Generations& generations,
+                               TimePoint now) {
+  if (const TimePoint* grant = grants_.find_value(monitor); grant != nullptr && *grant >= expiry) {
+    return;
+  }
+  grants_.set_answer(monitor, expiry, generations);
 
   const TimePoint previous_expiry = expiry_.load();
   TimePoint majority_expiry = previous_expiry;
-  for (const TimePoint candidate : grants_) {
-    const size_t grant_count =
-        std::ranges::count_if(grants_, [candidate](TimePoint other) { return other >= candidate; });
-    if (grant_count >= get_majority(grants_.size())) {
-      majority_expiry = std::max(majority_expiry, candidate);
+  for (uint32_t index = 0; index < monitor_count_; ++index) {
+    const TimePoint* candidate = grants_.find_value(MonitorId{index});
+    if (candidate != nullptr && *candidate > majority_expiry &&
+        grants_.has_majority([candidate](TimePoint other) { return other >= *candidate; })) {
+      majority_expiry = *candidate;
     }
   }
   if (majority_expiry <= now) {

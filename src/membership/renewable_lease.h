@@ -2,16 +2,17 @@
 #pragma once
 
 #include <atomic>
-#include <vector>
 
 #include "membership/member.h"
+#include "membership/monitor_answers.h"
 
 namespace fencevol {
 
 class RenewableLease final : public Lease {
  public:
   // `epoch` is zero for a target.
-  RenewableLease(HostEpoch epoch, size_t monitor_count) : epoch_(epoch), grants_(monitor_count) {}
+  RenewableLease(HostEpoch epoch, size_t monitor_count)
+      : epoch_(epoch), monitor_count_(monitor_count), grants_(monitor_count) {}
 
   bool is_held(TimePoint now) const override { return now < expiry_.load() && !is_revoked_.load(); }
   Duration get_held_duration(TimePoint now) const override;
@@ -20,15 +21,15 @@ class RenewableLease final : public Lease {
   bool is_promised(TimePoint now) const { return now < promised_expiry_.load(); }
   HostEpoch get_epoch() const { return epoch_; }
   // Called from one thread only. The lease runs until the grants of a majority have expired.
-  void add_grant(MonitorId monitor, TimePoint expiry, TimePoint now);
-  // Keeps the grant of a replaced monitor from counting with later ones. On the same thread.
-  void drop_grant(MonitorId monitor) { grants_.at(to_integer(monitor)) = {}; }
+  void add_grant(MonitorId monitor, TimePoint expiry, const Generations& generations,
+                 TimePoint now);
   // Ends the lease for ever. Thread-safe.
   void revoke() { is_revoked_.store(true); }
 
  private:
   const HostEpoch epoch_;
-  std::vector<TimePoint> grants_;  // The expiry of each monitor's grant.
+  const size_t monitor_count_;
+  MonitorAnswers<TimePoint> grants_;  // The expiry of each monitor's longest grant.
   std::atomic<TimePoint> expiry_{};
   std::atomic<TimePoint> held_since_{};
   mutable std::atomic<TimePoint> promised_expiry_{};

@@ -71,6 +71,7 @@ struct StateFile::Slot {
   uint32_t monitor_count = 0;
   uint64_t sequence = 0;
   uint64_t write_id = 0;  // Random, since restored copies can repeat a sequence.
+  Generations generations;
   uint64_t term = 0;
   std::optional<MonitorId> vote;
   uint64_t accepted_term = 0;
@@ -135,7 +136,7 @@ Task<Result<LoadedState>> StateFile::load() {
   }
   if (!newest) {
     increment_counter<"membership.monitor_disk_empty">();
-    co_return LoadedState{.condition = DiskCondition::lost, .description = "its disk is empty"};
+    co_return LoadedState{{.condition = DiskCondition::lost}, "its disk is empty"};
   }
   if (newest->cluster_id == context_.cluster.cluster_id &&
       newest->monitor_count != context_.cluster.monitors.size()) {
@@ -149,24 +150,27 @@ Task<Result<LoadedState>> StateFile::load() {
 LoadedState StateFile::judge_slot(Slot slot) {
   if (slot.cluster_id != context_.cluster.cluster_id || slot.monitor_name != context_.node.name) {
     increment_counter<"membership.monitor_disk_foreign">();
-    return {.condition = DiskCondition::lost,
-            .description = fmt::format("its disk belongs to {} of cluster {:x}", slot.monitor_name,
-                                       to_integer(slot.cluster_id))};
+    return {{.condition = DiskCondition::lost},
+            fmt::format("its disk belongs to {} of cluster {:x}", slot.monitor_name,
+                        to_integer(slot.cluster_id))};
   }
-  ConsensusState state{slot.term, slot.vote, slot.accepted_term,
-                       std::make_shared<const View>(std::move(slot.view))};
+  const auto make_state = [&slot](DiskCondition condition) {
+    return ConsensusState{condition,          std::move(slot.generations),
+                          slot.term,          slot.vote,
+                          slot.accepted_term, std::make_shared<const View>(std::move(slot.view))};
+  };
   Marker& marker = get_marker(*marker_);
   if (marker.cluster_id != to_integer(slot.cluster_id)) {
     increment_counter<"membership.monitor_disk_unproven">();
-    return {DiskCondition::unproven, std::move(state), "its machine has restarted"};
+    return {make_state(DiskCondition::unproven), "its machine has restarted"};
   }
   if (slot.write_id != marker.durable_write_id && slot.write_id != marker.pending_write_id) {
     increment_counter<"membership.monitor_disk_old">();
-    return {DiskCondition::lost, std::move(state), "its disk lacks its last write"};
+    return {make_state(DiskCondition::lost), "its disk lacks its last write"};
   }
   marker.durable_write_id = slot.write_id;
   marker.pending_write_id = 0;
-  return {DiskCondition::current, std::move(state)};
+  return {make_state(DiskCondition::current)};
 }
 
 Task<Status> StateFile::read_into_buffer(uint64_t offset, size_t size) {
@@ -210,6 +214,7 @@ Task<Status> StateFile::save(ConsensusState state) {
                   .monitor_count = static_cast<uint32_t>(context_.cluster.monitors.size()),
                   .sequence = ++sequence_,
                   .write_id = context_.loop.get_random() | 1,
+                  .generations = state.generations,
                   .term = state.term,
                   .vote = state.vote,
                   .accepted_term = state.accepted_term,
@@ -227,13 +232,17 @@ Task<Status> StateFile::save(ConsensusState state) {
   encode_into(bytes.data(), header);
 
   Marker& marker = get_marker(*marker_);
+  const bool is_current = state.condition == DiskCondition::current;
+  if (!is_current) {
+    marker.cluster_id = 0;
+  }
   marker.pending_write_id = slot.write_id;
   const Status status = co_await await_callback<Status>([&](auto done) {
     file_->write(next_slot_index_ * slot_size, bytes, WriteMode::durable, std::move(done));
   });
   if (status) {
     marker.durable_write_id = slot.write_id;
-    marker.cluster_id = to_integer(slot.cluster_id);
+    marker.cluster_id = is_current ? to_integer(slot.cluster_id) : 0;
     next_slot_index_ = (next_slot_index_ + 1) % slot_count;
   }
   co_return status;

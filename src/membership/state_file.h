@@ -12,7 +12,6 @@
 namespace fencevol {
 
 struct LoadedState {
-  DiskCondition condition{};
   ConsensusState state;
   std::string description;  // Of the condition, for the operator.
 };
@@ -28,7 +27,7 @@ class StateFile {
   Task<Status> format(ConsensusState state);
   // Creates an empty file if there is none. That never amounts to a state (I3).
   Task<Result<LoadedState>> load();
-  // One at a time, and only states that are current.
+  // One at a time. The marker vouches only for a state that is current.
   Task<Status> save(ConsensusState state);
 
  private:

@@ -92,8 +92,6 @@ struct View {
   uint64_t monitor_change_version = 0;  // Of the view that last changed a monitor's address.
   // Incremented by every reconfiguration, which voids the delayed requests of earlier commands.
   uint64_t operator_revision = 0;
-  // The newest addresses that monitors have left. Members do not receive them.
-  std::vector<std::string> former_monitor_addresses;
   std::vector<StoredEvent> events;  // The newest ones. Members do not receive them.
 };
 

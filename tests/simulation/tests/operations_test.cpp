@@ -118,44 +118,6 @@ TEST_F(Operations, ReplacedMachineIsRefusedWhenItReturns) {
   }
 }
 
-// The replaced machine and the leader would be one majority, and the replacement and the follower
-// another.
-TEST_F(Operations, OutdatedConfigurationDoesNotReadmitAReplacedMonitor) {
-  get_monitor(0).process->kill_process();
-  simulator.run_for(2s);
-  ClusterConfig updated = config;
-  updated.monitors[0].address = "replacement:7000";
-  const auto apply_from = [this](const ClusterConfig& file) {
-    return simulator.run_task(apply_config(cluster.get_controller_loop(), file,
-                                           DesiredConfig::make_from_config(file), false, 5s));
-  };
-  ASSERT_TRUE(apply_from(updated));
-  SimulatedProcess& replacement = simulator.start_process("replacement");
-  const NodeContext context = replacement.get_context();
-  replacement.adopt_object(start_monitor_node(
-      {context.runtime, context.loop, updated, updated.monitors[0], context.events}));
-  cluster.start_node(get_monitor(0));
-  simulator.run_for(3s);
-
-  const size_t leader_index = fetch_status().monitors[1].state == MonitorState::leader ? 1 : 2;
-  const SimulatedMachine& leader = get_monitor(leader_index).machine;
-  network.cut_both_links(leader, replacement.get_machine());
-  simulator.run_for(1s);
-  network.cut_both_links(leader, get_monitor(3 - leader_index).machine);
-  const Result<std::vector<std::string>> changes = apply_from(config);
-  EXPECT_TRUE(!changes && changes.error().code == ErrorCode::invalid_argument);
-
-  // The remedy that the refusal names.
-  network.heal_all_links();
-  replacement.kill_process();
-  get_monitor(0).machine.cut_power();
-  get_monitor(0).machine.get_disk().restore_snapshot({});
-  simulator.run_for(2s);
-  EXPECT_TRUE(simulator.run_task(apply_config(cluster.get_controller_loop(), config,
-                                              DesiredConfig::make_from_config(config), true, 5s)));
-  cluster.start_node(get_monitor(0));
-}
-
 TEST(MonitorReplacement, MonitorThatMissedTheChangeFollowsTheMovedLeader) {
   for (const auto& [moved, absent] : {std::pair<size_t, size_t>(0, 4), {4, 0}}) {
     size_t moved_leader_count = 0;

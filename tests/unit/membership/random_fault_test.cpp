@@ -39,10 +39,11 @@ class FaultRun : private TestCluster {
   void inject_fault() {
     const std::string name = random_.draw_chance(0.5) ? random_.draw_element(config.monitors).name
                                                       : random_.draw_element(names_);
-    SimulatedMachine& machine = get_machine(name);
-    SimulatedMachine& other = get_machine(random_.draw_element(config.monitors).name);
+    const std::string& monitor_name = random_.draw_element(config.monitors).name;
+    SimulatedMachine& machine = get_process(name).get_machine();
+    SimulatedMachine& other = get_process(monitor_name).get_machine();
     SimulatedNetwork& network = simulator.get_network();
-    switch (random_.draw_index(20)) {
+    switch (random_.draw_index(22)) {
       case 0:
         get_process(name).kill_process();
         break;
@@ -72,7 +73,7 @@ class FaultRun : private TestCluster {
         network.get_link(machine, other).conditions.max_latency = 150ms;
         break;
       case 9:
-        replace_monitor_disk(other.get_name());
+        replace_monitor_disk(monitor_name);
         break;
       case 10:
       case 11:
@@ -81,6 +82,10 @@ class FaultRun : private TestCluster {
         break;
       case 13:
         network.heal_all_links();
+        break;
+      case 15:
+      case 16:
+        switch_machine(monitor_name);
         break;
       case 14:
         heal_all_faults();
@@ -91,19 +96,50 @@ class FaultRun : private TestCluster {
   }
 
   // The fault model: one monitor at a time has a stale disk, and it is not the only monitor.
+  bool may_lose_monitor_disk() {
+    return config.monitors.size() > 1 &&
+           std::ranges::all_of(config.monitors, [&](const auto& node) {
+             return is_current(node.name) && !is_superseded(node.name);
+           });
+  }
+
+  // An old machine is current until it hears of its successor.
+  bool is_superseded(const std::string& name) {
+    const Monitor& monitor = *find_monitor(name);
+    return std::ranges::any_of(config.monitors, [&](const NodeConfig& node) {
+      const Monitor* other = find_monitor(node.name);
+      return other != nullptr && other->get_consensus().get_generations().is_superseded(
+                                     monitor.get_id(), monitor.get_consensus().get_generations());
+    });
+  }
+
   void replace_monitor_disk(const std::string& name) {
-    const bool is_redundant =
-        config.monitors.size() > 1 && std::ranges::all_of(config.monitors, [&](const auto& node) {
-          return is_current(node.name);
-        });
-    SimulatedDisk& disk = get_machine(name).get_disk();
-    const DiskSnapshot old_disk = std::exchange(snapshots_[name], disk.take_snapshot());
-    if (is_redundant) {
+    SimulatedMachine& machine = get_process(name).get_machine();
+    const DiskSnapshot old_disk =
+        std::exchange(snapshots_[name], machine.get_disk().take_snapshot());
+    if (may_lose_monitor_disk()) {
       get_process(name).kill_process();
       if (random_.draw_chance(0.5)) {
-        get_machine(name).cut_power();
+        machine.cut_power();
       }
-      disk.restore_snapshot(old_disk);
+      machine.get_disk().restore_snapshot(old_disk);
+      restart_node(name);
+    }
+  }
+
+  // Each monitor has two machines with one address. The idle one keeps its disk and its marker.
+  void switch_machine(const std::string& name) {
+    if (may_lose_monitor_disk()) {
+      SimulatedProcess& process = get_process(name);
+      process.kill_process();
+      start_monitor_on(name, process.get_machine().get_name() == name ? name + "-spare" : name);
+    }
+  }
+
+  void restart_node(const std::string& name) {
+    if (name.starts_with("monitor")) {
+      start_monitor_on(name, get_process(name).get_machine().get_name());
+    } else {
       start_node(name);
     }
   }
@@ -118,11 +154,11 @@ class FaultRun : private TestCluster {
   }
 
   void heal_node(const std::string& name) {
-    get_machine(name).get_disk().set_conditions({});
+    get_process(name).get_machine().get_disk().set_conditions({});
     if (get_process(name).is_alive()) {
       get_process(name).resume_process();
     } else {
-      start_node(name);
+      restart_node(name);
     }
   }
 

@@ -21,16 +21,6 @@ class ReconfigurationTest : public testing::Test {
   DesiredConfig desired = DesiredConfig::make_from_config(cluster);
 };
 
-TEST_F(ReconfigurationTest, MovesOnlyOneMonitorAtATime) {
-  desired.monitors[0].address = "new-0:7000";
-  const Result<Decision> decision = decide_change();
-  ASSERT_TRUE(decision);
-  EXPECT_EQ(decision->view.monitor_change_version, decision->view.version);
-
-  desired.monitors[1].address = "new-1:7000";
-  EXPECT_FALSE(decide_change());
-}
-
 TEST_F(ReconfigurationTest, RefusesTwoCopiesWhileATargetIsDrained) {
   desired.min_copies = 2;
   EXPECT_TRUE(decide_change());

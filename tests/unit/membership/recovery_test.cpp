@@ -108,6 +108,39 @@ TEST_F(RecoveryTest, EmptyMajorityWaitsForTheOverrideAndUsesAMembersView) {
   EXPECT_FALSE(find_monitor("monitor-0")->force_recovery());
 }
 
+// The processes with the empty directories have taken newer generations.
+TEST_F(RecoveryTest, MajorityResumesOnceItsDisksAreBack) {
+  std::map<std::string, DiskSnapshot> disks;
+  for (const char* name : {"monitor-0", "monitor-1"}) {
+    get_process(name).kill_process();
+    disks[name] = get_machine(name).get_disk().take_snapshot();
+    restart_with_disk(name, {});
+  }
+  simulator.run_for(5s);
+  ASSERT_EQ(find_leader(), "");
+  for (const auto& [name, disk] : disks) {
+    restart_with_disk(name, disk);
+  }
+  restart_host();
+}
+
+TEST_F(RecoveryTest, ReturningMonitorDoesNotUndoAnOverride) {
+  for (size_t count = 0; count < 3; ++count) {
+    get_machine("monitor-0").cut_power();
+    start_node("monitor-0");
+    ASSERT_TRUE(wait_until([this] { return is_current("monitor-0"); }));
+  }
+  get_process("monitor-2").kill_process();
+  restart_with_disk("monitor-0", {});
+  restart_with_disk("monitor-1", {});
+  simulator.run_for(5s);
+  ASSERT_TRUE(find_monitor("monitor-0")->force_recovery());
+  ASSERT_TRUE(find_monitor("monitor-1")->force_recovery());
+  restart_host();
+  start_node("monitor-2");
+  EXPECT_FALSE(wait_until([this] { return !is_current("monitor-0"); }, 2s));
+}
+
 TEST_F(RecoveryTest, FailedWriteEndsTheProcess) {
   get_machine("monitor-0").get_disk().set_conditions({.write_failure_probability = 1});
   restart_host();
@@ -132,7 +165,7 @@ TEST(StateFileTest, TornWriteLeavesThePreviousState) {
     const LoadedState loaded =
         cluster.simulator.run_task(reader.create_object<StateFile>(reader.get_context()).load())
             .value();
-    EXPECT_EQ(loaded.condition, DiskCondition::unproven);
+    EXPECT_EQ(loaded.state.condition, DiskCondition::unproven);
     EXPECT_EQ(loaded.state.term, last_term - 1);
   }
 }
@@ -171,8 +204,6 @@ TEST(FiveMonitorTest, EmptyDiskRecoversWhileAnotherMonitorIsDown) {
   cluster.get_machine("monitor-0").cut_power();
   cluster.get_machine("monitor-0").get_disk().erase_files();
   cluster.start_node("monitor-0");
-  cluster.simulator.run_for(standing_lifetime);
-  EXPECT_FALSE(cluster.is_current("monitor-0"));
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_current("monitor-0"); }, 1s));
 }
 

@@ -233,6 +233,18 @@ class TestCluster {
     }
   }
 
+  // Starts the monitor on any machine, with a copy of the present configuration. An earlier process
+  // of that name keeps running.
+  void start_monitor_on(const std::string& name, const std::string& machine_name) {
+    SimulatedProcess& process = get_machine(machine_name).start_process(name);
+    const auto& file = process.create_object<ClusterConfig>(config);
+    const NodeContext context = process.get_context();
+    auto& runner = process.create_object<MonitorRunner>(
+        NodeContext{context.runtime, context.loop, file,
+                    *std::ranges::find(file.monitors, name, &NodeConfig::name), context.events});
+    instances_[name] = {&process, &runner};
+  }
+
   std::vector<std::string> list_node_names() const {
     std::vector<std::string> names;
     for (const auto* nodes : {&config.monitors, &config.targets, &config.hosts}) {

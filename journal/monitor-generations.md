@@ -1,0 +1,47 @@
+# Two machines for one monitor
+
+## Problem
+
+A monitor's marker proves that its disk has its own machine's last write. It cannot know that another
+machine has voted in the same name since. The first defence was bookkeeping of addresses: one move at a
+time, no lease before a member has seen the move, and a list of 64 former addresses (`review.md`).
+Three scripted tests failed with that code (`tests/unit/membership/replacement_test.cpp`):
+
+| case | result |
+|---|---|
+| The old machine gets an unused address | The leader and it committed a view that the other two never saw |
+| The replacement had the same address, as the manual recommends, and the old machine returns | It was elected with a monitor that had missed a fence |
+| The same with five monitors | A fenced host held a lease again |
+
+Only the first was known. The other two involve no change of the view, so no rule about addresses
+could have covered them.
+
+## Options
+
+| option | finding |
+|---|---|
+| The view stores the version that set each address, and a disk stores the one that it recovered under | The plan in `review.md`. It misses a replacement at the same address |
+| The view stores a random disk identity, and the leader admits a new one | Covers empty disks. A copied data directory has the same identity, and a new identity at each reboot cannot be committed after a full power cut, when nobody may vote |
+| **Each recovery takes a generation that the reporters record** | Chosen. No view is needed, so it works without a leader |
+
+The first two were rejected on paper. The chosen one is the idea known as crash vectors: whoever counts
+a majority merges the generations that its members know, and drops the members that are superseded.
+
+It also made a timing assumption unnecessary. A standing used to count for 2 s after an echoed
+timestamp, and a recovery among five monitors waited 2.25 s for that. Both are gone, with the rules
+about addresses. The cost is one write on each monitor for each recovery, and 16 bytes per monitor in
+each standing and acknowledgement.
+
+## Details that the first sketch had wrong
+
+- **An unproven monitor must write.** If two rebooted monitors confirm a generation from memory and
+  restart again, they can recover with the old machine and forget the new one, which is already current.
+  The model's variant `VOLATILE_RECORD` finds it. Such a write clears the marker.
+- **A superseded disk is unproven, not lost.** Otherwise two monitors that start once with an unmounted
+  data directory would make their real disks worthless.
+- **An override skips a million generations.** It may have lost the numbers with the disks, and the
+  third monitor would supersede the forced ones when it returns.
+- **A member keeps the generations with each grant**, not for ever. A generation that only one dead
+  monitor had heard of would otherwise disqualify a working monitor for the life of the member.
+- The first model had leases and reboots in the same run, and did not finish in 5 minutes on a busy
+  machine. A run now has one or the other.

@@ -1,0 +1,50 @@
+// I16: tells the disk that speaks for a monitor from those that did earlier.
+//
+// A monitor that starts without proof of its disk takes a new generation, and recovers only from
+// peers that have recorded it. Those peers intersect every majority that includes an earlier
+// generation. Each standing and each acknowledgement lists the generations that its sender knows,
+// so whoever counts such a majority learns that one of its members is superseded. Neither addresses
+// nor clocks take part. models/replacement.pml checks this.
+#pragma once
+
+#include <algorithm>
+#include <compare>
+#include <vector>
+
+#include "base/identifiers.h"
+
+namespace fencevol {
+
+struct Generation {
+  uint64_t number = 0;    // Zero after `format`.
+  Incarnation process{};  // That chose it. Orders two machines that chose the same number.
+  auto operator<=>(const Generation&) const = default;
+};
+
+// The newest known generation of each monitor.
+struct Generations {
+  Generation get_generation(MonitorId monitor) const {
+    return to_integer(monitor) < values.size() ? values[to_integer(monitor)] : Generation{};
+  }
+
+  // Whether a message in which `sender` listed `sent` comes from a generation before the known one.
+  bool is_superseded(MonitorId sender, const Generations& sent) const {
+    return sent.get_generation(sender) < get_generation(sender);
+  }
+
+  // Keeps the newer generation of each monitor. Returns whether any has changed.
+  bool merge_generations(const Generations& other) {
+    bool has_changed = false;
+    for (size_t index = 0; index < std::min(values.size(), other.values.size()); ++index) {
+      has_changed = has_changed || other.values[index] > values[index];
+      values[index] = std::max(values[index], other.values[index]);
+    }
+    return has_changed;
+  }
+
+  bool operator==(const Generations&) const = default;
+
+  std::vector<Generation> values;  // Indexed by MonitorId.
+};
+
+}  // namespace fencevol
