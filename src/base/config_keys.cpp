@@ -117,7 +117,7 @@ std::span<const ConfigKey> get_config_keys() {
       make_key("shard_group_count", cluster, &ClusterConfig::shard_group_count,
                make_count_parser(1, 16)),
 
-      // A lease is safe only if its holder and the monitors use the same values (I2).
+      // No node overrides these: a lease lasts for the least value of its holder and the monitors.
       make_key("heartbeat_interval", cluster, &Settings::heartbeat_interval,
                make_duration_parser(10ms, 1min)),
       make_key("lease_timeout", cluster, &Settings::lease_timeout, make_duration_parser(100ms, 1h)),

@@ -104,7 +104,7 @@ Status check_running_nodes(const std::string& directory, const ClusterConfig& pr
     if (!LocalNode(directory, node).is_running()) {
       continue;
     }
-    // I2: all running nodes have the same lease_timeout.
+    // The least lease_timeout of the running nodes would stay in effect.
     const Result<NodeReference> kept = find_node(updated, node.config->name);
     if (kept && kept->config->settings.lease_timeout != node.config->settings.lease_timeout) {
       return make_error(ErrorCode::busy,

@@ -34,20 +34,17 @@ class SimulatedFile final : public File {
 
   void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) override {
     check_range(offset, buffer);
-    ++disk_.statistics_.read_count;
     submit_request({.kind = Kind::read, .offset = offset, .buffer = buffer}, std::move(done));
   }
 
   void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) override {
     check_range(offset, data);
     ++disk_.statistics_.write_count;
-    disk_.statistics_.written_bytes += data.size();
     submit_request({.kind = Kind::write, .offset = offset, .data = data, .mode = mode},
                    std::move(done));
   }
 
   void sync(Callback<Status> done) override {
-    ++disk_.statistics_.sync_count;
     submit_request({.kind = Kind::sync, .write_count = image_->get_write_count()}, std::move(done));
   }
 
@@ -160,7 +157,6 @@ class SimulatedFile final : public File {
 
   void fail_operation(Operation& operation) {
     const Request& request = operation.request;
-    ++disk_.statistics_.failure_count;
     operation.status =
         make_error(ErrorCode::io_error, "simulated I/O error at offset {}", request.offset);
     std::ranges::fill(request.buffer, 0xEE);

@@ -23,11 +23,7 @@ struct DiskConditions {
 };
 
 struct DiskStatistics {
-  uint64_t read_count = 0;
   uint64_t write_count = 0;
-  uint64_t sync_count = 0;
-  uint64_t written_bytes = 0;
-  uint64_t failure_count = 0;
 };
 
 using DiskSnapshot = std::map<std::string, FileImage>;
@@ -38,7 +34,6 @@ class SimulatedDisk {
  public:
   explicit SimulatedDisk(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  const DiskConditions& get_conditions() const { return conditions_; }
   // set_conditions({}) ends all faults.
   void set_conditions(const DiskConditions& conditions);
   const DiskStatistics& get_statistics() const { return statistics_; }

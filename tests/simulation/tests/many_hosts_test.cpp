@@ -3,13 +3,13 @@
 #include <ctime>
 
 #include "simulation/tests/scenario.h"
+#include "simulator/environment.h"
 
 namespace fencevol {
 namespace {
 
 size_t get_host_count() {
-  const char* text = std::getenv("FENCEVOL_HOST_COUNT");
-  return text == nullptr ? 24 : std::stoul(text);
+  return read_environment("FENCEVOL_HOST_COUNT", 24);
 }
 
 class ManyHosts : public Scenario {

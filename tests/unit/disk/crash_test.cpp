@@ -1,7 +1,8 @@
 // Clients create, write, trim, resize and delete disks on a small volume, while hosts crash at
-// random instants, primaries restart and a check runs. FENCEVOL_DISK_SEEDS sets the seed count.
+// random instants, primaries restart and a check runs. FENCEVOL_SEED_COUNT sets the seed count.
 #include <set>
 
+#include "simulator/environment.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {
@@ -239,8 +240,7 @@ void run_seed(uint64_t seed) {
 }
 
 TEST(CrashTest, SavedDataSurvivesAndNoExtentLeaks) {
-  const char* text = std::getenv("FENCEVOL_DISK_SEEDS");
-  const uint64_t seed_count = text == nullptr ? 20 : std::stoull(text);
+  const uint64_t seed_count = read_environment("FENCEVOL_SEED_COUNT", 20);
   for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     run_seed(seed);

@@ -1,16 +1,11 @@
 // Random faults against the rules of ViewChecker, followed by a check of liveness.
 // FENCEVOL_SEED_COUNT sets the number of seeds, and FENCEVOL_FIRST_SEED the first one.
-#include <cstdlib>
 
+#include "simulator/environment.h"
 #include "unit/membership/test_cluster.h"
 
 namespace fencevol {
 namespace {
-
-uint64_t read_environment(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::strtoull(text, nullptr, 10) : default_value;
-}
 
 class FaultRun : private TestCluster {
  public:

@@ -3,15 +3,11 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "simulator/environment.h"
 #include "test_cluster.h"
 
 namespace fencevol {
 namespace {
-
-uint64_t read_environment(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
 
 ClusterOptions draw_options(uint64_t seed) {
   Random random(seed);
