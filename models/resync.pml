@@ -4,13 +4,15 @@
 //
 // Each of the two blocks stands for an extent. A read returns the version at its start and
 // completes at any later time. The session may break once; the joiner then keeps whatever it has
-// installed. The source may drop its uncommitted record, as a restart does.
+// installed. The source may drop its uncommitted record, as a restart does. The cursor may be
+// rewound once; the blocks that it had passed are then compared with the LSN of the rewind.
 //
 // variant: NO_FORWARDING         records that commit behind the cursor are not sent
 // variant: KEEP_SUPERSEDED_READ  a read is sent although a newer version was forwarded
 // variant: SKIP_DISCARDS         the copy leaves out blocks that were discarded
 // variant: FORWARD_UNCOMMITTED   records are forwarded when they are appended
 // variant: ADVANCE_BASE_EARLY    an interrupted resync continues from the LSN at which it began
+// variant: REWIND_PAST_READS     a rewind counts a block as passed although its read is dropped
 
 #define BLOCK_COUNT 2
 #define MAX_RECORDS 3
@@ -33,9 +35,12 @@ bool was_interrupted;
 
 byte joiner[BLOCK_COUNT] = INITIAL;
 byte base_lsn;
+bool was_rewound;
+byte passed_end;
+byte rewind_lsn;
 byte start_lsn;
 
-chan link = [MAX_RECORDS + BLOCK_COUNT] of { byte, byte };
+chan link = [MAX_RECORDS + 2 * BLOCK_COUNT] of { byte, byte };
 byte block;
 byte value;
 
@@ -74,7 +79,7 @@ inline commit_record() {
 }
 
 inline advance_cursor() {
-  is_reading[cursor] = changed_lsn[cursor] > base_lsn;
+  is_reading[cursor] = changed_lsn[cursor] > (cursor < passed_end -> rewind_lsn : base_lsn);
 #ifdef SKIP_DISCARDS
   is_reading[cursor] = is_reading[cursor] && source[cursor] != DISCARDED;
 #endif
@@ -87,9 +92,23 @@ inline finish_read(index) {
   link ! index, read_value[index]
 }
 
+inline rewind_cursor() {
+  was_rewound = true;
+  rewind_lsn = committed_lsn;
+#ifdef REWIND_PAST_READS
+  passed_end = cursor;
+#else
+  passed_end = (is_reading[0] -> 0 : (is_reading[1] -> 1 : cursor));
+#endif
+  cursor = 0;
+  is_reading[0] = false;
+  is_reading[1] = false
+}
+
 inline break_session() {
   was_interrupted = true;
   is_copying = false;
+  passed_end = 0;
   cursor = 0;
   is_reading[0] = false;
   is_reading[1] = false;
@@ -115,6 +134,7 @@ init {
   :: atomic { is_reading[0] -> finish_read(0) }
   :: atomic { is_reading[1] -> finish_read(1) }
   :: atomic { link ? block, value -> joiner[block] = value; block = 0; value = 0 }
+  :: atomic { is_copying && !was_rewound -> rewind_cursor() }
   :: atomic { is_copying && !was_interrupted -> break_session() }
   :: atomic {
        cursor == BLOCK_COUNT && !is_reading[0] && !is_reading[1] && len(link) == 0 &&

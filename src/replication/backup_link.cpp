@@ -356,7 +356,12 @@ void BackupLink::on_tick() {
     close_connection({ErrorCode::timeout, "no message within target_timeout"});
   } else if (resync_ && core_.timeouts.has_elapsed(last_progress_)) {
     increment_counter<"replication.resync_stalled">();
-    close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
+    if (state_ == State::copying) {
+      resync_->rewind_cursor();
+      core_.schedule_update();
+    } else {
+      close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
+    }
   }
   if (state_ != State::disconnected) {
     send_keepalive();

@@ -5,12 +5,6 @@
 namespace fencevol {
 namespace {
 
-// Copied data shares the joiner's log writes and the source's disk with the foreground, so these
-// three limits bound the latency that a resync adds.
-constexpr uint64_t copy_window = 512 * kibibyte;
-constexpr uint32_t max_read_block_count = 64;
-constexpr size_t max_pending_read_count = 16;
-
 constexpr uint64_t max_backlog = 64 * mebibyte;
 constexpr uint64_t message_overhead = 128;
 constexpr int max_steps_per_iteration = 256;
@@ -50,6 +44,7 @@ ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, Lsn base_
       repairer_(repairer),
       base_lsn_(base_lsn),
       send_request_(std::move(send_request)),
+      oldest_discard_lsn_(base_lsn),
       copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
   copy_timer_->start({});
 }
@@ -60,11 +55,11 @@ bool ResyncSource::is_complete() const {
 }
 
 bool ResyncSource::has_lost_base() const {
-  return base_lsn_ != 0 && base_lsn_ < core_.store.get_oldest_tracked_lsn();
+  return oldest_discard_lsn_ != 0 && oldest_discard_lsn_ < core_.store.get_oldest_tracked_lsn();
 }
 
 bool ResyncSource::is_backlog_full() const {
-  return sent_.forwarded_bytes > durable_.forwarded_bytes + max_backlog;
+  return !is_suspended_ && sent_.forwarded_bytes > durable_.forwarded_bytes + max_backlog;
 }
 
 uint64_t ResyncSource::get_remaining_bytes() const {
@@ -74,31 +69,62 @@ uint64_t ResyncSource::get_remaining_bytes() const {
 
 void ResyncSource::on_progress(CopyProgress durable) {
   durable_ = durable;
+  is_suspended_ = is_suspended_ && durable_ != sent_;
   copy_timer_->start_unless_pending({});
 }
 
-bool ResyncSource::is_window_open() const {
-  return reads_.size() < max_pending_read_count &&
-         sent_.copied_bytes + reading_bytes_ < durable_.copied_bytes + copy_window;
+void ResyncSource::rewind_cursor() {
+  const Lsn committed_lsn = core_.store.get_committed_state().position.lsn;
+  const ExtentIndex end = find_first_unsent_extent();
+  passed_ranges_.erase(passed_ranges_.begin(), passed_ranges_.upper_bound(end));
+  passed_ranges_[end] = committed_lsn;
+  if (oldest_discard_lsn_ == 0) {
+    oldest_discard_lsn_ = committed_lsn;
+  }
+  next_scan_start_ = 0;
+  scanned_extents_.clear();
+  unread_blocks_ = {};
+  for (PendingRead& read : reads_) {
+    read.blocks.mask = {};
+  }
+  is_suspended_ = true;
+}
+
+ExtentIndex ResyncSource::find_first_unsent_extent() const {
+  ExtentIndex first =
+      scanned_extents_.empty() ? next_scan_start_.value_or(max_extent_count) : scanned_extents_[0];
+  if (!unread_blocks_.mask.is_empty()) {
+    first = std::min(first, unread_blocks_.extent);
+  }
+  for (const PendingRead& read : reads_) {
+    first = std::min(first, read.blocks.extent);
+  }
+  return first;
+}
+
+// The joiner has, or has been sent, the changes of `extent` up to the returned LSN.
+Lsn ResyncSource::get_base_lsn(ExtentIndex extent) const {
+  const auto range = passed_ranges_.upper_bound(extent);
+  return range == passed_ranges_.end() ? base_lsn_ : range->second;
+}
+
+bool ResyncSource::is_window_open(const CopyPacer::Limits& limits) const {
+  return !is_suspended_ && reads_.size() < limits.pending_read_count &&
+         sent_.copied_bytes + reading_bytes_ < durable_.copied_bytes + limits.window_bytes;
 }
 
 void ResyncSource::continue_copy() {
+  const TimePoint now = core_.get_time();
   for (int step = 0; step < max_steps_per_iteration; ++step) {
-    if (!is_window_open()) {
+    const CopyPacer::Limits limits = pacer_.get_limits(now);
+    if (!is_window_open(limits)) {
       return;
     }
     if (!unread_blocks_.mask.is_empty()) {
-      start_read({unread_blocks_.extent, take_blocks(unread_blocks_.mask, max_read_block_count)});
+      start_read(
+          {unread_blocks_.extent, take_blocks(unread_blocks_.mask, limits.read_block_count)});
     } else if (!scanned_extents_.empty()) {
-      const ExtentIndex extent = scanned_extents_.front();
-      scanned_extents_.pop_front();
-      const BlockMask changed = core_.store.get_changed_blocks(extent, base_lsn_);
-      unread_blocks_ = {extent, changed & core_.store.get_mapped_blocks(extent)};
-      if (base_lsn_ != 0 && changed != unread_blocks_.mask) {
-        send_blocks({.blocks = {extent, changed - unread_blocks_.mask},
-                     .source_lsn = core_.store.get_committed_state().position.lsn},
-                    sent_.copied_bytes);
-      }
+      take_scanned_extent();
     } else if (next_scan_start_) {
       const ChangedExtents part = core_.store.scan_changed_extents(base_lsn_, *next_scan_start_);
       scanned_extents_.assign(part.extents.begin(), part.extents.end());
@@ -112,9 +138,24 @@ void ResyncSource::continue_copy() {
   copy_timer_->start(yield_delay);
 }
 
+// Sends the extent's discards, and leaves its other changes in unread_blocks_.
+void ResyncSource::take_scanned_extent() {
+  const ExtentIndex extent = scanned_extents_.front();
+  scanned_extents_.pop_front();
+  const Lsn base_lsn = get_base_lsn(extent);
+  const BlockMask changed = core_.store.get_changed_blocks(extent, base_lsn);
+  unread_blocks_ = {extent, changed & core_.store.get_mapped_blocks(extent)};
+  if (base_lsn != 0 && changed != unread_blocks_.mask) {
+    send_blocks({.blocks = {extent, changed - unread_blocks_.mask},
+                 .source_lsn = core_.store.get_committed_state().position.lsn},
+                sent_.copied_bytes);
+  }
+}
+
 void ResyncSource::start_read(const BlockSet& blocks) {
   const uint64_t size = uint64_t{blocks.mask.count_blocks()} * block_size;
   reading_bytes_ += size;
+  pacer_.record_copied_bytes(size);
   const auto read = reads_.insert(reads_.end(), {blocks, size});
   repairer_.read_blocks(
       blocks, [this, read, lifetime = lifetime_.get_observer()](const StoreReadResult& result) {
@@ -148,6 +189,8 @@ void ResyncSource::finish_read(std::list<PendingRead>::iterator read,
 }
 
 void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
+  pacer_.record_foreground_bytes(data.size(), core_.get_time());
+  copy_timer_->start_unless_pending({});
   const Lsn lsn = header.position.lsn;
   if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
     for (const BlockIndex block : write->blocks) {

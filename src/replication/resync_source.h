@@ -3,12 +3,17 @@
 // A cursor passes once over the extents that changed after the base. Records that commit meanwhile
 // are forwarded if the cursor has passed their extent, so the copy ends under any load. Only
 // committed data is sent, so the next resync from the same base covers an interrupted one.
+//
+// If the joiner stalls, the cursor returns to the first extent, which ends the forwarding. The next
+// pass sends, of the extents that were passed, only what has changed since.
 #pragma once
 
 #include <deque>
 #include <list>
+#include <map>
 
 #include "replication/block_repairer.h"
+#include "replication/copy_pacer.h"
 
 namespace fencevol {
 
@@ -22,6 +27,9 @@ class ResyncSource {
   // Counts a record that is sent after the copy toward the backlog.
   void count_streamed_record(ByteView data);
   void on_progress(CopyProgress durable);
+  // Sends nothing more, and lets commits pass, until the joiner has written its backlog. Every
+  // committed record must have been passed to forward_record().
+  void rewind_cursor();
 
   // Everything that is committed has been sent.
   bool is_complete() const;
@@ -41,7 +49,10 @@ class ResyncSource {
   };
 
   void continue_copy();
-  bool is_window_open() const;
+  bool is_window_open(const CopyPacer::Limits& limits) const;
+  void take_scanned_extent();
+  Lsn get_base_lsn(ExtentIndex extent) const;
+  ExtentIndex find_first_unsent_extent() const;
   void start_read(const BlockSet& blocks);
   void finish_read(std::list<PendingRead>::iterator read, const StoreReadResult& result);
   void forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn);
@@ -51,6 +62,11 @@ class ResyncSource {
   BlockRepairer& repairer_;
   const Lsn base_lsn_;
   Callback<const PeerRequest&> send_request_;
+  // By the end of a range of extents: the LSN up to which a rewound pass has sent its changes.
+  std::map<ExtentIndex, Lsn> passed_ranges_;
+  Lsn oldest_discard_lsn_;  // The joiner may lack the discards after it. Zero if it lacks none.
+  bool is_suspended_ = false;
+  CopyPacer pacer_;
   std::optional<ExtentIndex> next_scan_start_ = 0;
   std::deque<ExtentIndex> scanned_extents_;
   BlockSet unread_blocks_;  // Of the extent that was last taken from scanned_extents_.

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "replication/copy_pacer.h"
 #include "test_cluster.h"
 
 namespace fencevol {
@@ -47,6 +48,21 @@ void exclude_target_0(TestCluster& cluster) {
       cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 1; }));
 }
 
+// Starts target 0 with a disk of `latency`, and waits until it has received more than `byte_count`.
+void start_slow_joiner(TestCluster& cluster, Duration latency, uint64_t byte_count) {
+  cluster.get_machine(0).get_disk().set_conditions(
+      {.min_latency = latency, .max_latency = latency});
+  cluster.start_target(0);
+  ASSERT_TRUE(cluster.wait_until([&] {
+    const std::vector<ReplicaStatistics> shards = cluster.collect_statistics(0);
+    return !shards.empty() && shards[data_shard].report.resync_copied_bytes > byte_count;
+  }));
+}
+
+uint64_t get_sent_bytes(TestCluster& cluster) {
+  return cluster.collect_statistics(1)[data_shard].resync_sent_bytes;
+}
+
 TEST(Resync, CopiesAtMostTwiceWhatChanged) {
   TestCluster cluster(make_idle_options(8, 32 * mebibyte));
   write_blocks(cluster, 0, 8 * blocks_per_extent);
@@ -58,7 +74,7 @@ TEST(Resync, CopiesAtMostTwiceWhatChanged) {
   get_service(cluster).zero_blocks({3, BlockMask::make_range(100, 200)});
   cluster.start_target(0);
   cluster.verify_replicas();
-  const uint64_t sent_bytes = cluster.collect_statistics(1)[data_shard].resync_sent_bytes;
+  const uint64_t sent_bytes = get_sent_bytes(cluster);
   EXPECT_GE(sent_bytes, changed_block_count * block_size);
   EXPECT_LE(sent_bytes, 2 * changed_block_count * block_size);
 }
@@ -96,6 +112,70 @@ TEST(Resync, ConvergesUnderLoad) {
   // Later writes would overwrite a wrong block.
   cluster.set_writing(false);
   cluster.verify_replicas();
+}
+
+TEST(Resync, KeepsItsShareWhileTheJoinerIsSlow) {
+  TestCluster cluster(make_idle_options(9, 32 * mebibyte));
+  exclude_target_0(cluster);
+  write_blocks(cluster, 0, 8 * blocks_per_extent);
+  start_slow_joiner(cluster, 500ms, 0);
+  constexpr uint64_t forwarded_bytes = 12 * extent_size;
+  for (uint64_t size = 0; size < forwarded_bytes; size += extent_size) {
+    write_blocks(cluster, 8 * blocks_per_extent, blocks_per_extent);
+  }
+  EXPECT_GE(get_sent_bytes(cluster), forwarded_bytes + forwarded_bytes / 2);
+  cluster.get_machine(0).get_disk().set_conditions({});
+  cluster.verify_replicas();
+}
+
+// The parameter says whether the joiner's store is empty, so that the base is LSN 0.
+class StalledJoiner : public testing::TestWithParam<bool> {};
+
+TEST_P(StalledJoiner, NeitherStopsCommitsNorRestartsTheCopy) {
+  constexpr uint32_t extent_count = 80;
+  TestCluster cluster(make_idle_options(extent_count, 256 * mebibyte));
+  write_blocks(cluster, 0, blocks_per_extent);
+  exclude_target_0(cluster);
+  write_blocks(cluster, 0, extent_count * blocks_per_extent);
+  if (GetParam()) {
+    cluster.get_machine(0).get_disk().erase_files();
+  }
+  start_slow_joiner(cluster, 20ms, 8 * mebibyte);
+  const uint64_t interrupted_count = get_counter("replication.resync_interrupted");
+  const uint64_t stalled_count = get_counter("replication.resync_stalled");
+  cluster.get_machine(0).get_disk().set_conditions({.is_stalled = true});
+  while (get_counter("replication.resync_stalled") == stalled_count && !HasFailure()) {
+    write_blocks(cluster, 0, blocks_per_extent);
+  }
+
+  const uint64_t sent_bytes = get_sent_bytes(cluster);
+  write_blocks(cluster, blocks_per_extent + 3, 5);
+  write_blocks(cluster, (extent_count - 1) * blocks_per_extent, 5);
+  get_service(cluster).zero_blocks({2, BlockMask::make_full()});
+  get_service(cluster).zero_blocks({3, BlockMask::make_range(10, 20)});
+  cluster.run_for(5s);
+  EXPECT_EQ(get_sent_bytes(cluster), sent_bytes);
+
+  cluster.get_machine(0).get_disk().set_conditions({});
+  cluster.verify_replicas();
+  EXPECT_EQ(get_counter("replication.resync_interrupted"), interrupted_count);
+  EXPECT_LT(get_sent_bytes(cluster) - sent_bytes, (extent_count - 8) * extent_size);
+}
+
+INSTANTIATE_TEST_SUITE_P(Resync, StalledJoiner, testing::Bool());
+
+TEST(CopyPacer, NarrowsTheWindowWhileTheForegroundIsActive) {
+  CopyPacer pacer;
+  const TimePoint start(1s);
+  const uint64_t idle_window = pacer.get_limits(start).window_bytes;
+  pacer.record_foreground_bytes(block_size, start);
+  EXPECT_LT(pacer.get_limits(start + 1ms).window_bytes, idle_window);
+  EXPECT_EQ(pacer.get_limits(start + 1s).window_bytes, idle_window);
+
+  pacer.record_foreground_bytes(2 * mebibyte, start);
+  EXPECT_GT(pacer.get_limits(start).window_bytes, idle_window);
+  pacer.record_copied_bytes(mebibyte);
+  EXPECT_LT(pacer.get_limits(start).window_bytes, idle_window);
 }
 
 TEST(Resync, SurvivesInterruptionsOnEitherSide) {
