@@ -6,6 +6,7 @@ stores of 16 GiB.
 
 import json
 import os
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +29,7 @@ REDUCED_FAULTS = (
     "--hosts 4 --store-size 1G --warmup 0 --duration 1 --outage 1 --locks 2000 --transactions 200"
     " --dirty-size 32M --pause 3 --backlog 16M"
 ).split()
+PLOT_RESULTS = Path(__file__).resolve().parents[2] / "bench/plot_results.py"
 IS_FULL_SIZE = os.environ.get("FENCEVOL_FULL_SIZE") == "1"
 
 
@@ -40,6 +42,31 @@ def test_scenario(unstarted_cluster, name):
     phases = {phase["name"]: phase for phase in json.loads(report_path.read_text())["phases"]}
     assert phases["baseline"]["completed_count"] > 0
     assert phases["recovered"]["completed_count"] > 0
+
+
+def draw_plot(kind, directory, *extract_arguments):
+    """Returns the text of the plot's extract and of its SVG file."""
+    extract_path, svg_path = directory / f"{kind}.extract", directory / f"{kind}.svg"
+    extract_path.write_text(run_command(PLOT_RESULTS, f"extract-{kind}", *extract_arguments).stdout)
+    run_command(PLOT_RESULTS, kind, extract_path, svg_path)
+    return extract_path.read_text(), svg_path.read_text()
+
+
+def test_plots_show_the_events_and_the_labels(unstarted_cluster):
+    directory = unstarted_cluster.scratch_directory
+    report_path = directory / "report.json"
+    command = [FENCEVOL_BENCH, "scenario", "target-killed", "--dir", unstarted_cluster.directory]
+    options = [*REDUCED_FLEET, *REDUCED_FAULTS, "--interval", 0.02, "--json", report_path]
+    run_command(*command, *options, timeout=550)
+
+    extract, svg = draw_plot("timeline", directory, report_path)
+    assert len(extract) < 2000
+    assert max(json.loads(extract)["p99_ms"]) > 0
+    for label in ("kill target-0", "failover", "start target-0", "in_sync", "hand_over"):
+        assert f">{label}<" in svg
+    extract, svg = draw_plot("latency", directory, "version-1", report_path, report_path)
+    assert len(extract.splitlines()) == 2
+    assert ">version-1<" in svg
 
 
 def test_hot_blocks_stay_linearizable_when_a_host_is_killed(unstarted_cluster):
