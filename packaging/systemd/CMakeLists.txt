@@ -14,6 +14,8 @@ PrivateDevices=yes]])
 install_node_unit(target [[
 # At shutdown, this machine's host needs the target for its clean stop.
 Before=fencevol-host.service]] [[
+# Huge pages for the heap: a killed target's sockets close only after its memory is freed.
+Environment=GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864
 ProtectProc=invisible]])
 
 install_node_unit(host [[

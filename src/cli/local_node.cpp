@@ -26,8 +26,29 @@ uint64_t get_file_size(const std::string& path) {
   return error ? 0 : size;
 }
 
+// The result ends with a null pointer.
+std::vector<char*> list_pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
+  return pointers;
+}
+
+// A target's heap gets huge pages, as under its systemd unit. The kernel closes the sockets of a
+// killed process only after it has freed the memory, which takes 0.2 s for each GiB of small pages.
+std::vector<std::string> make_environment(NodeRole role) {
+  std::vector<std::string> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    environment.emplace_back(*entry);
+  }
+  if (role == NodeRole::target && std::getenv("GLIBC_TUNABLES") == nullptr) {
+    environment.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864");
+  }
+  return environment;
+}
+
 // The child inherits no descriptor, signal disposition, terminal or working directory.
-Result<pid_t> spawn_detached(std::vector<std::string> arguments, const std::string& log_path) {
+Result<pid_t> spawn_detached(std::vector<std::string> arguments,
+                             std::vector<std::string> environment, const std::string& log_path) {
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
   ::posix_spawn_file_actions_init(&actions);
@@ -50,12 +71,10 @@ Result<pid_t> spawn_detached(std::vector<std::string> arguments, const std::stri
   ::posix_spawnattr_setflags(&attributes,
                              POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(),
-                         [](std::string& text) { return text.data(); });
   pid_t pid = 0;
   if (const int result =
-          ::posix_spawn(&pid, pointers.front(), &actions, &attributes, pointers.data(), environ)) {
+          ::posix_spawn(&pid, arguments.front().c_str(), &actions, &attributes,
+                        list_pointers(arguments).data(), list_pointers(environment).data())) {
     return make_system_error("cannot start " + arguments.front() + " with log", log_path, result);
   }
   return pid;
@@ -106,7 +125,7 @@ Status LocalNode::start_process() {
   const Result<pid_t> pid = spawn_detached(
       {std::filesystem::read_symlink("/proc/self/exe"), "--config",
        get_config_path(cluster_directory_), get_node_role_name(node_.role), node_.config->name},
-      get_path("log"));
+      make_environment(node_.role), get_path("log"));
   if (!pid) {
     return forward_error(pid);
   }
