@@ -10,7 +10,7 @@ namespace {
 class TargetNode final : public Node {
  public:
   explicit TargetNode(const NodeContext& context)
-      : replicas_(context, create_shard_server),
+      : replicas_(context, create_shard_server_factory),
         admin_server_([this, &events = context.events](TargetAdminRequest request) {
           return answer_target_request(events, replicas_, request);
         }) {

@@ -10,7 +10,7 @@ inline constexpr uint32_t heartbeat_channel = 1;  // Monitors: from hosts and ta
 inline constexpr uint32_t consensus_channel = 2;  // Monitors: from monitors.
 inline constexpr uint32_t transfer_channel = 3;   // Hosts: imports and exports of the CLI.
 
-// Targets: from hosts, while the target is the shard's serving primary.
+// Targets: from hosts. Only the shard's serving primary answers.
 constexpr uint32_t get_shard_channel(ShardId shard) {
   return 16 + 2 * to_integer(shard);
 }

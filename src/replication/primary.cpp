@@ -266,7 +266,7 @@ void Primary::start_service() {
       "serving", core_.get_self(),
       fmt::format("primary from {}; in-sync targets: {}", format_position(get_store_commit()),
                   core_.get_entry().in_sync.size()));
-  service_ = create_service_(core_.shard, *this, core_.member.get_lease(), core_.view);
+  service_ = create_service_(*this, core_.member.get_lease(), core_.view);
 }
 
 void Primary::start_hand_over_if_due() {

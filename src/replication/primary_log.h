@@ -68,7 +68,7 @@ class ShardService {
   virtual ShardLockReport finish_lock_sample() = 0;
 };
 
-using ShardServiceFactory = Function<std::unique_ptr<ShardService>(
-    ShardId shard, PrimaryLog& log, const Lease& lease, ViewPointer view)>;
+using ShardServiceFactory =
+    Function<std::unique_ptr<ShardService>(PrimaryLog& log, const Lease& lease, ViewPointer view)>;
 
 }  // namespace fencevol

@@ -58,9 +58,9 @@ Task<Status> format_replicas(NodeContext context) {
   co_return {};
 }
 
-ReplicaSet::ReplicaSet(const NodeContext& context, ShardServiceConstructor create_service)
+ReplicaSet::ReplicaSet(const NodeContext& context, ShardServiceConstructor create_factory)
     : context_(context),
-      create_service_(std::move(create_service)),
+      create_factory_(std::move(create_factory)),
       member_(create_target_member(context)),
       stop_timer_(context.loop.create_timer([this] {
         if (on_stopped_) {
@@ -170,13 +170,14 @@ Status ReplicaSet::start_replica(ShardId shard, EventLoop& loop) {
   if (!marker) {
     return forward_error(marker);
   }
+  Result<ShardServiceFactory> create_service = create_factory_(context, shard);
+  if (!create_service) {
+    return forward_error(create_service);
+  }
   std::unique_ptr<Replica>& replica = replicas_[to_integer(shard)];
-  replica = std::make_unique<Replica>(
-      context, shard, store_->get_shard(shard), std::move(*marker), *member_, *shard_conditions_,
-      fail_back_gate_,
-      [this, context](ShardId served_shard, PrimaryLog& log, const Lease& lease, ViewPointer view) {
-        return create_service_(context, served_shard, log, lease, std::move(view));
-      });
+  replica = std::make_unique<Replica>(context, shard, store_->get_shard(shard), std::move(*marker),
+                                      *member_, *shard_conditions_, fail_back_gate_,
+                                      std::move(*create_service));
   member_->subscribe(loop, [this, shard](ViewPointer view) {
     if (const Status status = adopt_view(shard, std::move(view)); !status) {
       context_.runtime.exit_with_error(status.error());

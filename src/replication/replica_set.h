@@ -8,10 +8,9 @@
 
 namespace fencevol {
 
-// Called on the loop of the shard's group, which is context.loop.
-using ShardServiceConstructor = std::function<std::unique_ptr<ShardService>(
-    const NodeContext& context, ShardId shard, PrimaryLog& log, const Lease& lease,
-    ViewPointer view)>;
+// Called once for each shard, on the loop of its group, which is context.loop.
+using ShardServiceConstructor =
+    std::function<Result<ShardServiceFactory>(const NodeContext& context, ShardId shard)>;
 
 // Writes the empty store of a target of a new cluster (I3).
 Task<Status> format_replicas(NodeContext context);
@@ -20,7 +19,7 @@ Task<Status> format_replicas(NodeContext context);
 // process.
 class ReplicaSet {
  public:
-  ReplicaSet(const NodeContext& context, ShardServiceConstructor create_service);
+  ReplicaSet(const NodeContext& context, ShardServiceConstructor create_factory);
 
   // Hands the shards over or drains them. Calls `done` after a bounded time in any case.
   void shut_down(Callback<> done);
@@ -49,7 +48,7 @@ class ReplicaSet {
   Task<Result<std::vector<Value>>> call_replicas(Operation operation);
 
   NodeContext context_;
-  ShardServiceConstructor create_service_;
+  ShardServiceConstructor create_factory_;
   std::unique_ptr<TargetMember> member_;
   ViewPointer first_view_;
   Condition start_condition_;

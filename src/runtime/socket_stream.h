@@ -27,6 +27,7 @@ class SocketStream final : public Stream {
                      std::span<const Endpoint> endpoints, Callback<> on_authenticated);
 
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
+  bool is_established() const override { return state_ == State::open; }
   MutableByteView append_output(size_t size) override;
   size_t get_queued_bytes() const override;
   void pause_input() override;

@@ -48,6 +48,9 @@ class Stream {
   // Must be called before control returns to the event loop. May be called again.
   virtual void set_handler(StreamHandler& handler) = 0;
 
+  // The connection is up: the peer has accepted it, and both sides are authenticated.
+  virtual bool is_established() const = 0;
+
   // Appends `size` bytes to the output, which the caller fills before any other call on the stream.
   // Output is sent in one batch at the end of the loop iteration, or once the connection is up.
   virtual MutableByteView append_output(size_t size) = 0;

@@ -5,9 +5,8 @@
 
 namespace fencevol {
 
-Status HostSessions::listen(const Endpoint& endpoint) {
-  return loop_.listen(endpoint, [this](auto stream) { accept_stream(std::move(stream)); })
-      .map([this](auto listener) { listener_ = std::move(listener); });
+void HostSessions::start_accepting() {
+  listener_.set_accept_handler([this](auto stream) { accept_stream(std::move(stream)); });
 }
 
 void HostSessions::send_message(HostId host, const PrimaryMessage& message) {

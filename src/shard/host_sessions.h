@@ -8,7 +8,7 @@
 #include "membership/view.h"
 #include "protocol/connection.h"
 #include "protocol/shard_messages.h"
-#include "runtime/event_loop.h"
+#include "shard/host_listener.h"
 
 namespace fencevol {
 
@@ -30,9 +30,11 @@ class HostSessions final : public HostSender {
     ~Delegate() = default;
   };
 
-  HostSessions(EventLoop& loop, Delegate& delegate) : loop_(loop), delegate_(delegate) {}
+  HostSessions(EventLoop& loop, HostListener& listener, Delegate& delegate)
+      : loop_(loop), listener_(listener), delegate_(delegate) {}
+  ~HostSessions() { listener_.set_accept_handler(nullptr); }
 
-  Status listen(const Endpoint& endpoint);
+  void start_accepting();
   void send_message(HostId host, const PrimaryMessage& message) override;
   void close_session(HostId host);
   void resume_input();
@@ -62,11 +64,11 @@ class HostSessions final : public HostSender {
   void close_peer(uint64_t peer_id);
 
   EventLoop& loop_;
+  HostListener& listener_;
   Delegate& delegate_;
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 1;
   std::vector<Session> sessions_;  // Indexed by HostId.
-  std::unique_ptr<Listener> listener_;
 };
 
 }  // namespace fencevol

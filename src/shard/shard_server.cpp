@@ -21,14 +21,14 @@ constexpr Duration silent_connection_timeout = 60s;
 
 class ShardServer final : public ShardService, HostSessions::Delegate, LockMaster::Delegate {
  public:
-  ShardServer(const NodeContext& context, ShardId shard, PrimaryLog& log, const Lease& lease,
-              ViewPointer view)
+  ShardServer(const NodeContext& context, ShardId shard, HostListener& listener, PrimaryLog& log,
+              const Lease& lease, ViewPointer view)
       : context_(context),
         shard_(shard),
         log_(log),
         lease_(lease),
         view_(std::move(view)),
-        sessions_(context.loop, *this),
+        sessions_(context.loop, listener, *this),
         locks_(context.loop, sessions_, *this,
                {.widens_grants = is_data_shard(),
                 .uses_direct_mode = is_data_shard() && context.node.settings.target.direct_mode}),
@@ -112,11 +112,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   bool is_data_shard() const { return shard_ != metadata_shard; }
 
   void start_serving() {
-    const Status status = sessions_.listen({context_.node.address, get_shard_channel(shard_)});
-    if (!status) {
-      context_.runtime.exit_with_error(status.error());
-      return;
-    }
+    sessions_.start_accepting();
     on_view(view_);
     update_suspension();
     last_tick_time_ = context_.loop.get_time();
@@ -421,10 +417,17 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
 }  // namespace
 
-std::unique_ptr<ShardService> create_shard_server(const NodeContext& context, ShardId shard,
-                                                  PrimaryLog& log, const Lease& lease,
-                                                  ViewPointer view) {
-  return std::make_unique<ShardServer>(context, shard, log, lease, std::move(view));
+Result<ShardServiceFactory> create_shard_server_factory(const NodeContext& context, ShardId shard) {
+  auto listener = std::make_unique<HostListener>();
+  const Status status =
+      listener->listen(context.loop, {context.node.address, get_shard_channel(shard)});
+  if (!status) {
+    return forward_error(status);
+  }
+  return [context, shard, listener = std::move(listener)](PrimaryLog& log, const Lease& lease,
+                                                          ViewPointer view) {
+    return std::make_unique<ShardServer>(context, shard, *listener, log, lease, std::move(view));
+  };
 }
 
 }  // namespace fencevol

@@ -6,9 +6,8 @@
 
 namespace fencevol {
 
-// Listens on get_shard_channel(shard) of the node's address until it is destroyed.
-std::unique_ptr<ShardService> create_shard_server(const NodeContext& context, ShardId shard,
-                                                  PrimaryLog& log, const Lease& lease,
-                                                  ViewPointer view);
+// Listens on get_shard_channel(shard) of the node's address until the result is destroyed. That
+// must outlive the services that it creates, of which at most one exists at a time.
+Result<ShardServiceFactory> create_shard_server_factory(const NodeContext& context, ShardId shard);
 
 }  // namespace fencevol

@@ -1,5 +1,6 @@
 #include "volume/primary_session.h"
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "protocol/channels.h"
 
@@ -32,6 +33,7 @@ void PrimarySession::set_view(const View& view) {
   if (entry.primary_incarnation != Incarnation{}) {
     address = view.get_target(entry.primary).address;
   }
+  set_standby_addresses(view);
   if (entry.epoch == epoch_ && address == primary_address_) {
     return;
   }
@@ -40,6 +42,37 @@ void PrimarySession::set_view(const View& view) {
   unanswered_ping_count_ = 0;
   retry_delay_ = {};
   disconnect();
+}
+
+// The stream to a target that has become the primary is kept for open_stream().
+void PrimarySession::set_standby_addresses(const View& view) {
+  const ShardEntry& entry = view.get_shard(shard_);
+  auto previous_streams = std::exchange(standby_streams_, {});
+  for (const TargetId target : entry.in_sync) {
+    const std::string& address = view.get_target(target).address;
+    if (target != entry.primary || previous_streams.contains(address)) {
+      standby_streams_[address] = std::move(previous_streams[address]);
+    }
+  }
+}
+
+void PrimarySession::open_standby_streams() {
+  for (auto& [address, stream] : standby_streams_) {
+    if (address != primary_address_ && (!stream || stream->is_closed())) {
+      stream = std::make_unique<IdleStream>(
+          context_.loop.connect({address, get_shard_channel(shard_)}), [] {});
+    }
+  }
+}
+
+std::unique_ptr<Stream> PrimarySession::open_stream(const std::string& address) {
+  const auto standby = standby_streams_.extract(address);
+  // One that is still connecting may be deep in TCP's retransmission backoff.
+  if (standby && standby.mapped() && standby.mapped()->is_established()) {
+    increment_counter<"volume.standby_stream_used">();
+    return standby.mapped()->take_stream();
+  }
+  return context_.loop.connect({address, get_shard_channel(shard_)});
 }
 
 void PrimarySession::send_message(HostMessageBody body) {
@@ -54,6 +87,7 @@ void PrimarySession::record_committed_position(const LogPosition& position) {
 
 void PrimarySession::stop() {
   primary_address_.reset();
+  standby_streams_.clear();
   ping_timer_->cancel();
   disconnect();
 }
@@ -67,7 +101,7 @@ HostShardReport PrimarySession::get_report() const {
 void PrimarySession::connect() {
   connection_ping_count_ = 0;
   connection_ = std::make_unique<Connection<PrimaryMessage, HostMessage>>(
-      context_.loop.connect({*primary_address_, get_shard_channel(shard_)}),
+      open_stream(*primary_address_),
       [this](const PrimaryMessage& message) { handle_message(message); },
       [this](const Error& error) {
         if (is_established_) {
@@ -112,6 +146,7 @@ void PrimarySession::check_liveness() {
     disconnect();
   }
   send_message(delegate_.make_ping());
+  open_standby_streams();
 }
 
 }  // namespace fencevol

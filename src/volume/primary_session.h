@@ -1,11 +1,13 @@
 // A host's connection to the primary of one shard, across reconnects and failovers.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "membership/reports.h"
 #include "protocol/connection.h"
 #include "protocol/shard_messages.h"
+#include "runtime/idle_stream.h"
 #include "runtime/node_context.h"
 
 namespace fencevol {
@@ -37,6 +39,9 @@ class PrimarySession final : public PrimarySender {
 
  private:
   void connect();
+  std::unique_ptr<Stream> open_stream(const std::string& address);
+  void set_standby_addresses(const View& view);
+  void open_standby_streams();
   void disconnect();
   void handle_message(const PrimaryMessage& message);
   void check_liveness();
@@ -55,6 +60,8 @@ class PrimarySession final : public PrimarySender {
   int unanswered_ping_count_ = 0;
   int connection_ping_count_ = 0;  // Unanswered on the current connection.
   std::unique_ptr<Connection<PrimaryMessage, HostMessage>> connection_;
+  // By address: an idle stream to each in-sync backup, so that its promotion needs no handshake.
+  std::map<std::string, std::unique_ptr<IdleStream>> standby_streams_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> ping_timer_;
 };

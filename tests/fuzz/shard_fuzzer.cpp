@@ -50,8 +50,7 @@ void run_fuzz_case(FuzzedDataProvider& input) {
   const HeldLease lease;
   MemoryLog log(target.loop);
   log.start_epoch(true);
-  log.service =
-      create_shard_server(target, shard, log, lease, std::make_shared<View>(make_view(config)));
+  log.start_service(target, shard, lease, make_view(config));
 
   std::vector<std::unique_ptr<HostConnection>> hosts;
   for (uint32_t host = 0; host < host_count; ++host) {

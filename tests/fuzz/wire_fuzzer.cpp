@@ -13,6 +13,7 @@ namespace {
 class ManualStream final : public Stream {
  public:
   void set_handler(StreamHandler& new_handler) override { handler = &new_handler; }
+  bool is_established() const override { return true; }
   MutableByteView append_output(size_t size) override {
     output.resize(output.size() + size);
     return MutableByteView(output).last(size);

@@ -14,6 +14,7 @@ class Socket::Handle final : public Stream {
   ~Handle() override { socket_.destroy_stream(); }
 
   void set_handler(StreamHandler& handler) override { socket_.handler_ = &handler; }
+  bool is_established() const override { return socket_.state_ == State::established; }
   MutableByteView append_output(size_t size) override { return socket_.append_output(size); }
   size_t get_queued_bytes() const override {
     return socket_.output_.size() - socket_.output_offset_;

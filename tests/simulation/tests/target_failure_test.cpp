@@ -28,6 +28,25 @@ class TargetFailure : public Scenario {
   }
 };
 
+TEST_F(TargetFailure, HostsReachANewPrimaryOnTheStreamsThatTheyOpenedInAdvance) {
+  Client& client = open_client(0);
+  const auto count_streams = [] { return get_counters().at("volume.standby_stream_used"); };
+  const ClusterStatus status = fetch_status();
+  const uint64_t initial_count = count_streams();
+  // The second round needs streams to a target that has restarted.
+  for (const size_t target : {0, 1}) {
+    simulator.run_for(1s);
+    get_target(target).machine.cut_power();
+    save_blocks(client, 0);
+    simulator.run_for(2s);
+    cluster.start_node(get_target(target));
+    wait_until_healthy();
+    simulator.run_for(5s);
+  }
+  // Each shard has failed over once, and has been handed back once.
+  EXPECT_EQ(count_streams() - initial_count, 2 * status.hosts.size() * status.shards.size());
+}
+
 TEST_F(TargetFailure, S4aPrimaryDiesAheadOfItsBackup) {
   Client& client = open_client(0);
   save_blocks(client, 0, 256);

@@ -80,8 +80,7 @@ void DiskCluster::restart_primary(ShardId shard, bool keeps_tail) {
   MemoryLog& log = *logs[to_integer(shard)];
   log.start_epoch(keeps_tail);
   view.shards[to_integer(shard)].epoch = log.get_state().position.epoch;
-  log.service = create_shard_server(target_->get_context(), shard, log, target_lease_,
-                                    std::make_shared<View>(view));
+  log.start_service(target_->get_context(), shard, target_lease_, view);
   publish_view();
 }
 

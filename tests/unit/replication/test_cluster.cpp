@@ -49,13 +49,13 @@ SimulatedMachine& TestCluster::get_machine(size_t target) {
 
 void TestCluster::start_target(size_t target) {
   SimulatedProcess& process = simulator_.start_process(get_machine(target).get_name());
-  const ShardServiceConstructor create_service = [this](const NodeContext& context, ShardId shard,
-                                                        PrimaryLog& log, const Lease&,
-                                                        ViewPointer) {
-    return std::make_unique<OracleService>(context, oracles_[to_integer(shard)], log);
+  const ShardServiceConstructor create_factory = [this](const NodeContext& context, ShardId shard) {
+    return ShardServiceFactory([this, context, shard](PrimaryLog& log, const Lease&, ViewPointer) {
+      return std::make_unique<OracleService>(context, oracles_[to_integer(shard)], log);
+    });
   };
   targets_[target] = {&process,
-                      &process.create_object<ReplicaSet>(process.get_context(), create_service)};
+                      &process.create_object<ReplicaSet>(process.get_context(), create_factory)};
 }
 
 void TestCluster::set_writing(bool is_writing) {

@@ -102,9 +102,18 @@ class MemoryLog final : public PrimaryLog {
     }
   }
 
+  void start_service(const NodeContext& context, ShardId shard, const Lease& lease,
+                     const View& view) {
+    if (!create_service) {
+      create_service = create_shard_server_factory(context, shard).value();
+    }
+    service = create_service(*this, lease, std::make_shared<View>(view));
+  }
+
   // The committed blocks.
   std::map<BlockIndex, Bytes>& get_blocks() { return blocks_; }
 
+  ShardServiceFactory create_service;
   std::unique_ptr<ShardService> service;
   FencingReport report;
   uint64_t capacity = 1 << 20;
@@ -187,8 +196,7 @@ class ShardFixture : public testing::Test {
     MemoryLog& log = *logs[to_integer(shard)];
     log.start_epoch(keeps_tail);
     view.shards[to_integer(shard)].epoch = log.get_state().position.epoch;
-    log.service = create_shard_server(target->get_context(), shard, log, *lease,
-                                      std::make_shared<View>(view));
+    log.start_service(target->get_context(), shard, *lease, view);
     for (Host& host : hosts) {
       host.volume->set_view(std::make_shared<View>(view));
     }
