@@ -179,14 +179,12 @@ Status grow_target_store(const ClusterConfig& cluster, NodeReference node) {
     return make_error(ErrorCode::invalid_argument, "{} is not a target", target.name);
   }
   const auto run_growth = [&](const NodeEnvironment& environment) {
-    const Result<uint64_t> size = std::filesystem::is_block_file(target.store_path)
-                                      ? get_file_size(target.store_path)
-                                      : target.settings.target.store_size;
-    return size.and_then([&](uint64_t byte_count) {
-      return environment.runtime->run_task(
-          grow_store(make_context(environment, cluster, target), byte_count,
-                     [&] { return extend_file(target.store_path, byte_count); }));
-    });
+    const uint64_t file_size = target.settings.target.store_size;
+    const bool is_device = std::filesystem::is_block_file(target.store_path);
+    return environment.runtime->run_task(
+        grow_store(make_context(environment, cluster, target),
+                   is_device ? std::nullopt : std::optional(file_size),
+                   [&] { return extend_file(target.store_path, file_size); }));
   };
   const Status status =
       create_environment(cluster, target).and_then(run_growth).map([&](uint64_t size) {

@@ -138,6 +138,10 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   }
   FENCEVOL_CHECK(group_loops.size() == owner.get_group_count(), "loops={} groups={}",
                  group_loops.size(), owner.get_group_count());
+  // No segment may be used while a copy of the superblock lacks it.
+  if (const Status status = co_await repair_superblock(**file, *superblock); !status) {
+    co_return forward_error(status);
+  }
   auto log_segments = co_await find_log_segments(**file, *superblock);
   if (!log_segments) {
     co_return forward_error(log_segments);

@@ -66,8 +66,9 @@ inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larg
 Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode);
 
 // Makes a store that is not open use `size` bytes, and returns the size that it then uses. Calls
-// `extend_file` first if the file is smaller. An interruption leaves the old or the new size.
-Task<Result<uint64_t>> grow_store(NodeContext context, uint64_t size,
+// `extend_file` first if the file is smaller. Without `size`, the store uses as much of its file or
+// device as its layout allows. An interruption leaves the old or the new size.
+Task<Result<uint64_t>> grow_store(NodeContext context, std::optional<uint64_t> size,
                                   Function<Status()> extend_file);
 
 // Fails with ErrorCode::not_found if the store is missing or blank, and with ErrorCode::corruption

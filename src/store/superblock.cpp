@@ -68,4 +68,17 @@ Task<Result<Superblock>> read_superblock(StoreFile& file, std::string path) {
   co_return make_error(ErrorCode::corruption, "store {} holds data but no intact superblock", path);
 }
 
+Task<Status> repair_superblock(StoreFile& file, Superblock superblock) {
+  const AlignedBuffer expected = encode_superblock(superblock);
+  Status status;
+  for (Location copy = 0; status && copy < superblock_copy_count; ++copy) {
+    const AlignedBuffer stored = co_await file.read_blocks(copy, 1);
+    if (!std::ranges::equal(stored.get_bytes(), expected.get_bytes())) {
+      increment_counter<"store.superblock_copy_rewritten">();
+      status = co_await file.try_write_blocks(copy, encode_superblock(superblock));
+    }
+  }
+  co_return status;
+}
+
 }  // namespace fencevol

@@ -22,4 +22,8 @@ AlignedBuffer encode_superblock(const Superblock& superblock);
 // format version.
 Task<Result<Superblock>> read_superblock(StoreFile& file, std::string path);
 
+// Rewrites each copy that differs from `superblock`, which read_superblock() has returned: one that
+// is damaged, or that an interrupted growth has left with another size.
+Task<Status> repair_superblock(StoreFile& file, Superblock superblock);
+
 }  // namespace fencevol

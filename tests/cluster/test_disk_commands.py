@@ -3,16 +3,15 @@
 import json
 import os
 import random
-import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from clients import assert_same_bytes, open_disk, run_qemu_io
 from harness import DEFAULT_TIMEOUT, FENCEVOL, GIB, KIB, MIB, run_command, wait_until
+from loop_device import attach_loop_device
 
 
 def list_disk_names(cluster):
@@ -170,13 +169,8 @@ def test_export_fails_cleanly_when_its_host_leaves(cluster, tmp_path, ending):
 def loop_device(tmp_path):
     """A block device of 8 MiB that contains no zeros."""
     backing_file = write_sparse_file(tmp_path / "device", 8 * MIB, {0: b"\xff" * (8 * MIB)})
-    if os.geteuid() != 0 or not shutil.which("losetup"):
-        pytest.skip("a loop device needs root and losetup")
-    result = run_command("losetup", "--find", "--show", backing_file, check=False)
-    if result.returncode != 0:
-        pytest.skip(result.stderr)
-    yield Path(result.stdout.strip())
-    run_command("losetup", "--detach", result.stdout.strip())
+    with attach_loop_device(backing_file) as device:
+        yield device
 
 
 def test_block_device_is_written_in_full_and_imported(shared_cluster, host, disk, loop_device):

@@ -9,7 +9,8 @@ import nbd
 import pytest
 
 from clients import QemuClient, open_disk, run_qemu_io
-from harness import FENCEVOL, MIB, run_command, run_failing_command, wait_until
+from harness import FENCEVOL, GIB, MIB, run_command, run_failing_command, wait_until
+from loop_device import attach_loop_device, resize_loop_device
 from verifying_load import run_load
 
 
@@ -172,6 +173,38 @@ def test_grown_stores_hold_more_data(cluster):
     cluster.targets[0].stop_process()
     cluster.replace_config_text('"256M"', '"1T"')
     assert "can have 256M to" in cluster.run_failing_cli("target", "grow", "target-0")
+
+
+def test_store_on_a_block_device_grows_with_the_device(unstarted_cluster):
+    cluster = unstarted_cluster
+    backing_file = cluster.scratch_directory / "device"
+    backing_file.write_bytes(bytes(64 * MIB))
+    with attach_loop_device(backing_file) as device:
+        cluster.start_cluster(store_size="256M", settings=[f"target-1:store_path={device}"])
+        file_target, device_target = cluster.targets
+        disk = cluster.create_disk(128 * MIB)
+        run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 16M")
+        with backing_file.open("ab") as file:
+            file.write(b"\xff" * (192 * MIB))  # The added space of a device need not be blank.
+        resize_loop_device(device, backing_file, 256 * MIB)
+        assert "in use" in cluster.run_failing_cli("target", "grow", device_target.name)
+        device_target.stop_process()
+        assert "has 256M" in cluster.run_cli("target", "grow", device_target.name)
+        device_target.start_process()
+        cluster.run_cli("wait")
+        for pattern in (2, 3, 4):  # More than the store's size in total, so it compacts.
+            run_qemu_io(cluster.hosts[0], disk, f"write -P {pattern} 16M 112M")
+        cluster.run_cli("wait")
+        cluster.kill_nodes()
+
+        resize_loop_device(device, backing_file, 4 * GIB)  # Beyond the limit of the store's layout.
+        assert "has 3" in cluster.run_cli("target", "grow", device_target.name)
+        cluster.reopen_cluster()
+        cluster.run_cli("wait")
+        cluster.run_cli("scrub")
+        file_target.kill_process()
+        run_qemu_io(cluster.hosts[1], disk, "read -P 1 0 16M", "read -P 4 16M 112M")
+        cluster.kill_nodes()
 
 
 def test_restarts_every_node_in_turn(cluster, record_property):
