@@ -28,6 +28,9 @@ corruption before the checksum is computed, or a collision.
 | `monitor_state` | about 250 | A target index in the stored view made the leader abort at each start. | Such a slot counts as corrupt. |
 | `monitor_state` | about 15,000 | A huge stored lease timeout overflowed a deadline. | The same. |
 
+`MalformedStructureTest` and `MalformedStateTest` build such structures directly, so they do not
+depend on a fuzzer's seed. With the checks removed, each test of a malformed structure fails or crashes.
+
 The `nbd`, `wire`, `shard`, `metadata` and `journal` fuzzers found nothing in runs of 20 s to a few
 minutes. `metadata`
 runs a small cluster for each input and manages only about 10 inputs per second, so it has had the
