@@ -236,9 +236,9 @@ class ShardRules {
         is_mutual ? std::pair(rank_health(peer), rank_preference(peer)) >
                         std::pair(rank_health(requester), rank_preference(requester))
                   : can_continue_alone(peer) && rank_health(peer) > rank_health(requester);
-    // The peer's last report may precede its failure, which is then the cause of the request.
-    if (is_peer_kept && !is_mutual &&
-        evidence_.get_target(peer).presence.silence >= settings_.heartbeat_interval * 3 / 2) {
+    // The last report of the target that would be kept may precede its failure.
+    if (evidence_.get_target(is_peer_kept ? peer : requester).presence.silence >=
+        settings_.heartbeat_interval * 3 / 2) {
       increment_counter<"membership.arbitration_waits_for_peer">();
       return false;
     }

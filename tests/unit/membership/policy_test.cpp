@@ -258,6 +258,18 @@ TEST_F(PolicyTest, PeerThatHasFallenSilentDoesNotWinTheArbitration) {
   expect_only_replica(primary, 1);
 }
 
+TEST_F(PolicyTest, RequesterThatHasFallenSilentDoesNotWinTheArbitration) {
+  request_change(primary, ShardChangeKind::exclude_peer);
+  TargetEvidence& requester = evidence.targets[to_integer(primary)];
+  requester.presence.silence = 250ms;
+  EXPECT_FALSE(run_policy(350ms));
+  request_change(backup, ShardChangeKind::exclude_peer);
+  EXPECT_FALSE(run_policy(50ms));
+  requester.is_recent = false;
+  ASSERT_TRUE(run_policy(1s));
+  expect_only_replica(backup, 2);
+}
+
 TEST_F(PolicyTest, TargetThatReceivesNothingLosesTheArbitration) {
   request_change(primary, ShardChangeKind::exclude_peer);
   request_change(backup, ShardChangeKind::exclude_peer);
