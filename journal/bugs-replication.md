@@ -8,7 +8,7 @@ A seed is valid only for the commit that is named with it.
 | Spin, `models/failover.pml` | A committed record was replaced | A rebooted old disk adopted an obsolete view and acknowledged to the replaced primary | The first view is confirmed by a majority; see replication-disk-proof.md |
 | Simulated scenario: the only in-sync target returns with an old disk | Neither the old nor the current disk could serve every shard | Unchanged shards continued on the old disk | `StaleShardSet` |
 | `simulate --seed 663` at 5549be4 | A comparison of replicas was never answered | A hand-over destroyed the link with its pending request | The link fails its requests when it is destroyed |
-| `simulate --seed 178` at 5549be4 | Two resyncs repeated without end | Each target held the only copy of a different shard, and together they exceeded one store | Not fixed: a documented limit. The status gives the reason, and retries back off |
+| `simulate --seed 178` at 5549be4 | Two resyncs repeated without end | Each target held the only copy of a different shard, and together they exceeded one store | At first a documented limit; fixed later, see space-limits.md |
 | The first fleet run | Targets excluded each other once the stores had been filled | Probably waiting for compaction, which counted as a disk stall. Links were also silent, which this does not explain | A stall now means that the disk completes no write; a busy backup gets ten timeouts |
 
 ## A scrub reported a repair that had no effect
@@ -42,6 +42,8 @@ A seed is valid only for the commit that is named with it.
 - Fix: the wait between sequential faults accepts the same state as the recovery phase, and ends the
   faults. Both now also require that every shard is served. The cluster must still become healthy once
   the disks are deleted.
+- The judgement was wrong: a sole copy need only wait, and only while no target is in sync for every
+  shard. The system is fixed and the test is strict again (space-limits.md).
 
 ## A hand-over left the shard with one copy
 

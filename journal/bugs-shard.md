@@ -36,8 +36,7 @@ The alternative for the first path is a log record for each change of a quota. I
 grow while another cannot serve, but puts a commit before each grant and changes the stored format.
 With the chosen fix, writes that need more space wait during such a partial outage.
 
-Not covered: the replay of a fenced host's journal writes its admitted blocks after its locks, and so
-its admissions, are gone. One journal bounds that excess.
+The replay of a fenced host's journal was thought to be a fourth path; see space-limits.md.
 
 ## A closed client's write landed after the next open (I7)
 

@@ -10,6 +10,12 @@ bool View::is_in_any_sync_set(TargetId target) const {
   });
 }
 
+bool View::is_fully_in_sync(TargetId target) const {
+  return std::ranges::all_of(shards, [target](const ShardEntry& entry) {
+    return std::ranges::count(entry.in_sync, target) == std::ranges::count(entry.replicas, target);
+  });
+}
+
 TargetId View::get_preferred_primary(ShardId shard) const {
   const std::vector<TargetId>& replicas = get_shard(shard).replicas;
   const auto found = std::ranges::find_if(

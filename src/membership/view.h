@@ -72,6 +72,8 @@ struct View {
   const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
   bool has_min_copies(ShardId shard) const { return get_shard(shard).in_sync.size() >= min_copies; }
   bool is_in_any_sync_set(TargetId target) const;
+  // Whether `target` is in sync for every shard of which it is a replica.
+  bool is_fully_in_sync(TargetId target) const;
   // Returns the first replica that is not drained.
   TargetId get_preferred_primary(ShardId shard) const;
   // Whether `target` is drained and the primary of no shard, so that it is kept out of sync.

@@ -254,9 +254,10 @@ void BackupSession::on_keepalive(const Keepalive& keepalive) {
   // Other threads must see the flag cleared before the quota falls, and set after it has risen.
   core_.set_quota_restored(core_.is_quota_restored && keepalive.is_quota_restored);
   // The store's quota can exceed the request only until pending discards commit.
-  quota_answer_ = {
-      quota_request_.sequence,
-      std::min(quota_request_.block_count, store_.request_quota(quota_request_.block_count))};
+  const uint64_t quota = state_ == State::copying
+                             ? store_.request_resync_quota(quota_request_.block_count)
+                             : store_.request_quota(quota_request_.block_count);
+  quota_answer_ = {quota_request_.sequence, std::min(quota_request_.block_count, quota)};
   core_.set_quota_restored(keepalive.is_quota_restored);
   resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
   primary_stall_start_.reset();

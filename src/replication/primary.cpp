@@ -156,8 +156,16 @@ void Primary::mark_quota_restored() {
   }
 }
 
-bool Primary::are_all_quotas_restored() const {
-  return core_.conditions.unrestored.is_empty() &&
+// I18: only a target that is in sync for every shard knows all quotas. Without its agreement, the
+// sole copies on two targets could together outgrow one store, and neither resync would fit.
+bool Primary::has_fully_synced_target() const {
+  return std::ranges::any_of(core_.get_entry().in_sync, [this](TargetId target) {
+    return core_.view->is_fully_in_sync(target);
+  });
+}
+
+bool Primary::may_raise_quota() const {
+  return has_fully_synced_target() && core_.conditions.unrestored.is_empty() &&
          std::ranges::all_of(links_, [](const auto& link) {
            return !link->shares_quota() || link->are_all_quotas_restored();
          });
@@ -203,6 +211,11 @@ void Primary::set_fencing_report(FencingReport report) {
 void Primary::on_view() {
   if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
     revision_ = revision;
+    // I18: the exclusion of a peer must not grant a request that only this peer could agree to.
+    if (!has_fully_synced_target() && get_quota() < shipping_.quota.block_count) {
+      increment_counter<"replication.quota_request_withdrawn">();
+      reserve_quota(get_quota());
+    }
     for (const auto& link : links_) {
       link->on_revision_change();
     }
@@ -365,6 +378,9 @@ void Primary::fill_report(ShardReport& report) const {
   } else if (!has_min_copies()) {
     report.waiting_reason = fmt::format(
         "writes wait for another in-sync target, because min_copies is {}", core_.view->min_copies);
+  } else if (!has_fully_synced_target()) {
+    report.waiting_reason =
+        "writes of new blocks beyond the quota wait until one target is in sync for every shard";
   }
 }
 

@@ -40,7 +40,7 @@ class Primary final : public PrimaryLog {
   uint64_t get_unassigned_block_count() const override;
   void set_desired_quota(uint64_t block_count) override;
   void mark_quota_restored() override;
-  bool are_all_quotas_restored() const override;
+  bool may_raise_quota() const override;
   void set_fencing_report(FencingReport report) override;
   // Null until the primary serves.
   ShardService* get_service() const { return service_.get(); }
@@ -57,6 +57,7 @@ class Primary final : public PrimaryLog {
   void advance_commit();
   void acknowledge_commit();
   void start_service();
+  bool has_fully_synced_target() const;
   void reserve_quota(uint64_t block_count);
   void deliver_quota_answer();
   void advance_change_floor();

@@ -40,10 +40,12 @@ class PrimaryLog {
   virtual uint64_t get_unassigned_block_count() const = 0;
   virtual void set_desired_quota(uint64_t block_count) = 0;
   // Quotas are not stored. The service calls mark_quota_restored() once every host has reclaimed
-  // and the desired quota covers that. Until every shard on the committing targets has done so,
-  // their unassigned space may be promised to hosts, and no quota may grow for new writes.
+  // and the desired quota covers that.
   virtual void mark_quota_restored() = 0;
-  virtual bool are_all_quotas_restored() const = 0;
+  // False while space that seems unassigned may be promised to another shard's hosts: until every
+  // shard on the committing targets has restored its quota, and while none of those targets is in
+  // sync for every shard. The service then raises its quota only to cover what hosts reclaim.
+  virtual bool may_raise_quota() const = 0;
 
   // Sets this shard's part of the target's heartbeats.
   virtual void set_fencing_report(FencingReport report) = 0;

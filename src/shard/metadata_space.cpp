@@ -23,7 +23,7 @@ void MetadataSpace::reclaim_blocks(HostId host, const std::vector<BlockIndex>& b
 
 void MetadataSpace::finish_recovery() {
   if (std::exchange(is_recovering_, false)) {
-    request_quota();
+    request_quota(count_needed_blocks());
     log_.mark_quota_restored();
     answer_requests();
   }
@@ -38,34 +38,49 @@ void MetadataSpace::cancel_requests(HostId host) {
   std::erase_if(requests_, [host](const auto& request) { return request.second == host; });
 }
 
+void MetadataSpace::on_quota_answer() {
+  is_quota_requested_ = false;
+  const bool is_refused = log_.get_quota() < requested_quota_;
+  answer_requests(is_refused);
+}
+
 void MetadataSpace::run_maintenance() {
   release_settled_blocks();
   answer_requests();
-}
-
-void MetadataSpace::answer_requests() {
-  while (!requests_.empty() && !is_recovering_ &&
-         (count_needed_blocks() < log_.get_quota() || log_.are_all_quotas_restored())) {
-    const auto [block, host] = *requests_.begin();
-    requests_.erase(requests_.begin());
-    sender_.send_message(host, MetadataSpaceReply{block, admit_block(host, block)});
+  if (!is_quota_requested_ && count_needed_blocks() < requested_quota_) {
+    request_quota(count_needed_blocks());
   }
 }
 
-bool MetadataSpace::admit_block(HostId host, BlockIndex block) {
+// A request for which the quota has no room waits for a higher one, unless that has been refused.
+void MetadataSpace::answer_requests(bool is_quota_refused) {
+  while (!requests_.empty() && !is_recovering_) {
+    const auto [block, host] = *requests_.begin();
+    const bool is_admitted = try_admit_block(host, block);
+    if (!is_admitted && !(is_quota_refused && log_.may_raise_quota())) {
+      if (!is_quota_requested_ && log_.may_raise_quota()) {
+        request_quota(count_needed_blocks() + requests_.size());
+      }
+      return;
+    }
+    if (!is_admitted) {
+      increment_counter<"shard.no_metadata_space">();
+    }
+    requests_.erase(requests_.begin());
+    sender_.send_message(host, MetadataSpaceReply{block, is_admitted});
+  }
+}
+
+// I18: every committing target has set the block's space aside before the host can log a change of
+// it, so a replay of the host's journal fits on whichever of them is the primary by then.
+bool MetadataSpace::try_admit_block(HostId host, BlockIndex block) {
   if (is_stored(block)) {
     return true;
   }
-  const uint64_t quota = std::max(log_.get_quota(), log_.get_live_block_count());
-  if (!admitted_.contains(block) &&
-      count_needed_blocks() >= quota + log_.get_unassigned_block_count()) {
-    increment_counter<"shard.no_metadata_space">();
+  if (!admitted_.contains(block) && count_needed_blocks() >= log_.get_quota()) {
     return false;
   }
   admitted_[block] = host;
-  if (count_needed_blocks() > quota) {
-    request_quota();
-  }
   return true;
 }
 
@@ -80,18 +95,16 @@ void MetadataSpace::release_settled_blocks() {
     next = is_settled ? admitted_.erase(next) : std::next(next);
   }
   next_checked_block_ = next == admitted_.end() ? 0 : next->first;
-  if (count_needed_blocks() < requested_quota_) {
-    request_quota();
-  }
 }
 
 bool MetadataSpace::is_stored(BlockIndex block) const {
   return log_.get_mapped_blocks(block / blocks_per_extent).test(block % blocks_per_extent);
 }
 
-void MetadataSpace::request_quota() {
-  requested_quota_ = count_needed_blocks();
-  log_.set_desired_quota(requested_quota_);
+void MetadataSpace::request_quota(uint64_t block_count) {
+  is_quota_requested_ = true;
+  requested_quota_ = block_count;
+  log_.set_desired_quota(block_count);
 }
 
 }  // namespace fencevol

@@ -16,23 +16,25 @@ class MetadataSpace {
 
   // Sets space aside again for the blocks that an earlier primary admitted.
   void reclaim_blocks(HostId host, const std::vector<BlockIndex>& blocks);
-  // No request is answered until every host has reclaimed.
+  // Until every host has reclaimed, or is fenced and its journal replayed, the admitted blocks are
+  // not fully known, so the quota is not changed and no request is answered.
   void finish_recovery();
   // Answers whether `host`, which holds the exclusive lock of `block`, may write it. The space
   // stays set aside until the block is committed or the host has lost the lock.
   void request_block(HostId host, BlockIndex block);
   // Drops the requests of a host whose session has ended.
   void cancel_requests(HostId host);
+  void on_quota_answer();
   // Answers the requests that had to wait, and releases settled blocks. Called periodically.
   void run_maintenance();
 
  private:
-  void answer_requests();
-  bool admit_block(HostId host, BlockIndex block);
+  void answer_requests(bool is_quota_refused = false);
+  bool try_admit_block(HostId host, BlockIndex block);
   void release_settled_blocks();
   bool is_stored(BlockIndex block) const;
   uint64_t count_needed_blocks() const { return log_.get_live_block_count() + admitted_.size(); }
-  void request_quota();
+  void request_quota(uint64_t block_count);
 
   PrimaryLog& log_;
   const LockMaster& locks_;
@@ -41,6 +43,7 @@ class MetadataSpace {
   std::map<BlockIndex, HostId> requests_;
   std::map<BlockIndex, HostId> admitted_;
   BlockIndex next_checked_block_ = 0;
+  bool is_quota_requested_ = false;  // And not answered yet.
   uint64_t requested_quota_ = 0;
 };
 

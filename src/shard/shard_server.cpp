@@ -65,6 +65,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   void on_quota_answer() override {
     if (is_data_shard()) {
       space_.on_quota_answer();
+    } else {
+      metadata_space_.on_quota_answer();
     }
   }
 

@@ -36,10 +36,10 @@ void SpaceAccount::request_credit(HostId host, uint64_t block_count) {
   auto send_grant = [this, host, block_count] {
     sender_.send_message(host, CreditGrant{grant_credit(host, block_count)});
   };
-  if (is_scarce() || get_free_blocks() >= block_count) {
+  if (is_scarce() || is_quota_frozen() || get_free_blocks() >= block_count) {
     send_grant();
   } else {
-    wait_for_space(host, block_count, send_grant);
+    add_waiter({host, block_count, WaiterKind::credit, send_grant});
   }
 }
 
@@ -69,8 +69,12 @@ bool SpaceAccount::try_allocate(uint64_t block_count) {
 }
 
 void SpaceAccount::wait_for_space(HostId host, uint64_t block_count, Callback<> done) {
-  waiters_.push_back({host, block_count, std::move(done)});
-  awaited_blocks_ += block_count;
+  add_waiter({host, block_count, WaiterKind::write, std::move(done)});
+}
+
+void SpaceAccount::add_waiter(Waiter waiter) {
+  awaited_blocks_ += waiter.block_count;
+  waiters_.push_back(std::move(waiter));
   is_quota_refused_ = false;
   update_quota();
   waiter_timer_->start(0ns);
@@ -106,7 +110,7 @@ void SpaceAccount::on_quota_answer() {
 }
 
 void SpaceAccount::rebalance() {
-  if (is_scarce() || is_quota_refused_) {
+  if (is_scarce() || is_quota_refused_ || (is_quota_frozen() && !waiters_.empty())) {
     for (const auto& [host, credit] : credits_) {
       if (credit > 0) {
         increment_counter<"shard.recall_credit">();
@@ -125,7 +129,8 @@ uint64_t SpaceAccount::get_used_blocks() const {
 
 uint64_t SpaceAccount::get_free_blocks() const {
   // During recovery, the rest of the quota may back credit that is not reclaimed yet.
-  const uint64_t quota = is_recovering_ ? 0 : log_.get_quota();
+  const bool is_unknown = is_recovering_ || (is_quota_estimated_ && is_quota_frozen());
+  const uint64_t quota = is_unknown ? 0 : log_.get_quota();
   return quota - std::min(quota, get_used_blocks());
 }
 
@@ -139,6 +144,10 @@ bool SpaceAccount::is_scarce() const {
   return get_fair_share() < min_fair_share_blocks;
 }
 
+bool SpaceAccount::is_quota_frozen() const {
+  return is_quota_restored_ && !log_.may_raise_quota();
+}
+
 void SpaceAccount::request_quota(uint64_t block_count) {
   is_quota_requested_ = true;
   requested_quota_ = block_count;
@@ -147,8 +156,13 @@ void SpaceAccount::request_quota(uint64_t block_count) {
 
 // Covers what the hosts have reclaimed, and nothing more.
 void SpaceAccount::restore_quota() {
-  if (log_.get_quota() < get_used_blocks() && (!is_quota_refused_ || !is_quota_restored_)) {
-    request_quota(get_used_blocks());
+  const uint64_t quota = log_.get_quota();
+  const uint64_t used = get_used_blocks();
+  if (!is_quota_restored_) {
+    is_quota_estimated_ = quota < used;
+  }
+  if (is_quota_estimated_ && (quota > used || (quota < used && !is_quota_refused_))) {
+    request_quota(used);
   }
   if (!std::exchange(is_quota_restored_, true)) {
     log_.mark_quota_restored();
@@ -159,13 +173,14 @@ void SpaceAccount::update_quota() {
   if (is_quota_requested_ || is_recovering_) {
     return;
   }
-  if (!is_quota_restored_ || !log_.are_all_quotas_restored()) {
+  if (!is_quota_restored_ || is_quota_frozen()) {
     if (is_quota_restored_ && !waiters_.empty()) {
-      increment_counter<"shard.wait_for_restored_quotas">();
+      increment_counter<"shard.wait_for_frozen_quota">();
     }
     restore_quota();
     return;
   }
+  is_quota_estimated_ = false;
   const uint64_t needed = get_used_blocks() + awaited_blocks_;
   const uint64_t headroom =
       is_scarce() ? 0 : std::min(log_.get_unassigned_block_count() / 16, max_headroom_blocks);
@@ -177,14 +192,20 @@ void SpaceAccount::update_quota() {
   }
 }
 
+SpaceAccount::Waiters::iterator SpaceAccount::find_servable_waiter() {
+  if (waiters_.empty() || get_free_blocks() >= waiters_.front().block_count ||
+      (is_quota_refused_ && is_exhausted())) {
+    return waiters_.begin();
+  }
+  // A host's writes wait for its credit request, but overwrites can be written through without it.
+  return is_quota_frozen() ? std::ranges::find(waiters_, WaiterKind::credit, &Waiter::kind)
+                           : waiters_.end();
+}
+
 void SpaceAccount::serve_waiters() {
-  while (!waiters_.empty()) {
-    const bool is_refused = is_quota_refused_ && is_exhausted();
-    if (get_free_blocks() < waiters_.front().block_count && !is_refused) {
-      break;
-    }
-    Waiter waiter = std::move(waiters_.front());
-    waiters_.pop_front();
+  for (auto next = find_servable_waiter(); next != waiters_.end(); next = find_servable_waiter()) {
+    Waiter waiter = std::move(*next);
+    waiters_.erase(next);
     has_served_waiter_ = true;
     waiter.done();
     awaited_blocks_ -= waiter.block_count;

@@ -44,19 +44,27 @@ class SpaceAccount {
   void rebalance();
 
  private:
+  enum class WaiterKind : uint8_t { credit, write };
+
   struct Waiter {
     HostId host{};
     uint64_t block_count = 0;
+    WaiterKind kind{};
     Callback<> done;
   };
+  using Waiters = std::deque<Waiter>;
 
   uint64_t get_used_blocks() const;
   uint64_t get_free_blocks() const;
   uint64_t get_fair_share() const;
   bool is_scarce() const;
+  // The quota covers all reclaimed credit, and may not be raised beyond that.
+  bool is_quota_frozen() const;
   void request_quota(uint64_t block_count);
   void restore_quota();
   void update_quota();
+  void add_waiter(Waiter waiter);
+  Waiters::iterator find_servable_waiter();
   void serve_waiters();
 
   EventLoop& loop_;
@@ -64,10 +72,13 @@ class SpaceAccount {
   HostSender& sender_;
   bool is_recovering_ = true;
   bool is_quota_restored_ = false;
+  // The quota was raised to the reclaimed credit, which also counts resent writes that are already
+  // live. While it is frozen, the excess is given back and not granted.
+  bool is_quota_estimated_ = false;
   std::map<HostId, uint64_t> credits_;
   uint64_t total_credit_ = 0;
   uint64_t uncommitted_blocks_ = 0;
-  std::deque<Waiter> waiters_;
+  Waiters waiters_;
   uint64_t awaited_blocks_ = 0;
   // A served waiter allocates later, so the quota is not lowered before the next rebalance().
   bool has_served_waiter_ = false;

@@ -209,6 +209,7 @@ uint64_t GroupShard::request_quota(uint64_t block_count) {
 }
 
 uint64_t GroupShard::request_resync_quota(uint64_t block_count) {
+  requested_quota_ = block_count;
   quota_ = context_.quotas.request_resync_quota(get_shard(), block_count, get_live_block_count());
   return quota_;
 }

@@ -1,6 +1,7 @@
 // Divides a store's capacity among its shards (I18). Thread-safe. All values are in blocks.
 #pragma once
 
+#include <algorithm>
 #include <mutex>
 #include <numeric>
 #include <vector>

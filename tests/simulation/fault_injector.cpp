@@ -1,7 +1,5 @@
 #include "simulation/fault_injector.h"
 
-#include "simulation/final_checks.h"
-
 namespace fencevol {
 namespace {
 
@@ -72,11 +70,6 @@ Task<> inject_sequential_faults(FaultContext& context, Duration deadline) {
     co_await context.sleep_until_burst(context.random.draw_duration(1s, 2s));
     co_await start_fault(context, faults);
     if (const Status status = co_await cluster.wait_until_healthy(60s); !status) {
-      // The recovery phase checks this state again, and that a deletion ends it.
-      if (co_await are_both_resyncs_out_of_space(cluster)) {
-        ++context.fault_counts["run.sequential_faults_ended_by_full_stores"];
-        co_return;
-      }
       cluster.report_violation({"liveness", status.error().message});
     }
   }

@@ -135,24 +135,6 @@ Task<Status> wait_for_fail_back(SimulatedCluster& cluster, Duration timeout) {
   co_return Status{};
 }
 
-Task<bool> are_both_resyncs_out_of_space(SimulatedCluster& cluster) {
-  const auto is_out_of_space = [](const TargetStatus& target) {
-    return std::ranges::any_of(target.shards, [](const ShardReport& report) {
-      return report.waiting_reason.find("the store is full") != std::string::npos;
-    });
-  };
-  // A retry replaces the reason while it runs.
-  for (int attempt = 0; attempt < 10 && cluster.get_history().is_space_limited; ++attempt) {
-    const Result<ClusterStatus> status = co_await cluster.fetch_status();
-    if (status && std::ranges::all_of(status->targets, is_out_of_space) &&
-        std::ranges::all_of(status->shards, &ShardStatus::is_serving)) {
-      co_return true;
-    }
-    co_await cluster.sleep(300ms);
-  }
-  co_return false;
-}
-
 Task<Status> scrub_targets(SimulatedCluster& cluster) {
   return retry_while_unavailable(cluster, scrub_targets_once);
 }

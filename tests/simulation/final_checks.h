@@ -16,8 +16,5 @@ Task<Status> check_metadata(SimulatedCluster& cluster);
 Task<Status> read_back_disks(SimulatedCluster& cluster, size_t host);
 // I18: deletes every disk, and then saves a write to a new one on every host.
 Task<Status> empty_and_reuse_volume(SimulatedCluster& cluster);
-// Each target can be the only copy of some shards, which together exceed one store. Every shard
-// must then be served, and the resyncs must say why they wait for the operator to delete data.
-Task<bool> are_both_resyncs_out_of_space(SimulatedCluster& cluster);
 
 }  // namespace fencevol

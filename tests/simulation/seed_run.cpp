@@ -115,7 +115,7 @@ class SeedRun {
     run_phase("client completion", workload_.stop_clients(recovery_timeout));
     run_phase("read-back", read_back_disks(cluster_, cluster_.get_config().hosts.size() - 1));
     run_phase("metadata check", check_metadata(cluster_));
-    if (is_resync_waiting_for_space_ || cluster_.get_random().draw_chance(0.3)) {
+    if (cluster_.get_random().draw_chance(0.3)) {
       run_phase("deletion", empty_and_reuse_volume(cluster_));
     }
     run_phase("final health", cluster_.wait_until_healthy(recovery_timeout));
@@ -161,11 +161,6 @@ class SeedRun {
     Status status = co_await cluster_.wait_until_healthy(recovery_timeout);
     if (!status && co_await override_stale_target()) {
       status = co_await cluster_.wait_until_healthy(recovery_timeout);
-    }
-    if (!status && co_await are_both_resyncs_out_of_space(cluster_)) {
-      faults_.record_fault("operator_deletion", "all disks, after the read-back");
-      is_resync_waiting_for_space_ = true;
-      status = {};
     }
     co_await faults_.sleep_until_burst(10ms);
     co_await cluster_.sleep(200ms);
@@ -239,7 +234,6 @@ class SeedRun {
   const bool has_applications_;
   ApplicationWorkload applications_{cluster_, workload_};
   FaultContext faults_{cluster_, workload_};
-  bool is_resync_waiting_for_space_ = false;
   TaskScope phase_scope_;
 };
 

@@ -39,14 +39,45 @@ class SpaceCredit : public Scenario {
   }
 
   // Saves new blocks until a write fails.
-  static Task<Outcome> fill_second_region(Client& client) {
+  static Task<Outcome> fill_disk(Client& client, uint64_t first_block) {
     Outcome outcome = Outcome::success;
-    for (uint64_t block = region_block_count; outcome == Outcome::success;
-         block += request_block_count) {
+    for (uint64_t block = first_block; outcome == Outcome::success; block += request_block_count) {
       outcome = co_await client.execute_request(
           OperationKind::write, CellRange::make_blocks(block, request_block_count), true);
     }
     co_return outcome;
+  }
+
+  static PendingRequest start_fill(Client& client, uint64_t first_block) {
+    auto fill = std::make_shared<std::optional<Outcome>>();
+    client.get_tasks().spawn(fill_disk(client, first_block),
+                             [fill](Outcome outcome) { *fill = outcome; });
+    return fill;
+  }
+
+  size_t count_sole_copies(size_t target) {
+    return std::ranges::count(cluster.get_observer().get_view().shards,
+                              std::vector{static_cast<TargetId>(target)}, &ShardEntry::in_sync);
+  }
+
+  // Leaves the targets cut off from each other: target 1 as the sole copy of the shard to which
+  // `client` saves `block_count` blocks, and target 0 as the sole copy of all others.
+  void split_shards_between_targets(Client& client, uint64_t block_count) {
+    const size_t shard_count = cluster.get_observer().get_view().shards.size();
+    get_target(0).machine.cut_power();
+    ASSERT_TRUE(simulator.run_until([&] { return count_sole_copies(1) == shard_count; }));
+    for (uint64_t block = 0; block < block_count; block += request_block_count) {
+      save_blocks(client, block, request_block_count);
+    }
+    network.get_link(get_target(1).machine, get_target(0).machine).conditions = {
+        .min_latency = 200ms, .max_latency = 200ms};
+    cluster.start_node(get_target(0));
+    ASSERT_TRUE(simulator.run_until([&] { return count_sole_copies(1) == 1; }));
+    simulator.run_for(300ms);  // Target 0 adopts the view.
+    network.cut_both_links(get_target(0).machine, get_target(1).machine);
+    get_target(1).machine.cut_power();
+    ASSERT_TRUE(simulator.run_until([&] { return count_sole_copies(0) == shard_count - 1; }));
+    cluster.start_node(get_target(1));
   }
 };
 
@@ -68,14 +99,37 @@ TEST_F(SpaceCredit, UnreclaimedCreditKeepsItsSpaceAfterBothTargetsRestart) {
     get_target(target).machine.cut_power();
     cluster.start_node(get_target(target));
   }
-  const auto fill = std::make_shared<std::optional<Outcome>>();
-  writer.get_tasks().spawn(fill_second_region(writer),
-                           [fill](Outcome outcome) { *fill = outcome; });
+  const PendingRequest fill = start_fill(writer, region_block_count);
   simulator.run_for(1400ms);  // Less than fence_timeout.
   network.heal_all_links();
 
   EXPECT_EQ(run_request(holder, OperationKind::flush), Outcome::success);
   EXPECT_EQ(wait_for_answer(fill), Outcome::no_space);
+  simulator.run_for(1s);
+  EXPECT_LE(count_data_blocks(), get_data_capacity());
+}
+
+// I18. Neither target knows how much space the other one's shards take.
+TEST_F(SpaceCredit, SoleCopiesOnBothTargetsDoNotOutgrowOneStore) {
+  constexpr uint64_t saved_block_count = 8 * blocks_per_extent;
+  disk = simulator.run_task(cluster.create_disk(0, 2 * region_block_count * block_size, 10s));
+  Client& overwriter = open_client(0);
+  Client& first_writer = open_client(1);
+  Client& second_writer = open_client(2);
+  ASSERT_NO_FATAL_FAILURE(split_shards_between_targets(overwriter, saved_block_count));
+
+  const std::array fills{start_fill(first_writer, saved_block_count),
+                         start_fill(second_writer, region_block_count)};
+  simulator.run_for(10s);
+  save_blocks(overwriter, 0, request_block_count);
+  EXPECT_FALSE(*fills[0] || *fills[1]) << "a write of new blocks failed instead of waiting";
+
+  network.heal_all_links();
+  network.get_link(get_target(1).machine, get_target(0).machine).conditions = {};
+  ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
+  for (const PendingRequest& fill : fills) {
+    EXPECT_EQ(wait_for_answer(fill), Outcome::no_space);
+  }
   simulator.run_for(1s);
   EXPECT_LE(count_data_blocks(), get_data_capacity());
 }

@@ -268,6 +268,35 @@ TEST(Quota, IsLimitedByTheSmallerStore) {
   EXPECT_EQ(service.get_log().get_quota(), 10U);
 }
 
+// I18: target 0 does not know the quota of the shard that it is still copying.
+TEST(Quota, ARequestIsNotGrantedByExcludingTheOnlyFullySyncedTarget) {
+  ClusterOptions options = make_idle_options(16, 32 * mebibyte);
+  options.data_shard_count = 2;
+  TestCluster cluster(options);
+  exclude_target_0(cluster);
+  write_blocks(cluster, 0, 16 * blocks_per_extent);
+  cluster.get_network().get_link(cluster.get_machine(1), cluster.get_machine(0)).conditions = {
+      .min_latency = 200ms, .max_latency = 200ms};
+  cluster.start_target(0);
+  const size_t shard = cluster.get_entry(0).replicas.front() == TargetId{0} ? 0 : 2;
+  ASSERT_TRUE(cluster.wait_until([&] {
+    const OracleService* service = cluster.get_oracle(shard).service;
+    return service != nullptr && cluster.get_entry(shard).primary == TargetId{0} &&
+           cluster.get_oracle(shard).service->get_log().get_state().position.epoch ==
+               cluster.get_entry(shard).epoch;
+  }));
+  ASSERT_EQ(cluster.get_entry(data_shard).in_sync.size(), 1U);
+
+  PrimaryLog& log = cluster.get_oracle(shard).service->get_log();
+  const uint64_t agreed_quota = log.get_quota();
+  cluster.kill_target(1);
+  log.set_desired_quota(agreed_quota + 100);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_entry(shard).in_sync.size() == 1; }));
+  cluster.run_for(1s);
+  EXPECT_EQ(log.get_quota(), agreed_quota);
+  EXPECT_FALSE(log.may_raise_quota());
+}
+
 TEST(Quota, AJoinerThatCannotMatchItSaysSo) {
   TestCluster cluster(make_idle_options(1, 32 * mebibyte));
   exclude_target_0(cluster);

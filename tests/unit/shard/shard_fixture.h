@@ -66,11 +66,11 @@ class MemoryLog final : public PrimaryLog {
   uint64_t get_quota() const override { return quota_; }
   uint64_t get_unassigned_block_count() const override { return capacity - quota_; }
   void set_desired_quota(uint64_t block_count) override {
-    quota_ = std::min(block_count, capacity);
+    quota_ = std::min({block_count, capacity, peer_capacity});
     quota_timer_->start(100us);
   }
   void mark_quota_restored() override {}
-  bool are_all_quotas_restored() const override { return true; }
+  bool may_raise_quota() const override { return !is_quota_frozen; }
   void set_fencing_report(FencingReport new_report) override { report = std::move(new_report); }
 
   // Begins the next epoch with the uncommitted records either kept or lost.
@@ -117,6 +117,8 @@ class MemoryLog final : public PrimaryLog {
   std::unique_ptr<ShardService> service;
   FencingReport report;
   uint64_t capacity = 1 << 20;
+  uint64_t peer_capacity = UINT64_MAX;  // Limits the quota, but not the unassigned block count.
+  bool is_quota_frozen = false;
   uint64_t read_count = 0;
   BlockMask corrupt_blocks;  // Of every extent.
 
