@@ -27,6 +27,7 @@ The rule alone was not enough:
 |---|---|---|
 | Reading | A primary raised its own quota and asked its peer. Excluding that peer then granted the request. | The request is withdrawn (`Quota.ARequestIsNotGrantedByExcludingTheOnlyFullySyncedTarget`). |
 | Reading | A host's writes wait for its request for credit, so a frozen quota stopped overwrites too. | The request is answered at once with what is free, and the host writes through. |
+| Reading | A withdrawn request counted as a refusal, so a waiting write could fail with `ENOSPC` on an empty store. | It does not start the time after which writers are refused. |
 | 2 of 6,000 seeds | A frozen quota still followed the used space, to cover reclaimed credit. That sum counts a resent write twice, and a direct write twice during its commit. The excess then became free space: 461, 463, 464 blocks. I had assumed that the sum never exceeds what was promised. | The quota is raised only at the end of the reclaim, and that estimate is given back, not granted (`SpaceReclaim.AResentWriteDoesNotRaiseAFrozenQuota`). |
 | The log of one of those seeds | A joiner counted metadata beyond its reserve against the primary's quota, although it does not against the copied blocks. | Both use the same limit. |
 

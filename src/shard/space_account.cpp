@@ -101,7 +101,8 @@ uint64_t SpaceAccount::grant_credit(HostId host, uint64_t block_count) {
 void SpaceAccount::on_quota_answer() {
   is_quota_requested_ = false;
   is_quota_refused_ = log_.get_quota() < requested_quota_;
-  if (!is_quota_refused_) {
+  // A request that a frozen quota has ended does not show that the store is full.
+  if (!is_quota_refused_ || is_quota_frozen()) {
     refusal_start_.reset();
   } else if (!refusal_start_) {
     refusal_start_ = loop_.get_time();
@@ -169,6 +170,7 @@ void SpaceAccount::restore_quota() {
   }
 }
 
+// I18: keeps the quota a little ahead of the used and the awaited space, unless it is frozen.
 void SpaceAccount::update_quota() {
   if (is_quota_requested_ || is_recovering_) {
     return;

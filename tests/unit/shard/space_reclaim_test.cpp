@@ -1,6 +1,8 @@
 // I18: a new primary promises no space twice.
+#include "shard/space_account.h"
 #include "shard_fixture.h"
 #include "transaction/journal.h"
+#include "unit/lock/recording_sender.h"
 
 namespace fencevol {
 namespace {
@@ -139,6 +141,23 @@ TEST_F(SpaceReclaim, AResentWriteDoesNotRaiseAFrozenQuota) {
   wait_for_result(start_flush(0));
   EXPECT_EQ(log.get_live_block_count(), 2 * blocks_per_extent) << "the host's one grant of credit";
   EXPECT_EQ(log.get_quota(), log.get_live_block_count());
+}
+
+TEST_F(SpaceReclaim, AWithdrawnQuotaRequestDoesNotExhaustTheSpace) {
+  start_cluster();
+  MemoryLog& log = get_data_log();
+  log.peer_capacity = 0;
+  for (const bool is_frozen : {false, true}) {
+    RecordingSender sender;
+    SpaceAccount account(target->get_context().loop, log, sender);
+    account.finish_recovery();
+    account.rebalance();
+    account.wait_for_space(HostId{0}, 1, [] {});
+    log.is_quota_frozen = is_frozen;
+    account.on_quota_answer();
+    simulator.run_for(1s);
+    EXPECT_EQ(account.is_exhausted(), !is_frozen);
+  }
 }
 
 TEST_F(SpaceReclaim, UnreclaimedCreditIsNotGrantedAgainAfterAFailover) {
