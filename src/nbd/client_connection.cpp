@@ -21,6 +21,7 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
     : server_(server),
       client_pid_(client ? client->pid : 0),
       on_finished_(std::move(on_finished)),
+      remaining_close_time_(server.limits.close_timeout),
       progress_timer_(server.loop.create_timer([this] { make_progress(); })),
       timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
       socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage),
@@ -71,7 +72,7 @@ void ClientConnection::on_drain() {
 void ClientConnection::start_close() {
   if (state_ == State::serving) {
     state_ = State::closing;
-    timeout_timer_->start(server_.limits.close_timeout);
+    timeout_timer_->cancel();
   }
   if (transmission_) {
     transmission_->stop_requests();
@@ -111,6 +112,9 @@ void ClientConnection::enter_transmission_if_negotiated() {
                         server_.pools, recorder_, server_.limits, *handshake_->get_result(),
                         session_.get_handle());
   handshake_.reset();
+  if (const DiskHandle* disk = session_.get_handle()) {
+    server_.pending_reconnects->on_disk_opened(session_.get_client(), disk->get_info().id);
+  }
   if (state_ == State::serving) {
     timeout_timer_->cancel();
   } else {
@@ -126,7 +130,21 @@ bool ClientConnection::is_accepting_input() const {
 void ClientConnection::make_progress() {
   consume_input({});
   if (state_ != State::serving) {
+    update_close_timeout();
     continue_close();
+  }
+}
+
+// Started requests may wait for the cluster without limit; only the waits for the client are timed.
+void ClientConnection::update_close_timeout() {
+  const bool is_waiting_for_client = socket_.has_queued_output() || is_accepting_input();
+  if (is_waiting_for_client && !timeout_timer_->is_pending()) {
+    close_timer_start_ = server_.loop.get_time();
+    timeout_timer_->start(remaining_close_time_);
+  } else if (!is_waiting_for_client && timeout_timer_->is_pending()) {
+    remaining_close_time_ -=
+        std::min(remaining_close_time_, server_.loop.get_time() - close_timer_start_);
+    timeout_timer_->cancel();
   }
 }
 
@@ -137,9 +155,7 @@ void ClientConnection::continue_close() {
   }
   if (session_.get_handle() != nullptr) {
     close_task_.spawn(close_disk());
-  } else if (socket_.has_queued_output()) {
-    timeout_timer_->start_unless_pending(server_.limits.close_timeout);
-  } else {
+  } else if (!socket_.has_queued_output()) {
     std::exchange(on_finished_, nullptr)();
   }
 }
@@ -176,14 +192,9 @@ void ClientConnection::abort_connection() {
 
 void ClientConnection::on_timeout() {
   if (state_ != State::serving) {
-    // Started requests may wait for the cluster without limit; only the client's part is timed.
-    if (socket_.has_queued_output() || is_accepting_input()) {
-      increment_counter<"nbd.close_timeout">();
-      has_timed_out_ = true;
-      abort_connection();
-    } else {
-      timeout_timer_->start(server_.limits.close_timeout);
-    }
+    increment_counter<"nbd.close_timeout">();
+    has_timed_out_ = true;
+    abort_connection();
   } else if (!handshake_->is_waiting_for_client() && !socket_.is_peer_closed()) {
     timeout_timer_->start(server_.limits.handshake_timeout);
   } else {

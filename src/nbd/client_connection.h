@@ -9,6 +9,7 @@
 #include "nbd/client_socket.h"
 #include "nbd/disk_session.h"
 #include "nbd/handshake.h"
+#include "nbd/pending_reconnects.h"
 #include "nbd/transmission.h"
 
 namespace fencevol::nbd {
@@ -23,6 +24,7 @@ struct ServerState {
   size_t memory_usage = 0;
   RequestPools pools;
   TrafficTable traffic;
+  std::unique_ptr<PendingReconnects> pending_reconnects;
 };
 
 class ClientConnection final : private StreamHandler, private ConnectionControl {
@@ -52,6 +54,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void enter_transmission_if_negotiated();
   bool is_accepting_input() const;
   void make_progress();
+  void update_close_timeout();
   void continue_close();
   Task<> close_disk();
   Task<> wait_for_promise_end();
@@ -64,6 +67,9 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   Callback<> on_finished_;
   State state_ = State::serving;
   bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
+  // The rest of Limits::close_timeout, as of the time when `timeout_timer_` was last started.
+  Duration remaining_close_time_;
+  TimePoint close_timer_start_;
   std::unique_ptr<Timer> progress_timer_;
   std::unique_ptr<Timer> timeout_timer_;
   ClientSocket socket_;

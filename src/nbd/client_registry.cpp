@@ -108,6 +108,29 @@ bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_i
 }
 
 // I6: after a clean stop, only an open by another host makes the client stale.
+bool ClientRegistry::has_suspended_clients() const {
+  return std::ranges::any_of(records_, [](const auto& record) {
+    return record.second.slot->state == SlotState::suspended;
+  });
+}
+
+std::vector<SuspendedClient> ClientRegistry::list_suspended_clients(
+    const std::vector<DiskInfo>& disks) const {
+  std::map<uint64_t, const DiskInfo*> disks_by_id;
+  for (const DiskInfo& disk : disks) {
+    disks_by_id[disk.id] = &disk;
+  }
+  std::vector<SuspendedClient> clients;
+  for (const auto& [key, record] : records_) {
+    const auto disk = disks_by_id.find(record.slot->disk_id);
+    if (record.slot->state == SlotState::suspended && disk != disks_by_id.end() &&
+        record.slot->name_checksum == compute_name_checksum(disk->second->name)) {
+      clients.push_back({key.first, *disk->second});
+    }
+  }
+  return clients;
+}
+
 void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
                                         const OpenHistory& history) {
   if (!is_suspended(client, disk_id)) {

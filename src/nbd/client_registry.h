@@ -23,6 +23,11 @@
 
 namespace fencevol::nbd {
 
+struct SuspendedClient {
+  ProcessIdentity process;
+  DiskInfo disk;
+};
+
 class ClientRegistry {
  public:
   static constexpr size_t default_capacity = 16384;
@@ -39,6 +44,9 @@ class ClientRegistry {
   // Null if there is no record. It is valid until the record's last handle is removed.
   WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
+  bool has_suspended_clients() const;
+  // Returns those whose disk is among `disks`, under the name that they would reconnect to.
+  std::vector<SuspendedClient> list_suspended_clients(const std::vector<DiskInfo>& disks) const;
   // Makes a suspended client stale if `history` shows an open by another host since the clean stop.
   void apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
                           const OpenHistory& history);

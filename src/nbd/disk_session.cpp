@@ -28,7 +28,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   if (!disk) {
     co_return forward_error(disk);
   }
-  if (Status status = co_await check_client(*disk); !status) {
+  if (Status status = co_await check_open(*disk); !status) {
     co_return status;
   }
 
@@ -49,12 +49,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   handle_ = std::move(*handle);
 
   // During the open, another host may have opened the disk, or the name may have changed its disk.
-  Status status = co_await check_client(handle_->get_info());
-  if (status && is_client_closed_()) {
-    increment_counter<"nbd.client_closed_during_open">();
-    status =
-        make_error(ErrorCode::connection_closed, "the connection closed while opening '{}'", name);
-  }
+  Status status = co_await check_open(handle_->get_info());
   if (status) {
     status = registry_.add_handle(*client_, handle_->get_info());
   }
@@ -94,7 +89,7 @@ Task<> DiskSession::close_disk(bool is_clean_stop) {
   registry_.remove_handle(*client_, disk_id, open_count);
 }
 
-Task<Status> DiskSession::check_client(DiskInfo disk) {
+Task<Status> DiskSession::check_open(DiskInfo disk) {
   if (registry_.is_suspended(*client_, disk.id)) {
     const Result<OpenHistory> history = co_await read_open_history(disk.id);
     if (!history) {
@@ -105,6 +100,10 @@ Task<Status> DiskSession::check_client(DiskInfo disk) {
   Status status = registry_.check_client(*client_, disk);
   if (!status) {
     increment_counter<"nbd.stale_client_refused">();
+  } else if (is_client_closed_()) {
+    increment_counter<"nbd.client_closed_during_open">();
+    status = make_error(ErrorCode::connection_closed, "the connection closed while opening '{}'",
+                        disk.name);
   }
   co_return status;
 }

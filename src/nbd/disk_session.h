@@ -22,6 +22,8 @@ class DiskSession {
   Task<Status> open_disk(DiskManager& disks, std::string name);
   // Null unless a disk is open.
   DiskHandle* get_handle() const { return handle_.get(); }
+  // Requires that a disk is open.
+  const ProcessIdentity& get_client() const { return *client_; }
 
   // Flushes and closes the disk, then removes the client's record or, if `is_clean_stop`, suspends
   // it. Cancel it only when the epoch ends.
@@ -33,7 +35,8 @@ class DiskSession {
   }
 
  private:
-  Task<Status> check_client(DiskInfo disk);
+  // Fails if the client is stale for `disk`, or has closed.
+  Task<Status> check_open(DiskInfo disk);
   // Requires that the handle is in the registry. Removes and closes it on a failure.
   Task<Status> restore_writer_state(std::optional<WriterState> earlier_state);
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);

@@ -16,6 +16,28 @@ constexpr uint16_t export_flags = export_flag_has_flags | export_flag_send_flush
                                   export_flag_send_write_zeroes | export_flag_can_multi_conn;
 constexpr uint32_t max_option_length = 16 * kibibyte;
 
+uint32_t get_max_option_length(uint32_t type) {
+  switch (type) {
+    case option_list:
+    case option_structured_reply:
+      return 0;
+    case option_export_name:
+    case option_info:
+    case option_go:
+    case option_list_meta_context:
+    case option_set_meta_context:
+    case option_applications:
+      return max_option_length;
+    default:
+      return max_payload_size;  // The data is ignored.
+  }
+}
+
+Error make_length_error(uint32_t type, uint32_t length) {
+  return {ErrorCode::protocol_violation, fmt::format("option {} has length {}; the maximum is {}",
+                                                     type, length, get_max_option_length(type))};
+}
+
 uint32_t get_reply_type(ErrorCode code) {
   switch (code) {
     case ErrorCode::invalid_argument:
@@ -56,6 +78,7 @@ size_t Handshake::consume_input(ByteView data, DiskManager* disks) {
     consumed += consume_client_flags(data);
   }
   if (state_ == State::options && is_accepting_input()) {
+    consumed += consume_skipped_data(data.subspan(consumed));
     consumed += consume_option(data.subspan(consumed));
   }
   if (option_ && !is_running_option()) {
@@ -83,6 +106,12 @@ size_t Handshake::consume_client_flags(ByteView data) {
   return sizeof(ClientFlags);
 }
 
+size_t Handshake::consume_skipped_data(ByteView data) {
+  const size_t length = std::min(data.size(), skipped_length_);
+  skipped_length_ -= length;
+  return length;
+}
+
 size_t Handshake::consume_option(ByteView data) {
   if (data.size() < sizeof(OptionHeader)) {
     return 0;
@@ -94,28 +123,32 @@ size_t Handshake::consume_option(ByteView data) {
          fmt::format("option magic is {:#x}; expected {:#x}", header.magic.value(), option_magic)});
     return 0;
   }
-  if (header.length > max_option_length) {
-    option_ = Option{header.option};
-    end_with_error({ErrorCode::protocol_violation,
-                    fmt::format("option {} has length {}; the maximum is {}", header.option.value(),
-                                header.length.value(), max_option_length)});
+  if (header.length > max_payload_size) {
+    option_ = Option{header.option, header.length};
+    end_with_error(make_length_error(header.option, header.length));
     return 0;
+  }
+  if (header.length > max_option_length) {
+    option_ = Option{header.option, header.length};
+    skipped_length_ = header.length;
+    return sizeof(header);
   }
   const size_t size = sizeof(header) + header.length;
   if (data.size() < size) {
     return 0;
   }
   const ByteView option_data = data.subspan(sizeof(header), header.length);
-  option_ = Option{header.option, {option_data.begin(), option_data.end()}};
+  option_ = Option{header.option, header.length, {option_data.begin(), option_data.end()}};
   return size;
 }
 
 void Handshake::start_option(DiskManager* disks) {
   const uint32_t type = option_->type;
-  if ((type == option_list || type == option_structured_reply) && !option_->data.empty()) {
-    send_error({ErrorCode::invalid_argument,
-                fmt::format("option {} has length {}; expected 0", type, option_->data.size())});
-    option_.reset();
+  if (type == option_set_meta_context) {
+    allocation_export_.reset();  // Also if the option fails.
+  }
+  if (option_->length > get_max_option_length(type)) {
+    refuse_long_option();
     return;
   }
   switch (type) {
@@ -149,6 +182,17 @@ void Handshake::start_option(DiskManager* disks) {
   option_.reset();
 }
 
+void Handshake::refuse_long_option() {
+  const Error error = make_length_error(option_->type, option_->length);
+  if (option_->type == option_export_name) {
+    end_with_error(error);
+    return;
+  }
+  const bool takes_data = get_max_option_length(option_->type) != 0;
+  send_error(error, takes_data ? reply_error_too_big : reply_error_invalid);
+  option_.reset();
+}
+
 void Handshake::enable_structured_replies() {
   has_structured_replies_ = true;
   send_reply(reply_ack);
@@ -172,13 +216,10 @@ void Handshake::enable_application_commands() {
 
 void Handshake::negotiate_meta_contexts() {
   const bool is_selection = option_->type == option_set_meta_context;
-  if (is_selection) {
-    allocation_export_.reset();
-    if (!has_structured_replies_) {
-      send_error({ErrorCode::invalid_argument,
-                  "NBD_OPT_SET_META_CONTEXT requires an earlier NBD_OPT_STRUCTURED_REPLY"});
-      return;
-    }
+  if (is_selection && !has_structured_replies_) {
+    send_error({ErrorCode::invalid_argument,
+                "NBD_OPT_SET_META_CONTEXT requires an earlier NBD_OPT_STRUCTURED_REPLY"});
+    return;
   }
   const Result<MetaContextQuery> query = parse_meta_context_query(option_->data);
   if (!query) {
@@ -288,9 +329,10 @@ void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {
   socket_.send_bytes({get_wire_bytes(header), head, tail});
 }
 
-void Handshake::send_error(const Error& error) {
+void Handshake::send_error(const Error& error, std::optional<uint32_t> type) {
   control_.log_client_error(error);
-  send_reply(get_reply_type(error.code), get_string_bytes(make_printable(error.message)));
+  send_reply(type.value_or(get_reply_type(error.code)),
+             get_string_bytes(make_printable(error.message)));
 }
 
 void Handshake::end_with_error(const Error& error) {

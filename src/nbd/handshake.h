@@ -37,12 +37,15 @@ class Handshake {
 
   struct Option {
     uint32_t type = 0;
-    Bytes data;
+    uint32_t length = 0;
+    Bytes data;  // Empty if the option is too long to be kept.
   };
 
   size_t consume_client_flags(ByteView data);
+  size_t consume_skipped_data(ByteView data);
   size_t consume_option(ByteView data);
   void start_option(DiskManager* disks);
+  void refuse_long_option();
 
   void enable_structured_replies();
   void enable_application_commands();
@@ -54,7 +57,8 @@ class Handshake {
   void enter_transmission(const std::string& export_name);
 
   void send_reply(uint32_t type, ByteView head = {}, ByteView tail = {});
-  void send_error(const Error& error);
+  // By default the error's code selects the reply type.
+  void send_error(const Error& error, std::optional<uint32_t> type = {});
   void end_with_error(const Error& error);
 
   EventLoop& loop_;
@@ -63,6 +67,7 @@ class Handshake {
   DiskSession& session_;
   State state_ = State::client_flags;
   std::optional<Option> option_;
+  size_t skipped_length_ = 0;  // The unread data of an option that is too long to be kept.
   bool omits_padding_ = false;
   bool has_structured_replies_ = false;
   bool has_application_commands_ = false;

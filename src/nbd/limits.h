@@ -23,7 +23,7 @@ struct Limits {
 
   // How long a client may take to read one option's reply and send its next option.
   Duration handshake_timeout = 30s;
-  // How long a closing connection waits for the client to send a payload or to read replies.
+  // How long, in all, a closing connection waits for the client to send or to read.
   Duration close_timeout = 2s;
 
   // The server derives these two from the node's settings. A lock's holder is told a time that is

@@ -23,6 +23,9 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
     return forward_error(registry);
   }
   server->state_.registry = std::move(*registry);
+  server->state_.pending_reconnects = std::make_unique<PendingReconnects>(
+      context, *server->state_.registry, server->state_.traffic,
+      [server = server.get()] { server->finish_shutdown_if_idle(); });
   server->record_stale_clients(server->state_.registry->count_stale_records(),
                                "left by an earlier host process");
   return server;
@@ -36,6 +39,7 @@ Server::Server(const NodeContext& context, const Limits& limits)
 
 void Server::on_epoch_start(DiskManager& disks) {
   state_.disks = &disks;
+  state_.pending_reconnects->on_epoch_start(disks);
   for (const auto& [id, connection] : connections_) {
     connection->on_epoch_start();
   }
@@ -44,6 +48,7 @@ void Server::on_epoch_start(DiskManager& disks) {
 void Server::on_epoch_end() {
   state_.disks = nullptr;
   record_stale_clients(state_.registry->mark_open_clients_stale(), "caused by fencing");
+  state_.pending_reconnects->on_epoch_end();
   for (const auto& [id, connection] : connections_) {
     connection->on_epoch_end();
   }
@@ -52,6 +57,7 @@ void Server::on_epoch_end() {
 void Server::shut_down(Callback<> done) {
   listener_.reset();
   on_shutdown_finished_ = std::move(done);
+  state_.pending_reconnects->shut_down();
   for (const auto& [id, connection] : connections_) {
     connection->shut_down();
   }
@@ -95,7 +101,7 @@ void Server::remove_connection(uint64_t id, uint32_t pid) {
 }
 
 void Server::finish_shutdown_if_idle() {
-  if (connections_.empty() && on_shutdown_finished_) {
+  if (connections_.empty() && state_.pending_reconnects->is_idle() && on_shutdown_finished_) {
     context_.loop.post(std::exchange(on_shutdown_finished_, nullptr));
   }
 }

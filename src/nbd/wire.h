@@ -47,6 +47,7 @@ inline constexpr uint32_t reply_error_unsupported = reply_error_bit | 1;
 inline constexpr uint32_t reply_error_policy = reply_error_bit | 2;
 inline constexpr uint32_t reply_error_invalid = reply_error_bit | 3;
 inline constexpr uint32_t reply_error_unknown = reply_error_bit | 6;
+inline constexpr uint32_t reply_error_too_big = reply_error_bit | 9;
 
 inline constexpr uint16_t info_export = 0;
 inline constexpr uint16_t info_name = 1;

@@ -1,5 +1,6 @@
 """I6 and P7 with real QEMU processes, which reconnect by themselves."""
 
+import json
 import signal
 
 import nbd
@@ -105,19 +106,53 @@ def test_shared_disk_survives_a_rolling_restart(cluster):
             assert restarted.run_request(f"read -P {index + 1} 0 4k")
 
 
-@pytest.mark.parametrize("opens_while_stopped", [True, False])
-def test_qemu_is_stale_if_another_host_opened_the_disk_before_its_reconnect(
-    cluster, opens_while_stopped
-):
+def test_qemu_is_stale_if_another_host_opened_the_disk_during_a_clean_stop(cluster):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
     with QemuClient(host, disk, reconnect_delay=1) as client:
         assert client.run_request("write -P 1 0 4k")
         host.stop_process()
-        if not opens_while_stopped:
-            host.start_process()
         run_qemu_io(other_host, disk, "read -P 1 0 4k", "write -P 2 0 4k")
-        if opens_while_stopped:
-            host.start_process()
+        host.start_process()
+        assert_refused_after_reconnect(client, host)
+    run_qemu_io(host, disk, "read -P 2 0 4k")
+
+
+def restart_host_of_idle_qemu(cluster, host, disk):
+    """QEMU reconnects only for its next request, so the host itself opens the disk again."""
+
+    def is_open():
+        return json.loads(cluster.run_cli("disk", "info", disk, "--json"))["open_hosts"]
+
+    host.restart_process()
+    wait_until(is_open, f"{host.name} has reopened {disk}")
+
+
+def test_idle_qemu_keeps_its_disk_and_can_migrate_after_a_clean_restart(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    cluster.run_cli("disk", "set", disk, "--single-writer")
+    with QemuClient(host, disk, reconnect_delay=DEFAULT_TIMEOUT) as source:
+        assert source.run_request("write -P 1 0 4k")
+        restart_host_of_idle_qemu(cluster, host, disk)
+        assert "open" in cluster.run_failing_cli("disk", "delete", disk)
+        with QemuClient(other_host, disk, reconnect_delay=1) as destination:
+            assert source.run_request("write -P 2 0 4k")
+            assert destination.run_request("read -P 2 0 4k")
+        restart_host_of_idle_qemu(cluster, host, disk)
+    cluster.run_cli("disk", "delete", disk)
+
+
+@pytest.mark.parametrize("is_single_writer", [False, True])
+def test_idle_qemu_is_stale_after_its_vm_restarted_elsewhere(cluster, is_single_writer):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    if is_single_writer:
+        cluster.run_cli("disk", "set", disk, "--single-writer")
+    with QemuClient(host, disk, reconnect_delay=1) as client:
+        assert client.run_request("write -P 1 0 4k")
+        restart_host_of_idle_qemu(cluster, host, disk)
+        if not is_single_writer:
+            host.pause_process()
+        run_qemu_io(other_host, disk, "read -P 1 0 4k", "write -P 2 0 4k")
+        host.resume_process()
         assert_refused_after_reconnect(client, host)
     run_qemu_io(host, disk, "read -P 2 0 4k")
 

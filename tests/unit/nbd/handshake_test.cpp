@@ -123,6 +123,23 @@ TEST_F(HandshakeTest, ProtocolViolationsCloseTheConnection) {
   EXPECT_TRUE(unknown_flags.is_closed() && wrong_magic.is_closed() && oversized.is_closed());
 }
 
+TEST_F(HandshakeTest, LongOptionsAreSkippedAndRefused) {
+  TestClient& client = connect_client();
+  client.exchange_greeting();
+  client.run_option(option_structured_reply);
+  client.run_option(option_set_meta_context, make_context_query("disk", {allocation_context_name}));
+  const Bytes data = make_random_bytes(mebibyte + 1);
+  for (const auto& [option, expected_type] : {std::pair{1000U, reply_error_unsupported},
+                                              {option_list, reply_error_invalid},
+                                              {option_go, reply_error_too_big},
+                                              {option_set_meta_context, reply_error_too_big}}) {
+    EXPECT_EQ(client.run_option(option, data).back().type, expected_type) << option;
+  }
+  ASSERT_EQ(client.run_option(option_go, make_export_query("disk")).back().type, reply_ack);
+  EXPECT_EQ(client.run_request({.command = command_block_status, .length = 1}).error, error_invalid)
+      << "a failed option_set_meta_context also replaces the selection";
+}
+
 TEST_F(HandshakeTest, AcceptsPipelinedOptionsAndRequests) {
   TestClient& client = connect_client();
   client.exchange_greeting();
@@ -177,16 +194,23 @@ TEST_F(HandshakeTest, OpenThatIsInterruptedByFencingContinuesInTheNextEpoch) {
 }
 
 TEST_F(HandshakeTest, ClosesTheDiskOfAClientThatLeftDuringTheOpen) {
-  TestClient& client = connect_client();
-  client.exchange_greeting();
-  get_manager().hold_operations();
-  client.send_option(option_go, make_export_query("disk"));
-  wait_for_held_operations(1);
-  client.close_stream();
-  get_manager().release_operations();
-  wait_for_connection_count(0);
-  EXPECT_EQ(get_disk().history.open_count, 1);
-  EXPECT_EQ(get_manager().get_handle_count(), 0);
+  // A client that leaves during the lookup of the name does not count as an open.
+  for (const bool has_open_started : {false, true}) {
+    TestClient& client = connect_client();
+    client.exchange_greeting();
+    get_manager().hold_operations();
+    client.send_option(option_go, make_export_query("disk"));
+    wait_for_held_operations(1);
+    if (has_open_started) {
+      get_manager().release_held_operations();
+      wait_for_held_operations(1);
+    }
+    client.close_stream();
+    get_manager().release_operations();
+    wait_for_connection_count(0);
+    EXPECT_EQ(get_disk().history.open_count, has_open_started ? 1 : 0);
+    EXPECT_EQ(get_manager().get_handle_count(), 0);
+  }
 }
 
 }  // namespace

@@ -117,6 +117,19 @@ TEST_F(LimitsTest, ConnectionsAreBoundedPerProcessAndPerHost) {
   open_client();
 }
 
+TEST_F(LimitsTest, CloseTimeoutExcludesTheWaitForTheCluster) {
+  TestClient& client = open_client();
+  get_manager().hold_operations();
+  const uint64_t cookie = client.send_read(0, 4 * mebibyte);
+  client.send_request({.command = command_disconnect});
+  client.get_stream().pause_input();
+  simulator.run_for(limits.close_timeout * 9 / 10);
+  get_manager().release_operations();
+  simulator.run_for(limits.close_timeout / 2);
+  client.get_stream().resume_input();
+  EXPECT_EQ(client.receive_reply(cookie).data.size(), 4 * mebibyte);
+}
+
 TEST_F(LimitsTest, StalledClientsDoNotBlockAShutdown) {
   TestClient& reader = open_client();
   reader.get_stream().pause_input();

@@ -50,8 +50,11 @@ class ServerFixture : public testing::Test {
     host->server = Server::start_server(host_process->get_context(), limits).value();
   }
 
-  void start_epoch() {
+  void start_epoch(bool holds_operations = false) {
     host->disks = std::make_unique<MemoryDiskManager>(host_process->get_main_loop(), volume);
+    if (holds_operations) {
+      get_manager().hold_operations();
+    }
     get_server().on_epoch_start(get_manager());
   }
 

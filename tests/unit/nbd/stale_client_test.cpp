@@ -20,6 +20,18 @@ class StaleClientTest : public ServerFixture {
     start_host_process();
     start_epoch();
   }
+
+  void wait_for_handle_count(size_t count) {
+    wait_until([&] { return get_manager().get_handle_count() == count; });
+  }
+
+  // Returns when the new host process has reopened the disk for a client that has not reconnected.
+  void restart_host_with_idle_client() {
+    stop_host_cleanly();
+    start_host();
+    simulator.run_for(1s);
+    ASSERT_EQ(get_manager().get_handle_count(), 1);
+  }
 };
 
 TEST_F(StaleClientTest, FencingFailsUnfinishedAndLaterRequests) {
@@ -134,8 +146,8 @@ TEST_F(StaleClientTest, CleanRestartKeepsASharedDiskUsable) {
   open_client();
   get_disk().record_foreign_open();
   stop_host_cleanly();
-  start_host();
-  // The client has no disk open, so a crash loses nothing of it.
+  // Without an epoch the host reopens no disk, so its crash loses nothing of the client.
+  start_host_process();
   kill_and_restart_host();
   EXPECT_FALSE(is_refused());
   get_disk().record_foreign_open();
@@ -144,23 +156,100 @@ TEST_F(StaleClientTest, CleanRestartKeepsASharedDiskUsable) {
   EXPECT_TRUE(is_refused());
 }
 
-TEST_F(StaleClientTest, ForeignOpenBeforeTheReconnectMakesTheClientStale) {
+TEST_F(StaleClientTest, ForeignOpenWhileTheHostIsStoppedMakesTheClientStale) {
   open_client();
   stop_host_cleanly();
+  get_disk().record_foreign_open();
   start_host();
   simulator.run_for(1h);
-  get_disk().record_foreign_open();
+  EXPECT_EQ(get_manager().get_handle_count(), 0);
   EXPECT_TRUE(is_refused());
   EXPECT_EQ(get_disk().history.open_count, 2);
+}
+
+TEST_F(StaleClientTest, IdleClientKeepsItsDiskOpenAcrossCleanRestarts) {
+  open_client();
+  for (int restart = 0; restart < 2; ++restart) {
+    restart_host_with_idle_client();
+    simulator.run_for(1h);
+    EXPECT_EQ(get_manager().probe_handles(), 0);
+    get_disk().record_foreign_open();
+  }
+  open_client().close_stream();
+  wait_for_handle_count(0);
+  EXPECT_EQ(get_disk().history.open_count, 3);
+  kill_and_restart_host();
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_F(StaleClientTest, FencingMakesAnIdleClientStaleBeforeItsReconnect) {
+  open_client();
+  restart_host_with_idle_client();
+  end_epoch();
+  start_epoch();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(StaleClientTest, CrashMakesAnIdleClientStaleBeforeItsReconnect) {
+  open_client();
+  restart_host_with_idle_client();
+  kill_and_restart_host();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(StaleClientTest, DiskOfAnIdleClientIsClosedWhenItExits) {
+  for (const bool is_probed : {false, true}) {
+    client_process = &start_client_process();
+    open_client();
+    restart_host_with_idle_client();
+    client_process->kill_process();
+    EXPECT_TRUE(!is_probed || get_manager().probe_handles() == 1);
+    wait_for_handle_count(0);
+  }
+}
+
+TEST_F(StaleClientTest, ClientMayReconnectAndCloseAtAnyStepOfTheReopen) {
+  for (int round = 0; round < 200; ++round) {
+    open_client();
+    const uint64_t open_count = get_disk().history.open_count;
+    stop_host_cleanly();
+    start_host();
+    open_client().close_stream();
+    simulator.run_for(100ms);
+    ASSERT_EQ(get_manager().get_handle_count(), 0);
+    ASSERT_EQ(get_disk().history.open_count, open_count);
+  }
+}
+
+TEST_F(StaleClientTest, CleanStopMayInterruptAnyStepOfTheReopen) {
+  open_client();
+  for (Duration delay{}; delay < 3ms; delay += 20us) {
+    stop_host_cleanly();
+    start_host();
+    simulator.run_for(delay);
+  }
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_F(StaleClientTest, ReplacedOrRenamedDiskIsNotReopened) {
+  open_client();
+  stop_host_cleanly();
+  volume["renamed"] = get_disk();
+  volume["renamed"].info.name = "renamed";
+  create_disk("disk", mebibyte);
+  start_host();
+  simulator.run_for(1s);
+  EXPECT_EQ(get_manager().get_handle_count(), 0);
+  EXPECT_TRUE(is_refused());
 }
 
 TEST_F(StaleClientTest, ForeignOpenDuringTheReconnectMakesTheClientStale) {
   open_client();
   stop_host_cleanly();
-  start_host();
+  start_host_process();
+  start_epoch(/*holds_operations=*/true);
   TestClient& client = connect_client();
   client.exchange_greeting();
-  get_manager().hold_operations();
   client.send_option(option_go, make_export_query("disk"));
   while (get_manager().get_handle_count() == 0) {
     get_manager().release_held_operations();
@@ -169,7 +258,7 @@ TEST_F(StaleClientTest, ForeignOpenDuringTheReconnectMakesTheClientStale) {
   get_disk().record_foreign_open();
   get_manager().release_operations();
   EXPECT_EQ(client.receive_option_replies().back().type, reply_error_policy);
-  EXPECT_EQ(get_manager().get_handle_count(), 0);
+  wait_for_handle_count(0);
 }
 
 TEST_F(StaleClientTest, FencingDuringACleanStopMakesTheClientStale) {

@@ -1,0 +1,97 @@
+#include "nbd/pending_reconnects.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol::nbd {
+namespace {
+
+// A probe notices the exit of a client at once; this interval only bounds an unneeded open.
+constexpr Duration exit_check_interval = 1s;
+
+}  // namespace
+
+PendingReconnects::Entry::Entry(PendingReconnects& owner, ProcessIdentity client_process)
+    : runtime(owner.context_.runtime),
+      client(client_process),
+      check_timer(owner.context_.loop.create_timer([this] { check_due.notify_all(); })),
+      recorder(owner.context_.loop, owner.traffic_),
+      session(owner.registry_, recorder, client, [this] { return check_released(); }) {}
+
+bool PendingReconnects::Entry::check_released() {
+  is_released = is_released || !runtime.is_process_alive(client);
+  if (is_released) {
+    check_timer->start(0s);
+  }
+  return is_released;
+}
+
+PendingReconnects::PendingReconnects(const NodeContext& context, ClientRegistry& registry,
+                                     TrafficTable& traffic, Callback<> on_idle)
+    : context_(context), registry_(registry), traffic_(traffic), on_idle_(std::move(on_idle)) {}
+
+void PendingReconnects::on_epoch_start(DiskManager& disks) {
+  if (registry_.has_suspended_clients()) {
+    tasks_.spawn(reopen_disks(disks), [this](const Status& status) {
+      if (!status) {
+        log_warning("cannot reopen the disks of disconnected clients: {}", status.error().message);
+      }
+      on_idle_();
+    });
+  }
+}
+
+void PendingReconnects::on_epoch_end() {
+  tasks_.cancel_all();
+  entries_.clear();
+  on_idle_();
+}
+
+void PendingReconnects::on_disk_opened(const ProcessIdentity& client, uint64_t disk_id) {
+  if (const auto found = entries_.find({client, disk_id}); found != entries_.end()) {
+    found->second.is_released = true;
+    found->second.check_timer->start(0s);
+  }
+}
+
+void PendingReconnects::shut_down() {
+  is_stopping_ = true;
+  for (auto& [key, entry] : entries_) {
+    entry.check_timer->start(0s);
+  }
+}
+
+// The registry has no room for names, so they come from the catalog.
+Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
+  const auto listed_disks = co_await await_callback<Result<std::vector<DiskInfo>>>(
+      [&](auto done) { disks.list_disks(std::move(done)); });
+  if (!listed_disks) {
+    co_return forward_error(listed_disks);
+  }
+  for (const SuspendedClient& client : registry_.list_suspended_clients(*listed_disks)) {
+    const Key key{client.process, client.disk.id};
+    Entry& entry = entries_.try_emplace(key, *this, client.process).first->second;
+    // After a failure the client is stale, or else still suspended; its reconnect reports which.
+    tasks_.spawn(keep_disk_open(entry, disks, client.disk.name), [this, key](const Status&) {
+      entries_.erase(key);
+      on_idle_();
+    });
+  }
+  co_return Status{};
+}
+
+// I6: the open compares the disk's history with that of the clean stop, as a reconnect does.
+Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks, std::string name) {
+  if (Status status = co_await entry.session.open_disk(disks, std::move(name)); !status) {
+    co_return status;
+  }
+  increment_counter<"nbd.disk_reopened_before_reconnect">();
+  while (!entry.check_released() && !is_stopping_) {
+    entry.check_timer->start(exit_check_interval);
+    co_await entry.check_due.wait();
+  }
+  co_await entry.session.close_disk(/*is_clean_stop=*/!entry.is_released);
+  co_return Status{};
+}
+
+}  // namespace fencevol::nbd
