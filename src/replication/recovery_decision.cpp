@@ -10,24 +10,24 @@ namespace {
 constexpr std::string_view stale_disk_remedy =
     "waiting for the current disk, or for an operator to force a primary";
 
-// A newly formatted store vouches for nothing but another one.
-bool can_vouch(const ReplicaStatus& peer, LogPosition position) {
+// A newly formatted store proves only another newly formatted one.
+bool can_prove(const ReplicaStatus& peer, LogPosition position) {
   return peer.disk == DiskState::unproven && (peer.position.lsn != 0 || position.lsn == 0);
 }
 
 bool is_proven_by_peers(const RecoveryInput& input) {
   bool has_newest_log = true;
-  bool has_voucher = false;
+  bool has_proof = false;
   for (const PeerObservation& peer : input.peers) {
     const bool is_not_ahead = peer.status && peer.status->position <= input.position;
     if (is_not_ahead && peer.status->disk == DiskState::proven) {
       return true;
     }
     has_newest_log = has_newest_log && is_not_ahead;
-    has_voucher = has_voucher || (is_not_ahead && can_vouch(*peer.status, input.position));
+    has_proof = has_proof || (is_not_ahead && can_prove(*peer.status, input.position));
   }
   // After a power cut the newest log is current once every in-sync target has reported.
-  return input.disk == DiskState::unproven && has_newest_log && has_voucher;
+  return input.disk == DiskState::unproven && has_newest_log && has_proof;
 }
 
 RecoveryDecision decide_without_proof(const RecoveryInput& input, const ShardEntry& entry) {

@@ -31,6 +31,23 @@ bool BlockerTracker::is_established(HostId host, TimePoint now) const {
          now - found->second.last_ping_time <= max_ping_gap;
 }
 
+std::set<HostId> BlockerTracker::find_awaited_reclaims(const std::set<HostId>& unreclaimed_hosts,
+                                                       const std::map<HostId, HostEpoch>& hosts,
+                                                       TimePoint now) const {
+  std::optional<HostId> sole_waiter;
+  for (const auto& [host, epoch] : hosts) {
+    if (is_established(host, now) && std::exchange(sole_waiter, host)) {
+      return unreclaimed_hosts;
+    }
+  }
+  if (!sole_waiter) {
+    return {};
+  }
+  std::set<HostId> awaited = unreclaimed_hosts;
+  awaited.erase(*sole_waiter);
+  return awaited;
+}
+
 BlockerTracker::Blockers BlockerTracker::classify_hosts(std::set<HostId> awaited, TimePoint now) {
   std::erase_if(awaited_since_, [&](const auto& entry) { return !awaited.contains(entry.first); });
   Blockers blockers;

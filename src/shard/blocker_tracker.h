@@ -34,6 +34,11 @@ class BlockerTracker {
   // Whether the host's waiting counts: it has held its lease for fence_timeout, and its pings are
   // current and not a burst that an outage delayed.
   bool is_established(HostId host, TimePoint now) const;
+  // I10: every one of `hosts` waits for the reclaims of the others. Returns those of
+  // `unreclaimed_hosts` that an established one waits for.
+  std::set<HostId> find_awaited_reclaims(const std::set<HostId>& unreclaimed_hosts,
+                                         const std::map<HostId, HostEpoch>& hosts,
+                                         TimePoint now) const;
   // `awaited` are the hosts that an established host waits for at `now`.
   Blockers classify_hosts(std::set<HostId> awaited, TimePoint now);
 

@@ -352,7 +352,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   void send_report() {
     const TimePoint now = context_.loop.get_time();
-    std::set<HostId> awaited;
+    std::set<HostId> awaited =
+        blockers_.find_awaited_reclaims(unreclaimed_hosts_, host_epochs_, now);
     const auto add_blocker = [&](HostId waiter, HostId holder) {
       if (waiter != holder && !awaited.contains(holder) && blockers_.is_established(waiter, now)) {
         awaited.insert(holder);
@@ -360,19 +361,6 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     };
     locks_.for_each_blocker(add_blocker);
     advisory_locks_.for_each_blocker(add_blocker);
-    // Every host waits for a reclaim. Of two established ones, at least one is not the holder.
-    std::vector<HostId> established_hosts;
-    for (auto next = host_epochs_.begin();
-         next != host_epochs_.end() && established_hosts.size() < 2; ++next) {
-      if (blockers_.is_established(next->first, now)) {
-        established_hosts.push_back(next->first);
-      }
-    }
-    for (const HostId holder : unreclaimed_hosts_) {
-      for (const HostId waiter : established_hosts) {
-        add_blocker(waiter, holder);
-      }
-    }
     const BlockerTracker::Blockers blockers = blockers_.classify_hosts(std::move(awaited), now);
     std::vector<HostIdentity> diverged;
     diverged.reserve(diverged_hosts_.size());

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "lock/advisory_client.h"
-#include "volume/direct_client.h"
 #include "volume/primary_session.h"
+#include "volume/shard_reader.h"
 #include "volume/write_pipeline.h"
 
 namespace fencevol {
@@ -27,7 +27,9 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   ShardClient(const NodeContext& context, HostIdentity identity, ShardId shard, BlockCache& cache,
               DirtyBudget& budget, Delegate& delegate);
 
-  void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done);
+  void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done) {
+    reader_.read(extent, offset, output, std::move(done));
+  }
   void write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data,
              Callback<Status> done);
   void zero(const BlockSet& blocks, Callback<> done);
@@ -51,14 +53,6 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   WritePipeline& get_pipeline() { return pipeline_; }
 
  private:
-  struct ReadOperation {
-    BlockSet blocks;
-    ByteRange range;
-    uint8_t* output = nullptr;
-    Callback<Status> done;
-    bool may_read_ahead = true;
-  };
-
   struct WriteOperation {
     GroupWrites* group = nullptr;
     BlockSet blocks;
@@ -67,25 +61,6 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
     Callback<Status> done;
   };
 
-  // The data that a grant carries.
-  struct CarriedRead {
-    uint64_t id = 0;
-    BlockMask blocks;
-  };
-
-  struct PendingRead {
-    BlockSet blocks;
-    Callback<const Result<BlockData>&> done;
-  };
-
-  BlockMask get_missing_blocks(const BlockSet& blocks) const;
-  BlockMask copy_cached_blocks(const ReadOperation& read);
-  BlockMask pin_read_ahead(const ReadOperation& read);
-  void read_pinned(ReadOperation read, const CarriedRead& carried);
-  void store_fetched_blocks(const ReadOperation& read, const BlockSet& blocks,
-                            const BlockData& contents);
-  void read_direct(ReadOperation read);
-
   void take_write_credit(WriteOperation write);
   void lock_for_write(WriteOperation write);
   void write_pinned(WriteOperation write, const CarriedRead& carried);
@@ -93,34 +68,29 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   void write_direct(WriteOperation write);
   void cancel_reservation(uint64_t block_count);
 
-  CachedBlock& pin_cached_block(BlockIndex block, const uint8_t* contents_if_absent);
-  void load_and_pin_blocks(const BlockSet& blocks, const CarriedRead& carried,
-                           Callback<Status> done);
-  void unpin_cached_blocks(const BlockSet& blocks);
-  void fetch_blocks(const BlockSet& blocks, const CarriedRead& carried,
-                    Callback<const Result<BlockData>&> done);
-
   void on_session_start() override;
   void on_message(const PrimaryMessage& message) override;
   Ping make_ping() override { return delegate_.make_ping(); }
 
   LockClient::WritebackState write_back(const BlockSet& blocks) override;
   void drop_blocks(const BlockSet& blocks) override { cache_.drop_blocks(shard_, blocks); }
-  BlockMask get_cached_blocks(ExtentIndex extent) const override;
-  uint64_t allocate_request_id() override { return ++request_id_; }
+  BlockMask get_cached_blocks(ExtentIndex extent) const override {
+    return loader_.get_cached_blocks(extent);
+  }
+  uint64_t allocate_request_id() override { return loader_.allocate_request_id(); }
 
   ShardId shard_;
   BlockCache& cache_;
   DirtyBudget& budget_;
   Delegate& delegate_;
-  uint64_t request_id_ = 0;
   PrimarySession session_;
   CreditBalance credit_;
   WritePipeline pipeline_;
   LockClient locks_;
   AdvisoryClient advisory_locks_;
   DirectClient direct_;
-  std::map<uint64_t, PendingRead> reads_;
+  BlockLoader loader_;
+  ShardReader reader_;
   std::map<BlockIndex, Callback<bool>> space_requests_;
   std::set<BlockIndex> admitted_blocks_;  // A new primary must set their space aside again.
 };

@@ -29,5 +29,21 @@ TEST(BlockerTracker, ASilentOrStuckHostIsUnresponsive) {
   EXPECT_TRUE(is_reported_unresponsive(false, true));
 }
 
+TEST(BlockerTracker, OnlyAnotherEstablishedHostWaitsForAReclaim) {
+  const std::set<HostId> unreclaimed{HostId{0}, HostId{1}};
+  const std::map<HostId, HostEpoch> hosts{{HostId{0}, {}}, {HostId{1}, {}}, {HostId{2}, {}}};
+  const TimePoint now(100s);
+  BlockerTracker tracker(1500ms);
+  const auto establish_host = [&](HostId host) {
+    tracker.record_ping(host, {.is_established = true}, now - ping_interval);
+    tracker.record_ping(host, {.is_established = true}, now);
+  };
+  EXPECT_TRUE(tracker.find_awaited_reclaims(unreclaimed, hosts, now).empty());
+  establish_host(HostId{0});
+  EXPECT_EQ(tracker.find_awaited_reclaims(unreclaimed, hosts, now), std::set{HostId{1}});
+  establish_host(HostId{2});
+  EXPECT_EQ(tracker.find_awaited_reclaims(unreclaimed, hosts, now), unreclaimed);
+}
+
 }  // namespace
 }  // namespace fencevol
