@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import create_cluster
-from scenario import create_scenario
+from scenario import HOST_COUNT, create_scenario
 
 
 def pytest_addoption(parser):
@@ -22,8 +22,10 @@ def pytest_generate_tests(metafunc):
 
 
 @pytest.fixture
-def unstarted_scenario():
-    with create_cluster() as cluster, create_scenario(cluster) as scenario:
+def unstarted_scenario(request):
+    """Its parameter is the number of hosts."""
+    host_count = getattr(request, "param", HOST_COUNT)
+    with create_cluster() as cluster, create_scenario(cluster, host_count) as scenario:
         yield scenario
         print("\n".join(scenario.timeline))
 
@@ -53,7 +55,6 @@ def pytest_runtest_makereport(item):
     report.sections.append(("faults", "\n".join(scenario.timeline)))
     report.sections.append(("logs", scenario.cluster.format_log_tails()))
     if directory := item.config.getoption("save_failures"):
-        ignore = shutil.ignore_patterns("data*", "*.sock")
-        shutil.copytree(scenario.root, directory / item.name, ignore=ignore, dirs_exist_ok=True)
-        (directory / item.name / "timeline").write_text("\n".join(scenario.timeline) + "\n")
-        (directory / item.name / "status").write_text(str(scenario.observer.poll_status()))
+        shutil.rmtree(directory / item.name, ignore_errors=True)
+        scenario.save_evidence(directory / item.name)
+        shutil.copytree(scenario.load.directory, directory / item.name / "history")

@@ -3,6 +3,9 @@
 // Disk requests make no library call, but they pass through liburing's submit functions. Those are
 // interposed here, and edit the submission queue before the kernel sees it. The faults of node NAME
 // are in the file $FENCEVOL_FAULT_DIRECTORY/NAME, which shim.py writes.
+//
+// If NAME.undo exists beside it, the shim saves there the durable content of each block that has an
+// unsynced write, so that shim.py can drop those writes at a power loss.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -12,7 +15,9 @@
 
 #include <atomic>
 #include <chrono>
+#include <cstdarg>
 #include <cstdlib>
+#include <cstring>
 #include <deque>
 #include <string>
 #include <string_view>
@@ -26,6 +31,19 @@ struct Faults {
   std::atomic<int64_t> fails_writes;
   std::atomic<int64_t> fails_reads;
   std::atomic<int64_t> wall_clock_offset_seconds;
+  // A defect that the tests must detect: no write is synced.
+  std::atomic<int64_t> drops_syncs;
+  // For a power loss that keeps direct writes, but drops dirty pages.
+  std::atomic<int64_t> uses_page_cache;
+};
+
+// Describes the one file that a monitor or target writes. The file of this structure is sparse.
+struct UndoFile {
+  static constexpr size_t block_size = 4096;
+  static constexpr size_t block_count = size_t{1} << 20;
+
+  uint8_t is_unsynced[block_count];
+  uint8_t durable_content[block_count][block_size];
 };
 
 struct HeldRequest {
@@ -34,8 +52,21 @@ struct HeldRequest {
 };
 
 const Faults* faults = nullptr;
+UndoFile* undo_file = nullptr;
 // A thread has one ring.
 thread_local std::deque<HeldRequest> held_requests;
+
+template <class Content>
+Content* map_file(const std::string& path) {
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+  void* mapping =
+      ::mmap(nullptr, sizeof(Content), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (mapping == MAP_FAILED) {
+    std::abort();
+  }
+  ::close(descriptor);
+  return static_cast<Content*>(mapping);
+}
 
 // The command line of a node ends with its role and its name.
 [[gnu::constructor]] void map_faults(int argument_count, char** arguments) {
@@ -48,13 +79,10 @@ thread_local std::deque<HeldRequest> held_requests;
     return;
   }
   const std::string path = std::string(directory) + "/" + arguments[argument_count - 1];
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const void* mapping = ::mmap(nullptr, sizeof(Faults), PROT_READ, MAP_SHARED, descriptor, 0);
-  if (mapping == MAP_FAILED) {
-    std::abort();
+  faults = map_file<Faults>(path);
+  if (::access((path + ".undo").c_str(), F_OK) == 0) {
+    undo_file = map_file<UndoFile>(path + ".undo");
   }
-  ::close(descriptor);
-  faults = static_cast<const Faults*>(mapping);
 }
 
 template <class Function>
@@ -66,6 +94,43 @@ Function* find_original(const char* name) {
 bool is_disk_request(const io_uring_sqe& entry) {
   return entry.opcode == IORING_OP_FSYNC ||
          ((entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_READ) && entry.len >= 512);
+}
+
+// The node ignores a completion without user data.
+void replace_with_nop(io_uring_sqe& entry, uint64_t user_data) {
+  entry = {};
+  entry.opcode = IORING_OP_NOP;
+  entry.user_data = user_data;
+}
+
+// A request takes effect at its submission, so only a missing sync is detected, not a late one.
+void track_durability(io_uring_sqe& entry) {
+  if (entry.opcode == IORING_OP_FSYNC) {
+    if (faults->drops_syncs != 0) {
+      replace_with_nop(entry, entry.user_data);
+    } else if (undo_file != nullptr) {
+      std::memset(undo_file->is_unsynced, 0, sizeof(undo_file->is_unsynced));
+    }
+    return;
+  }
+  if (faults->drops_syncs != 0) {
+    entry.rw_flags &= ~(RWF_DSYNC | RWF_SYNC);
+  }
+  if (undo_file == nullptr) {
+    return;
+  }
+  const bool is_synced = (entry.rw_flags & (RWF_DSYNC | RWF_SYNC)) != 0;
+  for (uint64_t offset = entry.off; offset < entry.off + entry.len;
+       offset += UndoFile::block_size) {
+    const size_t block = offset / UndoFile::block_size;
+    if (block >= UndoFile::block_count ||
+        (!is_synced && undo_file->is_unsynced[block] == 0 &&
+         ::pread(entry.fd, undo_file->durable_content[block], UndoFile::block_size,
+                 static_cast<off_t>(offset)) < 0)) {
+      std::abort();
+    }
+    undo_file->is_unsynced[block] = is_synced ? 0 : 1;
+  }
 }
 
 void inject_faults(io_uring* ring) {
@@ -83,9 +148,9 @@ void inject_faults(io_uring* ring) {
       entry.fd = -1;
     } else if (delay.count() != 0) {
       held_requests.push_back({now, entry});
-      // The node ignores a completion without user data.
-      entry = {};
-      entry.opcode = IORING_OP_NOP;
+      replace_with_nop(entry, 0);
+    } else if (entry.opcode != IORING_OP_READ) {
+      track_durability(entry);
     }
   }
   while (!held_requests.empty() && held_requests.front().submission_time + delay <= now) {
@@ -95,6 +160,9 @@ void inject_faults(io_uring* ring) {
     }
     *entry = held_requests.front().entry;
     held_requests.pop_front();
+    if (entry->opcode != IORING_OP_READ) {
+      track_durability(*entry);
+    }
   }
 }
 
@@ -125,6 +193,19 @@ int io_uring_submit_and_wait(io_uring* ring, unsigned wait_nr) {
   const int result =
       io_uring_submit_and_wait_timeout(ring, &completion, wait_nr, &poll_interval, nullptr);
   return result == -ETIME ? 0 : result;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.
+int fcntl(int descriptor, int command, ...) {
+  static auto* const original = find_original<int(int, int, ...)>("fcntl");
+  va_list arguments;
+  va_start(arguments, command);
+  uintptr_t argument = va_arg(arguments, uintptr_t);
+  va_end(arguments);
+  if (command == F_SETFL && faults != nullptr && faults->uses_page_cache != 0) {
+    argument &= ~uintptr_t{O_DIRECT};
+  }
+  return original(descriptor, command, argument);
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.

@@ -4,14 +4,18 @@ Each client process appends JSON lines to a file of its own: one before it sends
 after the reply. A request without a reply line therefore has an unknown outcome.
 """
 
+import dataclasses
 import hashlib
 import json
 import math
+import os
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
 # The unit that the checker treats as a register. Two of them share a block.
 CELL_SIZE = 2048
+EXTENT_CELL_COUNT = (1 << 20) // CELL_SIZE
 ZERO_VALUE = 0
 CORRUPT_VALUE = -1
 
@@ -20,30 +24,47 @@ NO_REPLY = "no reply"
 DISCONNECTED = "disconnected"
 REFUSED = "refused"
 NO_SPACE = "ENOSPC"
+# A lock that timed out, or a compare-and-write that found other bytes.
+NOT_APPLIED = "not applied"
+
+SINGLE_WRITER_PREFIX = "single-writer"
+WRITE_KINDS = ("write", "trim", "zero", "compare")
 
 
 def encode_cell(disk: str, cell: int, value: int) -> bytes:
     """Returns content that is valid for this disk and cell only."""
+    if value == ZERO_VALUE:
+        return bytes(CELL_SIZE)
     payload = hashlib.shake_128(f"{disk}/{cell}/{value}".encode()).digest(CELL_SIZE - 8)
     return value.to_bytes(8, "little") + payload
 
 
 def decode_cell(disk: str, cell: int, content: bytes) -> int:
-    if content == bytes(CELL_SIZE):
-        return ZERO_VALUE
     value = int.from_bytes(content[:8], "little")
     return value if content == encode_cell(disk, cell, value) else CORRUPT_VALUE
 
 
+def decode_cells(disk: str, first_cell: int, data: bytes) -> list[int]:
+    return [
+        decode_cell(disk, cell, data[offset:offset + CELL_SIZE])
+        for cell, offset in enumerate(range(0, len(data), CELL_SIZE), first_cell)
+    ]
+
+
 @dataclass(slots=True)
 class Request:
-    kind: str  # open, read, write, trim or flush
+    """`kind` is open, read, flush, one of WRITE_KINDS, set_bit, lock, check_lock or unlock."""
+
+    kind: str
     start: float
     end: float = math.inf
-    result: str = NO_REPLY  # SUCCESS, DISCONNECTED, REFUSED or the name of an errno
+    result: str = NO_REPLY  # One of the constants above, or the name of an errno.
     first_cell: int = 0
     values: list[int] = field(default_factory=list)  # One for each cell written or read.
     is_fua: bool = False
+    # compare: the expected value. set_bit: the index of the bit. lock: 1 if it is exclusive.
+    operand: int = 0
+    old_bit: int = 0
 
 
 @dataclass(eq=False)
@@ -59,44 +80,97 @@ class Session:
 
 
 @dataclass
-class EpochBump:
-    """A host was fenced at some time between `earliest` and `latest`."""
-
-    host: str
-    earliest: float
-    latest: float
-
-
-@dataclass
-class Isolation:
-    """From `start` to `end`, the host had no lease and could not get one."""
-
+class HostInterval:
     host: str
     start: float
     end: float
+
+    def overlaps_interval(self, start: float, end: float) -> bool:
+        return self.start < end and start < self.end
 
 
 @dataclass
 class History:
     sessions: list[Session] = field(default_factory=list)
-    bumps: list[EpochBump] = field(default_factory=list)
-    isolations: list[Isolation] = field(default_factory=list)
+    # The host was fenced at some time in the interval.
+    fences: list[HostInterval] = field(default_factory=list)
+    # The host left cleanly at some time in the interval.
+    stops: list[HostInterval] = field(default_factory=list)
+    # Throughout the interval, the host had left cleanly and was not running.
+    stopped_periods: list[HostInterval] = field(default_factory=list)
+    # Throughout the interval, the host had no lease and could not get one.
+    isolations: list[HostInterval] = field(default_factory=list)
+    # Throughout the interval, min_copies was 2 and the target named by `host` was not running.
+    single_copy_periods: list[HostInterval] = field(default_factory=list)
+    # A fault that can justify a fence of the host.
+    fence_causes: list[HostInterval] = field(default_factory=list)
+
+    def save_intervals(self, path: Path) -> None:
+        path.write_text(json.dumps(dataclasses.asdict(dataclasses.replace(self, sessions=[]))))
+
+
+def load_intervals(path: Path) -> History:
+    history = History()
+    for name, entries in json.loads(path.read_text()).items():
+        setattr(history, name, [HostInterval(**entry) for entry in entries])
+    return history
+
+
+class Recorder:
+    """Writes the file of one client process. Every line reaches the kernel before the next step."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        self.name = name
+        self._descriptor = os.open(directory / f"{name}.jsonl", os.O_WRONLY | os.O_CREAT, 0o644)
+        self._progress_path = get_progress_path(directory, name.partition(".")[0])
+        self._next_value = (int.from_bytes(os.urandom(4), "little") << 24) + 1
+
+    def allocate_values(self, count: int) -> list[int]:
+        """Returns consecutive values that no other write of any process has."""
+        self._next_value += count
+        return list(range(self._next_value - count, self._next_value))
+
+    def record_session(self, host: str, disk: str) -> None:
+        self._append_line("session", self.name, host, disk)
+
+    def record_request(self, request: Request) -> None:
+        fields = (request.first_cell, request.values, int(request.is_fua), request.operand)
+        self._append_line("request", request.kind, request.start, *fields)
+
+    def record_reply(self, request: Request) -> None:
+        read_values = request.values if request.kind == "read" else []
+        self._append_line("reply", request.end, request.result, read_values, request.old_bit)
+        if request.result == SUCCESS and request.kind in ("flush", "unlock"):
+            descriptor = os.open(self._progress_path, os.O_WRONLY | os.O_CREAT, 0o644)
+            os.write(descriptor, f"{request.start:20.6f}".encode())
+            os.close(descriptor)
+
+    def _append_line(self, *fields: object) -> None:
+        os.write(self._descriptor, json.dumps(fields, separators=(",", ":")).encode() + b"\n")
+
+
+def read_clock() -> float:
+    """Microseconds keep the files small, and no request takes less."""
+    return round(time.monotonic(), 6)
+
+
+def get_progress_path(directory: Path, client_name: str) -> Path:
+    """The file holds the start of the last successful commit of the client or its successors."""
+    return directory / f"{client_name}.progress"
 
 
 def read_sessions(path: Path) -> list[Session]:
     """Parses one client's file, except for an incomplete last line."""
     sessions: list[Session] = []
-    for line in path.read_text().split("\n")[:-1]:
-        record_type, *fields = json.loads(line)
+    lines = path.read_text().split("\n")[:-1]
+    for record_type, *fields in json.loads(f"[{','.join(lines)}]"):
         if record_type == "session":
             sessions.append(Session(*fields))
         elif record_type == "request":
-            kind, start, first_cell, values, is_fua = fields
-            sessions[-1].requests.append(
-                Request(kind, start, first_cell=first_cell, values=values, is_fua=is_fua)
-            )
+            kind, start, *arguments = fields
+            sessions[-1].requests.append(Request(kind, start, math.inf, NO_REPLY, *arguments))
         else:
             request = sessions[-1].requests[-1]
-            request.end, request.result, read_values = fields
+            request.end, request.result, read_values, request.old_bit = fields
             request.values = request.values or read_values
     return sessions

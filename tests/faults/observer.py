@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from harness import FENCEVOL
-from history import EpochBump
+from history import History, HostInterval
 
 POLL_INTERVAL = 0.15
 # A leader that has lost its majority still answers for up to 400 ms.
@@ -17,8 +17,8 @@ STATUS_AGE_LIMIT = 0.5
 
 
 class Observer:
-    def __init__(self, config_path: Path) -> None:
-        self.bumps: list[EpochBump] = []
+    def __init__(self, config_path: Path, history: History) -> None:
+        self._history = history
         self._config_path = config_path
         self._view_version = 0
         # For each host: its epoch, and when it was last seen active in it, if it was.
@@ -54,8 +54,8 @@ class Observer:
         known_epoch, active_time = self._epochs.get(name, (epoch, -math.inf))
         for ended_epoch in range(known_epoch, epoch):
             is_clean = state == "stopped" and ended_epoch == epoch - 1
-            if not is_clean:
-                self.bumps.append(EpochBump(name, active_time, time.monotonic()))
+            intervals = self._history.stops if is_clean else self._history.fences
+            intervals.append(HostInterval(name, active_time, time.monotonic()))
         if state == "active":
             active_time = max(active_time, poll_start - STATUS_AGE_LIMIT)
         self._epochs[name] = (epoch, active_time)

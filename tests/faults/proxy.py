@@ -2,17 +2,22 @@
 
 A cut holds the bytes of one direction, as TCP does when its packets are dropped, and delivers them
 when it heals. A lost packet is a retransmission delay.
+
+Usage: proxy.py CONFIG_PATH LINKS_AS_JSON. It exits at the end of its input; see network.py.
 """
 
 import asyncio
 import contextlib
 import functools
+import json
+import os
 import random
 import socket
 import struct
-import threading
-from collections.abc import Callable, Iterable
+import sys
+import tomllib
 from dataclasses import dataclass
+from pathlib import Path
 
 RETRANSMISSION_DELAY = 0.2
 
@@ -26,63 +31,35 @@ class Conditions:
     bytes_per_second: float = float("inf")
 
 
-class Network:
-    """Runs the proxies on a thread. `get_address` returns where a node listens."""
-
-    def __init__(self, links: Iterable[Link], get_address: Callable[[str], tuple[str, int]]):
-        self.conditions = Conditions()
-        # Values of --set that route the links through the proxies.
-        self.settings: list[str] = []
-        self._get_address = get_address
+class Proxies:
+    def __init__(self, config_path: Path) -> None:
+        self._config_path = config_path
+        self._conditions = Conditions()
         self._cut_links: set[Link] = set()
         self._changed = asyncio.Event()
         self._writers: dict[asyncio.StreamWriter, Link] = {}
-        self._servers: list[asyncio.Server] = []
-        self._loop = asyncio.new_event_loop()
-        for link in links:
-            serve = functools.partial(self._serve_connection, link)
-            server = self._loop.run_until_complete(asyncio.start_server(serve, "127.0.0.1", 0))
-            self._servers.append(server)
-            port = server.sockets[0].getsockname()[1]
-            self.settings.append(f"{link[0]}:peer_address.{link[1]}=127.0.0.1:{port}")
-        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
-        self._thread.start()
 
-    def cut_links(self, senders: Iterable[str], receivers: Iterable[str]) -> None:
-        """Stops the traffic in one direction."""
-        receivers = list(receivers)
-        self._cut_links |= {(sender, receiver) for sender in senders for receiver in receivers}
-
-    def heal_links(self) -> None:
-        self.conditions = Conditions()
-        self._cut_links = set()
-        self._loop.call_soon_threadsafe(self._wake_streams)
-
-    def reset_connections(self, node_name: str) -> None:
-        def reset_writers() -> None:
+    async def serve_links(self, links: list[Link]) -> None:
+        """Prints the ports, then applies and acknowledges each line of standard input."""
+        servers = [
+            await asyncio.start_server(
+                functools.partial(self._serve_connection, link), "127.0.0.1", 0
+            )
+            for link in links
+        ]
+        print(json.dumps([server.sockets[0].getsockname()[1] for server in servers]), flush=True)
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            cut_links, conditions, reset_node_name = json.loads(line)
+            self._cut_links = {(sender, receiver) for sender, receiver in cut_links}
+            self._conditions = Conditions(**conditions)
+            self._changed.set()
+            self._changed = asyncio.Event()
             for writer, link in list(self._writers.items()):
-                if node_name in link:
+                if reset_node_name in link:
                     reset_connection(writer)
-
-        self._loop.call_soon_threadsafe(reset_writers)
-
-    def stop_proxies(self) -> None:
-        asyncio.run_coroutine_threadsafe(self._cancel_connections(), self._loop).result()
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
-
-    async def _cancel_connections(self) -> None:
-        for server in self._servers:
-            server.close()
-        while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)
-
-    def _wake_streams(self) -> None:
-        self._changed.set()
-        self._changed = asyncio.Event()
+            print(flush=True)
+        # An orderly end of the event loop would race with the nodes' new connections.
+        os._exit(0)
 
     async def _wait_until_open(self, link: Link) -> None:
         while link in self._cut_links:
@@ -97,7 +74,8 @@ class Network:
             # The TCP handshake, and a refusal, need both directions.
             await self._wait_until_open(link)
             await self._wait_until_open(reverse_link)
-            peer_reader, peer_writer = await asyncio.open_connection(*self._get_address(link[1]))
+            address = find_address(self._config_path, link[1])
+            peer_reader, peer_writer = await asyncio.open_connection(*address)
             writers.append(peer_writer)
             self._writers.update({writer: link, peer_writer: link})
             await asyncio.gather(
@@ -116,7 +94,7 @@ class Network:
     ) -> None:
         with contextlib.suppress(OSError):
             while data := await reader.read(1 << 18):
-                conditions = self.conditions
+                conditions = self._conditions
                 delay = conditions.delay + len(data) / conditions.bytes_per_second
                 if random.random() < conditions.loss_probability:
                     delay += RETRANSMISSION_DELAY
@@ -134,3 +112,20 @@ def reset_connection(writer: asyncio.StreamWriter) -> None:
         no_linger = struct.pack("ii", 1, 0)
         writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, no_linger)
     writer.transport.abort()
+
+
+@functools.lru_cache(maxsize=1)
+def parse_addresses(config_text: str) -> dict[str, str]:
+    config = tomllib.loads(config_text)
+    entries = config["monitors"] + config["targets"] + config["hosts"]
+    return {entry["name"]: entry["address"] for entry in entries}
+
+
+def find_address(config_path: Path, node_name: str) -> tuple[str, int]:
+    host, _, port = parse_addresses(config_path.read_text())[node_name].partition(":")
+    return host, int(port)
+
+
+if __name__ == "__main__":
+    proxied_links = [(source, peer) for source, peer in json.loads(sys.argv[2])]
+    asyncio.run(Proxies(Path(sys.argv[1])).serve_links(proxied_links))

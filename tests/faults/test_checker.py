@@ -9,22 +9,25 @@ from checker import check_history
 from history import (
     CORRUPT_VALUE,
     NO_REPLY,
+    NOT_APPLIED,
+    REFUSED,
     SUCCESS,
-    EpochBump,
     History,
-    Isolation,
+    HostInterval,
     Request,
     Session,
     decode_cell,
     encode_cell,
 )
+from session_checker import check_fences
 
-FENCE = EpochBump("a", earliest=49, latest=50)
+FENCE = HostInterval("a", 49, 50)
 
 
-def make_request(kind, start, value=None, duration=0.5, result=SUCCESS):
+def make_request(kind, start, value=None, duration=0.5, result=SUCCESS, **fields):
     end = float("inf") if result == NO_REPLY else start + duration
-    return Request(kind, start, end, result, values=[] if value is None else [value])
+    values = value if isinstance(value, list) else [] if value is None else [value]
+    return Request(kind, start, end, result, values=values, **fields)
 
 
 def make_write(start, value, **options):
@@ -39,8 +42,8 @@ def make_flush(start, **options):
     return make_request("flush", start, **options)
 
 
-def make_session(host, *requests):
-    return Session(host, host, "disk", [make_request("open", requests[0].start - 1), *requests])
+def make_session(host, *requests, disk="disk"):
+    return Session(host, host, disk, [make_request("open", requests[0].start - 1), *requests])
 
 
 def find_promises(*sessions, **faults):
@@ -51,35 +54,35 @@ def find_promises(*sessions, **faults):
 def test_p1_saved_write_is_lost(old_value):
     writer = make_session("a", make_write(1, 1), make_flush(2), make_write(3, 2), make_flush(4))
     reader = make_session("b", make_read(60, old_value))
-    assert find_promises(writer, reader, bumps=[FENCE]) == {"P1"}
+    assert find_promises(writer, reader, fences=[FENCE]) == {"P1"}
 
 
 @pytest.mark.parametrize("value", [1, 2])
 def test_unflushed_write_of_a_fenced_host_may_be_lost(value):
     writer = make_session("a", make_write(1, 1), make_flush(2), make_write(3, 2), make_read(4, 2))
-    assert not find_promises(writer, make_session("b", make_read(60, value)), bumps=[FENCE])
+    assert not find_promises(writer, make_session("b", make_read(60, value)), fences=[FENCE])
 
 
 def test_p2_released_write_is_lost():
     writer = make_session("a", make_write(1, 1))
     reader = make_session("b", make_read(2, 1), make_read(60, 0))
-    assert find_promises(writer, reader, bumps=[FENCE]) == {"P2"}
+    assert find_promises(writer, reader, fences=[FENCE]) == {"P2"}
 
 
 def test_p3_write_after_the_fence_is_applied():
     writer = make_session("a", make_flush(1), make_write(51, 1, result="EIO"))
-    assert find_promises(writer, make_session("b", make_read(60, 1)), bumps=[FENCE]) == {"P3"}
+    assert find_promises(writer, make_session("b", make_read(60, 1)), fences=[FENCE]) == {"P3"}
 
 
 def test_write_from_before_the_fence_appears_after_it():
     writer = make_session("a", make_write(2, 1, result=NO_REPLY))
     reader = make_session("b", make_read(55, 0), make_read(60, 1))
-    assert find_promises(writer, reader, bumps=[FENCE])
+    assert find_promises(writer, reader, fences=[FENCE])
     assert not find_promises(writer, reader)
 
 
 def test_p4_isolated_host_serves():
-    isolations = [Isolation("a", 10, 20)]
+    isolations = [HostInterval("a", 10, 20)]
     assert find_promises(make_session("a", make_read(11, 0)), isolations=isolations) == {"P4"}
     delayed = make_session("a", make_read(11, 0, duration=10))
     assert not find_promises(delayed, isolations=isolations)
@@ -89,22 +92,22 @@ def test_p4_isolated_host_serves():
 def test_p5_unflushed_write_overwrites_newer_data(result):
     writer = make_session("a", make_write(1, 1, result=result))
     successor = make_session("b", make_write(55, 2), make_flush(56), make_read(60, 1))
-    assert find_promises(writer, successor, bumps=[FENCE]) == {"P5"}
+    assert find_promises(writer, successor, fences=[FENCE]) == {"P5"}
 
 
-@pytest.mark.parametrize("bumps", [[], [FENCE]], ids=["no_fence", "later_fence"])
+@pytest.mark.parametrize("fences", [[], [FENCE]], ids=["no_fence", "later_fence"])
 @pytest.mark.parametrize("old_value", [0, 1])
-def test_p6_other_host_misses_an_unflushed_write(bumps, old_value):
+def test_p6_other_host_misses_an_unflushed_write(fences, old_value):
     writer = make_session("a", make_write(1, 1), make_write(2, 2), make_read(9, 2))
     reader = make_session("b", make_read(5, old_value))
-    assert find_promises(writer, reader, bumps=bumps) == {"P6"}
+    assert find_promises(writer, reader, fences=fences) == {"P6"}
 
 
 def test_p7_request_succeeds_after_a_fence_or_an_error():
-    assert find_promises(make_session("a", make_flush(1), make_flush(51)), bumps=[FENCE]) == {"P7"}
-    session = make_session("a", make_flush(1, result="EIO"), make_flush(2))
-    assert find_promises(session, bumps=[FENCE]) == {"P7"}
-    assert not find_promises(make_session("a", make_flush(52)), bumps=[FENCE])
+    assert find_promises(make_session("a", make_flush(1), make_flush(51)), fences=[FENCE]) == {"P7"}
+    session = make_session("a", make_flush(48.6, result="EIO"), make_flush(49.2))
+    assert find_promises(session, fences=[FENCE]) == {"P7"}
+    assert not find_promises(make_session("a", make_flush(52)), fences=[FENCE])
 
 
 def test_p8_foreign_or_corrupt_data():
@@ -127,11 +130,145 @@ def test_error_without_a_fence():
     assert find_promises(make_session("a", make_flush(1, result="EIO"))) == {"availability"}
 
 
-def test_trim_replaces_a_write_and_is_replaced():
-    start = [make_write(1, 1), make_request("trim", 2, 0), make_read(3, 0)]
+def test_later_fence_does_not_excuse_an_error():
+    assert not find_promises(make_session("a", make_flush(49, result="EIO")), fences=[FENCE])
+    early_error = make_session("a", make_flush(1, result="EIO"))
+    assert find_promises(early_error, fences=[FENCE]) == {"availability"}
+
+
+def test_fence_needs_a_fault_of_its_host_at_that_time():
+    def count_violations(*causes):
+        return len(list(check_fences(History(fences=[FENCE], fence_causes=list(causes)))))
+
+    assert count_violations(HostInterval("a", 45, 52)) == 0
+    assert count_violations(HostInterval("b", 45, 52), HostInterval("a", 40, 48)) == 1
+
+
+@pytest.mark.parametrize("commit", ["fua", "unlock", "clean_stop", "reopen"])
+def test_p1_later_fence_does_not_excuse_the_loss_of_a_committed_write(commit):
+    requests = {
+        "fua": [make_write(2, 2, first_cell=1, is_fua=True)], "unlock": [make_request("unlock", 2)]
+    }
+    writer = make_session("a", make_write(1, 1), *requests.get(commit, []))
+    writer.exit_time = 3 if commit == "reopen" else writer.exit_time
+    stops = [HostInterval("a", 3, 4)] if commit == "clean_stop" else []
+    reader = make_session("b", make_flush(10), make_read(60, 0))
+    assert find_promises(writer, reader, fences=[FENCE], stops=stops) == {"P1"}
+
+
+def test_p6_read_mixes_two_writes_of_a_block():
+    writers = [make_session("a", make_write(1, [1, 2])), make_session("b", make_write(1, [3, 4]))]
+    assert not find_promises(*writers, make_session("c", make_read(2, [3, 4])))
+    assert find_promises(*writers, make_session("c", make_read(2, [1, 4]))) == {"P6"}
+
+
+@pytest.mark.parametrize("result", [SUCCESS, REFUSED])
+@pytest.mark.parametrize("has_foreign_open", [False, True])
+def test_p7_clean_stop_makes_a_client_stale_only_after_a_foreign_open(has_foreign_open, result):
+    client = make_session("a", make_flush(1), make_request("open", 20, result=result))
+    other = make_session("b", make_flush(15 if has_foreign_open else 2))
+    stops, stopped_periods = [HostInterval("a", 9, 10)], [HostInterval("a", 10, 19)]
+    promises = find_promises(client, other, stops=stops, stopped_periods=stopped_periods)
+    expected = {(True, SUCCESS): {"P7"}, (False, REFUSED): {"availability"}}
+    assert promises == expected.get((has_foreign_open, result), set())
+
+
+@pytest.mark.parametrize("kind", ["trim", "zero"])
+def test_zeros_replace_a_write_and_are_replaced(kind):
+    start = [make_write(1, 1), make_request(kind, 2, 0), make_read(3, 0)]
     assert not find_promises(make_session("a", *start))
     assert find_promises(make_session("a", *start, make_read(4, 1))) == {"P6"}
     assert find_promises(make_session("a", *start, make_write(4, 2), make_read(5, 0))) == {"P6"}
+
+
+def find_takeover_promises(old_requests, new_requests=(), new_host="b"):
+    old = make_session("a", *old_requests, disk="single-writer")
+    new = make_session(new_host, make_write(10, 2), *new_requests, disk="single-writer")
+    return find_promises(old, new)
+
+
+def test_single_writer_supersedes_only_writers_on_other_hosts():
+    assert find_takeover_promises([make_write(1, 1), make_flush(11)]) == {"single-writer"}
+    assert find_takeover_promises([make_flush(1), make_write(11, 1)]) == {"single-writer"}
+    assert not find_takeover_promises([make_write(1, 1), make_flush(11, result="EIO")])
+    assert not find_takeover_promises([make_flush(1), make_read(11, 2)])
+    assert not find_takeover_promises([make_write(1, 1), make_flush(11)], new_host="a")
+    assert find_takeover_promises([make_flush(1), make_flush(5, result="EIO")]) == {"availability"}
+
+
+def test_single_writer_failed_write_lands_after_the_takeover():
+    late_write = [make_flush(1), make_write(11, 1, result="EIO")]
+    assert find_takeover_promises(late_write, [make_read(12, 1)]) == {"single-writer"}
+    running_write = [make_flush(1), make_write(9.9, 1, duration=5, result="EIO")]
+    assert not find_takeover_promises(running_write, [make_read(12, 1)])
+    assert find_takeover_promises(running_write, [make_write(11, 3), make_read(12, 1)])
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [make_write(11, 1, is_fua=True)],
+        [make_request("compare", 11, 1)],
+        [make_write(11, 1), make_flush(12)],
+    ],
+)
+def test_min_copies_write_is_saved_on_one_target(requests):
+    periods = [HostInterval("target-0", 10, 20)]
+    session = make_session("a", *requests)
+    assert find_promises(session, single_copy_periods=periods) == {"min_copies"}
+    cached = make_session("a", make_flush(11), make_write(12, 1), make_flush(13, duration=10))
+    assert not find_promises(cached, single_copy_periods=periods)
+
+
+def make_holder(host, start, is_exclusive, *requests):
+    lock = make_request("lock", start, operand=is_exclusive)
+    return make_session(host, lock, *requests, make_request("check_lock", start + 5))
+
+
+def test_locks_conflict_unless_both_are_shared():
+    assert not find_promises(make_holder("a", 1, False), make_holder("b", 2, False))
+    assert not find_promises(make_holder("a", 1, True), make_holder("b", 6, True))
+    assert find_promises(make_holder("a", 1, True), make_holder("b", 2, False)) == {"locks"}
+    assert find_promises(make_holder("a", 1, False), make_holder("b", 2, True)) == {"locks"}
+
+
+def test_write_of_a_former_holder_lands_after_the_next_grant():
+    former = make_session("a", make_write(1, 1, result=NO_REPLY))
+    assert not find_promises(former, make_holder("b", 5, True, make_read(6, 1), make_read(7, 1)))
+    holder = make_holder("b", 5, True, make_read(6, 0), make_read(7, 1))
+    assert find_promises(former, holder) == {"locks"}
+
+
+@pytest.mark.parametrize(
+    ("operations", "is_valid"),
+    [
+        ([(1, 0, SUCCESS), (1, 1, SUCCESS)], True),
+        ([(1, 0, NO_REPLY), (2, 1, SUCCESS)], True),
+        ([(1, 0, SUCCESS), (1, 0, SUCCESS)], False),
+        ([(1, 1, SUCCESS), (2, 0, SUCCESS)], False),
+        ([(1, 1, SUCCESS)], False),
+    ],
+)
+def test_exactly_the_first_operation_finds_a_bit_clear(operations, is_valid):
+    sessions = [
+        make_session("a", make_request("set_bit", start, old_bit=old_bit, result=result))
+        for start, old_bit, result in operations
+    ]
+    assert find_promises(*sessions) == (set() if is_valid else {"atomics"})
+
+
+def test_compare_and_write_takes_effect_once_and_reports_it():
+    def make_compare(host, start, value, expected, *requests, result=SUCCESS):
+        compare = make_request("compare", start, value, operand=expected, result=result)
+        return make_session(host, compare, *requests)
+
+    first = make_compare("a", 1, 1, 0)
+    assert not find_promises(first, make_compare("b", 1, 2, 0, result=NOT_APPLIED))
+    assert find_promises(first, make_compare("b", 1, 2, 0)) == {"atomics"}
+    for read_value in (1, 2):
+        failed = make_compare("b", 2, 2, 1, make_read(3, read_value), result=NOT_APPLIED)
+        assert find_promises(first, failed) == {"atomics"}
+    assert find_promises(first, make_session("b", make_read(60, 0)), fences=[FENCE]) == {"P1"}
 
 
 def is_linearizable(requests):

@@ -157,7 +157,7 @@ def test_cut_off_host_that_nobody_waits_for_is_not_fenced(unstarted_scenario):
     ],
 )
 def test_degraded_links(proxied_scenario, conditions):
-    proxied_scenario.network.conditions = conditions
+    proxied_scenario.network.set_conditions(conditions)
     proxied_scenario.run_load(8)
     proxied_scenario.check_promises()
 
@@ -182,8 +182,7 @@ def test_stalled_write_of_a_replaced_client(proxied_scenario, outage, successor_
     scenario.load.wait_for_progress()
     scenario.partition_nodes(scenario.hosts, getattr(scenario, outage))
     time.sleep(1.5)
-    for name in names:
-        scenario.load.kill_client(name)
+    scenario.load.kill_clients(*names)
     scenario.load.start_client(disk, [scenario.hosts[successor_index]], *options)
     time.sleep(1)
     scenario.check_promises()

@@ -11,6 +11,7 @@ import pytest
 
 from harness import wait_until
 from history import DISCONNECTED, REFUSED, SUCCESS
+from proxy import find_address
 from scenario import find_node_status
 
 
@@ -84,8 +85,9 @@ def test_restart_while_the_old_listening_socket_still_exists(scenario, family):
     """The kernel can keep it for a moment after the process has gone."""
     host = scenario.hosts[0]
     scenario.load.kill_clients()
-    scenario.stop_host(host)
-    address = scenario.get_address(host.name) if family == socket.AF_INET else str(host.socket_path)
+    scenario.stop_hosts(host)
+    tcp_address = find_address(scenario.cluster.config_path, host.name)
+    address = tcp_address if family == socket.AF_INET else str(host.socket_path)
 
     def create_listener():
         with contextlib.suppress(OSError):
@@ -120,7 +122,7 @@ def test_clean_host_restart_loses_nothing(unstarted_scenario):
     scenario.start_cluster()
     scenario.start_load(shares_disks=False)
     for host in scenario.hosts * 2:
-        scenario.stop_host(host)
+        scenario.stop_hosts(host)
         scenario.start_nodes(host)
         scenario.run_load(0.3)
     history = scenario.check_promises()

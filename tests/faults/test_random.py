@@ -39,7 +39,7 @@ def inject_random_fault(scenario, generator):
                 scenario.network.reset_connections(node.name)
         case 9:
             scenario.record_fault("delay and lose packets")
-            scenario.network.conditions = Conditions(delay=0.01, loss_probability=0.05)
+            scenario.network.set_conditions(Conditions(delay=0.01, loss_probability=0.05))
         case 10:
             scenario.stop_servers(*servers)
 

@@ -7,9 +7,8 @@ import time
 
 import pytest
 
-from client import EXTENT_CELL_COUNT
 from harness import FENCEVOL, MIB, create_cluster, run_command, wait_until
-from history import NO_SPACE, SUCCESS
+from history import EXTENT_CELL_COUNT, NO_SPACE, SUCCESS
 from scenario import find_node_status
 
 BLOCK_SIZE = 4096
@@ -18,15 +17,6 @@ BLOCK_SIZE = 4096
 def copy_disk(scenario, node, name):
     """Returns a copy of the data directory of a node that is not running."""
     return shutil.copytree(scenario.get_data_directory(node), scenario.root / f"data-{name}")
-
-
-def replace_disk(scenario, node, source=None):
-    directory = scenario.get_data_directory(node)
-    shutil.rmtree(directory)
-    if source:
-        shutil.copytree(source, directory)
-    else:
-        directory.mkdir()
 
 
 def take_old_copy(scenario, node):
@@ -52,7 +42,7 @@ def test_server_returns_with_another_disk(scenario, role, disk, fault):
     node, peer = getattr(scenario, role)[:2]
     old_copy = take_old_copy(scenario, node)
     getattr(scenario, fault)(node)
-    replace_disk(scenario, node, old_copy if disk == "old" else None)
+    scenario.replace_disk(node, old_copy if disk == "old" else None)
     scenario.start_nodes(node)
     scenario.wait_for_recovery()
     # The cluster now depends on the node that has caught up.
@@ -70,7 +60,7 @@ def test_server_with_another_disk_waits_for_its_peer(scenario, role, disk, fault
     getattr(scenario, fault)(node, peer)
     if role == "monitors":
         scenario.expect_no_service(*scenario.hosts)
-    replace_disk(scenario, node, old_copy if disk == "old" else None)
+    scenario.replace_disk(node, old_copy if disk == "old" else None)
     scenario.start_nodes(node)
     time.sleep(3)
     status = scenario.wait_for_status(
@@ -88,13 +78,13 @@ def test_node_returns_with_the_disk_of_another_cluster(scenario, role):
         foreign_cluster.start_cluster()
         foreign_cluster.create_disk()
         foreign_cluster.stop_cluster()
-        replace_disk(scenario, node, foreign_cluster.directory / node.name / "data")
+        scenario.replace_disk(node, foreign_cluster.directory / node.name / "data")
     if role == "targets":
         command = [FENCEVOL, "cluster", "start", "--dir", scenario.cluster.directory, node.name]
         run_command(*command, check=False)
         wait_until(lambda: node.get_pid() is None, f"{node.name} has refused the store")
         scenario.run_load(1)
-        replace_disk(scenario, node)
+        scenario.replace_disk(node)
     scenario.check_promises(may_fence=[node])
 
 
@@ -103,7 +93,7 @@ def test_host_returns_with_another_disk(scenario, disk):
     host = scenario.hosts[2]
     old_copy = take_old_copy(scenario, host)
     scenario.kill_nodes(host)
-    replace_disk(scenario, host, old_copy if disk == "old" else None)
+    scenario.replace_disk(host, old_copy if disk == "old" else None)
     scenario.check_promises(may_fence=[host])
 
 
@@ -114,13 +104,13 @@ def test_only_current_target_returns_with_an_old_disk(scenario):
     scenario.run_load(1)
     scenario.cut_power(current)
     current_copy = copy_disk(scenario, current, "current")
-    replace_disk(scenario, current, old_copy)
+    scenario.replace_disk(current, old_copy)
     scenario.start_nodes(current, other)
     time.sleep(4)
     status = scenario.wait_for_status(lambda status: status["quorum"], "the monitors answer")
     assert not any(shard["is_serving"] for shard in status["shards"])
     scenario.cut_power(current)
-    replace_disk(scenario, current, current_copy)
+    scenario.replace_disk(current, current_copy)
     scenario.check_promises(may_fence=scenario.hosts[2:])
 
 

@@ -1,0 +1,80 @@
+"""Checks which requests succeeded and which failed, regardless of their data."""
+
+import bisect
+from collections.abc import Iterator
+
+from history import (
+    DISCONNECTED,
+    NO_REPLY,
+    NO_SPACE,
+    NOT_APPLIED,
+    SUCCESS,
+    WRITE_KINDS,
+    History,
+    HostInterval,
+    Request,
+)
+from session_facts import Access, SessionFacts, Violation
+
+ORDINARY_FAILURES = (NO_REPLY, DISCONNECTED, NO_SPACE, NOT_APPLIED)
+
+
+def check_session(history: History, facts: SessionFacts) -> Iterator[Violation]:
+    yield from check_results(facts)
+    for isolation in history.isolations:
+        if isolation.host == facts.session.host:
+            for request in list_successes(facts, isolation):
+                if request.kind != "open":
+                    yield Violation("P4", f"{Access(facts, request)} succeeded during {isolation}")
+    for period in history.single_copy_periods:
+        for request in list_successes(facts, period):
+            if request.kind == "compare" or (request.kind == "write" and request.is_fua):
+                yield Violation("min_copies", f"{Access(facts, request)} succeeded during {period}")
+        yield from check_flushes(facts, period)
+
+
+def list_successes(facts: SessionFacts, interval: HostInterval) -> list[Request]:
+    """Returns the successful requests that were sent and answered within `interval`."""
+    requests = facts.session.requests
+    first, last = (
+        bisect.bisect(requests, time, key=lambda request: request.start)
+        for time in (interval.start, interval.end)
+    )
+    return [r for r in requests[first:last] if r.result == SUCCESS and r.end < interval.end]
+
+
+def check_flushes(facts: SessionFacts, period: HostInterval) -> Iterator[Violation]:
+    has_written = False
+    for request in list_successes(facts, period):
+        has_written = has_written or request.kind == "write"
+        if has_written and request.kind in ("flush", "unlock"):
+            yield Violation("min_copies", f"{Access(facts, request)} saved a write during {period}")
+            return
+
+
+def check_results(facts: SessionFacts) -> Iterator[Violation]:
+    """Only a stale client gets errors, and it gets nothing else from then on."""
+    has_failed = False
+    for request in facts.session.requests:
+        if request.result == SUCCESS or (request.kind, request.result) == ("compare", NOT_APPLIED):
+            if has_failed or request.start > min(facts.fence_time, facts.foreign_open_time):
+                yield Violation("P7", f"{Access(facts, request)} succeeded for a stale client")
+                return
+            is_writer = facts.write_end < facts.takeover_time or request.kind in WRITE_KINDS
+            if request.start > facts.takeover_time and is_writer:
+                description = f"succeeded after the takeover at {facts.takeover_time:.6f}"
+                yield Violation("single-writer", f"{Access(facts, request)} {description}")
+                return
+        elif request.result not in ORDINARY_FAILURES and not has_failed:
+            has_failed = True
+            stale_times = [facts.earliest_stale_time, *(fence.start for fence in facts.fences)]
+            if request.end < min(stale_times):
+                yield Violation("availability", f"{Access(facts, request)} failed without a cause")
+                return
+
+
+def check_fences(history: History) -> Iterator[Violation]:
+    for fence in history.fences:
+        causes = [cause for cause in history.fence_causes if cause.host == fence.host]
+        if not any(cause.overlaps_interval(fence.start, fence.end) for cause in causes):
+            yield Violation("false-fence", f"no fault of the host explains the fence {fence}")

@@ -1,0 +1,158 @@
+"""What a history proves about each session: when it had ended, and which writes it had saved."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from history import (
+    SINGLE_WRITER_PREFIX,
+    SUCCESS,
+    WRITE_KINDS,
+    History,
+    HostInterval,
+    Request,
+    Session,
+)
+
+
+@dataclass
+class Violation:
+    promise: str
+    description: str
+
+
+@dataclass(eq=False)
+class SessionFacts:
+    session: Session
+    # The fences and clean stops of the host since the process first used it.
+    fences: list[HostInterval]
+    stops: list[HostInterval]
+    # The first open took effect between these times.
+    open_start: float
+    open_end: float
+    # The start of the first write, and the end of the first successful one.
+    write_start: float
+    write_end: float
+    # By this time the epoch in which the session opened the disk had certainly been fenced.
+    fence_time: float
+    # The epoch had not been fenced when the last successful request started.
+    last_success_time: float
+    # Writes that had completed by this time are saved.
+    save_time: float
+    # When the first open after the exit of the process returned.
+    reopen_time: float = math.inf
+    # When a newer client of a single-writer disk had completed a write on another host.
+    takeover_time: float = math.inf
+    # From this time on the session may be stale without a fence.
+    earliest_stale_time: float = math.inf
+    # Another host opened the disk while this session's host was stopped.
+    foreign_open_time: float = math.inf
+
+    def add_commit(self, save_time: float, completion_time: float) -> None:
+        """The host committed the earlier writes by `completion_time`, unless it was fenced."""
+        is_fenced = any(fence.start < completion_time for fence in self.fences)
+        if completion_time < math.inf and not is_fenced:
+            self.save_time = max(self.save_time, save_time)
+
+
+@dataclass(slots=True)
+class Access:
+    facts: SessionFacts
+    request: Request
+
+    def __str__(self) -> str:
+        request, session = self.request, self.facts.session
+        return (
+            f"{request.kind} by {session.name} on {session.host} "
+            f"[{request.start:.6f}, {request.end:.6f}] ({request.result})"
+        )
+
+
+def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
+    """Returns the facts of the sessions of each disk."""
+    sessions = [session for session in history.sessions if session.requests]
+    first_use_times: dict[tuple[str, str, str], float] = {}
+    facts_by_disk: dict[str, list[SessionFacts]] = defaultdict(list)
+    for session in sessions:
+        key = (session.name, session.host, session.disk.partition("#")[0])
+        first_use_time = first_use_times.setdefault(key, session.requests[0].start)
+        facts_by_disk[session.disk].append(collect_own_facts(history, session, first_use_time))
+    for disk, all_facts in facts_by_disk.items():
+        opens = [
+            request
+            for facts in all_facts
+            for request in facts.session.requests
+            if request.kind == "open" and request.result == SUCCESS
+        ]
+        for facts in all_facts:
+            foreign = [other for other in all_facts if other.session.host != facts.session.host]
+            add_reopen(facts, opens)
+            add_clean_stops(facts, foreign)
+            add_foreign_opens(facts, foreign, history)
+            if disk.startswith(SINGLE_WRITER_PREFIX):
+                add_takeovers(facts, foreign)
+    return facts_by_disk
+
+
+def collect_own_facts(history: History, session: Session, first_use_time: float) -> SessionFacts:
+    def select_intervals(intervals: list[HostInterval]) -> list[HostInterval]:
+        own_intervals = (interval for interval in intervals if interval.host == session.host)
+        return [interval for interval in own_intervals if interval.end > first_use_time]
+
+    successes = [request for request in session.requests if request.result == SUCCESS]
+    writes = [request for request in session.requests if request.kind in WRITE_KINDS]
+    # FUA flushes the whole disk. An atomic operation commits only its own block.
+    commits = (r for r in reversed(successes) if r.is_fua or r.kind in ("flush", "unlock"))
+    fences = select_intervals(history.fences)
+    open_end = successes[0].end if successes else math.inf
+    return SessionFacts(
+        session,
+        fences,
+        select_intervals(history.stops),
+        open_start=session.requests[0].start,
+        open_end=open_end,
+        write_start=writes[0].start if writes else math.inf,
+        write_end=next((write.end for write in writes if write.result == SUCCESS), math.inf),
+        fence_time=min((fence.end for fence in fences if fence.start > open_end), default=math.inf),
+        last_success_time=successes[-1].start if successes else -math.inf,
+        save_time=next((commit.start for commit in commits), -math.inf),
+    )
+
+
+def add_reopen(facts: SessionFacts, opens: list[Request]) -> None:
+    exit_time = facts.session.exit_time
+    if exit_time < math.inf:
+        reopen_times = (request.end for request in opens if request.start > exit_time)
+        facts.reopen_time = min(reopen_times, default=math.inf)
+        facts.add_commit(exit_time, facts.reopen_time)
+
+
+def add_clean_stops(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
+    for stop in facts.stops:
+        facts.add_commit(stop.start, stop.end)
+        successes = (request for request in facts.session.requests if request.result == SUCCESS)
+        reconnect_time = next((r.end for r in successes if r.start > stop.end), math.inf)
+        for other in foreign:
+            if stop.start < other.open_end and other.open_start < reconnect_time:
+                stale_time = max(stop.start, other.open_start)
+                facts.earliest_stale_time = min(facts.earliest_stale_time, stale_time)
+
+
+def add_foreign_opens(facts: SessionFacts, foreign: list[SessionFacts], history: History) -> None:
+    for period in history.stopped_periods:
+        if period.host != facts.session.host or period.start < facts.open_end:
+            continue
+        # A client that has lost a lock closes the disk, so its next open is a new one.
+        if not any(request.kind == "lock" for request in facts.session.requests):
+            for other in foreign:
+                if period.start < other.open_start and other.open_end < period.end:
+                    facts.foreign_open_time = min(facts.foreign_open_time, other.open_end)
+
+
+def add_takeovers(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
+    for other in foreign:
+        if other.open_end > facts.open_start:
+            facts.earliest_stale_time = min(facts.earliest_stale_time, other.write_start)
+        if other.open_start > facts.open_end:
+            facts.takeover_time = min(facts.takeover_time, other.write_end)
+    facts.add_commit(facts.takeover_time, facts.takeover_time)
