@@ -71,7 +71,7 @@ void split_transfer(const fencevol_disk& disk, uint16_t command, uint64_t offset
                   "offset " + std::to_string(offset) + " and length " + std::to_string(length) +
                       " exceed the disk size of " + std::to_string(disk.get_size()));
   }
-  constexpr uint32_t limit = DiskConnection::max_transfer_size;
+  constexpr uint32_t limit = ReplyReader::max_transfer_size;
   for (size_t position = 0; position < length;) {
     const uint32_t size = std::min(length - position, limit - (offset + position) % limit);
     transfer({.command = command, .offset = offset + position, .length = size}, position);

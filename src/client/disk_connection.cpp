@@ -11,10 +11,7 @@ namespace fencevol::client {
 namespace {
 
 using nbd::get_wire_bytes;
-using nbd::load_structure;
 
-constexpr size_t initial_input_capacity = 16 * kibibyte;
-constexpr size_t max_chunk_length = DiskConnection::max_transfer_size + sizeof(nbd::Big64);
 // How often the watch thread reads promises, and notices a first lock.
 constexpr Duration watch_interval = 50ms;
 constexpr Duration max_condition_wait = 1h;
@@ -36,19 +33,6 @@ fencevol_status convert_error(uint32_t error) {
   }
 }
 
-void require_valid_reply(bool is_valid, const char* field) {
-  if (!is_valid) {
-    throw Failure(FENCEVOL_ERROR_PROTOCOL, std::string("a reply has an invalid ") + field);
-  }
-}
-
-// Returns the structure at the start of `data`, and removes it from there.
-template <class Type>
-Type consume_structure(ByteView& data) {
-  require_valid_reply(data.size() >= sizeof(Type), "length");
-  return load_structure<Type>(std::exchange(data, data.subspan(sizeof(Type))));
-}
-
 }  // namespace
 
 DiskConnection::Call::Call(DiskConnection& connection, nbd::RequestHeader& header,
@@ -64,9 +48,7 @@ DiskConnection::Call::~Call() {
 
 DiskConnection::DiskConnection(const std::string& socket_path, const std::string& disk_name,
                                TimePoint deadline)
-    : socket_(socket_path, deadline),
-      size_(run_handshake(socket_, disk_name, deadline)),
-      input_(initial_input_capacity) {}
+    : socket_(socket_path, deadline), size_(run_handshake(socket_, disk_name, deadline)) {}
 
 DiskConnection::~DiskConnection() {
   if (watch_thread_.joinable()) {
@@ -189,11 +171,13 @@ bool DiskConnection::receive_input(Guard& guard, TimePoint deadline) {
   guard.unlock();
   try {
     if (deadline == TimePoint{} || socket_.wait_for_events(POLLIN, deadline)) {
-      size = socket_.receive_available(MutableByteView(input_).subspan(input_size_));
+      size = socket_.receive_available(replies_.reserve_input());
     }
     guard.lock();
-    input_size_ += size;
-    parse_input();
+    replies_.commit_input(size);
+    while (const std::optional<Chunk> chunk = replies_.take_chunk()) {
+      handle_chunk(chunk->header, chunk->data);
+    }
   } catch (const Failure& error) {
     failure = error;
   } catch (const std::exception& error) {
@@ -224,36 +208,6 @@ void DiskConnection::check_promise(Guard& guard) {
   }
 }
 
-void DiskConnection::parse_input() {
-  ByteView input = ByteView(input_).first(input_size_);
-  size_t message_size = 0;
-  while (input.size() >= sizeof(nbd::SimpleReply)) {
-    if (load_structure<nbd::Big32>(input) == nbd::simple_reply_magic) {
-      const auto reply = consume_structure<nbd::SimpleReply>(input);
-      require_valid_reply(reply.error == 0, "error");
-      handle_chunk({.flags = nbd::chunk_flag_done, .cookie = reply.cookie}, {});
-      continue;
-    }
-    if (input.size() < sizeof(nbd::ChunkHeader)) {
-      break;
-    }
-    const auto header = load_structure<nbd::ChunkHeader>(input);
-    require_valid_reply(header.magic == nbd::structured_reply_magic, "magic");
-    require_valid_reply(header.length <= max_chunk_length, "length");
-    message_size = sizeof(header) + header.length;
-    if (input.size() < message_size) {
-      break;
-    }
-    handle_chunk(header, input.subspan(sizeof(header), header.length));
-    input = input.subspan(message_size);
-  }
-  input_size_ = input.size();
-  if (input.data() != input_.data()) {
-    std::ranges::copy(input, input_.begin());
-  }
-  input_.resize(std::max(input_.size(), message_size));
-}
-
 void DiskConnection::handle_chunk(const nbd::ChunkHeader& header, ByteView data) {
   if (header.type == nbd::chunk_promise) {
     extend_promise(consume_structure<nbd::Big64>(data));
@@ -276,7 +230,7 @@ void DiskConnection::handle_reply_chunk(Call& call, uint16_t type, ByteView data
     const uint64_t offset = consume_structure<nbd::Big64>(data) - call.header.offset;
     require_valid_reply(offset <= call.output.size() && data.size() <= call.output.size() - offset,
                         "offset");
-    std::ranges::copy(data, call.output.subspan(offset).begin());
+    copy_bytes(data, call.output.subspan(offset).data());
   } else if (type == nbd::chunk_error) {
     const fencevol_status status = convert_error(consume_structure<nbd::ErrorChunk>(data).error);
     call.failure.emplace(status, std::string(data.begin(), data.end()));

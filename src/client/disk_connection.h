@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "client/failure.h"
+#include "client/reply_reader.h"
 #include "client/socket.h"
 #include "nbd/application_wire.h"
 
@@ -19,9 +20,6 @@ namespace fencevol::client {
 
 class DiskConnection {
  public:
-  // The longest read or write request.
-  static constexpr uint32_t max_transfer_size = mebibyte;
-
   DiskConnection(const std::string& socket_path, const std::string& disk_name, TimePoint deadline);
   ~DiskConnection();
 
@@ -66,7 +64,6 @@ class DiskConnection {
   void check_promise(Guard& guard);
 
   // These require the mutex.
-  void parse_input();
   void handle_chunk(const nbd::ChunkHeader& header, ByteView data);
   void handle_reply_chunk(Call& call, uint16_t type, ByteView data);
   void extend_promise(uint64_t nanoseconds);
@@ -83,9 +80,8 @@ class DiskConnection {
   std::condition_variable input_handled_;
   uint64_t next_cookie_ = 1;
   std::map<uint64_t, Call*> calls_;
-  bool is_receiving_ = false;  // That thread owns the two members below.
-  Bytes input_;
-  size_t input_size_ = 0;
+  bool is_receiving_ = false;  // That thread owns `replies_`.
+  ReplyReader replies_;
   std::set<uint64_t> held_locks_;
   TimePoint promise_end_;
   std::optional<Failure> failure_;  // Permanent.

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "client/failure.h"
+#include "client/reply_reader.h"
 #include "nbd/application_wire.h"
 
 namespace fencevol::client {
@@ -55,10 +56,7 @@ class ClientHandshake {
  private:
   template <class Type>
   static Type parse_structure(ByteView bytes) {
-    if (bytes.size() < sizeof(Type)) {
-      throw Failure(FENCEVOL_ERROR_PROTOCOL, "an option reply is truncated");
-    }
-    return nbd::load_structure<Type>(bytes);
+    return consume_structure<Type>(bytes);
   }
 
   // Returns the data of the first reply of `reply_type`.
@@ -68,9 +66,8 @@ class ClientHandshake {
     for (Bytes result;;) {
       const auto header =
           parse_structure<nbd::OptionReplyHeader>(receive_bytes(sizeof(nbd::OptionReplyHeader)));
-      if (header.magic != nbd::option_reply_magic || header.length > max_option_reply_length) {
-        throw Failure(FENCEVOL_ERROR_PROTOCOL, "an option reply is malformed");
-      }
+      require_valid_reply(header.magic == nbd::option_reply_magic, "magic");
+      require_valid_reply(header.length <= max_option_reply_length, "length");
       Bytes reply = receive_bytes(header.length);
       if ((header.type & nbd::reply_error_bit) != 0) {
         throw make_option_failure(option, header.type, {reply.begin(), reply.end()});

@@ -1,11 +1,13 @@
 #include "nbd/application_request.h"
 
+#include "nbd/request.h"
+
 namespace fencevol::nbd {
 namespace {
 
 static_assert(max_compare_length == block_size);
 
-Status check_payload_size(const RequestHeader& header, size_t expected_size) {
+Status validate_payload_size(const RequestHeader& header, size_t expected_size) {
   if (header.length != expected_size) {
     return make_error(ErrorCode::invalid_argument, "command {:#x} has length {}; expected {}",
                       header.command.value(), header.length.value(), expected_size);
@@ -13,27 +15,15 @@ Status check_payload_size(const RequestHeader& header, size_t expected_size) {
   return {};
 }
 
-Status check_range(uint64_t offset, uint64_t length, uint64_t disk_size) {
-  if (length == 0) {
-    return make_error(ErrorCode::invalid_argument, "the range at offset {} has length 0", offset);
-  }
-  if (offset > disk_size || length > disk_size - offset) {
-    return make_error(ErrorCode::invalid_argument,
-                      "offset {} and length {} exceed the disk size of {}", offset, length,
-                      disk_size);
-  }
-  return {};
-}
-
 Result<ApplicationCommand> parse_lock(const RequestHeader& header, ByteView payload,
                                       uint64_t disk_size) {
-  if (const Status status = check_payload_size(header, sizeof(Big64)); !status) {
+  if (const Status status = validate_payload_size(header, sizeof(Big64)); !status) {
     return forward_error(status);
   }
   const RangeLock lock{
       header.offset, load_structure<Big64>(payload),
       (header.flags & lock_flag_shared) != 0 ? LockMode::shared : LockMode::exclusive};
-  return check_range(lock.offset, lock.length, disk_size).map([&] {
+  return validate_range(lock.offset, lock.length, disk_size).map([&] {
     return LockCommand{lock, (header.flags & lock_flag_try) == 0};
   });
 }
@@ -50,7 +40,7 @@ Result<ApplicationCommand> parse_compare_and_write(uint64_t offset, ByteView pay
                       "offset {} and length {} cross the boundary of a {}-byte block", offset,
                       length, block_size);
   }
-  return check_range(offset, length, disk_size).map([&] {
+  return validate_range(offset, length, disk_size).map([&] {
     const auto middle = payload.begin() + static_cast<ptrdiff_t>(length);
     return AtomicCommand{offset,
                          CompareAndWrite{{payload.begin(), middle}, {middle, payload.end()}}};
@@ -59,13 +49,13 @@ Result<ApplicationCommand> parse_compare_and_write(uint64_t offset, ByteView pay
 
 Result<ApplicationCommand> parse_bit_assignment(const RequestHeader& header, ByteView payload,
                                                 uint64_t disk_size) {
-  if (const Status status = check_payload_size(header, 1); !status) {
+  if (const Status status = validate_payload_size(header, 1); !status) {
     return forward_error(status);
   }
   if (payload[0] > 7) {
     return make_error(ErrorCode::invalid_argument, "bit index {} exceeds 7", payload[0]);
   }
-  return check_range(header.offset, 1, disk_size).map([&] {
+  return validate_range(header.offset, 1, disk_size).map([&] {
     return AtomicCommand{header.offset, AssignBit{payload[0], header.command == command_set_bit}};
   });
 }
@@ -76,15 +66,14 @@ Result<ApplicationCommand> parse_application_command(const RequestHeader& header
                                                      uint64_t disk_size) {
   const uint16_t valid_flags =
       header.command == command_lock ? lock_flag_shared | lock_flag_try : 0;
-  if ((header.flags & ~valid_flags) != 0) {
-    return make_error(ErrorCode::invalid_argument, "flags {:#x} are not valid for command {:#x}",
-                      header.flags.value(), header.command.value());
+  if (const Status status = validate_flags(header, valid_flags); !status) {
+    return forward_error(status);
   }
   switch (header.command) {
     case command_lock:
       return parse_lock(header, payload, disk_size);
     case command_unlock:
-      return check_payload_size(header, 0).map([&] { return UnlockCommand{header.offset}; });
+      return validate_payload_size(header, 0).map([&] { return UnlockCommand{header.offset}; });
     case command_compare_and_write:
       return parse_compare_and_write(header.offset, payload, disk_size);
     default:

@@ -2,7 +2,7 @@
 
 #include "base/counters.h"
 #include "base/overloaded.h"
-#include "nbd/request.h"
+#include "nbd/reply.h"
 
 namespace fencevol::nbd {
 namespace {
@@ -164,27 +164,19 @@ void ApplicationSession::renew_promise() {
   const uint64_t promise = make_promise();
   // The bound applies to a client that has stopped reading.
   if (promise_end_ > previous_end && socket_.get_queued_bytes() < limits_.connection_memory) {
-    send_value(chunk_promise, 0, promise);
+    send_promise_chunk(socket_, promise);
   }
   promise_timer_->start(limits_.promise_interval);
 }
 
 void ApplicationSession::send_result(uint64_t cookie, const Result<uint64_t>& result) {
   if (result) {
-    send_value(chunk_result, cookie, *result);
+    send_result_chunk(socket_, cookie, *result);
     return;
   }
   control_.log_client_error(result.error());
   send_error_reply(socket_, cookie, result.error(),
                    {.has_structured_replies = true, .has_application_commands = true});
-}
-
-void ApplicationSession::send_value(uint16_t type, uint64_t cookie, uint64_t value) {
-  const ChunkHeader header{.flags = type == chunk_result ? chunk_flag_done : uint16_t{0},
-                           .type = type,
-                           .cookie = cookie,
-                           .length = sizeof(Big64)};
-  socket_.send_bytes({get_wire_bytes(header), get_wire_bytes(Big64{value})});
 }
 
 }  // namespace fencevol::nbd

@@ -57,7 +57,6 @@ class ApplicationSession {
   uint64_t make_promise();
   void renew_promise();
   void send_result(uint64_t cookie, const Result<uint64_t>& result);
-  void send_value(uint16_t type, uint64_t cookie, uint64_t value);
 
   ConnectionControl& control_;
   ClientSocket& socket_;

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/counters.h"
+#include "nbd/wire.h"
 
 namespace fencevol::nbd {
 namespace {
@@ -22,7 +23,7 @@ void store_in_order(Value& destination, Value value) {
 }
 
 uint32_t compute_name_checksum(const std::string& name) {
-  return compute_crc32c({reinterpret_cast<const uint8_t*>(name.data()), name.size()});
+  return compute_crc32c(get_string_bytes(name));
 }
 
 }  // namespace

@@ -42,14 +42,10 @@ void ClientSocket::send_bytes(std::initializer_list<ByteView> parts) {
   }
   uint8_t* output = stream_->append_output(size).data();
   for (const ByteView part : parts) {
-    output = std::copy_n(part.data(), part.size(), output);
+    output = copy_bytes(part, output);
   }
   output_usage_ += size;
   charge_memory(size);
-}
-
-bool ClientSocket::has_queued_output() const {
-  return get_queued_bytes() > 0;
 }
 
 bool ClientSocket::has_output_backlog() const {
@@ -58,7 +54,7 @@ bool ClientSocket::has_output_backlog() const {
 }
 
 void ClientSocket::release_sent_output() {
-  const size_t queued_bytes = stream_ ? std::min(stream_->get_queued_bytes(), output_usage_) : 0;
+  const size_t queued_bytes = std::min(get_queued_bytes(), output_usage_);
   release_memory(std::exchange(output_usage_, queued_bytes) - queued_bytes);
 }
 

@@ -3,16 +3,11 @@
 
 #include <initializer_list>
 #include <memory>
-#include <string_view>
 
 #include "nbd/limits.h"
 #include "runtime/stream.h"
 
 namespace fencevol::nbd {
-
-inline ByteView get_string_bytes(std::string_view text) {
-  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
-}
 
 // A connection that is refused memory always holds some itself, and retries when it releases that.
 // It therefore never waits for another connection.
@@ -33,7 +28,7 @@ class ClientSocket {
   // Appends the concatenation of `parts` to the output, and charges for it until it is sent.
   void send_bytes(std::initializer_list<ByteView> parts);
   size_t get_queued_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
-  bool has_queued_output() const;
+  bool has_queued_output() const { return get_queued_bytes() > 0; }
   bool has_output_backlog() const;
   void release_sent_output();
 

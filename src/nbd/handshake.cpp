@@ -5,6 +5,7 @@
 #include "nbd/application_wire.h"
 #include "nbd/message_text.h"
 #include "nbd/option_parser.h"
+#include "nbd/reply.h"
 #include "nbd/wire.h"
 
 namespace fencevol::nbd {

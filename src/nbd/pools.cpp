@@ -7,11 +7,11 @@
 
 namespace fencevol::nbd {
 
-size_t BufferPool::get_buffer_size(size_t length) {
+size_t PayloadPool::get_buffer_size(size_t length) {
   return std::bit_ceil(std::max(length, min_buffer_size));
 }
 
-AlignedBuffer BufferPool::acquire_buffer(size_t length) {
+AlignedBuffer PayloadPool::acquire_buffer(size_t length) {
   FENCEVOL_CHECK(length <= max_buffer_size, "length={}", length);
   const size_t size = get_buffer_size(length);
   std::vector<AlignedBuffer>& free_list = get_free_list(size);
@@ -24,7 +24,7 @@ AlignedBuffer BufferPool::acquire_buffer(size_t length) {
   return buffer;
 }
 
-void BufferPool::release_buffer(AlignedBuffer buffer) {
+void PayloadPool::release_buffer(AlignedBuffer buffer) {
   const size_t size = buffer.get_bytes().size();
   if (size == 0 || free_bytes_ + size > max_free_bytes) {
     return;
@@ -36,7 +36,7 @@ void BufferPool::release_buffer(AlignedBuffer buffer) {
   }
 }
 
-std::vector<AlignedBuffer>& BufferPool::get_free_list(size_t buffer_size) {
+std::vector<AlignedBuffer>& PayloadPool::get_free_list(size_t buffer_size) {
   return free_lists_[std::countr_zero(buffer_size / min_buffer_size)];
 }
 

@@ -41,7 +41,7 @@ class NodePool {
 };
 
 // Uninitialized buffers whose sizes are powers of two.
-class BufferPool {
+class PayloadPool {
  public:
   static constexpr size_t min_buffer_size = 4 * kibibyte;
   static constexpr size_t max_buffer_size = mebibyte;

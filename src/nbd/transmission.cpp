@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "nbd/reply.h"
 
 namespace fencevol::nbd {
 namespace {
 
 // Multiples of block_size, so that a split never divides a block.
-constexpr uint32_t max_operation_length = BufferPool::max_buffer_size;
+constexpr uint32_t max_operation_length = PayloadPool::max_buffer_size;
 constexpr uint32_t low_memory_operation_length = 16 * kibibyte;
 
 // The memory charged for an operation besides its buffer: its state here and in the lower layers.
@@ -194,7 +195,7 @@ bool Transmission::start_operation() {
     if (length > limit) {
       length = limit - request->offset % limit;
     }
-    memory = operation_overhead + BufferPool::get_buffer_size(length);
+    memory = operation_overhead + PayloadPool::get_buffer_size(length);
   }
   const bool is_exclusive = request->command == command_read && !features_.has_structured_replies &&
                             (length < request->length || exclusive_read_ != ExclusiveRead::none);

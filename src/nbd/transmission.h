@@ -34,7 +34,7 @@ struct Request {
 using RequestIterator = std::list<Request>::iterator;
 
 // One call of the DiskHandle.
-struct Operation {
+struct DiskOperation {
   RequestIterator request;
   uint64_t offset = 0;
   uint32_t length = 0;
@@ -42,13 +42,13 @@ struct Operation {
   AlignedBuffer buffer;
 };
 
-using OperationIterator = std::list<Operation>::iterator;
+using OperationIterator = std::list<DiskOperation>::iterator;
 
 // Shared by all connections of a host.
 struct RequestPools {
   NodePool<Request> requests;
-  NodePool<Operation> operations;
-  BufferPool buffers;
+  NodePool<DiskOperation> operations;
+  PayloadPool buffers;
 };
 
 class Transmission {
@@ -106,7 +106,7 @@ class Transmission {
   std::unique_ptr<ApplicationSession> applications_;  // Null unless the client negotiated it.
 
   std::list<Request> requests_;
-  std::list<Operation> operations_;
+  std::list<DiskOperation> operations_;
   // The request that still has operations to submit, or payload to skip.
   std::optional<RequestIterator> current_request_;
   // Its write operation that is not submitted yet, because only `received_length_` has arrived.

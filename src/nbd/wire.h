@@ -5,6 +5,7 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include <cstring>
+#include <string_view>
 #include <type_traits>
 
 #include "base/bytes.h"
@@ -192,6 +193,10 @@ Type load_structure(ByteView input) {
 template <WireStructure Type>
 ByteView get_wire_bytes(const Type& value) {
   return {reinterpret_cast<const uint8_t*>(&value), sizeof(value)};
+}
+
+inline ByteView get_string_bytes(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
 }
 
 }  // namespace fencevol::nbd

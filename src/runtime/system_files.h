@@ -1,14 +1,12 @@
-// The production File and VolatileRegion.
+// Creates, opens and locks the files and block devices that hold a node's data.
 #pragma once
 
 #include <map>
 #include <mutex>
 
-#include "runtime/reactor.h"
+#include "runtime/ring_file.h"
 
 namespace fencevol {
-
-struct LockedFile;
 
 // Opens the files of one process. Thread-safe.
 //
@@ -37,7 +35,5 @@ Status create_zeroed_file(const std::string& path, uint64_t size);
 Status extend_file(const std::string& path, uint64_t size);
 // Returns the size of a regular file or a block device.
 Result<uint64_t> get_file_size(const std::string& path);
-
-Result<std::unique_ptr<VolatileRegion>> map_region_file(const std::string& path, size_t size);
 
 }  // namespace fencevol

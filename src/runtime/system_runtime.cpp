@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "runtime/acceptor.h"
+#include "runtime/mapped_region.h"
 #include "runtime/network.h"
 #include "runtime/process.h"
 #include "runtime/socket_stream.h"
