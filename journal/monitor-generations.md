@@ -1,4 +1,4 @@
-# Two machines for one monitor
+# Two machines for one monitor or target
 
 ## Problem
 
@@ -45,3 +45,28 @@ each standing and acknowledgement.
   monitor had heard of would otherwise disqualify a working monitor for the life of the member.
 - The first model had leases and reboots in the same run, and did not finish in 5 minutes on a busy
   machine. A run now has one or the other.
+
+## Targets
+
+`review.md` suspected that an `add_peer` could be granted after its target had moved. It can, and
+without any race: the primary's link outlives the move, so a resync that ends later admits whatever
+machine has the new address. Looking for the kind showed that no move is needed. Both tests in
+`tests/simulation/tests/target_replacement_test.cpp` read an overwritten value after a saved write.
+The committed floor hides the fault unless the old machine's log was complete when its replacement
+joined, and the primary fails before its next report.
+
+| option | finding |
+|---|---|
+| Grant `add_peer` only for the process that the monitors hear, and change the revisions at a move | Misses the same address |
+| Append a record before `add_peer`, so that the floor passes every earlier machine | Misses a copied store, which joins without `add_peer` |
+| **The view names each target's boot id, and a proof holds for one generation** | Chosen |
+
+Targets can use the view, unlike monitors, since they do nothing without it anyway. The cost is one
+more view after a reboot. Moving a target that is in sync no longer needs `--accept-data-loss`.
+
+The generation alone was not enough. A primary that keeps streaming to the old machine can vouch for
+the new one while the shard is idle, and then commit without it. So a link ends when either side's
+generation changes, and a peer's message counts only under the same generations. This case was found
+by reading, not by a test.
+
+The simulator's disk replacement now also switches between two machines, each with its markers.

@@ -89,3 +89,12 @@ obstacle was that the checkpoint roots, whose size depends on the segment count,
 already occupied a whole segment, so spreading them over it gives room at no cost in capacity.
 Growth while the store is open would have to resize tables that several threads read; a restart
 costs one hand-over.
+
+## Raising min_copies
+
+A primary learns of the raise only with the view, so one that was alone and cut off from the monitors
+kept acknowledging single copies after `config apply` had returned. Waiting for every primary's report
+would close that, but a flush could still succeed for data that was written back earlier with one
+copy. The raise is now refused unless every shard has two in-sync targets. It would only have stopped
+all writes, and with both in sync there is nothing to wait for: a primary continues alone only under a
+later view, which has the new value.

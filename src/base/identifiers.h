@@ -15,6 +15,8 @@ enum class HostEpoch : uint64_t {};
 enum class ShardEpoch : uint64_t {};
 // A random, nonzero value that identifies one start of one process.
 enum class Incarnation : uint64_t {};
+// A random, nonzero value that identifies one node's machine until it reboots.
+enum class BootId : uint64_t {};
 
 template <class Enum>
 requires std::is_enum_v<Enum>

@@ -45,6 +45,7 @@ struct TargetHeartbeat {
   TargetId target{};
   std::vector<ShardReport> shards;
   std::string address;
+  BootId boot_id{};
 };
 
 struct Heartbeat {

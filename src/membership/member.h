@@ -63,7 +63,10 @@ class TargetMember {
   virtual TargetId get_target_id() const = 0;
   virtual Incarnation get_incarnation() const = 0;
   virtual const Lease& get_lease() const = 0;
-  // Calls `on_view` on `loop` with the current view, once there is one, and with each newer view.
+  // Whether `view` names this machine as the target. The target acts on no other view (I16).
+  virtual bool is_named_in(const View& view) const = 0;
+  // Calls `on_view` on `loop` with the current view, once there is one, and with each newer view,
+  // provided that it names this machine.
   // The first is at least as new as every view that was committed before the process started.
   virtual void subscribe(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
   // A change of `role`, `change` or `fencing` is sent at once, the rest with the next heartbeat.

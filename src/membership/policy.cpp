@@ -14,6 +14,26 @@ namespace {
 constexpr Duration floor_update_interval = 5s;
 constexpr Duration degraded_floor_update_interval = 1s;
 
+// I16. The new revisions void the requests and reports that concern the previous machine.
+void register_target_machines(PolicyRound& round) {
+  for (uint32_t index = 0; index < round.view.targets.size(); ++index) {
+    const TargetEvidence& target = round.evidence.targets[index];
+    if (!target.is_recent ||
+        target.heartbeat->find_target()->boot_id == round.view.targets[index].boot_id) {
+      continue;
+    }
+    increment_counter<"membership.target_machine_registered">();
+    TargetEntry& entry = round.draft.edit_view().targets[index];
+    entry.boot_id = target.heartbeat->find_target()->boot_id;
+    ++entry.generation;
+    for (uint32_t shard = 0; shard < round.view.shards.size(); ++shard) {
+      if (std::ranges::count(round.view.shards[shard].replicas, TargetId{index}) != 0) {
+        round.draft.edit_shard(ShardId{shard});
+      }
+    }
+  }
+}
+
 // Runs last, so that every new view covers the positions that its changes relied on. The last
 // report of a primary that has gone is saved at once, before its successor's report replaces it.
 void raise_committed_floors(PolicyRound& round) {
@@ -108,6 +128,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   if (settings.lease_timeout > view.max_lease_timeout) {
     round.draft.edit_view().max_lease_timeout = settings.lease_timeout;
   }
+  register_target_machines(round);
   apply_host_rules(round);
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     apply_shard_rules(round, ShardId{index});

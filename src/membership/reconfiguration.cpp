@@ -75,12 +75,23 @@ class Reconfiguration {
                         "min_copies: {} would stop all writes, because {} is drained", count,
                         drained->name);
     }
+    // Every primary already waits for its in-sync peers (I15), and continues without one only under
+    // a later view. A raise is therefore in force when it is committed, also for earlier writes.
+    for (size_t index = 0; count > view_.min_copies && index < view_.shards.size(); ++index) {
+      if (const size_t copy_count = view_.shards[index].in_sync.size(); copy_count < count) {
+        return make_error(ErrorCode::busy,
+                          "min_copies: {} would stop all writes, because shard {} has {} in-sync "
+                          "target; repeat the command after `fencevol wait`",
+                          count, index, copy_count);
+      }
+    }
     increment_counter<"membership.min_copies_changed">();
     draft_.edit_view().min_copies = count;
     record_change("min_copies", fmt::to_string(view_.min_copies), fmt::to_string(count));
     return {};
   }
 
+  // Safety depends on no address: see TargetEntry::generation and generations.h.
   Status move_targets(const Evidence& evidence) {
     for (uint32_t index = 0; index < view_.targets.size(); ++index) {
       const TargetEntry& entry = view_.targets[index];
@@ -91,15 +102,6 @@ class Reconfiguration {
       if (evidence.targets[index].is_recent) {
         return make_running_error(entry.name, entry.address);
       }
-      // I16: a machine that had this identity earlier has a marker that vouches for its old disk.
-      if (view_.is_in_any_sync_set(TargetId{index}) && !accepts_data_loss_) {
-        return make_error(
-            ErrorCode::busy,
-            "{}: address: the target is still in sync, so saved writes are lost if "
-            "the machine at {} has an outdated store; wait until its peer has excluded it, or "
-            "pass --accept-data-loss",
-            entry.name, address);
-      }
       increment_counter<"membership.target_moved">();
       draft_.edit_view().targets[index].address = address;
       record_change(entry.name, entry.address, address);
@@ -107,7 +109,6 @@ class Reconfiguration {
     return {};
   }
 
-  // An address only locates a monitor: see generations.h.
   Status move_monitors(const std::vector<bool>& is_running) {
     for (uint32_t index = 0; index < view_.monitors.size(); ++index) {
       const MonitorEntry& entry = view_.monitors[index];

@@ -13,7 +13,7 @@ struct DesiredConfig {
   uint64_t volume_size = 0;
   uint32_t min_copies = 0;
   std::vector<MonitorEntry> monitors;
-  std::vector<TargetEntry> targets;  // `is_drained` is ignored.
+  std::vector<TargetEntry> targets;  // Only names and addresses count.
   std::vector<std::string> host_names;
 };
 

@@ -14,22 +14,48 @@ TargetId find_target_id(const NodeContext& context) {
   return static_cast<TargetId>(found - targets.begin());
 }
 
+// The first process after a boot chooses the value. A failure ends the process.
+BootId load_boot_id(const NodeContext& context) {
+  const Result<std::unique_ptr<VolatileRegion>> region = context.runtime.map_volatile_region(
+      context.node.runtime_directory + "/boot.marker", sizeof(BootId));
+  if (!region) {
+    context.runtime.exit_with_error(region.error());
+    return {};
+  }
+  auto& boot_id = *reinterpret_cast<BootId*>((*region)->get_bytes().data());
+  if (boot_id == BootId{}) {
+    boot_id = BootId{context.loop.get_random() | 1};
+  }
+  return boot_id;
+}
+
 class HeartbeatTargetMember final : public TargetMember {
  public:
   explicit HeartbeatTargetMember(const NodeContext& context)
       : target_(find_target_id(context)),
+        boot_id_(load_boot_id(context)),
         lease_(std::make_shared<RenewableLease>(HostEpoch{}, context.cluster.monitors.size())),
         client_(context,
-                {TargetHeartbeat{.target = target_, .address = context.node.address}, lease_}) {
+                {TargetHeartbeat{
+                     .target = target_, .address = context.node.address, .boot_id = boot_id_},
+                 lease_}) {
     client_.serve_loop(context.loop, nullptr);
   }
 
   TargetId get_target_id() const override { return target_; }
   Incarnation get_incarnation() const override { return client_.get_incarnation(); }
   const Lease& get_lease() const override { return *lease_; }
+  bool is_named_in(const View& view) const override {
+    return to_integer(target_) < view.targets.size() &&
+           view.get_target(target_).boot_id == boot_id_;
+  }
 
   void subscribe(EventLoop& loop, Callback<ViewPointer> on_view) override {
-    client_.serve_loop(loop, std::move(on_view));
+    client_.serve_loop(loop, [this, on_view = std::move(on_view)](ViewPointer view) mutable {
+      if (is_named_in(*view)) {
+        on_view(std::move(view));
+      }
+    });
   }
 
   void set_shard_report(ShardReport report) override {
@@ -49,6 +75,7 @@ class HeartbeatTargetMember final : public TargetMember {
 
  private:
   const TargetId target_;
+  const BootId boot_id_;
   const std::shared_ptr<RenewableLease> lease_;
   HeartbeatClient client_;
 };

@@ -33,6 +33,10 @@ struct TargetEntry {
   std::string name;
   std::string address;
   bool is_drained = false;  // It hands its shards over, and then leaves every in-sync set.
+  // I16: the machine that is the target now. Each change of it increments `generation`, which voids
+  // every earlier proof of a disk: a marker cannot know what another machine has acknowledged.
+  BootId boot_id{};
+  uint64_t generation = 0;
 };
 
 struct MonitorEntry {

@@ -94,6 +94,7 @@ std::optional<ShardChange> BackupLink::get_change() const {
 
 void BackupLink::open_connection() {
   state_ = State::greeting;
+  peer_generation_ = core_.view->get_target(peer_).generation;
   connect_time_ = core_.get_time();
   connection_ = std::make_unique<Connection<Result<PeerReply>, PeerRequest>>(
       core_.context.loop.connect(get_peer_endpoint(*core_.view, core_.shard, peer_)),
@@ -321,6 +322,11 @@ void BackupLink::on_revision_change() {
     core_.record_event("exclusion", peer_, "the primary continues without it");
     close_connection({ErrorCode::stale, "the peer is not in sync"});
     is_log_incompatible_ = false;
+  }
+  // I16: the acknowledgements of a replaced machine say nothing about its successor's disk.
+  if (state_ != State::disconnected &&
+      core_.view->get_target(peer_).generation != peer_generation_) {
+    close_connection({ErrorCode::stale, "another machine has become the peer"});
   }
   is_required_ = is_peer_in_sync;
   stable_since_ = core_.get_time();

@@ -92,6 +92,7 @@ class BackupLink {
 
   bool is_required_;
   Incarnation peer_incarnation_{};
+  uint64_t peer_generation_ = 0;  // When the connection was opened.
   Lsn acknowledged_lsn_ = 0;
   CopyProgress acknowledged_progress_;
   QuotaRequest quota_answer_;

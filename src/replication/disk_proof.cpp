@@ -8,17 +8,30 @@ namespace fencevol {
 
 DiskProof::DiskProof(const ShardStore& store, PositionMarker marker)
     : store_(store), marker_(std::move(marker)) {
-  const std::optional<LogPosition> position = marker_.read_position();
-  if (!position) {
+  const std::optional<MarkedPosition> marked = marker_.read_position();
+  if (!marked) {
     return;
   }
-  if (contains_position(store_.get_appended_state(), *position)) {
+  generation_ = marked->generation;
+  if (contains_position(store_.get_appended_state(), marked->position)) {
     increment_counter<"replication.proven_by_marker">();
     mark_proven();
   } else {
     increment_counter<"replication.stale_by_marker">();
     state_ = DiskState::stale;
   }
+}
+
+void DiskProof::adopt_generation(uint64_t generation) {
+  if (std::exchange(generation_, generation) != generation && state_ == DiskState::proven) {
+    increment_counter<"replication.proof_superseded">();
+    mark_unproven();
+  }
+}
+
+void DiskProof::write_marker() {
+  marker_.write_position(
+      {get_position_at(store_.get_appended_state(), recorded_lsn_), generation_});
 }
 
 void DiskProof::mark_proven() {
@@ -28,7 +41,7 @@ void DiskProof::mark_proven() {
   state_ = DiskState::proven;
   const ShardState& state = store_.get_appended_state();
   recorded_lsn_ = std::min(store_.get_durable_lsn(), state.position.lsn);
-  marker_.write_position(get_position_at(state, recorded_lsn_));
+  write_marker();
 }
 
 void DiskProof::mark_unproven() {
@@ -40,7 +53,7 @@ void DiskProof::record_durable_lsn(Lsn lsn) {
   FENCEVOL_CHECK(state_ == DiskState::proven, "state={}", state_);
   if (lsn > recorded_lsn_) {
     recorded_lsn_ = lsn;
-    marker_.write_position(get_position_at(store_.get_appended_state(), lsn));
+    write_marker();
   }
 }
 

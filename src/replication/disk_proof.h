@@ -15,6 +15,8 @@ class DiskProof {
 
   DiskState get_state() const { return state_; }
 
+  // Gives up a proof from another generation of this target.
+  void adopt_generation(uint64_t generation);
   // The durable log has been found to contain every committed record.
   void mark_proven();
   // The copy is about to be replaced by a resync.
@@ -24,9 +26,12 @@ class DiskProof {
   void record_durable_lsn(Lsn lsn);
 
  private:
+  void write_marker();
+
   const ShardStore& store_;
   PositionMarker marker_;
   DiskState state_ = DiskState::unproven;
+  uint64_t generation_ = 0;
   Lsn recorded_lsn_ = 0;
 };
 

@@ -7,7 +7,7 @@ namespace fencevol {
 namespace {
 
 constexpr uint32_t marker_magic = 0x4b4d5646;  // "FVMK"
-constexpr uint32_t marker_version = 1;
+constexpr uint32_t marker_version = 2;
 constexpr size_t region_size = 4096;
 
 }  // namespace
@@ -18,7 +18,7 @@ struct PositionMarker::Layout {
     uint32_t magic;
     uint32_t version;
     ClusterId cluster_id;
-    LogPosition position;
+    MarkedPosition position;
   };
 
   std::atomic<uint64_t> selector;  // The index of the valid slot plus one; zero if there is none.
@@ -39,7 +39,7 @@ Result<PositionMarker> PositionMarker::open_marker(const NodeContext& context, S
   });
 }
 
-std::optional<LogPosition> PositionMarker::read_position() const {
+std::optional<MarkedPosition> PositionMarker::read_position() const {
   const uint64_t selector = layout_->selector.load(std::memory_order_acquire);
   if (selector == 0 || selector > layout_->slots.size()) {
     return std::nullopt;
@@ -52,7 +52,7 @@ std::optional<LogPosition> PositionMarker::read_position() const {
   return slot.position;
 }
 
-void PositionMarker::write_position(LogPosition position) {
+void PositionMarker::write_position(MarkedPosition position) {
   const uint64_t index = layout_->selector.load(std::memory_order_relaxed) == 1 ? 1 : 0;
   layout_->slots[index] = {marker_magic, marker_version, cluster_id_, position};
   layout_->selector.store(index + 1, std::memory_order_release);

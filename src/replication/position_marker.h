@@ -10,14 +10,19 @@
 
 namespace fencevol {
 
+struct MarkedPosition {
+  LogPosition position;
+  uint64_t generation = 0;  // TargetEntry::generation when the disk was proven.
+};
+
 class PositionMarker {
  public:
   static Result<PositionMarker> open_marker(const NodeContext& context, ShardId shard);
 
   // Returns nothing after a reboot, after erase_position(), and for another cluster's marker.
-  std::optional<LogPosition> read_position() const;
+  std::optional<MarkedPosition> read_position() const;
   // Atomic with respect to the death of the process.
-  void write_position(LogPosition position);
+  void write_position(MarkedPosition position);
   void erase_position();
 
  private:

@@ -45,6 +45,13 @@ Status Replica::start_listening() {
                         {core_.context.node.address, get_replication_channel(core_.shard)});
 }
 
+// I16: whether both views name the same machines as this target and as `peer`.
+bool Replica::has_same_generations(const View& first, const View& second, TargetId peer) const {
+  return std::ranges::all_of(std::array{core_.get_self(), peer}, [&](TargetId target) {
+    return first.get_target(target).generation == second.get_target(target).generation;
+  });
+}
+
 void Replica::adopt_view(ViewPointer view) {
   const ShardEntry& entry = view->get_shard(core_.shard);
   if (core_.view && view->version <= core_.view->version) {
@@ -57,13 +64,17 @@ void Replica::adopt_view(ViewPointer view) {
                            core_.view->get_preferred_primary(core_.shard)) {
     fail_back_.reset_backoff();
   }
+  core_.proof.adopt_generation(core_.view->get_target(core_.get_self()).generation);
   if (previous == nullptr || previous->epoch != entry.epoch ||
       previous->primary_incarnation != entry.primary_incarnation) {
     primary_.reset();
     end_session();
     last_primary_contact_ = core_.get_time();
   } else if (primary_) {
+    core_.proof.mark_proven();  // No other machine has served this shard epoch.
     primary_->on_view();
+  } else if (!has_same_generations(*previous_view, *core_.view, entry.primary)) {
+    end_session();
   }
   update_role();
   core_.schedule_update();
@@ -135,7 +146,16 @@ Status Replica::adopt_sender_view(Sender& sender) {
   if (!core_.view) {
     return make_error(ErrorCode::unavailable, "no view from the monitors yet");
   }
-  adopt_view(std::make_shared<const View>(std::move(sender.view)));
+  const auto view = std::make_shared<const View>(std::move(sender.view));
+  if (view->targets.size() != core_.view->targets.size() || !core_.member.is_named_in(*view)) {
+    return make_error(ErrorCode::stale, "view {} names another machine as this target",
+                      view->version);
+  }
+  adopt_view(view);
+  if (!has_same_generations(*view, *core_.view, sender.target)) {
+    return make_error(ErrorCode::stale, "view {} names another machine than view {}", view->version,
+                      core_.view->version);
+  }
   return {};
 }
 

@@ -54,6 +54,7 @@ class Replica {
 
   void on_tick();
   void update_state();
+  bool has_same_generations(const View& first, const View& second, TargetId peer) const;
   void update_role();
   void fill_backup_report(ShardReport& report);
   void publish_report();

@@ -30,6 +30,32 @@ Task<bool> has_stale_node_recovered(FaultContext& context, Role role) {
       node->is_running() && describe_health_problems(*status, context.cluster.get_config()).empty();
 }
 
+void restore_stale_disk(FaultContext& context, ClusterNode& node, Duration downtime) {
+  const bool is_empty = context.random.draw_chance(0.35);
+  const bool loses_power = context.random.draw_chance(0.6);
+  context.record_fault(is_empty ? "empty_disk" : "old_disk",
+                       fmt::format("{} after a {} for {} s", node.get_name(),
+                                   loses_power ? "power loss" : "kill", format_time(downtime)));
+  if (loses_power) {
+    node.machine.cut_power();
+  } else {
+    node.process->kill_process();
+  }
+  node.machine.get_disk().restore_snapshot(is_empty ? DiskSnapshot{}
+                                                    : context.old_disks[node.machine.get_index()]);
+}
+
+// The markers of a machine that returns match its outdated disk.
+void switch_to_spare_machine(FaultContext& context, ClusterNode& node, Duration downtime) {
+  SpareMachine& spare = context.spare_machines[node.machine.get_index()];
+  context.record_fault(spare.volatile_regions.empty() ? "new_machine" : "old_machine",
+                       fmt::format("{} after {} s", node.get_name(), format_time(downtime)));
+  node.process->kill_process();
+  SimulatedDisk& disk = node.machine.get_disk();
+  disk.restore_snapshot(std::exchange(spare.disk, disk.take_snapshot()));
+  std::swap(spare.volatile_regions, node.machine.get_volatile_regions());
+}
+
 void flip_bits(FaultContext& context, ClusterNode& node) {
   Random& random = context.random;
   SimulatedDisk& disk = node.machine.get_disk();
@@ -125,19 +151,12 @@ Task<> replace_disk(FaultContext& context) {
   }
   context.stale_nodes[role] = node;
   context.disk_replacement_times[role] = context.cluster.get_time();
-  const bool is_empty = context.random.draw_chance(0.35);
-  const bool loses_power = context.random.draw_chance(0.6);
   const Duration downtime = context.draw_fault_duration();
-  context.record_fault(is_empty ? "empty_disk" : "old_disk",
-                       fmt::format("{} after a {} for {} s", node->get_name(),
-                                   loses_power ? "power loss" : "kill", format_time(downtime)));
-  SimulatedDisk& disk = node->machine.get_disk();
-  if (loses_power) {
-    node->machine.cut_power();
+  if (context.random.draw_chance(0.3)) {
+    switch_to_spare_machine(context, *node, downtime);
   } else {
-    node->process->kill_process();
+    restore_stale_disk(context, *node, downtime);
   }
-  disk.restore_snapshot(is_empty ? DiskSnapshot{} : context.old_disks[node->machine.get_index()]);
   // The node is most dangerous if it returns while the peer that knows better is down.
   ClusterNode* peer = context.random.draw_chance(0.4) ? context.claim_node(role) : nullptr;
   if (peer != nullptr) {

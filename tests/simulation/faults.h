@@ -8,6 +8,12 @@
 
 namespace fencevol {
 
+// The other machine of a node, switched on but idle. It is empty until it has been used.
+struct SpareMachine {
+  DiskSnapshot disk;
+  std::map<std::string, std::shared_ptr<Bytes>> volatile_regions;
+};
+
 // What the concurrent episodes of one run share.
 class FaultContext {
  public:
@@ -38,7 +44,8 @@ class FaultContext {
   // The fault model allows one monitor and one target at a time whose disk has lost data.
   std::map<Role, ClusterNode*> stale_nodes;
   std::map<Role, Duration> disk_replacement_times;
-  std::map<size_t, DiskSnapshot> old_disks;  // By machine.
+  std::map<size_t, DiskSnapshot> old_disks;       // By machine.
+  std::map<size_t, SpareMachine> spare_machines;  // By machine.
   std::map<std::string, uint64_t> fault_counts;
   bool is_operator_busy = false;
 

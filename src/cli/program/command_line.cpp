@@ -85,8 +85,7 @@ Result<ClusterConfig> CommandLine::load_cluster_config() const {
 }
 
 void add_data_loss_flag(CLI::App& command, bool& accepts_data_loss) {
-  command.add_flag("--accept-data-loss", accepts_data_loss,
-                   "Allow a lower min_copies, or a new address for a target that is in sync");
+  command.add_flag("--accept-data-loss", accepts_data_loss, "Allow a lower min_copies");
 }
 
 }  // namespace fencevol

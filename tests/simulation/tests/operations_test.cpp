@@ -55,6 +55,39 @@ TEST_F(Operations, TwoCopiesLoseNothingWhenTheLastInSyncTargetIsDestroyed) {
   EXPECT_EQ(count_fences(), 0);
 }
 
+// The primary could not know of the change, and would acknowledge writes until its lease ends.
+TEST_F(Operations, TwoCopiesAreRefusedWhileAPrimaryContinuesAlone) {
+  get_target(1).machine.cut_power();
+  simulator.run_for(2s);
+  for (const ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
+    network.cut_both_links(monitor->machine, get_target(0).machine);
+  }
+  config.min_copies = 2;
+  const Result<std::vector<std::string>> changes = apply_changes();
+  EXPECT_TRUE(!changes && changes.error().code == ErrorCode::busy);
+  network.heal_all_links();
+  cluster.start_node(get_target(1));
+}
+
+TEST_F(Operations, TwoCopiesAreInForceBeforeAnyPrimaryKnows) {
+  Client& writer = open_client(0);
+  save_blocks(writer, 0);
+  for (const ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
+    network.cut_link(monitor->machine, get_target(0).machine);
+    network.cut_link(monitor->machine, get_target(1).machine);
+  }
+  require_two_copies();
+  get_target(1).process->kill_process();
+  write_blocks(writer, 0);
+  const PendingRequest flush = send_request(writer, OperationKind::flush);
+  simulator.run_for(300ms);
+  network.heal_all_links();
+  simulator.run_for(10s);
+  EXPECT_FALSE(*flush);
+  cluster.start_node(get_target(1));
+  EXPECT_EQ(wait_for_answer(flush), Outcome::success);
+}
+
 TEST_F(Operations, HostThatCannotWriteBackForMinCopiesIsNotFenced) {
   require_two_copies();
   Client& writer = open_client(0);
