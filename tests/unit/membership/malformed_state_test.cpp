@@ -26,7 +26,7 @@ bool is_view_loaded(const View& view) {
   SimulatedProcess& reader = simulator.start_process("monitor-0");
   const Result<LoadedState> loaded =
       simulator.run_task(reader.create_object<StateFile>(reader.get_context()).load());
-  return loaded.value().condition != DiskCondition::lost;
+  return loaded.value().state.condition != DiskCondition::lost;
 }
 
 TEST(MalformedStateTest, ValidViewIsLoaded) {
