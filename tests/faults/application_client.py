@@ -19,6 +19,14 @@ RESULTS = {
 
 class ApplicationClient(RecordingClient):
     _lock_id = 0
+    _has_lost_lock = False
+
+    def open_disk(self) -> str:
+        if self._has_lost_lock:
+            # The client itself has closed the disk, so the host may have forgotten it.
+            self._has_lost_lock = False
+            self.start_session(self.host)
+        return super().open_disk()
 
     def close_disk(self) -> None:
         if self.handle is not None:
@@ -78,6 +86,7 @@ class ApplicationClient(RecordingClient):
         if not isinstance(error, LibraryError):
             raise error
         status = str(error).partition(":")[0]
+        self._has_lost_lock = status == "LOCK_LOST"
         result = RESULTS.get(status, status)
         if result not in (NOT_APPLIED, NO_SPACE):
             self.close_disk()

@@ -1,5 +1,6 @@
 """What a history proves about each session: when it had ended, and which writes it had saved."""
 
+import bisect
 import math
 from collections import defaultdict
 from dataclasses import dataclass
@@ -71,12 +72,17 @@ class Access:
 def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
     """Returns the facts of the sessions of each disk."""
     sessions = [session for session in history.sessions if session.requests]
-    first_use_times: dict[tuple[str, str, str], float] = {}
+    sessions_by_client: dict[tuple[str, str, str], list[SessionFacts]] = defaultdict(list)
     facts_by_disk: dict[str, list[SessionFacts]] = defaultdict(list)
     for session in sessions:
-        key = (session.name, session.host, session.disk.partition("#")[0])
-        first_use_time = first_use_times.setdefault(key, session.requests[0].start)
-        facts_by_disk[session.disk].append(collect_own_facts(history, session, first_use_time))
+        earlier = sessions_by_client[session.name, session.host, session.disk.partition("#")[0]]
+        first_use_time = earlier[0].open_start if earlier else session.requests[0].start
+        facts = collect_own_facts(history, session, first_use_time)
+        for earlier_facts in earlier if facts.open_end < math.inf else []:
+            # P7: the host serves this process again, so it has lost none of its writes.
+            earlier_facts.save_time = math.inf
+        earlier.append(facts)
+        facts_by_disk[session.disk].append(facts)
     for disk, all_facts in facts_by_disk.items():
         opens = [
             request
@@ -103,20 +109,33 @@ def collect_own_facts(history: History, session: Session, first_use_time: float)
     writes = [request for request in session.requests if request.kind in WRITE_KINDS]
     # FUA flushes the whole disk. An atomic operation commits only its own block.
     commits = (r for r in reversed(successes) if r.is_fua or r.kind in ("flush", "unlock"))
-    fences = select_intervals(history.fences)
+    fences, stops = select_intervals(history.fences), select_intervals(history.stops)
     open_end = successes[0].end if successes else math.inf
     return SessionFacts(
         session,
         fences,
-        select_intervals(history.stops),
+        stops,
         open_start=session.requests[0].start,
         open_end=open_end,
         write_start=writes[0].start if writes else math.inf,
         write_end=next((write.end for write in writes if write.result == SUCCESS), math.inf),
-        fence_time=min((fence.end for fence in fences if fence.start > open_end), default=math.inf),
+        fence_time=find_fence_time(successes, fences, stops),
         last_success_time=successes[-1].start if successes else -math.inf,
         save_time=next((commit.start for commit in commits), -math.inf),
     )
+
+
+def find_fence_time(
+    successes: list[Request], fences: list[HostInterval], stops: list[HostInterval]
+) -> float:
+    """Ignores a fence between a clean stop and the client's reconnect, which takes nothing."""
+    for fence in fences:
+        count = bisect.bisect_left(successes, fence.start, key=lambda request: request.end)
+        if count != 0:
+            connected_time = successes[count - 1].start
+            if not any(connected_time < stop.end <= fence.end for stop in stops):
+                return fence.end
+    return math.inf
 
 
 def add_reopen(facts: SessionFacts, opens: list[Request]) -> None:
@@ -140,10 +159,7 @@ def add_clean_stops(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
 
 def add_foreign_opens(facts: SessionFacts, foreign: list[SessionFacts], history: History) -> None:
     for period in history.stopped_periods:
-        if period.host != facts.session.host or period.start < facts.open_end:
-            continue
-        # A client that has lost a lock closes the disk, so its next open is a new one.
-        if not any(request.kind == "lock" for request in facts.session.requests):
+        if period.host == facts.session.host and facts.open_end < period.start:
             for other in foreign:
                 if period.start < other.open_start and other.open_end < period.end:
                     facts.foreign_open_time = min(facts.foreign_open_time, other.open_end)

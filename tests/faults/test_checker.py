@@ -110,6 +110,21 @@ def test_p7_request_succeeds_after_a_fence_or_an_error():
     assert not find_promises(make_session("a", make_flush(52)), fences=[FENCE])
 
 
+def test_p7_process_that_reopens_a_disk_has_lost_no_write():
+    writer, reopened = make_session("a", make_write(1, 1)), make_session("a", make_flush(55))
+    reader = make_session("b", make_read(60, 0))
+    assert find_promises(writer, reopened, reader, fences=[FENCE]) == {"P1"}
+    reopened.name = "another process"
+    assert not find_promises(writer, reopened, reader, fences=[FENCE])
+
+
+def test_p7_fence_spares_only_a_client_that_has_not_reconnected_after_a_clean_stop():
+    faults = {"fences": [FENCE], "stops": [HostInterval("a", 9, 10)]}
+    assert not find_promises(make_session("a", make_flush(1), make_flush(55)), **faults)
+    reconnected = make_session("a", make_flush(1), make_flush(20), make_flush(55))
+    assert find_promises(reconnected, **faults) == {"P7"}
+
+
 def test_p8_foreign_or_corrupt_data():
     content = encode_cell("disk", 3, 7)
     assert decode_cell("disk", 3, content) == 7
