@@ -104,6 +104,8 @@ class History:
     single_copy_periods: list[HostInterval] = field(default_factory=list)
     # A fault that can justify a fence of the host.
     fence_causes: list[HostInterval] = field(default_factory=list)
+    # A proxy of the test got no CPU time. That can justify a fence of any host.
+    proxy_stalls: list[HostInterval] = field(default_factory=list)
 
     def save_intervals(self, path: Path) -> None:
         path.write_text(json.dumps(dataclasses.asdict(dataclasses.replace(self, sessions=[]))))

@@ -63,6 +63,9 @@ class FaultInjector:
         self._is_healthy = True
         for cause in scenario.history.fence_causes:
             cause.end = min(cause.end, time.monotonic())
+        scenario.network.heal_links()
+        stalls = scenario.network.stalls
+        scenario.history.proxy_stalls = [HostInterval("proxy", *stall) for stall in stalls]
         statistics = json.loads(scenario.retry_command("statistics"))
         for target, entry in zip(scenario.targets, statistics):
             self._pass_counts[target.get_pid()] = entry["counters"]["store.compaction_pass"]

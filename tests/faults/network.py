@@ -10,7 +10,7 @@ from pathlib import Path
 from proxy import Conditions, Link
 
 PROXY_PROGRAM = Path(__file__).with_name("proxy.py")
-LINKS_PER_PROCESS = 90
+LINKS_PER_PROCESS = 60
 
 
 class Network:
@@ -19,6 +19,8 @@ class Network:
     def __init__(self, links: Sequence[Link], config_path: Path) -> None:
         # Values of --set that route the links through the proxies.
         self.settings: list[str] = []
+        # The intervals in which a proxy did not run, as of the last change.
+        self.stalls: list[tuple[float, float]] = []
         self._conditions = Conditions()
         self._cut_links: set[Link] = set()
         process_count = 1 + len(links) // LINKS_PER_PROCESS
@@ -61,4 +63,5 @@ class Network:
         for process in self._processes:
             print(json.dumps(state), file=process.stdin, flush=True)
         for process in self._processes:
-            assert process.stdout and process.stdout.readline(), f"proxy {process.pid} has exited"
+            assert process.stdout is not None
+            self.stalls += [(start, end) for start, end in json.loads(process.stdout.readline())]

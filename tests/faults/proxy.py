@@ -15,11 +15,14 @@ import random
 import socket
 import struct
 import sys
+import time
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
 RETRANSMISSION_DELAY = 0.2
+# A new connection needs several iterations of the event loop, so this can exceed `fence_timeout`.
+MIN_STALL = 0.25
 
 Link = tuple[str, str]
 
@@ -38,9 +41,10 @@ class Proxies:
         self._cut_links: set[Link] = set()
         self._changed = asyncio.Event()
         self._writers: dict[asyncio.StreamWriter, Link] = {}
+        self._stalls: list[tuple[float, float]] = []
 
     async def serve_links(self, links: list[Link]) -> None:
-        """Prints the ports, then applies and acknowledges each line of standard input."""
+        """Prints the ports, then applies each line of standard input and prints the new stalls."""
         servers = [
             await asyncio.start_server(
                 functools.partial(self._serve_connection, link), "127.0.0.1", 0
@@ -48,6 +52,7 @@ class Proxies:
             for link in links
         ]
         print(json.dumps([server.sockets[0].getsockname()[1] for server in servers]), flush=True)
+        stall_recorder = asyncio.create_task(self._record_stalls())
         while line := await asyncio.to_thread(sys.stdin.readline):
             cut_links, conditions, reset_node_name = json.loads(line)
             self._cut_links = {(sender, receiver) for sender, receiver in cut_links}
@@ -57,9 +62,19 @@ class Proxies:
             for writer, link in list(self._writers.items()):
                 if reset_node_name in link:
                     reset_connection(writer)
-            print(flush=True)
+            print(json.dumps(self._stalls), flush=True)
+            self._stalls.clear()
+        stall_recorder.cancel()
         # An orderly end of the event loop would race with the nodes' new connections.
         os._exit(0)
+
+    async def _record_stalls(self) -> None:
+        """A proxy that gets no CPU time cuts its links, which no test has asked for."""
+        while True:
+            start = time.monotonic()
+            await asyncio.sleep(0.02)
+            if (end := time.monotonic()) > start + MIN_STALL:
+                self._stalls.append((start, end))
 
     async def _wait_until_open(self, link: Link) -> None:
         while link in self._cut_links:

@@ -12,7 +12,7 @@ from pathlib import Path
 from checker import check_history
 from history import History, Session
 from load import read_client_files
-from session_checker import check_fences
+from session_checker import check_fences, find_fences_without_fault
 from session_facts import Violation
 
 PRINTED_VIOLATION_COUNT = 10
@@ -62,6 +62,12 @@ def check_record(
         f"{len(intervals.isolations)} isolations of a host, "
         f"{len(intervals.single_copy_periods)} periods below min_copies"
     )
+    if intervals.proxy_stalls:
+        fence_count = len(list(find_fences_without_fault(intervals)))
+        print(
+            f"the machine was overloaded: {len(intervals.proxy_stalls)} stalls of a proxy, "
+            f"and {fence_count} fences without an injected fault"
+        )
     print_violations(violations)
     return violations
 

@@ -16,6 +16,7 @@ from history import (
 )
 from session_facts import Access, SessionFacts, Violation
 
+FENCE_TIMEOUT = 1.5
 ORDINARY_FAILURES = (NO_REPLY, DISCONNECTED, NO_SPACE, NOT_APPLIED)
 
 
@@ -73,8 +74,15 @@ def check_results(facts: SessionFacts) -> Iterator[Violation]:
                 return
 
 
-def check_fences(history: History) -> Iterator[Violation]:
+def find_fences_without_fault(history: History) -> Iterator[HostInterval]:
     for fence in history.fences:
         causes = [cause for cause in history.fence_causes if cause.host == fence.host]
         if not any(cause.overlaps_interval(fence.start, fence.end) for cause in causes):
+            yield fence
+
+
+def check_fences(history: History) -> Iterator[Violation]:
+    for fence in find_fences_without_fault(history):
+        start = fence.start - FENCE_TIMEOUT
+        if not any(stall.overlaps_interval(start, fence.end) for stall in history.proxy_stalls):
             yield Violation("false-fence", f"no fault of the host explains the fence {fence}")

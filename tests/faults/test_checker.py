@@ -152,11 +152,14 @@ def test_later_fence_does_not_excuse_an_error():
 
 
 def test_fence_needs_a_fault_of_its_host_at_that_time():
-    def count_violations(*causes):
-        return len(list(check_fences(History(fences=[FENCE], fence_causes=list(causes)))))
+    def count_violations(*causes, stalls=()):
+        history = History(fences=[FENCE], fence_causes=list(causes), proxy_stalls=list(stalls))
+        return len(list(check_fences(history)))
 
     assert count_violations(HostInterval("a", 45, 52)) == 0
     assert count_violations(HostInterval("b", 45, 52), HostInterval("a", 40, 48)) == 1
+    assert count_violations(stalls=[HostInterval("proxy", 47, 48)]) == 0
+    assert count_violations(stalls=[HostInterval("proxy", 46, 47)]) == 1
 
 
 @pytest.mark.parametrize("commit", ["fua", "unlock", "clean_stop", "reopen"])
