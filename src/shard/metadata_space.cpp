@@ -84,7 +84,7 @@ bool MetadataSpace::try_admit_block(HostId host, BlockIndex block) {
   return true;
 }
 
-// Forgets some of the blocks that need no space set aside any more.
+// Examines one slice of the admitted blocks, and drops those that are stored or no longer locked.
 void MetadataSpace::release_settled_blocks() {
   auto next = admitted_.lower_bound(next_checked_block_);
   for (size_t count = 0; count < release_slice_block_count && next != admitted_.end(); ++count) {

@@ -29,8 +29,8 @@ class QuotaTable {
     return quota;
   }
 
-  // Like request_quota(), for blocks that a peer already holds. Metadata is never refused, so the
-  // peer may hold more than the capacity: what metadata takes beyond its reserve is not counted.
+  // Like request_quota(), for blocks that a peer already holds. Journals and bitmaps need no
+  // admission, so the peer may exceed the capacity: metadata beyond its reserve is not counted.
   uint64_t request_resync_quota(ShardId shard, uint64_t desired_count, uint64_t live_count) {
     const std::lock_guard lock(mutex_);
     uint64_t& quota = quotas_[to_integer(shard)];
@@ -38,6 +38,7 @@ class QuotaTable {
     if (shard == metadata_shard) {
       quota = std::max({live_count, desired_count, metadata_reserve_});
     } else {
+      static_assert(metadata_shard == ShardId{0});
       const uint64_t assigned_count =
           std::reduce(quotas_.begin() + 1, quotas_.end(), metadata_reserve_);
       quota = std::max(live_count,
@@ -46,6 +47,7 @@ class QuotaTable {
     return quota;
   }
 
+  // Returns the part of the capacity that no quota covers.
   uint64_t get_unassigned_count() const {
     const std::lock_guard lock(mutex_);
     return count_unassigned_blocks();
@@ -59,7 +61,7 @@ class QuotaTable {
   const uint64_t capacity_;
   const uint64_t metadata_reserve_;
   mutable std::mutex mutex_;
-  std::vector<uint64_t> quotas_;
+  std::vector<uint64_t> quotas_;  // Indexed by ShardId.
 };
 
 }  // namespace fencevol

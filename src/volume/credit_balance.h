@@ -13,7 +13,8 @@ class CreditBalance {
  public:
   CreditBalance(EventLoop& loop, PrimarySender& sender) : loop_(loop), sender_(sender) {}
 
-  bool try_take(uint64_t block_count);
+  // Takes the credit only if it is available and no earlier caller of take() waits.
+  [[nodiscard]] bool try_take(uint64_t block_count);
   // Calls `done`, possibly inside the call, with whether the credit was taken.
   void take(uint64_t block_count, Callback<bool> done);
   // Credit that was taken is not needed after all.
@@ -22,9 +23,12 @@ class CreditBalance {
   void settle(uint64_t committed_count, uint64_t granted_count);
 
   void handle_grant(const CreditGrant& grant);
+  // Answers a recall. Credit that is taken stays until its blocks commit.
   void return_all() { return_credit(available_); }
+  // Returns what a burst of writes has left beyond the refill size. Called periodically.
   void return_excess();
 
+  // A new session reclaims this amount, and then repeats the request that has no answer yet.
   uint64_t get_total() const { return available_ + taken_; }
   void resend_request();
   bool has_pending_request() const { return requested_ > 0; }
@@ -42,8 +46,8 @@ class CreditBalance {
   EventLoop& loop_;
   PrimarySender& sender_;
   uint64_t available_ = 0;
-  uint64_t taken_ = 0;
-  uint64_t requested_ = 0;
+  uint64_t taken_ = 0;      // For blocks that are dirty or not committed yet.
+  uint64_t requested_ = 0;  // Zero unless a CreditRequest awaits its answer.
   TimePoint next_request_time_;  // After a refusal, writers do not wait for credit until then.
   std::deque<Waiter> waiters_;
 };
