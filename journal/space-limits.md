@@ -31,7 +31,7 @@ The rule alone was not enough:
 | 2 of 6,000 seeds | A frozen quota still followed the used space, to cover reclaimed credit. That sum counts a resent write twice, and a direct write twice during its commit. The excess then became free space: 461, 463, 464 blocks. I had assumed that the sum never exceeds what was promised. | The quota is raised only at the end of the reclaim, and that estimate is given back, not granted (`SpaceReclaim.AResentWriteDoesNotRaiseAFrozenQuota`). |
 | The log of one of those seeds | A joiner counted metadata beyond its reserve against the primary's quota, although it does not against the copied blocks. | Both use the same limit. |
 
-After these, 3,000 seeds that all fill their 4 MiB stores had no failure. The simulator's excuse is
+After these, 10,000 seeds that all fill their 4 MiB stores had no failure. The simulator's excuse is
 removed: every run must become healthy without a deletion.
 
 Not covered: `force` gives up the agreement together with the data, and a target that runs alone can
@@ -58,7 +58,7 @@ absorbs them, which is the reason for 32 MiB of store per host.
 
 ## Growing a store
 
-`GrowthTest` interrupts a growth after each write and sync, by a kill and by three kinds of power
+`GrowthTest` interrupts a growth during each write and sync, by a kill and by three kinds of power
 loss. No plain interruption lost anything. These did, or could:
 
 | Case | Before | Now |

@@ -46,8 +46,8 @@ class CreditBalance {
   EventLoop& loop_;
   PrimarySender& sender_;
   uint64_t available_ = 0;
-  uint64_t taken_ = 0;      // For blocks that are dirty or not committed yet.
-  uint64_t requested_ = 0;  // Zero unless a CreditRequest awaits its answer.
+  uint64_t taken_ = 0;           // For blocks that are dirty or not committed yet.
+  uint64_t requested_ = 0;       // Zero unless a CreditRequest awaits its answer.
   TimePoint next_request_time_;  // After a refusal, writers do not wait for credit until then.
   std::deque<Waiter> waiters_;
 };

@@ -45,6 +45,7 @@ class SimulatedFile final : public File {
   }
 
   void sync(Callback<Status> done) override {
+    ++disk_.statistics_.sync_count;
     submit_request({.kind = Kind::sync, .write_count = image_->get_write_count()}, std::move(done));
   }
 

@@ -24,6 +24,7 @@ struct DiskConditions {
 
 struct DiskStatistics {
   uint64_t write_count = 0;
+  uint64_t sync_count = 0;
 };
 
 using DiskSnapshot = std::map<std::string, FileImage>;

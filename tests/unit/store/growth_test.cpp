@@ -97,7 +97,7 @@ class GrowthTest : public testing::Test, public StoreHarness {
     return get_disk().get_statistics().write_count + get_disk().get_statistics().sync_count;
   }
 
-  // Returns false if the growth completes before it has done `step_count` writes and syncs.
+  // Returns false if the growth completes before it starts `step_count` writes and syncs.
   bool run_growth_steps(uint64_t step_count) {
     const uint64_t end = count_writes_and_syncs() + step_count;
     const auto result = start_growth(new_size);
