@@ -70,3 +70,28 @@ generation changes, and a peer's message counts only under the same generations.
 by reading, not by a test.
 
 The simulator's disk replacement now also switches between two machines, each with its markers.
+
+## Finding monitors that have moved
+
+The random simulation had stopped moving some monitors, because a node that is cut off while all of
+them move cannot ask anybody for the new addresses. Reading the file again would help only once the
+operator has copied it, and asking the targets fails if they have moved too. But the view has the
+address of every node, so a moved monitor now calls those that it does not hear. Since no address
+matters for safety any more, an announcement needs no proof and can come from an uncommitted view. It
+replaces the addresses that monitors passed to each other. Every monitor moves again in the simulation,
+and a simulated monitor now keeps the file that it started with; before, it saw every later edit.
+
+## Old disks on a majority of rebooted monitors
+
+It can give a wrong answer: the old view may name a target as the only copy that has since been
+excluded, or renew the lease of a fenced host. Two kinds of evidence now stop it.
+
+| evidence | reaction | remedy |
+|---|---|---|
+| A heartbeat names a newer view than all monitors have | The monitors wait. They listen for `lease_timeout` first, which is added to every start after a power cut | `force` a monitor, which takes the member's view |
+| A target's log has a later shard epoch than the view | No shard starts | `force` that target |
+
+It cannot be closed: if every witness is down, old disks look exactly like a power cut. Waiting for both
+targets after every power cut would narrow it further, but then one dead target would need an operator.
+Storing the view on the targets was not built. It would also expose repeated host epochs after a full
+power cut, at the cost of a second file and a sync on each target's disk for every view.

@@ -9,7 +9,7 @@
 // Only the third monitor's generation is modelled, so the other two recover in one step. To bound
 // the search, a run has either leases and one replacement, or reboots and three generations.
 //
-// variant: COUNT_SUPERSEDED_STANDING monitors count a standing of any generation
+// variant: COUNT_SUPERSEDED_STATUS   monitors count a status of any generation
 // variant: COUNT_SUPERSEDED_GRANT    the host counts a grant of any generation
 // variant: REPORT_WITHOUT_RECORD     a report counts before its sender has recorded the generation
 // variant: VOLATILE_RECORD           a monitor with an unproven disk records it in memory only
@@ -47,7 +47,7 @@ byte led_term_mask;
 #define BALLOT(machine) (accepted_term[machine] * 3 + accepted_state[machine])
 #define IS_SUPERSEDED(machine, other) (IS_THIRD(machine) && generation[machine] < generation[other])
 
-#ifdef COUNT_SUPERSEDED_STANDING
+#ifdef COUNT_SUPERSEDED_STATUS
 #define IS_CONSISTENT(peer) true
 #else
 #define IS_CONSISTENT(peer) (!IS_SUPERSEDED(peer, self) && !IS_SUPERSEDED(self, peer))
@@ -107,7 +107,7 @@ inline start_recovery(known) {
   awaited_grant_mask[self] = 0
 }
 
-// The steps that `self` takes with the standing of `peer`.
+// The steps that `self` takes with the status of `peer`.
 #define PAIR_STEPS(peer)                                                                           \
   :: d_step {                                                                                      \
        IS_PAIR(peer) && term[self] < MAX_TERM && term[peer] <= term[self] &&                       \

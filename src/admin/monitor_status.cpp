@@ -8,20 +8,20 @@ namespace {
 MonitorStatus describe_monitor(const NodeContext& context, const Monitor& monitor, MonitorId id,
                                TimePoint now) {
   const bool is_self = id == monitor.get_id();
-  const Standing own = monitor.get_consensus().get_standing(now);
-  const Standing* standing = is_self ? &own : monitor.get_consensus().find_standing(id, now);
+  const ConsensusStatus own = monitor.get_consensus().get_status(now);
+  const ConsensusStatus* consensus = is_self ? &own : monitor.get_consensus().find_status(id, now);
   MonitorStatus status{.name = context.cluster.monitors[to_integer(id)].name};
-  if (standing == nullptr) {
+  if (consensus == nullptr) {
     return status;
   }
-  status.term = standing->term;
-  status.view_version = standing->accepted.version;
-  if (standing->condition != DiskCondition::current) {
+  status.term = consensus->term;
+  status.view_version = consensus->accepted.version;
+  if (consensus->condition != DiskCondition::current) {
     status.state = MonitorState::waiting;
     status.waiting_reason = is_self ? monitor.describe_wait() : "its disk is not proven current";
   } else {
     status.state =
-        standing->role == ConsensusRole::leader ? MonitorState::leader : MonitorState::follower;
+        consensus->role == ConsensusRole::leader ? MonitorState::leader : MonitorState::follower;
   }
   return status;
 }
@@ -52,8 +52,7 @@ bool is_in_sync(const View& view, const TargetEvidence& evidence, TargetId targe
     const ShardReport* report = evidence.find_report(ShardId{index});
     const bool has_role = report != nullptr && (report->role == ReplicaRole::primary ||
                                                 report->role == ReplicaRole::backup);
-    if (std::ranges::count(entry.replicas, target) != 0 &&
-        (std::ranges::count(entry.in_sync, target) == 0 || !has_role)) {
+    if (entry.is_replica(target) && (!entry.is_in_sync(target) || !has_role)) {
       return false;
     }
   }

@@ -32,32 +32,30 @@ Consensus::Consensus(MonitorId self, size_t monitor_count, Incarnation process,
 }
 
 // I16: every majority is counted through this function, so none includes a superseded monitor.
-const Standing* Consensus::find_standing(MonitorId peer_id, TimePoint now) const {
+const ConsensusStatus* Consensus::find_status(MonitorId peer_id, TimePoint now) const {
   const Peer& peer = peers_[to_integer(peer_id)];
   const bool is_valid = peer.receive_time && now - *peer.receive_time < peer_timeout &&
-                        !state_.generations.is_superseded(peer_id, peer.standing->generations);
-  return is_valid ? &*peer.standing : nullptr;
+                        !state_.generations.is_superseded(peer_id, peer.status->generations);
+  return is_valid ? &*peer.status : nullptr;
 }
 
 template <class Predicate>
 bool Consensus::has_majority(TimePoint now, Predicate matches) const {
   size_t count = 1;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
-    const Standing* standing = find_standing(MonitorId{index}, now);
-    if (standing != nullptr && standing->condition == DiskCondition::current &&
-        matches(*standing)) {
+    const ConsensusStatus* status = find_status(MonitorId{index}, now);
+    if (status != nullptr && status->condition == DiskCondition::current && matches(*status)) {
       ++count;
     }
   }
   return count >= get_majority(peers_.size());
 }
 
-const Standing* Consensus::find_leader(TimePoint now) const {
+const ConsensusStatus* Consensus::find_leader(TimePoint now) const {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
-    const Standing* standing = find_standing(MonitorId{index}, now);
-    if (standing != nullptr && standing->role == ConsensusRole::leader &&
-        standing->term == state_.term) {
-      return standing;
+    const ConsensusStatus* status = find_status(MonitorId{index}, now);
+    if (status != nullptr && status->role == ConsensusRole::leader && status->term == state_.term) {
+      return status;
     }
   }
   return nullptr;
@@ -67,11 +65,11 @@ bool Consensus::has_quorum(TimePoint now) const {
   if (is_leader()) {
     return committed_.term == state_.term && has_majority(now, [](const auto&) { return true; });
   }
-  const Standing* leader = find_leader(now);
+  const ConsensusStatus* leader = find_leader(now);
   return is_current() && leader != nullptr && leader->committed.term == state_.term;
 }
 
-Standing Consensus::get_standing(TimePoint now) const {
+ConsensusStatus Consensus::get_status(TimePoint now) const {
   return {
       .condition = durable_.condition,
       .generations = (durable_.condition == DiskCondition::lost ? state_ : durable_).generations,
@@ -86,11 +84,11 @@ Standing Consensus::get_standing(TimePoint now) const {
 
 ConsensusMessage Consensus::make_message(MonitorId receiver, TimePoint now) {
   Peer& peer = peers_[to_integer(receiver)];
-  ConsensusMessage message{.standing = get_standing(now)};
-  const Ballot accepted = message.standing.accepted;
+  ConsensusMessage message{.status = get_status(now)};
+  const Ballot accepted = message.status.accepted;
   const bool is_proposal = is_leader() && accepted.term == state_.term;
-  if (peer.receive_time && accepted > peer.standing->accepted && accepted != peer.sent_ballot &&
-      (is_proposal || peer.standing->condition != DiskCondition::current)) {
+  if (peer.receive_time && accepted > peer.status->accepted && accepted != peer.sent_ballot &&
+      (is_proposal || peer.status->condition != DiskCondition::current)) {
     message.view = *durable_.view;
     peer.sent_ballot = accepted;
   }
@@ -104,18 +102,18 @@ void Consensus::handle_disconnect(MonitorId peer) {
 
 void Consensus::handle_message(MonitorId sender, ConsensusMessage message, TimePoint now) {
   Peer& peer = peers_[to_integer(sender)];
-  if (peer.standing && peer.standing->generations != message.standing.generations) {
+  if (peer.status && peer.status->generations != message.status.generations) {
     peer.sent_ballot = {};  // It may have ignored the view of a superseded monitor.
   }
-  peer.standing = message.standing;
+  peer.status = message.status;
   peer.receive_time = now;
-  record_generations(message.standing.generations);
+  record_generations(message.status.generations);
   if (is_collecting_reports()) {
     collect_report(std::move(message));
-  } else if (message.standing.condition == DiskCondition::current &&
-             find_standing(sender, now) != nullptr) {
-    follow_standing(sender, std::move(message));
-    count_standings(now);
+  } else if (message.status.condition == DiskCondition::current &&
+             find_status(sender, now) != nullptr) {
+    follow_status(sender, std::move(message));
+    count_statuses(now);
   }
 }
 
@@ -128,32 +126,32 @@ void Consensus::record_generations(const Generations& generations) {
   }
 }
 
-void Consensus::follow_standing(MonitorId sender, ConsensusMessage message) {
-  const Standing& standing = message.standing;
-  if (standing.term > state_.term) {
-    state_.term = standing.term;
+void Consensus::follow_status(MonitorId sender, ConsensusMessage message) {
+  const ConsensusStatus& status = message.status;
+  if (status.term > state_.term) {
+    state_.term = status.term;
     state_.vote.reset();
     role_ = ConsensusRole::follower;
     is_dirty_ = true;
   }
-  learn_commit(standing.committed);
-  if (standing.term < state_.term) {
+  learn_commit(status.committed);
+  if (status.term < state_.term) {
     return;
   }
-  if (standing.role == ConsensusRole::candidate && !state_.vote &&
-      standing.accepted >= state_.get_ballot()) {
+  if (status.role == ConsensusRole::candidate && !state_.vote &&
+      status.accepted >= state_.get_ballot()) {
     state_.vote = sender;
     is_dirty_ = true;
   }
-  if (standing.role == ConsensusRole::leader) {
+  if (status.role == ConsensusRole::leader) {
     FENCEVOL_CHECK(!is_leader(), "two leaders in term {}", state_.term);
     role_ = ConsensusRole::follower;
-    if (message.view && standing.accepted.term == state_.term &&
-        standing.accepted > state_.get_ballot()) {
+    if (message.view && status.accepted.term == state_.term &&
+        status.accepted > state_.get_ballot()) {
       state_.accepted_term = state_.term;
       state_.view = std::make_shared<const View>(std::move(*message.view));
       is_dirty_ = true;
-      learn_commit(standing.committed);
+      learn_commit(status.committed);
     }
   }
 }
@@ -166,19 +164,19 @@ void Consensus::learn_commit(Ballot committed) {
 }
 
 // Wins the election, or commits the proposal, once a majority has made its part durable.
-void Consensus::count_standings(TimePoint now) {
+void Consensus::count_statuses(TimePoint now) {
   if (!is_durable()) {
     return;
   }
-  if (role_ == ConsensusRole::candidate && has_majority(now, [this](const Standing& standing) {
-        return standing.term == state_.term && standing.vote == self_ &&
-               standing.accepted <= state_.get_ballot();
+  if (role_ == ConsensusRole::candidate && has_majority(now, [this](const ConsensusStatus& status) {
+        return status.term == state_.term && status.vote == self_ &&
+               status.accepted <= state_.get_ballot();
       })) {
     role_ = ConsensusRole::leader;
     state_.accepted_term = state_.term;
     is_dirty_ = true;
-  } else if (is_leader() && has_majority(now, [this](const Standing& standing) {
-               return standing.term == state_.term && standing.accepted == state_.get_ballot();
+  } else if (is_leader() && has_majority(now, [this](const ConsensusStatus& status) {
+               return status.term == state_.term && status.accepted == state_.get_ballot();
              })) {
     learn_commit(state_.get_ballot());
   }
@@ -192,11 +190,7 @@ void Consensus::propose(View view) {
 }
 
 void Consensus::run_tick(TimePoint now) {
-  if (is_collecting_reports()) {
-    if (has_enough_reports()) {
-      finish_recovery();
-    }
-  } else if (is_leader()) {
+  if (is_leader()) {
     // The limit follows the disk's latency, so that a cluster of slow disks keeps a leader.
     const bool is_disk_stalled =
         writing_ && now - write_time_ > std::max(peer_timeout, 3 * last_write_duration_);
@@ -210,10 +204,10 @@ void Consensus::run_tick(TimePoint now) {
 }
 
 void Consensus::start_campaign(TimePoint now) {
-  const auto would_vote = [this](const Standing& standing) {
-    return standing.is_ready_to_vote && standing.accepted <= state_.get_ballot();
+  const auto would_vote = [this](const ConsensusStatus& status) {
+    return status.is_ready_to_vote && status.accepted <= state_.get_ballot();
   };
-  if (get_standing(now).is_ready_to_vote && now - write_time_ >= campaign_delay &&
+  if (get_status(now).is_ready_to_vote && now - write_time_ >= campaign_delay &&
       has_majority(now, would_vote)) {
     increment_counter<"membership.campaign">();
     role_ = ConsensusRole::candidate;
@@ -236,7 +230,7 @@ std::optional<ConsensusState> Consensus::start_write(TimePoint now) {
 void Consensus::finish_write(TimePoint now) {
   durable_ = *std::exchange(writing_, std::nullopt);
   last_write_duration_ = now - std::exchange(write_time_, now);
-  count_standings(now);
+  count_statuses(now);
 }
 
 // A superseded disk is not `lost`: its successor may have ended before it did anything.
@@ -256,39 +250,42 @@ void Consensus::start_recovery(uint64_t generation_increment) {
 }
 
 void Consensus::collect_report(ConsensusMessage message) {
-  state_.term = std::max(state_.term, message.standing.term);
-  if (message.view && message.standing.accepted > state_.get_ballot()) {
-    state_.accepted_term = message.standing.accepted.term;
+  state_.term = std::max(state_.term, message.status.term);
+  if (message.view && message.status.accepted > state_.get_ballot()) {
+    state_.accepted_term = message.status.accepted.term;
     state_.view = std::make_shared<const View>(std::move(*message.view));
   }
-  if (has_enough_reports()) {
+}
+
+void Consensus::continue_recovery(bool is_confirmed_by_members) {
+  if (is_collecting_reports() && has_enough_reports(is_confirmed_by_members)) {
     finish_recovery();
   }
 }
 
 bool Consensus::has_reported(MonitorId peer) const {
-  const std::optional<Standing>& standing = peers_[to_integer(peer)].standing;
-  return standing && !state_.generations.is_superseded(peer, standing->generations) &&
-         standing->generations.get_generation(self_) == state_.generations.get_generation(self_);
+  const std::optional<ConsensusStatus>& status = peers_[to_integer(peer)].status;
+  return status && !state_.generations.is_superseded(peer, status->generations) &&
+         status->generations.get_generation(self_) == state_.generations.get_generation(self_);
 }
 
-// I16. Either every monitor has reported and a majority of the disks are not known to be lost, or
-// enough current monitors have reported to intersect every majority that included this one.
-bool Consensus::has_enough_reports() const {
+// I16. Either enough current monitors have reported to intersect every majority that included this
+// one, or every monitor has, and nothing shows that a majority of the disks lacks writes.
+bool Consensus::has_enough_reports(bool is_confirmed_by_members) const {
   size_t report_count = 1;
   size_t intact_disk_count = state_.condition != DiskCondition::lost ? 1 : 0;
   size_t current_count = 0;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
-    const std::optional<Standing>& standing = peers_[index].standing;
-    if (has_reported(MonitorId{index}) && standing->accepted <= state_.get_ballot()) {
+    const std::optional<ConsensusStatus>& status = peers_[index].status;
+    if (has_reported(MonitorId{index}) && status->accepted <= state_.get_ballot()) {
       ++report_count;
-      intact_disk_count += standing->condition != DiskCondition::lost ? 1 : 0;
-      current_count += standing->condition == DiskCondition::current ? 1 : 0;
+      intact_disk_count += status->condition != DiskCondition::lost ? 1 : 0;
+      current_count += status->condition == DiskCondition::current ? 1 : 0;
     }
   }
   const size_t majority = get_majority(peers_.size());
-  return (report_count == peers_.size() && intact_disk_count >= majority) ||
-         current_count >= majority;
+  const bool has_all_reports = report_count == peers_.size() && intact_disk_count >= majority;
+  return current_count >= majority || (has_all_reports && is_confirmed_by_members);
 }
 
 void Consensus::finish_recovery() {

@@ -1,8 +1,8 @@
 // Consensus on the whole view, as a state machine without I/O.
 //
-// There are no requests and replies: each monitor repeats its durable Standing to the others, and
-// votes, acceptances and commits are read off the standings. A leader stamps the newest view of
-// its voters with its own term before it proposes another, and has one proposal at a time.
+// There are no requests and replies: each monitor repeats its durable ConsensusStatus to the
+// others, and votes, acceptances and commits are read off the statuses. A leader stamps the newest
+// view of its voters with its own term before it proposes another, and has one proposal at a time.
 #pragma once
 
 #include <compare>
@@ -43,7 +43,7 @@ struct ConsensusState {
 enum class ConsensusRole : uint8_t { follower, candidate, leader };
 
 // Everything in it is durable on the sender, except for the generations of one whose disk is lost.
-struct Standing {
+struct ConsensusStatus {
   DiskCondition condition{};  // Unless it is `current`, the rest serves recovery only (I16).
   Generations generations;
   ConsensusRole role{};
@@ -52,12 +52,12 @@ struct Standing {
   Ballot accepted;
   Ballot committed;
   bool is_ready_to_vote = false;  // The pre-vote: it has no leader, and its disk is idle.
-  bool operator==(const Standing&) const = default;
+  bool operator==(const ConsensusStatus&) const = default;
 };
 
 struct ConsensusMessage {
-  Standing standing;
-  std::optional<View> view;  // The view of `standing.accepted`, if the receiver needs it.
+  ConsensusStatus status;
+  std::optional<View> view;  // The view of `status.accepted`, if the receiver needs it.
 };
 
 class Consensus {
@@ -70,6 +70,8 @@ class Consensus {
   void handle_message(MonitorId sender, ConsensusMessage message, TimePoint now);
   void handle_disconnect(MonitorId peer);
   void finish_write(TimePoint now);
+  // Ends the recovery if there are enough reports. `is_confirmed_by_members`: see MemberViews.
+  void continue_recovery(bool is_confirmed_by_members);
   // Requires can_propose(). `view.version` follows that of the committed view.
   void propose(View view);
   // Operator override of I16. `member_view` is the newest view that a member offered, or null.
@@ -77,7 +79,7 @@ class Consensus {
 
   // Outputs. Returns the state to make durable, unless a write is in progress.
   std::optional<ConsensusState> start_write(TimePoint now);
-  Standing get_standing(TimePoint now) const;
+  ConsensusStatus get_status(TimePoint now) const;
   ConsensusMessage make_message(MonitorId receiver, TimePoint now);
 
   bool is_current() const { return durable_.condition == DiskCondition::current; }
@@ -92,32 +94,32 @@ class Consensus {
   const ViewPointer& get_durable_view() const { return durable_.view; }
   // Null until this process has learned of a commit.
   const ViewPointer& get_committed_view() const { return committed_view_; }
-  // Returns null unless `peer` is connected, and its standing is recent and not superseded.
-  const Standing* find_standing(MonitorId peer, TimePoint now) const;
+  // Returns null unless `peer` is connected, and its status is recent and not superseded.
+  const ConsensusStatus* find_status(MonitorId peer, TimePoint now) const;
   // Whether `peer` has reported its state after it recorded this monitor's generation.
   bool has_reported(MonitorId peer) const;
 
  private:
   struct Peer {
-    std::optional<Standing> standing;
+    std::optional<ConsensusStatus> status;
     std::optional<TimePoint> receive_time;  // Reset when the connection closes.
     Ballot sent_ballot;                     // Of the last view sent on this connection.
   };
 
-  // Counts this monitor, and the peers with a current disk and a recent standing that `matches`.
+  // Counts this monitor, and the peers with a current disk and a recent status that `matches`.
   template <class Predicate>
   bool has_majority(TimePoint now, Predicate matches) const;
-  const Standing* find_leader(TimePoint now) const;
+  const ConsensusStatus* find_leader(TimePoint now) const;
   bool is_durable() const { return !is_dirty_ && !writing_; }
 
   void record_generations(const Generations& generations);
-  void follow_standing(MonitorId sender, ConsensusMessage message);
+  void follow_status(MonitorId sender, ConsensusMessage message);
   void learn_commit(Ballot committed);
-  void count_standings(TimePoint now);
+  void count_statuses(TimePoint now);
   void start_campaign(TimePoint now);
   void start_recovery(uint64_t generation_increment = 1);
   void collect_report(ConsensusMessage message);
-  bool has_enough_reports() const;
+  bool has_enough_reports(bool is_confirmed_by_members) const;
   void finish_recovery();
 
   const MonitorId self_;

@@ -12,8 +12,8 @@ std::string describe_stale_log(const ShardReport& report, LogPosition committed,
                      committed.epoch, committed.lsn);
 }
 
-std::optional<std::string> find_shard_obstacle(const View& view, const Evidence& evidence,
-                                               const ShardReport& report) {
+std::optional<std::string> find_shard_wait_reason(const View& view, const Evidence& evidence,
+                                                  const ShardReport& report) {
   const ShardEntry& entry = view.get_shard(report.shard);
   if (report.last_position < entry.committed_floor) {
     return describe_stale_log(report, entry.committed_floor, "the monitors");
@@ -35,20 +35,36 @@ std::optional<std::string> find_shard_obstacle(const View& view, const Evidence&
 
 }  // namespace
 
-std::optional<std::string> find_proof_obstacle(const View& view, const Evidence& evidence,
-                                               TargetId target) {
+std::optional<std::string> find_proof_wait_reason(const View& view, const Evidence& evidence,
+                                                  TargetId target) {
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     const ShardId shard{index};
-    if (std::ranges::count(view.get_shard(shard).in_sync, target) == 0 ||
-        is_shard_serving(view, evidence, shard)) {
+    if (!view.get_shard(shard).is_in_sync(target) || is_shard_serving(view, evidence, shard)) {
       continue;
     }
     const ShardReport* report = evidence.get_target(target).find_report(shard);
     if (report == nullptr) {
       return fmt::format("it has not reported shard {}", shard);
     }
-    if (std::optional<std::string> obstacle = find_shard_obstacle(view, evidence, *report)) {
-      return obstacle;
+    if (std::optional<std::string> reason = find_shard_wait_reason(view, evidence, *report)) {
+      return reason;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_lost_view_evidence(const View& view, const Evidence& evidence) {
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    for (const TargetId target : view.get_shard(shard).replicas) {
+      const ShardReport* report = evidence.get_target(target).find_report(shard);
+      if (report != nullptr && report->last_position.epoch > view.get_shard(shard).epoch &&
+          !is_shard_serving(view, evidence, shard)) {
+        return fmt::format(
+            "the monitors' state is old: {} has epoch {} of shard {}, and they have {}",
+            view.get_target(target).name, report->last_position.epoch, shard,
+            view.get_shard(shard).epoch);
+      }
     }
   }
   return std::nullopt;

@@ -12,7 +12,11 @@ namespace fencevol {
 // Returns why the disk of `target` is not proven current, or nothing if it is. All of its in-sync
 // shards that do not serve must pass: if the unchanged shards of an old copy served, neither that
 // copy nor the current disk would be complete afterwards.
-std::optional<std::string> find_proof_obstacle(const View& view, const Evidence& evidence,
-                                               TargetId target);
+std::optional<std::string> find_proof_wait_reason(const View& view, const Evidence& evidence,
+                                                  TargetId target);
+
+// Returns why no shard may start, if a target's log has a shard epoch that `view` has not reached.
+// The monitors have then lost views, so its in-sync sets may be outdated too.
+std::optional<std::string> find_lost_view_evidence(const View& view, const Evidence& evidence);
 
 }  // namespace fencevol

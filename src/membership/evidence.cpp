@@ -6,20 +6,20 @@
 namespace fencevol {
 namespace {
 
-class MajorityJudge {
+class MajorityEvaluator {
  public:
-  MajorityJudge(std::span<const Observation* const> observations, size_t monitor_count)
+  MajorityEvaluator(std::span<const Observation* const> observations, size_t monitor_count)
       : observations_(observations), majority_(get_majority(monitor_count)) {}
 
-  Presence judge_host(Incarnation incarnation) {
-    return judge_presence([incarnation](const Observation& observation) {
+  Presence evaluate_host(Incarnation incarnation) {
+    return evaluate_presence([incarnation](const Observation& observation) {
       const auto found = observation.absent_hosts.find(incarnation);
       return found != observation.absent_hosts.end() ? found->second : Presence{};
     });
   }
 
-  Presence judge_target(uint32_t index, Incarnation incarnation) {
-    return judge_presence([index, incarnation](const Observation& observation) {
+  Presence evaluate_target(uint32_t index, Incarnation incarnation) {
+    return evaluate_presence([index, incarnation](const Observation& observation) {
       if (index >= observation.targets.size()) {
         return Presence{};
       }
@@ -38,7 +38,7 @@ class MajorityJudge {
 
  private:
   template <class Getter>
-  Presence judge_presence(Getter get_presence) {
+  Presence evaluate_presence(Getter get_presence) {
     if (observations_.size() < majority_) {
       return {};
     }
@@ -68,7 +68,7 @@ const HostShardReport* HostEvidence::find_report(ShardId shard) const {
 }
 
 std::span<const ShardReport> TargetEvidence::get_reports() const {
-  const TargetHeartbeat* target = heartbeat != nullptr ? heartbeat->find_target() : nullptr;
+  const TargetHeartbeat* target = find_heartbeat();
   return target != nullptr ? target->shards : std::span<const ShardReport>{};
 }
 
@@ -89,7 +89,7 @@ Duration TargetEvidence::get_disk_stall() const {
 Evidence collect_evidence(const View& view, const MemberRegistry& registry,
                           std::span<const Observation* const> observations, size_t monitor_count,
                           TimePoint now) {
-  MajorityJudge judge(observations, monitor_count);
+  MajorityEvaluator evaluator(observations, monitor_count);
   const auto is_unanswered = [monitor_count](const Heartbeat& heartbeat) {
     const size_t unreachable_count = std::popcount(heartbeat.unreachable_monitors);
     return unreachable_count >= get_majority(monitor_count);
@@ -106,13 +106,13 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
   for (uint32_t index = 0; index < view.hosts.size(); ++index) {
     const HostEntry& host = view.hosts[index];
     evidence.hosts.push_back(
-        {describe_member(host.incarnation, judge.judge_host(host.incarnation)),
-         host.state == HostState::fencing && judge.is_lease_over({HostId{index}, host.epoch})});
+        {describe_member(host.incarnation, evaluator.evaluate_host(host.incarnation)),
+         host.state == HostState::fencing && evaluator.is_lease_over({HostId{index}, host.epoch})});
   }
   for (uint32_t index = 0; index < view.targets.size(); ++index) {
     const Incarnation incarnation = registry.get_incarnation(TargetId{index});
     evidence.targets.push_back(
-        {describe_member(incarnation, judge.judge_target(index, incarnation))});
+        {describe_member(incarnation, evaluator.evaluate_target(index, incarnation))});
   }
   for (const auto& [incarnation, record] : registry.get_records()) {
     const HostHeartbeat* host = record.heartbeat.find_host();

@@ -38,6 +38,9 @@ struct HostEvidence : MemberEvidence {
 
 // About the newest process of the target.
 struct TargetEvidence : MemberEvidence {
+  const TargetHeartbeat* find_heartbeat() const {
+    return heartbeat != nullptr ? heartbeat->find_target() : nullptr;
+  }
   std::span<const ShardReport> get_reports() const;
   const ShardReport* find_report(ShardId shard) const;
   Duration get_disk_stall() const;

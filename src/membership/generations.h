@@ -2,7 +2,7 @@
 //
 // A monitor that starts without proof of its disk takes a new generation, and recovers only from
 // peers that have recorded it. Those peers intersect every majority that includes an earlier
-// generation. Each standing and each acknowledgement lists the generations that its sender knows,
+// generation. Each status and each acknowledgement lists the generations that its sender knows,
 // so whoever counts such a majority learns that one of its members is superseded. Neither addresses
 // nor clocks take part. models/replacement.pml checks this.
 #pragma once

@@ -19,9 +19,14 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content)
     : context_(context.with_loop(context.runtime.create_loop("heartbeat"))),
       incarnation_(Incarnation{context.loop.get_random() | 1}),
       content_(std::move(content)),
+      locator_(context_),
       links_(context.cluster.monitors.size()),
       accepted_versions_(links_.size()) {
   context_.loop.post([this] {
+    // The node's other listeners have the same address, and end the process if it is in use.
+    if (const Status status = locator_.listen(); !status) {
+      log_warning("monitors cannot announce a new address: {}", status.error().message);
+    }
     timer_ = context_.loop.create_timer([this] { run_tick(); });
     run_tick();
   });
@@ -97,7 +102,8 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
   if (!link.connection) {
     link.silent_tick_count = 0;
     link.offered_view_version = 0;
-    link.address = get_monitor_address(view_.get(), context_.cluster, monitor);
+    const std::vector<std::string> addresses = locator_.list_addresses(view_.get(), monitor);
+    link.address = addresses[link.connection_count++ % addresses.size()];
     link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
         context_.loop.connect({link.address, heartbeat_channel}),
         [this, monitor](MonitorMessage& message) { handle_message(monitor, message); },
@@ -119,9 +125,11 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
 void HeartbeatClient::close_moved_links() {
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const MonitorId monitor{index};
-    if (links_[index].address != get_monitor_address(view_.get(), context_.cluster, monitor)) {
+    if (std::ranges::count(locator_.list_addresses(view_.get(), monitor), links_[index].address) ==
+        0) {
       increment_counter<"membership.monitor_link_replaced">();
       links_[index] = {};
+      accepted_versions_.erase_answer(monitor);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "membership/heartbeat.h"
+#include "membership/monitor_locator.h"
 #include "membership/renewable_lease.h"
 #include "protocol/connection.h"
 
@@ -50,6 +51,7 @@ class HeartbeatClient {
   struct MonitorLink {
     std::unique_ptr<Connection<MonitorMessage, MemberMessage>> connection;
     std::string address;
+    size_t connection_count = 0;
     // Timeouts count ticks, so that a pause of this process does not expire them.
     uint32_t silent_tick_count = 0;
     bool is_answering = true;
@@ -81,6 +83,7 @@ class HeartbeatClient {
   bool is_view_fresh_ = false;
 
   // Of the heartbeat thread.
+  MonitorLocator locator_;
   std::vector<MonitorLink> links_;
   MonitorAnswers<uint64_t> accepted_versions_;  // Until is_view_fresh_.
   std::unique_ptr<Timer> timer_;

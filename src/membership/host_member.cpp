@@ -84,7 +84,7 @@ class HeartbeatHostMember final : public HostMember {
   void follow_entry(const ViewPointer& view) {
     const auto entry = std::ranges::find(view->hosts, context_.node.name, &HostEntry::name);
     if (entry == view->hosts.end() || entry->incarnation != client_.get_incarnation()) {
-      log_join_obstacle(*view, entry == view->hosts.end() ? nullptr : &*entry);
+      log_join_wait_reason(*view, entry == view->hosts.end() ? nullptr : &*entry);
       return;
     }
     if (entry->state == HostState::active) {
@@ -105,18 +105,18 @@ class HeartbeatHostMember final : public HostMember {
     identity_ = identity;
     lease_ = std::make_shared<RenewableLease>(identity.epoch, context_.cluster.monitors.size());
     has_promised_lease_ = false;
-    has_logged_obstacle_ = false;
+    has_logged_wait_reason_ = false;
     publish_state();
     observer_.on_epoch_start(identity, lease_, view);
   }
 
-  void log_join_obstacle(const View& view, const HostEntry* entry) {
+  void log_join_wait_reason(const View& view, const HostEntry* entry) {
     if (entry == nullptr && view.hosts.size() >= max_host_count) {
-      if (!std::exchange(has_logged_obstacle_, true)) {
+      if (!std::exchange(has_logged_wait_reason_, true)) {
         log_error("cannot join: the cluster has the maximum of {} hosts", max_host_count);
       }
     } else if (entry != nullptr && entry->state == HostState::active &&
-               !std::exchange(has_logged_obstacle_, true)) {
+               !std::exchange(has_logged_wait_reason_, true)) {
       log_info("waiting until epoch {} of another process named {}, at {}, has ended", entry->epoch,
                entry->name, entry->address);
     }
@@ -142,7 +142,7 @@ class HeartbeatHostMember final : public HostMember {
   bool has_promised_lease_ = false;
   bool is_leaving_ = false;
   Callback<Status> on_left_;
-  bool has_logged_obstacle_ = false;
+  bool has_logged_wait_reason_ = false;
   HeartbeatClient client_;
 };
 

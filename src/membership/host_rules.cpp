@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/counters.h"
-#include "membership/policy_round.h"
+#include "membership/target_health.h"
 
 namespace fencevol {
 namespace {

@@ -38,12 +38,12 @@ bool MemberRegistry::record_heartbeat(const Heartbeat& heartbeat, bool is_direct
   }
   if (heartbeat.sequence > record.heartbeat.sequence) {
     if (is_new || now - record.report_time > lease_timeout_) {
-      record.heard_since = now;
+      record.contact_start_time = now;
     }
     record.heartbeat = heartbeat;
     // A heartbeat that an outage has delayed still claims the lease from before the outage.
     record.heartbeat.lease_held_duration =
-        std::min(heartbeat.lease_held_duration, now - record.heard_since + 1ns);
+        std::min(heartbeat.lease_held_duration, now - record.contact_start_time + 1ns);
     record.report_time = now;
   }
   if (const TargetHeartbeat* target = heartbeat.find_target()) {
@@ -109,6 +109,25 @@ Presence MemberRegistry::get_presence(Incarnation incarnation, TimePoint now) co
     return {.silence = now - listening_since_};
   }
   return {now - std::max(record->direct_time, listening_since_), record->is_disconnected};
+}
+
+std::vector<std::string> MemberRegistry::list_unheard_addresses(const View& view,
+                                                                TimePoint now) const {
+  std::vector<std::string> addresses;
+  const auto add_if_unheard = [&](Incarnation incarnation, const std::string& address) {
+    if (get_presence(incarnation, now).silence >= lease_timeout_) {
+      addresses.push_back(address);
+    }
+  };
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    add_if_unheard(get_incarnation(TargetId{index}), view.targets[index].address);
+  }
+  for (const HostEntry& host : view.hosts) {
+    if (!host.is_removed) {
+      add_if_unheard(host.incarnation, host.address);
+    }
+  }
+  return addresses;
 }
 
 Observation MemberRegistry::make_observation(const View& view, TimePoint now) const {

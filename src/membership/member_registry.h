@@ -27,10 +27,10 @@ struct Observation {
 };
 
 struct MemberRecord {
-  Heartbeat heartbeat;    // The newest, direct or relayed.
-  TimePoint report_time;  // When `heartbeat` arrived.
-  TimePoint direct_time;  // When the last direct heartbeat arrived.
-  TimePoint heard_since;  // The end of the last gap of lease_timeout between reports.
+  Heartbeat heartbeat;           // The newest, direct or relayed.
+  TimePoint report_time;         // When `heartbeat` arrived.
+  TimePoint direct_time;         // When the last direct heartbeat arrived.
+  TimePoint contact_start_time;  // The end of the last gap of lease_timeout between reports.
   uint32_t connection_count = 0;
   bool is_disconnected = false;
 };
@@ -60,6 +60,8 @@ class MemberRegistry {
   // Whether a process other than `incarnation` is running as `target`.
   bool has_other_process(TargetId target, Incarnation incarnation, TimePoint now) const;
   bool is_recent(const MemberRecord& record, TimePoint now) const;
+  // Returns the addresses of the hosts and targets in `view` that send this monitor no heartbeats.
+  std::vector<std::string> list_unheard_addresses(const View& view, TimePoint now) const;
   // Leaves Observation::expired_leases empty.
   Observation make_observation(const View& view, TimePoint now) const;
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
 #include "base/counters.h"
 #include "base/log.h"
 
@@ -14,10 +13,6 @@ namespace {
 constexpr Duration min_tick_interval = 40ms;
 constexpr Duration tick_jitter = 20ms;
 constexpr uint64_t cleanup_tick_count = 100;
-constexpr size_t max_stored_event_bytes = 32 * kibibyte;  // About 300 events.
-// An ordinary recovery is over by then, and needs no views from members.
-constexpr Duration view_request_delay = 1s;
-constexpr Duration view_offer_timeout = 1s;
 
 Result<MonitorIdentity> find_identity(const NodeContext& context) {
   const std::vector<NodeConfig>& monitors = context.cluster.monitors;
@@ -33,18 +28,6 @@ Result<MonitorIdentity> find_identity(const NodeContext& context) {
   return MonitorIdentity{context.cluster.cluster_id,
                          static_cast<MonitorId>(found - monitors.begin()),
                          static_cast<uint32_t>(monitors.size())};
-}
-
-void store_events(Decision& decision, const std::string& leader_name, Duration wall_time) {
-  std::vector<StoredEvent>& events = decision.view.events;
-  for (const ViewEvent& event : decision.events) {
-    events.push_back({wall_time, leader_name, event.kind, event.subject, event.detail});
-  }
-  auto oldest = events.begin();
-  for (size_t size = get_encoded_size(events); size > max_stored_event_bytes; ++oldest) {
-    size -= get_encoded_size(*oldest);
-  }
-  events.erase(events.begin(), oldest);
 }
 
 }  // namespace
@@ -76,7 +59,9 @@ Task<Result<std::unique_ptr<Monitor>>> Monitor::start(NodeContext context) {
   std::unique_ptr<Monitor> monitor(
       new Monitor(context, *identity, std::move(file), std::move(*loaded)));
   const Status status =
-      monitor->server_.listen().and_then([&] { return monitor->links_.listen(); });
+      monitor->server_.listen().and_then([&] { return monitor->links_.listen(); }).and_then([&] {
+        return monitor->locator_.listen();
+      });
   if (!status) {
     co_return forward_error(status);
   }
@@ -94,14 +79,16 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
       file_(std::move(file)),
       disk_description_(loaded.description.empty() ? "another disk has been used in its name"
                                                    : std::move(loaded.description)),
-      start_time_(context.loop.get_time()),
       consensus_(identity.monitor, identity.monitor_count, Incarnation{context.loop.get_random()},
-                 std::move(loaded.state), start_time_),
-      grantor_(context.node.settings.lease_timeout, start_time_),
-      registry_(context.node.settings, context.cluster.targets.size(), start_time_),
+                 std::move(loaded.state), context.loop.get_time()),
+      grantor_(context.node.settings.lease_timeout, context.loop.get_time()),
+      registry_(context.node.settings, context.cluster.targets.size(), context.loop.get_time()),
       server_(context, identity, registry_, *this),
       links_(context, identity, conflicts_, *this),
       peers_(identity.monitor_count),
+      member_views_(context.loop.get_time(), context.node.settings.lease_timeout),
+      locator_(context),
+      announcer_(context),
       tick_timer_(context.loop.create_timer([this] { run_tick(); })),
       step_timer_(context.loop.create_timer([this] { run_step(); })) {}
 
@@ -116,6 +103,17 @@ std::string Monitor::describe_wait() const {
     if (MonitorId{index} != get_id() && !consensus_.has_reported(MonitorId{index})) {
       missing.emplace_back(context_.cluster.monitors[index].name);
     }
+  }
+  if (const uint64_t version = consensus_.get_accepted_view()->version;
+      missing.empty() && version != 0 && member_views_.get_newest_version() > version) {
+    return fmt::format(
+        "{}, and the monitors' disks are old: they have view version {}, and a host or target has "
+        "{}",
+        disk_description_, version, member_views_.get_newest_version());
+  }
+  if (missing.empty() && context_.loop.get_time() < member_views_.get_listening_end()) {
+    return fmt::format("{}, so it listens for a host or target with a newer view",
+                       disk_description_);
   }
   if (missing.empty()) {
     return fmt::format("{}, and no majority of the monitors has an intact disk", disk_description_);
@@ -134,27 +132,21 @@ std::set<std::string> Monitor::list_conflicts(TimePoint now) const {
 }
 
 void Monitor::request_fence(HostIdentity host) {
-  if (leadership_ && leadership_->fence_requests.insert(host).second) {
+  if (leadership_ && leadership_->add_fence_request(host)) {
     schedule_step(true);
   }
 }
 
 void Monitor::propose_decision(Decision decision) {
-  track_leadership(context_.loop.get_time());
+  track_leadership();
   publish_committed_view();
-  store_events(decision, context_.node.name, context_.loop.get_wall_time());
-  leadership_->proposed_events = std::move(decision.events);
-  consensus_.propose(std::move(decision.view));
+  consensus_.propose(leadership_->make_proposal(std::move(decision)));
   links_.close_replaced_links();
   schedule_step(false);
 }
 
-TimePoint Monitor::get_view_collection_time() const {
-  return start_time_ + view_request_delay + view_offer_timeout;
-}
-
 Status Monitor::force_recovery() {
-  return consensus_.force_recovery(offered_view_).map([this] {
+  return consensus_.force_recovery(member_views_.get_offered_view()).map([this] {
     increment_counter<"membership.monitor_forced">();
     context_.events.record_event("override", context_.node.name,
                                  fmt::format("view version {} is taken as current",
@@ -198,10 +190,7 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   }
   const View& accepted = *consensus_.get_accepted_view();
   if (!consensus_.is_current()) {  // I16
-    acknowledgement.is_view_requested =
-        now - start_time_ > view_request_delay &&
-        heartbeat.view_version >
-            std::max(accepted.version, offered_view_ ? offered_view_->version : 0);
+    acknowledgement.is_view_requested = member_views_.record_heartbeat(heartbeat, accepted, now);
     return acknowledgement;
   }
   acknowledgement.accepted_version = accepted.version;
@@ -216,8 +205,8 @@ void Monitor::relay_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     const MonitorId peer{index};
     if ((heartbeat.unreachable_monitors >> index & 1) != 0) {
-      const Standing* standing = consensus_.find_standing(peer, now);
-      if (standing != nullptr && standing->role == ConsensusRole::leader && links_.can_send(peer)) {
+      const ConsensusStatus* status = consensus_.find_status(peer, now);
+      if (status != nullptr && status->role == ConsensusRole::leader && links_.can_send(peer)) {
         increment_counter<"membership.heartbeat_relayed">();
         links_.send(peer, heartbeat);
       }
@@ -226,8 +215,8 @@ void Monitor::relay_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
 }
 
 void Monitor::on_offered_view(View view) {
-  if (!consensus_.is_current() && (!offered_view_ || view.version > offered_view_->version)) {
-    offered_view_ = std::make_shared<const View>(std::move(view));
+  if (!consensus_.is_current()) {
+    member_views_.record_offer(std::move(view));
   }
 }
 
@@ -247,16 +236,12 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
   }
   auto& state = std::get<PeerState>(payload);
   PeerRecord& record = peers_[to_integer(peer)];
-  // The answer to a first standing may carry a view.
+  // The answer to a first status may carry a view.
   if (!std::exchange(record.is_heard, true)) {
-    record.sent_standing.reset();
+    record.sent_status.reset();
   }
   record.observation = std::move(state.observation);
   record.conflicts = std::move(state.conflicts);
-  if (state.addresses.change_version > reported_addresses_.change_version &&
-      state.addresses.monitors.size() == peers_.size()) {
-    reported_addresses_ = std::move(state.addresses);
-  }
   consensus_.handle_message(peer, std::move(state.consensus), now);
   const Observation& observation = record.observation;
   schedule_step(!observation.absent_hosts.empty() || !observation.expired_leases.empty() ||
@@ -267,10 +252,8 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
 }
 
 std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
-  const View& accepted = *consensus_.get_accepted_view();
-  std::vector addresses{reported_addresses_.change_version > accepted.monitor_change_version
-                            ? reported_addresses_.monitors[to_integer(peer)].address
-                            : get_monitor_address(&accepted, context_.cluster, peer)};
+  std::vector<std::string> addresses =
+      locator_.list_addresses(consensus_.get_accepted_view().get(), peer);
   // The view on an old disk can have an outdated address for every peer.
   if (consensus_.is_collecting_reports()) {
     addresses.push_back(context_.cluster.monitors[to_integer(peer)].address);
@@ -295,13 +278,33 @@ void Monitor::run_tick() {
     server_.close_idle_sessions();
     registry_.remove_old_records(get_view(), now);
   }
+  if (now - announcement_time_ >= AddressAnnouncer::interval) {
+    announcement_time_ = now;
+    announce_address(now);
+  }
   resend_peer_states();
   schedule_step(true);
 }
 
+void Monitor::announce_address(TimePoint now) {
+  const View& view = *consensus_.get_accepted_view();
+  const size_t self = to_integer(get_id());
+  if (view.monitors.size() != peers_.size() || view.monitors[self].address_version == 0 ||
+      view.monitors[self].address != context_.node.address) {
+    return;
+  }
+  std::vector<std::string> addresses = registry_.list_unheard_addresses(view, now);
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (index != self && !peers_[index].is_heard) {
+      addresses.push_back(view.monitors[index].address);
+    }
+  }
+  announcer_.send_round({identity_, view.monitors[self]}, addresses);
+}
+
 void Monitor::resend_peer_states() {
   for (PeerRecord& peer : peers_) {
-    peer.sent_standing.reset();
+    peer.sent_status.reset();
   }
 }
 
@@ -312,23 +315,24 @@ void Monitor::schedule_step(bool is_policy_due) {
 
 void Monitor::run_step() {
   const TimePoint now = context_.loop.get_time();
+  consensus_.continue_recovery(member_views_.is_confirmed(*consensus_.get_accepted_view(), now));
   links_.close_replaced_links();
-  track_leadership(now);
+  track_leadership();
   publish_committed_view();
   if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
-    run_policy();
+    if (auto decision = leadership_->run_policy(get_view(), collect_current_evidence())) {
+      propose_decision(std::move(*decision));
+    }
   }
   save_state(now);
   send_peer_states(now);
 }
 
-void Monitor::track_leadership(TimePoint now) {
+void Monitor::track_leadership() {
   if (!consensus_.is_leader()) {
     leadership_.reset();
-  } else if (!leadership_ || leadership_->term != consensus_.get_term()) {
-    leadership_.emplace(consensus_.get_term(), PolicyTimers(now));
-    context_.events.record_event("leader", context_.node.name,
-                                 fmt::format("term {}", leadership_->term));
+  } else if (!leadership_ || leadership_->get_term() != consensus_.get_term()) {
+    leadership_.emplace(context_, consensus_.get_term());
   }
 }
 
@@ -338,29 +342,10 @@ void Monitor::publish_committed_view() {
     return;
   }
   if (leadership_ && consensus_.can_propose()) {
-    for (ViewEvent& event : std::exchange(leadership_->proposed_events, {})) {
-      context_.events.record_event(std::move(event.kind), std::move(event.subject),
-                                   std::move(event.detail));
-    }
+    leadership_->record_committed_events();
   }
   server_.publish_view(view);
   is_policy_due_ = true;
-}
-
-void Monitor::run_policy() {
-  const View& view = get_view();
-  Evidence evidence = collect_current_evidence();
-  std::erase_if(leadership_->fence_requests, [&view](HostIdentity host) {
-    const HostEntry* entry = view.find_host(host.host);
-    return entry == nullptr || entry->epoch != host.epoch;
-  });
-  for (const HostIdentity host : leadership_->fence_requests) {
-    evidence.hosts[to_integer(host.host)].is_fence_requested = true;
-  }
-  if (std::optional<Decision> decision =
-          decide_next_view(view, evidence, context_.node.settings, leadership_->timers)) {
-    propose_decision(std::move(*decision));
-  }
 }
 
 Observation Monitor::make_observation(TimePoint now) {
@@ -378,9 +363,9 @@ Evidence Monitor::collect_current_evidence() {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     // I2: a `fencing` that was accepted in an earlier term may have been overwritten since, and
     // the lease renewed. Only monitors that have accepted a view of this term count.
-    const Standing* standing = consensus_.find_standing(MonitorId{index}, now);
-    if (standing != nullptr && standing->condition == DiskCondition::current &&
-        standing->accepted.term == consensus_.get_term()) {
+    const ConsensusStatus* status = consensus_.find_status(MonitorId{index}, now);
+    if (status != nullptr && status->condition == DiskCondition::current &&
+        status->accepted.term == consensus_.get_term()) {
       observations.push_back(&peers_[index].observation);
     }
   }
@@ -400,7 +385,7 @@ void Monitor::save_state(TimePoint now) {
     const bool was_current = consensus_.is_current();
     consensus_.finish_write(context_.loop.get_time());
     if (!was_current && consensus_.is_current()) {
-      offered_view_.reset();
+      member_views_.clear_evidence();
       // I2: the monitor that this one replaces may have granted leases until now.
       grantor_.assume_grants_at(context_.loop.get_time());
       context_.events.record_event(
@@ -413,20 +398,16 @@ void Monitor::save_state(TimePoint now) {
 }
 
 void Monitor::send_peer_states(TimePoint now) {
-  const Standing standing = consensus_.get_standing(now);
+  const ConsensusStatus status = consensus_.get_status(now);
   std::optional<Observation> observation;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     const MonitorId peer{index};
-    if (peers_[index].sent_standing != standing && links_.can_send(peer)) {
+    if (peers_[index].sent_status != status && links_.can_send(peer)) {
       if (!observation) {
         observation = make_observation(now);
       }
-      peers_[index].sent_standing = standing;
-      const ViewPointer& committed = consensus_.get_committed_view();
+      peers_[index].sent_status = status;
       links_.send(peer, PeerState{consensus_.make_message(peer, now), *observation,
-                                  committed ? MonitorAddresses{committed->monitor_change_version,
-                                                               committed->monitors}
-                                            : MonitorAddresses{},
                                   conflicts_.list_conflicts(now)});
     }
   }

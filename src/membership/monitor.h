@@ -6,11 +6,13 @@
 #include <set>
 #include <vector>
 
+#include "membership/address_announcer.h"
 #include "membership/consensus.h"
 #include "membership/heartbeat_server.h"
+#include "membership/leadership.h"
 #include "membership/lease_grantor.h"
+#include "membership/member_views.h"
 #include "membership/peer_links.h"
-#include "membership/policy.h"
 #include "membership/state_file.h"
 
 namespace fencevol {
@@ -39,23 +41,15 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // Requires Consensus::can_propose().
   void propose_decision(Decision decision);
   // A waiting monitor has collected the views of the running members by this time.
-  TimePoint get_view_collection_time() const;
+  TimePoint get_view_collection_time() const { return member_views_.get_offer_deadline(); }
   Status force_recovery();
 
  private:
   struct PeerRecord {
     Observation observation;
     std::vector<std::string> conflicts;
-    std::optional<Standing> sent_standing;  // Reset to have the state sent again.
-    bool is_heard = false;                  // On the current connection.
-  };
-
-  // The state of one term as the leader.
-  struct Leadership {
-    uint64_t term = 0;
-    PolicyTimers timers;
-    std::set<HostIdentity> fence_requests;
-    std::vector<ViewEvent> proposed_events;
+    std::optional<ConsensusStatus> sent_status;  // Reset to have the state sent again.
+    bool is_heard = false;                       // On the current connection.
   };
 
   Monitor(const NodeContext& context, MonitorIdentity identity, std::unique_ptr<StateFile> file,
@@ -73,12 +67,12 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void schedule_step(bool is_policy_due);
   // Draws the consequences of every input since the last step.
   void run_step();
-  void track_leadership(TimePoint now);
+  void track_leadership();
   void publish_committed_view();
-  void run_policy();
   void save_state(TimePoint now);
   void send_peer_states(TimePoint now);
   void resend_peer_states();
+  void announce_address(TimePoint now);
   void relay_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   Observation make_observation(TimePoint now);
 
@@ -86,7 +80,6 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   const MonitorIdentity identity_;
   const std::unique_ptr<StateFile> file_;
   const std::string disk_description_;
-  const TimePoint start_time_;
   Consensus consensus_;
   LeaseGrantor grantor_;
   MemberRegistry registry_;
@@ -95,8 +88,10 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   PeerLinks links_;
   std::vector<PeerRecord> peers_;  // Indexed by MonitorId.
   std::optional<Leadership> leadership_;
-  ViewPointer offered_view_;  // The newest that a member sent while this monitor was waiting.
-  MonitorAddresses reported_addresses_;  // The newest that a peer has sent.
+  MemberViews member_views_;
+  MonitorLocator locator_;
+  AddressAnnouncer announcer_;
+  TimePoint announcement_time_;
   bool is_policy_due_ = false;
   uint64_t tick_count_ = 0;
   const std::unique_ptr<Timer> tick_timer_;

@@ -12,17 +12,9 @@
 
 namespace fencevol {
 
-// The monitors' addresses in a committed view.
-struct MonitorAddresses {
-  uint64_t change_version = 0;
-  std::vector<MonitorEntry> monitors;
-};
-
 struct PeerState {
   ConsensusMessage consensus;
   Observation observation;
-  // For a receiver that has missed a change, and so refuses the leader that would tell it.
-  MonitorAddresses addresses;
   std::vector<std::string> conflicts;  // For `status`: the leader cannot see a duplicate of itself.
 };
 
@@ -37,7 +29,7 @@ class PeerLinks {
 
     virtual void on_peer_message(MonitorId peer, PeerPayload& payload) = 0;
     virtual void on_peer_disconnect(MonitorId peer) = 0;
-    // Returns where `peer` may be; the first address is the newest committed or accepted one.
+    // Returns where `peer` may be; the first address is the one in the accepted view.
     virtual std::vector<std::string> list_peer_addresses(MonitorId peer) const = 0;
   };
 

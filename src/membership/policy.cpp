@@ -18,16 +18,17 @@ constexpr Duration degraded_floor_update_interval = 1s;
 void register_target_machines(PolicyRound& round) {
   for (uint32_t index = 0; index < round.view.targets.size(); ++index) {
     const TargetEvidence& target = round.evidence.targets[index];
-    if (!target.is_recent ||
-        target.heartbeat->find_target()->boot_id == round.view.targets[index].boot_id) {
+    const TargetHeartbeat* heartbeat = target.find_heartbeat();
+    if (!target.is_recent || heartbeat == nullptr ||
+        heartbeat->boot_id == round.view.targets[index].boot_id) {
       continue;
     }
     increment_counter<"membership.target_machine_registered">();
     TargetEntry& entry = round.draft.edit_view().targets[index];
-    entry.boot_id = target.heartbeat->find_target()->boot_id;
+    entry.boot_id = heartbeat->boot_id;
     ++entry.generation;
     for (uint32_t shard = 0; shard < round.view.shards.size(); ++shard) {
-      if (std::ranges::count(round.view.shards[shard].replicas, TargetId{index}) != 0) {
+      if (round.view.shards[shard].is_replica(TargetId{index})) {
         round.draft.edit_shard(ShardId{shard});
       }
     }
@@ -89,49 +90,24 @@ std::vector<ShardId> select_forced_shards(const View& view, const Evidence& evid
   return shards.empty() ? shards_with_newer_copy : shards;
 }
 
-template <class Predicate>
-bool is_reported_by_most_hosts(const PolicyRound& round, ShardId shard, Predicate predicate) {
-  size_t host_count = 0;
-  size_t match_count = 0;
-  for (size_t index = 0; index < round.view.hosts.size(); ++index) {
-    const HostEvidence& host = round.evidence.hosts[index];
-    const HostShardReport* report = host.find_report(shard);
-    if (round.view.hosts[index].state == HostState::active && report != nullptr &&
-        host.get_lease_held_duration() >= round.settings.target_timeout) {
-      ++host_count;
-      match_count += predicate(*report) ? 1 : 0;
-    }
-  }
-  return 2 * match_count > host_count;
-}
-
 }  // namespace
-
-bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
-  return is_reported_by_most_hosts(
-      round, shard, [](const HostShardReport& report) { return !report.is_reachable; });
-}
-
-bool is_silent_to_most_hosts(const PolicyRound& round, ShardId shard) {
-  const ShardEpoch epoch = round.view.get_shard(shard).epoch;
-  return is_reported_by_most_hosts(round, shard, [epoch](const HostShardReport& report) {
-    return report.adopted_epoch == epoch && !report.is_answering;
-  });
-}
 
 std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
                                          const Settings& settings, PolicyTimers& timers) {
   timers.join_times.resize(view.hosts.size());
   timers.shards.resize(view.shards.size());
-  timers.penalties.resize(view.targets.size());
+  timers.backoffs.resize(view.targets.size());
   PolicyRound round{view, evidence, settings, timers};
   if (settings.lease_timeout > view.max_lease_timeout) {
     round.draft.edit_view().max_lease_timeout = settings.lease_timeout;
   }
   register_target_machines(round);
   apply_host_rules(round);
+  const bool has_lost_views = find_lost_view_evidence(view, evidence).has_value();  // I16
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
-    apply_shard_rules(round, ShardId{index});
+    if (!has_lost_views || is_shard_serving(view, evidence, ShardId{index})) {
+      apply_shard_rules(round, ShardId{index});
+    }
   }
   raise_committed_floors(round);
   return round.draft.take_decision();
@@ -157,7 +133,12 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
                     fmt::format("forced primary of shard {} at position {}:{}; the floor was {}:{}",
                                 shard, report->last_position.epoch, report->last_position.lsn,
                                 entry.committed_floor.epoch, entry.committed_floor.lsn));
-    entry.epoch = get_next(std::max(entry.epoch, report->last_position.epoch));
+    for (const TargetEvidence& replica : evidence.targets) {
+      if (const ShardReport* log = replica.find_report(shard)) {
+        entry.epoch = std::max(entry.epoch, log->last_position.epoch);
+      }
+    }
+    entry.epoch = get_next(entry.epoch);
     entry.override_epoch = entry.epoch;
     entry.primary = target;
     entry.primary_incarnation = candidate.get_incarnation();
@@ -172,6 +153,9 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
 }
 
 std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard) {
+  if (std::optional<std::string> reason = find_lost_view_evidence(view, evidence)) {
+    return std::move(*reason);
+  }
   const ShardEntry& entry = view.get_shard(shard);
   const std::string& name = view.get_target(entry.primary).name;
   const TargetEvidence& primary = evidence.get_target(entry.primary);
@@ -187,7 +171,7 @@ std::string describe_shard_wait(const View& view, const Evidence& evidence, Shar
   std::optional<std::string> reason;
   if (report->last_position < entry.committed_floor ||
       (report->change && report->change->kind == ShardChangeKind::restart_unproven_primary)) {
-    reason = find_proof_obstacle(view, evidence, entry.primary);
+    reason = find_proof_wait_reason(view, evidence, entry.primary);
   }
   if (!reason && !report->waiting_reason.empty()) {
     reason = report->waiting_reason;

@@ -50,7 +50,7 @@ struct ShardTimers {
 };
 
 // Keeps shards from returning at once to a target that most hosts could not reach.
-struct TargetPenalty {
+struct TargetBackoff {
   TimePoint end_time;
   Duration duration{};
 };
@@ -66,7 +66,7 @@ struct PolicyTimers {
   TimePoint floor_update_time;
   std::vector<TimePoint> join_times;  // Indexed by HostId; zero for a join before this term.
   std::vector<ShardTimers> shards;
-  std::vector<TargetPenalty> penalties;  // Indexed by TargetId.
+  std::vector<TargetBackoff> backoffs;  // Indexed by TargetId.
 };
 
 // Returns nothing if `view` needs no change.

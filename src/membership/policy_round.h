@@ -47,9 +47,4 @@ struct PolicyRound {
 void apply_host_rules(PolicyRound& round);
 void apply_shard_rules(PolicyRound& round, ShardId shard);
 
-// Whether more than half of the hosts with an established lease cannot reach the shard's primary.
-bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard);
-// The early sign of that. It is too weak for a failover, but decides between two targets.
-bool is_silent_to_most_hosts(const PolicyRound& round, ShardId shard);
-
 }  // namespace fencevol

@@ -122,7 +122,7 @@ class Reconfiguration {
       increment_counter<"membership.monitor_moved">();
       View& next = draft_.edit_view();
       next.monitors[index].address = address;
-      next.monitor_change_version = next.version;
+      next.monitors[index].address_version = next.version;
       record_change(entry.name, entry.address, address);
     }
     return {};

@@ -1,20 +1,12 @@
 // The policy's rules for one shard: the targets' requests, and failover without a request.
 #include <algorithm>
-#include <tuple>
 
 #include "base/counters.h"
 #include "membership/disk_proof.h"
-#include "membership/policy_round.h"
+#include "membership/target_health.h"
 
 namespace fencevol {
 namespace {
-
-constexpr Duration min_penalty = 5s;
-constexpr Duration max_penalty = 60s;
-
-bool contains_target(const std::vector<TargetId>& targets, TargetId target) {
-  return std::ranges::find(targets, target) != targets.end();
-}
 
 std::string_view describe_reason(ExclusionReason reason) {
   switch (reason) {
@@ -34,6 +26,7 @@ class ShardRules {
  public:
   ShardRules(PolicyRound& round, ShardId shard)
       : round_(round),
+        health_(round),
         evidence_(round.evidence),
         settings_(round.settings),
         shard_(shard),
@@ -45,7 +38,7 @@ class ShardRules {
       timers_ = {.revision = entry_.revision};
     }
     if (std::ranges::all_of(entry_.in_sync,
-                            [this](TargetId target) { return is_disk_stalling(target); })) {
+                            [this](TargetId target) { return health_.is_disk_stalling(target); })) {
       timers_.common_stall_time = evidence_.now;
     }
     if (!apply_primary_request() && !apply_exclusion_requests() && !apply_unproven_requests()) {
@@ -58,7 +51,7 @@ class ShardRules {
   // log reaches the committed floor (I12, I16). Only such a target is acted on. One that
   // receives nothing asks to exclude its "silent" peer, but could not serve in its place.
   const ShardReport* find_eligible_report(TargetId target) const {
-    if (!contains_target(entry_.in_sync, target)) {
+    if (!entry_.is_in_sync(target)) {
       return nullptr;
     }
     const TargetEvidence& evidence = evidence_.get_target(target);
@@ -79,7 +72,7 @@ class ShardRules {
   const ShardChange* find_exclusion_request(TargetId target) const {
     const ShardChange* request = find_request(target);
     return request != nullptr && request->kind == ShardChangeKind::exclude_peer &&
-                   request->peer != target && contains_target(entry_.replicas, request->peer) &&
+                   request->peer != target && entry_.is_replica(request->peer) &&
                    (request->reason != ExclusionReason::peer_drained ||
                     round_.view.is_out_of_service(request->peer))
                ? request
@@ -136,7 +129,7 @@ class ShardRules {
   }
 
   bool apply_proof_by_hosts() {
-    if (find_proof_obstacle(round_.view, evidence_, entry_.primary)) {
+    if (find_proof_wait_reason(round_.view, evidence_, entry_.primary)) {
       return false;
     }
     increment_counter<"membership.primary_proven_by_hosts">();
@@ -148,7 +141,7 @@ class ShardRules {
 
   bool apply_peer_addition(TargetId peer) {
     ShardEntry& entry = round_.draft.edit_shard(shard_);
-    if (contains_target(entry.replicas, peer) && !contains_target(entry.in_sync, peer)) {
+    if (entry.is_replica(peer) && !entry.is_in_sync(peer)) {
       increment_counter<"membership.peer_added">();
       entry.in_sync.push_back(peer);
       add_event("in_sync", peer, "resync is complete");
@@ -159,10 +152,11 @@ class ShardRules {
   // The primary vouches that this process of the peer holds its whole log.
   bool apply_hand_over(const ShardChange& request) {
     const TargetId peer = request.peer;
-    if (peer != entry_.primary && contains_target(entry_.in_sync, peer) &&
+    if (peer != entry_.primary && entry_.is_in_sync(peer) &&
         evidence_.get_target(peer).get_incarnation() == request.peer_incarnation &&
         evidence_.get_target(peer).has_lease() && !evidence_.get_target(peer).is_unanswered &&
-        !is_disk_stalling(peer) && !is_penalized(peer) && has_every_host_a_lease()) {
+        !health_.is_disk_stalling(peer) && !health_.is_in_backoff(peer) &&
+        has_every_host_a_lease()) {
       increment_counter<"membership.hand_over">();
       start_epoch(peer, "hand_over", "handed over by its peer");
     } else {
@@ -185,24 +179,24 @@ class ShardRules {
   }
 
   bool apply_exclusion_requests() {
-    std::optional<TargetId> disputant;
+    std::optional<TargetId> contender;
     for (const TargetId requester : entry_.in_sync) {
       if (const ShardChange* request = find_exclusion_request(requester)) {
-        if (apply_undisputed_exclusion(requester, *request)) {
+        if (apply_uncontested_exclusion(requester, *request)) {
           return true;
         }
-        disputant = requester;
+        contender = requester;
       }
     }
-    const Duration dispute_duration =
-        timers_.arbitration.update(disputant.has_value(), evidence_.now);
-    return disputant && apply_arbitration(*disputant, dispute_duration);
+    const Duration conflict_duration =
+        timers_.arbitration.update(contender.has_value(), evidence_.now);
+    return contender && apply_arbitration(*contender, conflict_duration);
   }
 
-  bool apply_undisputed_exclusion(TargetId requester, const ShardChange& request) {
+  bool apply_uncontested_exclusion(TargetId requester, const ShardChange& request) {
     const TargetId peer = request.peer;
     const Presence& presence = evidence_.get_target(peer).presence;
-    if (!contains_target(entry_.in_sync, peer)) {
+    if (!entry_.is_in_sync(peer)) {
       increment_counter<"membership.peer_addition_settled">();
       exclude_target(peer, requester, "is not in sync");
     } else if (request.reason == ExclusionReason::peer_behind) {
@@ -224,18 +218,20 @@ class ShardRules {
   }
 
   // The monitors still hear both targets, so each gets a short time to state its case.
-  bool apply_arbitration(TargetId requester, Duration dispute_duration) {
+  bool apply_arbitration(TargetId requester, Duration conflict_duration) {
     const ShardChange& request = *find_exclusion_request(requester);
     const TargetId peer = request.peer;
     const ShardChange* counter_request = find_exclusion_request(peer);
     const bool is_mutual = counter_request != nullptr && counter_request->peer == requester;
-    if ((!is_mutual && dispute_duration < get_arbitration_window()) || is_common_stall_recent()) {
+    if ((!is_mutual && conflict_duration < get_arbitration_window()) || is_common_stall_recent()) {
       return false;
     }
     const bool is_peer_kept =
-        is_mutual ? std::pair(rank_health(peer), rank_preference(peer)) >
-                        std::pair(rank_health(requester), rank_preference(requester))
-                  : can_continue_alone(peer) && rank_health(peer) > rank_health(requester);
+        is_mutual
+            ? std::pair(health_.rank_health(peer), health_.rank_preference(peer)) >
+                  std::pair(health_.rank_health(requester), health_.rank_preference(requester))
+            : can_continue_alone(peer) &&
+                  health_.rank_health(peer) > health_.rank_health(requester);
     // The last report of the target that would be kept may precede its failure.
     if (evidence_.get_target(is_peer_kept ? peer : requester).presence.silence >=
         settings_.heartbeat_interval * 3 / 2) {
@@ -244,8 +240,8 @@ class ShardRules {
     }
     increment_counter<"membership.excluded_by_arbitration">();
     // Its other shards must go the same way, also once it is the primary of none.
-    if (const TargetId loser = is_peer_kept ? requester : peer; is_silent_to_hosts(loser)) {
-      penalize_target(loser);
+    if (const TargetId loser = is_peer_kept ? requester : peer; health_.is_silent_to_hosts(loser)) {
+      health_.start_backoff(loser);
     }
     if (is_peer_kept) {
       exclude_target(requester, peer, "lost the arbitration with its peer");
@@ -255,30 +251,13 @@ class ShardRules {
     return true;
   }
 
-  // The greater value is kept.
-  std::tuple<bool, bool, bool, bool> rank_health(TargetId target) const {
-    return {evidence_.get_target(target).has_lease(), !is_disk_stalling(target),
-            !is_silent_to_hosts(target), !is_penalized(target)};
-  }
-
-  // The same for every shard, so that a cut between two targets leaves all data on one of them.
-  // Only a primary is known to be reachable for the hosts.
-  std::tuple<int64_t, int64_t, int64_t> rank_preference(TargetId target) const {
-    return {std::ranges::count_if(round_.view.shards,
-                                  [target](const ShardEntry& entry) {
-                                    return contains_target(entry.in_sync, target);
-                                  }),
-            std::ranges::count(round_.view.shards, target, &ShardEntry::primary),
-            -int64_t{to_integer(target)}};
-  }
-
   bool can_continue_alone(TargetId target) const {
     const ShardReport* report = find_eligible_report(target);
     const ReplicaRole role = target == entry_.primary ? ReplicaRole::primary : ReplicaRole::backup;
     return report != nullptr && report->role == role && !is_replaced_primary(target);
   }
 
-  // Covers the failures that the backup cannot see. Its role `backup` is its standing request.
+  // Covers the failures that the backup cannot see. Its role `backup` is a permanent request.
   void replace_failed_primary() {
     const TargetId primary = entry_.primary;
     const TimePoint now = evidence_.now;
@@ -289,12 +268,12 @@ class ShardRules {
     const Duration replaced_duration =
         timers_.primary_replaced.update(backup && is_replaced_primary(primary), now);
     const Duration stalled_duration = timers_.primary_disk_stalled.update(
-        backup && is_disk_stalling(primary) && !is_disk_stalling(*backup) &&
+        backup && health_.is_disk_stalling(primary) && !health_.is_disk_stalling(*backup) &&
             !is_common_stall_recent(),
         now);
     const Duration unreachable_duration = timers_.primary_unreachable.update(
         backup && is_settled && is_unreachable_for_most_hosts(round_, shard_) &&
-            !is_unreachable_for_hosts(*backup) && !is_penalized(*backup),
+            !health_.is_unreachable_for_hosts(*backup) && !health_.is_in_backoff(*backup),
         now);
     if (!backup) {
       return;
@@ -311,7 +290,7 @@ class ShardRules {
       exclude_target(primary, *backup, "has a stalled disk");
     } else if (unreachable_duration >= settings_.target_timeout) {
       increment_counter<"membership.failover_unreachable">();
-      penalize_target(primary);
+      health_.start_backoff(primary);
       exclude_target(primary, *backup, "is unreachable for most hosts");
     }
   }
@@ -335,48 +314,10 @@ class ShardRules {
            incarnation != entry_.primary_incarnation;
   }
 
-  bool is_disk_stalling(TargetId target) const {
-    const TargetEvidence& evidence = evidence_.get_target(target);
-    return evidence.is_recent && evidence.get_disk_stall() >= settings_.target_timeout / 2;
-  }
-
   // Disks that stall together are overloaded, and one of them reports the end of that first.
   bool is_common_stall_recent() const {
     return timers_.common_stall_time &&
            evidence_.now - *timers_.common_stall_time < settings_.target_timeout;
-  }
-
-  bool is_unreachable_for_hosts(TargetId target) const {
-    return has_served_shard(target, is_unreachable_for_most_hosts);
-  }
-
-  bool is_silent_to_hosts(TargetId target) const {
-    return has_served_shard(target, is_silent_to_most_hosts);
-  }
-
-  bool has_served_shard(TargetId target, bool (*predicate)(const PolicyRound&, ShardId)) const {
-    for (uint32_t index = 0; index < round_.view.shards.size(); ++index) {
-      const ShardId shard{index};
-      if (round_.view.get_shard(shard).primary == target &&
-          is_shard_serving(round_.view, evidence_, shard) && predicate(round_, shard)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  bool is_penalized(TargetId target) const {
-    return evidence_.now < round_.timers.penalties[to_integer(target)].end_time;
-  }
-
-  void penalize_target(TargetId target) {
-    if (!is_penalized(target)) {
-      TargetPenalty& penalty = round_.timers.penalties[to_integer(target)];
-      const bool is_repeated = evidence_.now - penalty.end_time < max_penalty;
-      penalty.duration =
-          is_repeated ? std::clamp(2 * penalty.duration, min_penalty, max_penalty) : min_penalty;
-      penalty.end_time = evidence_.now + penalty.duration;
-    }
   }
 
   void exclude_target(TargetId excluded, TargetId kept, std::string_view reason) {
@@ -407,6 +348,7 @@ class ShardRules {
   }
 
   PolicyRound& round_;
+  TargetHealth health_;
   const Evidence& evidence_;
   const Settings& settings_;
   const ShardId shard_;

@@ -144,10 +144,10 @@ Task<Result<LoadedState>> StateFile::load() {
                          "{} was formatted for {} monitors; the configuration has {}", get_path(),
                          newest->monitor_count, context_.cluster.monitors.size());
   }
-  co_return judge_slot(std::move(*newest));
+  co_return evaluate_slot(std::move(*newest));
 }
 
-LoadedState StateFile::judge_slot(Slot slot) {
+LoadedState StateFile::evaluate_slot(Slot slot) {
   if (slot.cluster_id != context_.cluster.cluster_id || slot.monitor_name != context_.node.name) {
     increment_counter<"membership.monitor_disk_foreign">();
     return {{.condition = DiskCondition::lost},

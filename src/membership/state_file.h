@@ -37,7 +37,7 @@ class StateFile {
   Status open();
   Task<Result<std::optional<Slot>>> read_slot(uint32_t index);
   Task<Status> read_into_buffer(uint64_t offset, size_t size);
-  LoadedState judge_slot(Slot slot);
+  LoadedState evaluate_slot(Slot slot);
 
   const NodeContext context_;
   std::unique_ptr<VolatileRegion> marker_;

@@ -5,14 +5,13 @@
 namespace fencevol {
 
 bool View::is_in_any_sync_set(TargetId target) const {
-  return std::ranges::any_of(shards, [target](const ShardEntry& entry) {
-    return std::ranges::count(entry.in_sync, target) != 0;
-  });
+  return std::ranges::any_of(
+      shards, [target](const ShardEntry& entry) { return entry.is_in_sync(target); });
 }
 
 bool View::is_fully_in_sync(TargetId target) const {
   return std::ranges::all_of(shards, [target](const ShardEntry& entry) {
-    return std::ranges::count(entry.in_sync, target) == std::ranges::count(entry.replicas, target);
+    return entry.is_in_sync(target) == entry.is_replica(target);
   });
 }
 
@@ -26,13 +25,6 @@ TargetId View::get_preferred_primary(ShardId shard) const {
 bool View::is_out_of_service(TargetId target) const {
   return get_target(target).is_drained &&
          std::ranges::count(shards, target, &ShardEntry::primary) == 0;
-}
-
-const std::string& get_monitor_address(const View* view, const ClusterConfig& cluster,
-                                       MonitorId monitor) {
-  const size_t index = to_integer(monitor);
-  return view != nullptr && index < view->monitors.size() ? view->monitors[index].address
-                                                          : cluster.monitors[index].address;
 }
 
 }  // namespace fencevol

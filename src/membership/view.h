@@ -1,6 +1,7 @@
 // The view: the one value that the monitors agree on.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,7 @@ struct TargetEntry {
 struct MonitorEntry {
   std::string name;
   std::string address;
+  uint64_t address_version = 0;  // Of the view that changed `address`; zero if none has.
 };
 
 // A decision of the monitors, kept in the view so that it outlives the leader that made it.
@@ -54,6 +56,9 @@ struct StoredEvent {
 };
 
 struct ShardEntry {
+  bool is_replica(TargetId target) const { return std::ranges::count(replicas, target) != 0; }
+  bool is_in_sync(TargetId target) const { return std::ranges::count(in_sync, target) != 0; }
+
   ShardEpoch epoch{};     // Incremented by every change or restart of the primary (I14).
   uint64_t revision = 0;  // Incremented by every change except of committed_floor.
   TargetId primary{};
@@ -95,7 +100,6 @@ struct View {
   // No record is acknowledged to a host while its shard has fewer in-sync targets.
   uint32_t min_copies = 1;
   std::vector<MonitorEntry> monitors;
-  uint64_t monitor_change_version = 0;  // Of the view that last changed a monitor's address.
   // Incremented by every reconfiguration, which voids the delayed requests of earlier commands.
   uint64_t operator_revision = 0;
   std::vector<StoredEvent> events;  // The newest ones. Members do not receive them.
@@ -106,9 +110,5 @@ struct HostIdentity {
   HostEpoch epoch{};
   auto operator<=>(const HostIdentity&) const = default;
 };
-
-// Returns the address in `view`, or the configured one if `view` is null or empty.
-const std::string& get_monitor_address(const View* view, const ClusterConfig& cluster,
-                                       MonitorId monitor);
 
 }  // namespace fencevol

@@ -24,8 +24,7 @@ ViewUpdate ViewHistory::make_update(uint64_t base_version) const {
                              .shards = view_->shards,
                              .max_lease_timeout = view_->max_lease_timeout,
                              .min_copies = view_->min_copies,
-                             .monitors = view_->monitors,
-                             .monitor_change_version = view_->monitor_change_version},
+                             .monitors = view_->monitors},
                     .host_count = static_cast<uint32_t>(view_->hosts.size())};
   for (uint32_t index = 0; index < update.host_count; ++index) {
     if (change_versions_[index] > base_version) {

@@ -5,10 +5,11 @@
 
 namespace fencevol {
 
-inline constexpr uint32_t admin_channel = 0;      // Every role: requests of the CLI.
-inline constexpr uint32_t heartbeat_channel = 1;  // Monitors: from hosts and targets.
-inline constexpr uint32_t consensus_channel = 2;  // Monitors: from monitors.
-inline constexpr uint32_t transfer_channel = 3;   // Hosts: imports and exports of the CLI.
+inline constexpr uint32_t admin_channel = 0;         // Every role: requests of the CLI.
+inline constexpr uint32_t heartbeat_channel = 1;     // Monitors: from hosts and targets.
+inline constexpr uint32_t consensus_channel = 2;     // Monitors: from monitors.
+inline constexpr uint32_t transfer_channel = 3;      // Hosts: imports and exports of the CLI.
+inline constexpr uint32_t announcement_channel = 4;  // Every role: from a monitor that has moved.
 
 // Targets: from hosts. Only the shard's serving primary answers.
 constexpr uint32_t get_shard_channel(ShardId shard) {

@@ -13,6 +13,16 @@ std::unique_ptr<Node> start_role(Role role, const NodeContext& context) {
                                 : start_host_node(context);
 }
 
+// A running monitor must not see the addresses that an operator writes into the file later.
+NodeContext make_context(const ClusterNode& node) {
+  const NodeContext context = node.process->get_context();
+  if (node.role != Role::monitor) {
+    return context;
+  }
+  const auto& file = node.process->create_object<ClusterConfig>(context.cluster);
+  return {context.runtime, context.loop, file, file.monitors[node.index], context.events};
+}
+
 std::string describe_target_problems(const TargetStatus& target) {
   std::string text = fmt::format("{} is {}", target.name, get_state_name(target.state));
   for (const ShardReport& shard : target.shards) {
@@ -71,7 +81,7 @@ void SimulatedCluster::start_node(ClusterNode& node) {
   node.node = nullptr;
   node.process = &node.machine.start_process(node.get_name());
   node.process->get_main_loop().post([&node] {
-    node.node = &node.process->adopt_object(start_role(node.role, node.process->get_context()));
+    node.node = &node.process->adopt_object(start_role(node.role, make_context(node)));
   });
 }
 

@@ -19,6 +19,11 @@ class MembershipObserver {
   // `handler` runs inside a monitor's loop, after a change of a host's state or a shard's revision.
   void set_change_handler(Callback<> handler) { on_change_ = std::move(handler); }
   // The host's current epoch, or the one that it is about to start, may end with a clean leave.
+  // For a test that rolls every monitor back, after which versions repeat.
+  void forget_views() {
+    views_.clear();
+    view_ = {};
+  }
   void record_stop_request(size_t host);
 
  private:

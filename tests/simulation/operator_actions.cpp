@@ -113,12 +113,7 @@ Task<> grow_volume(FaultContext& context) {
 }
 
 Task<> change_address(FaultContext& context, ClusterNode& node) {
-  // A node that is cut off while every other monitor moves cannot find the cluster again. An
-  // operator prevents that with `fencevol wait`; here, some monitors never move.
-  if (node.role != Role::monitor ||
-      node.index <= context.cluster.get_config().monitors.size() / 2) {
-    co_await run_exclusively(context, run_address_change(context, node));
-  }
+  return run_exclusively(context, run_address_change(context, node));
 }
 
 Task<> move_node(FaultContext& context) {

@@ -89,7 +89,8 @@ MUTATIONS = (
     Mutation(
         "I16-monitor-trusts-its-disk",
         "src/membership/consensus.cpp",
-        "(report_count == peers_.size() && intact_disk_count >= majority)",
+        "(has_all_reports && is_confirmed_by_members)",
+        "(has_all_reports && is_confirmed_by_members) ||"
         "(report_count >= majority && intact_disk_count > 0)",
         ("I16",),
     ),

@@ -151,6 +151,35 @@ TEST_F(Operations, ReplacedMachineIsRefusedWhenItReturns) {
   }
 }
 
+TEST(MonitorReplacement, NodesThatMissedEveryMoveFindTheMonitors) {
+  for (const size_t absent : {0, 2, 4}) {
+    SimulatedCluster cluster(1, make_cluster_config(5, 2, 2));
+    Simulator& simulator = cluster.get_simulator();
+    ClusterConfig& config = simulator.get_cluster_config();
+    ASSERT_TRUE(simulator.run_task(cluster.wait_until_healthy(30s)));
+    for (const ClusterNode* node :
+         {&cluster.get_node(Role::monitor, absent), &cluster.get_node(Role::target, 0),
+          &cluster.get_node(Role::host, 0)}) {
+      cluster.get_network().isolate_machine(node->machine);
+    }
+    for (ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
+      if (monitor->index != absent) {
+        monitor->process->kill_process();
+        simulator.run_for(1s);
+        config.monitors[monitor->index].address += "0";
+        ASSERT_TRUE(
+            simulator.run_task(apply_config(cluster.get_controller_loop(), config,
+                                            DesiredConfig::make_from_config(config), false, 5s)));
+        cluster.start_node(*monitor);
+        simulator.run_for(2s);
+      }
+    }
+    cluster.get_network().heal_all_links();
+    const Status health = simulator.run_task(cluster.wait_until_healthy(30s));
+    EXPECT_TRUE(health) << health.error().message;
+  }
+}
+
 TEST(MonitorReplacement, MonitorThatMissedTheChangeFollowsTheMovedLeader) {
   for (const auto& [moved, absent] : {std::pair<size_t, size_t>(0, 4), {4, 0}}) {
     size_t moved_leader_count = 0;
@@ -186,7 +215,7 @@ TEST(MonitorReplacement, MonitorThatMissedTheChangeFollowsTheMovedLeader) {
       // The monitor counts as a follower from its first message, which precedes its first view.
       simulator.run_for(cluster.get_config().monitors[0].settings.heartbeat_interval * 2);
       const ClusterStatus last = simulator.run_task(cluster.fetch_status()).value();
-      EXPECT_GE(last.monitors[absent].view_version, last.view.monitor_change_version);
+      EXPECT_GE(last.monitors[absent].view_version, last.view.monitors[moved].address_version);
     }
   }
 }

@@ -37,6 +37,46 @@ class StaleDisk : public Scenario, public testing::WithParamInterface<DiskKind> 
   }
 };
 
+using OldMonitorDisks = Scenario;
+
+// In the old view, target-0 has the only copy. No running process remembers a later one.
+TEST_F(OldMonitorDisks, LogOfATargetExposesThemAfterAFullPowerCut) {
+  Client& client = open_client(0);
+  save_blocks(client, 0);
+  get_target(1).machine.cut_power();
+  simulator.run_for(3s);
+  std::vector<DiskSnapshot> disks;
+  for (const ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
+    disks.push_back(monitor->machine.get_disk().take_snapshot());
+  }
+  cluster.start_node(get_target(1));
+  wait_until_healthy();
+  get_target(0).machine.cut_power();
+  const CellValue value = save_blocks(client, 0);
+
+  for (ClusterNode& node : cluster.get_all_nodes()) {
+    node.machine.cut_power();
+  }
+  for (size_t index = 0; index < disks.size(); ++index) {
+    get_monitor(index).machine.get_disk().restore_snapshot(disks[index]);
+  }
+  cluster.get_observer().forget_views();
+  for (ClusterNode& node : cluster.get_all_nodes()) {
+    cluster.start_node(node);
+  }
+  for (size_t host = 0; host < 3; ++host) {
+    allow_fence(host);
+  }
+  simulator.run_for(20s);
+  for (const ShardStatus& shard : fetch_status().shards) {
+    EXPECT_NE(shard.waiting_reason.find("the monitors' state is old"), std::string::npos);
+  }
+  ASSERT_TRUE(simulator.run_task(
+      force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));
+  wait_until_healthy();
+  EXPECT_EQ(read_block(open_client(1), 0), value);
+}
+
 TEST_P(StaleDisk, TargetWaitsForItsPeerAndThenCatchesUp) {
   Client& writer = open_client(0);
   Client& reader = open_client(1);

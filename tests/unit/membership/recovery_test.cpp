@@ -94,6 +94,28 @@ TEST_F(RecoveryTest, FullPowerCutRecoversOnceAllMonitorsReport) {
   EXPECT_EQ(get_entry("host-0").epoch, HostEpoch{1});
 }
 
+TEST_F(RecoveryTest, RunningMembersExposeOldDisksOnEveryMonitor) {
+  std::map<std::string, DiskSnapshot> disks;
+  for (const NodeConfig& monitor : config.monitors) {
+    disks[monitor.name] = get_machine(monitor.name).get_disk().take_snapshot();
+  }
+  restart_host();
+  for (const auto& [name, disk] : disks) {
+    get_machine(name).cut_power();
+  }
+  for (const auto& [name, disk] : disks) {
+    restart_with_disk(name, disk);
+  }
+  simulator.run_for(10s);
+  EXPECT_EQ(find_leader(), "");
+  const std::string description = find_monitor("monitor-0")->describe_wait();
+  EXPECT_NE(description.find("disks are old"), std::string::npos) << description;
+
+  ASSERT_TRUE(find_monitor("monitor-0")->force_recovery());
+  restart_host();
+  EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{3});
+}
+
 TEST_F(RecoveryTest, EmptyMajorityWaitsForTheOverrideAndUsesAMembersView) {
   for (const NodeConfig& monitor : config.monitors) {
     restart_with_disk(monitor.name, {});

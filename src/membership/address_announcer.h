@@ -1,0 +1,34 @@
+// Tells the nodes that a moved monitor does not hear where it is. A node that was cut off while the
+// monitors moved knows no address from which it could get a view.
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "membership/monitor_locator.h"
+
+namespace fencevol {
+
+// Once it has sent anything, it is destroyed only after the loops of the process have stopped.
+class AddressAnnouncer {
+ public:
+  // Between rounds, and the timeout of each call.
+  static constexpr Duration interval = 1s;
+
+  explicit AddressAnnouncer(const NodeContext& context) : runtime_(context.runtime) {}
+
+  // Sends to a bounded number of `addresses`, and continues after them at the next call.
+  void send_round(const AddressAnnouncement& announcement,
+                  const std::vector<std::string>& addresses);
+
+ private:
+  Runtime& runtime_;
+  // The name of a dead node may not resolve, which blocks the loop that connects to it.
+  EventLoop* loop_ = nullptr;
+  size_t next_index_ = 0;
+  std::atomic<size_t> pending_count_ = 0;
+  TaskScope calls_;  // Of loop_.
+};
+
+}  // namespace fencevol
