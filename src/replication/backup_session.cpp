@@ -6,8 +6,6 @@
 namespace fencevol {
 namespace {
 
-constexpr ExtentIndex max_extent_count = max_block_count / blocks_per_extent;
-
 bool is_well_formed(const AppendRecord& record) {
   const auto has_valid_slot = [](const AppliedRequest& request) {
     return request.id.slot < request_slot_count;

@@ -384,39 +384,4 @@ void Primary::fill_report(ShardReport& report) const {
   }
 }
 
-void Primary::compare_replicas(Callback<ReplicaComparison> done) {
-  const ReplicaDigest expected = core_.compute_digest();
-  struct Comparison {
-    ReplicaComparison result;
-    Callback<ReplicaComparison> done;
-    size_t pending_count = 0;
-  };
-  const auto comparison = std::make_shared<Comparison>(
-      Comparison{{core_.shard, ComparisonOutcome::equal, expected.position}, std::move(done)});
-  comparison->pending_count = links_.size() + 1;
-  const auto finish_one = [comparison] {
-    if (--comparison->pending_count == 0) {
-      comparison->done(std::move(comparison->result));
-    }
-  };
-  for (const auto& link : links_) {
-    link->request_digest([=, name = core_.get_target_name(link->get_peer())](
-                             const Result<ReplicaDigest>& digest) {
-      ReplicaComparison& result = comparison->result;
-      if (digest && *digest != expected) {
-        result.outcome = ComparisonOutcome::different;
-        result.detail = fmt::format(
-            "{} has block digest {:x} and state checksum {:x} at {}; the primary has {:x} and {:x}",
-            name, digest->block_digest, digest->state_checksum, format_position(digest->position),
-            expected.block_digest, expected.state_checksum);
-      } else if (!digest && result.outcome == ComparisonOutcome::equal) {
-        result.outcome = ComparisonOutcome::unavailable;
-        result.detail = digest.error().message;
-      }
-      finish_one();
-    });
-  }
-  finish_one();
-}
-
 }  // namespace fencevol

@@ -4,6 +4,7 @@
 #include "replication/backup_link.h"
 #include "replication/fail_back.h"
 #include "replication/primary_log.h"
+#include "replication/replica_comparison.h"
 
 namespace fencevol {
 
@@ -25,7 +26,9 @@ class Primary final : public PrimaryLog {
   TimePoint get_oldest_contact() const;
   // While stopping: nothing is left to drain or to hand over.
   bool is_ready_to_stop() const;
-  void compare_replicas(Callback<ReplicaComparison> done);
+  void compare_replicas(Callback<ReplicaComparison> done) {
+    compare_with_backups(core_, links_, std::move(done));
+  }
 
   const ShardState& get_state() const override { return store_.get_appended_state(); }
   LogPosition get_committed_position() const override { return acknowledged_position_; }
