@@ -47,3 +47,18 @@ The replay of a fenced host's journal was thought to be a fourth path; see space
   The takeover of a single-writer disk uses the same probes.
 - Fix: a host answers only in the session in which it was asked. A primary repeats its open probes
   in a new session (`ProbeFailover.AnAnswerToAnEarlierPrimaryCompletesNoProbe`).
+
+## With min_copies = 2, a write with one copy was read
+
+- Symptom: in two of six such episodes of the long fault run, a host read a value that was later
+  undone, and nobody was fenced. The primary lost power, its backup was promoted and then destroyed,
+  and the first target was forced.
+- Cause: the backup's log ended with a direct write that the old primary had not made durable. The
+  new primary withheld only the writes of its own epoch. A recovered cached write was already safe,
+  because its host keeps the lock until the commit.
+- Fix: a reclaim lists the blocks of the host's unanswered direct writes. A primary whose epoch has
+  had too few copies from its start withholds them from grants and direct reads. A dead host lists
+  nothing, but it cannot be fenced below `min_copies` either, so nothing is granted.
+- Not chosen: withholding every block, which stops all uncached reads after a failover; and marking
+  the resent duplicates, which would make grants wait for every host's resends.
+- Tests: `RecoveredWrite.IsNotReadBeforeItHasEnoughCopies` and `test_write_with_one_copy_is_not_read`.

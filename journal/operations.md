@@ -32,7 +32,8 @@ Wrong guess: I expected all reads to continue, and the first test hung on one. T
 a map block that another host held exclusively, and a release needs a commit. That is inherent (I9).
 
 Known gap: a primary that starts alone cannot tell which of its recovered records have one copy. A
-direct write among them is readable before it is acknowledged.
+direct write among them is readable before it is acknowledged. That later broke
+linearizability in a long fault run, and is fixed (bugs-shard.md).
 
 ## Drain
 

@@ -105,6 +105,7 @@ struct ReclaimDone {
   uint64_t credit = 0;  // Unused, and used by dirty or uncommitted blocks.
   std::vector<AdvisoryRequest> advisory_locks;
   std::vector<BlockIndex> admitted_blocks;  // By MetadataSpaceReply, and perhaps not committed.
+  std::vector<BlockSet> direct_writes;  // Of the unanswered direct writes and atomic operations.
 };
 
 // I/O under cache locks

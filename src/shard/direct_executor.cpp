@@ -90,8 +90,25 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
 
 // Below min_copies the store already holds such a write, which no reader may see yet.
 bool DirectExecutor::overlaps_withheld_write(const BlockSet& blocks) const {
-  return !log_.has_min_copies() &&
-         !(get_uncommitted_blocks(blocks.extent) & blocks.mask).is_empty();
+  return !log_.has_min_copies() && get_withheld_blocks(blocks.extent).intersects(blocks.mask);
+}
+
+// I12: if the shard epoch began below min_copies, the end of the recovered log may have one copy.
+// No such write was answered, and no grant or read precedes its host's reclaim (I10).
+void DirectExecutor::reclaim_writes(std::span<const BlockSet> writes) {
+  if (log_.get_committed_position().lsn != 0) {
+    return;
+  }
+  for (const BlockSet& blocks : writes) {
+    increment_counter<"shard.withhold_recovered_write">();
+    reclaimed_writes_[blocks.extent] |= blocks.mask;
+  }
+}
+
+BlockMask DirectExecutor::get_withheld_blocks(ExtentIndex extent) const {
+  const auto found = reclaimed_writes_.find(extent);
+  return get_uncommitted_blocks(extent) |
+         (found == reclaimed_writes_.end() ? BlockMask{} : found->second);
 }
 
 void DirectExecutor::append_batch() {
@@ -120,6 +137,11 @@ void DirectExecutor::set_paused(bool is_paused) {
 
 void DirectExecutor::on_commit() {
   const Lsn committed_lsn = log_.get_committed_position().lsn;
+  if (committed_lsn != 0) {
+    for (const auto& [extent, blocks] : std::exchange(reclaimed_writes_, {})) {
+      locks_.retry_extent(extent);
+    }
+  }
   while (!uncommitted_batches_.empty() && uncommitted_batches_.front().lsn <= committed_lsn) {
     const Batch batch = std::move(uncommitted_batches_.front());
     uncommitted_batches_.pop_front();

@@ -32,7 +32,10 @@ class DirectExecutor {
   void set_paused(bool is_paused);
   void on_commit();
 
-  BlockMask get_uncommitted_blocks(ExtentIndex extent) const;
+  // `writes` are a host's unanswered ones, which an earlier primary may have logged.
+  void reclaim_writes(std::span<const BlockSet> writes);
+  // The blocks whose newest version, written directly, no host may cache yet.
+  BlockMask get_withheld_blocks(ExtentIndex extent) const;
   // Forgets the images of committed blocks, because a host may now write them.
   void drop_images(const BlockSet& blocks);
   // Forgets the images of committed blocks that have left direct mode.
@@ -81,6 +84,7 @@ class DirectExecutor {
     uint64_t allocated_blocks = 0;
   };
 
+  BlockMask get_uncommitted_blocks(ExtentIndex extent) const;
   bool overlaps_withheld_write(const BlockSet& blocks) const;
   void execute_read(const Operation& operation);
   bool execute_write(const OperationPointer& operation);
@@ -100,6 +104,7 @@ class DirectExecutor {
   bool is_paused_ = false;
   std::map<HostId, uint64_t> session_numbers_;
   std::map<ExtentIndex, ExtentImages> extents_;
+  std::map<ExtentIndex, BlockMask> reclaimed_writes_;  // Until the first commit of the shard epoch.
   Batch open_batch_;
   std::deque<Batch> uncommitted_batches_;
   std::unique_ptr<Timer> batch_timer_;

@@ -280,6 +280,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   void finish_reclaim(HostId host, const ReclaimDone& reclaim) {
     space_.set_credit(host, reclaim.credit);
+    direct_.reclaim_writes(reclaim.direct_writes);
     locks_.finish_reclaim(host);
     metadata_space_.reclaim_blocks(host, reclaim.admitted_blocks);
     advisory_locks_.reclaim_locks(host, reclaim.advisory_locks);
@@ -319,7 +320,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   }
 
   BlockMask get_uncommitted_blocks(ExtentIndex extent) const override {
-    return direct_.get_uncommitted_blocks(extent);
+    return direct_.get_withheld_blocks(extent);
   }
 
   void on_grant(HostId host, const LockRequest& request, const LockRights& added) override {

@@ -26,6 +26,8 @@ class DirectClient {
   // Returns the extent of the request that `reply` answers.
   ExtentIndex get_extent(const DirectReply& reply) const;
   void handle_reply(const DirectReply& reply);
+  // The blocks that the sent and unanswered requests may have written.
+  std::vector<BlockSet> list_unanswered_writes() const;
   void resend_requests();
   bool has_pending_requests() const {
     return !queued_.empty() || free_slots_.size() + 1 < slots_.size();

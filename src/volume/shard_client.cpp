@@ -213,7 +213,8 @@ void ShardClient::on_session_start() {
   locks_.send_reclaim();
   session_.send_message(ReclaimDone{credit_.get_total(),
                                     advisory_locks_.list_granted_locks(),
-                                    {admitted_blocks_.begin(), admitted_blocks_.end()}});
+                                    {admitted_blocks_.begin(), admitted_blocks_.end()},
+                                    direct_.list_unanswered_writes()});
   pipeline_.resend_writes();
   loader_.resend_reads();
   for (const auto& [block, done] : space_requests_) {

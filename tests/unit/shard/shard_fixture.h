@@ -27,7 +27,10 @@ class MemoryLog final : public PrimaryLog {
         quota_timer_(loop.create_timer([this] { service->on_quota_answer(); })) {}
 
   const ShardState& get_state() const override { return state_; }
-  LogPosition get_committed_position() const override { return committed_state_.position; }
+  LogPosition get_committed_position() const override {
+    return lacks_copies ? LogPosition{} : committed_state_.position;
+  }
+  bool has_min_copies() const override { return !lacks_copies; }
 
   Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) override {
     tail_.emplace_back(
@@ -116,6 +119,7 @@ class MemoryLog final : public PrimaryLog {
   ShardServiceFactory create_service;
   std::unique_ptr<ShardService> service;
   FencingReport report;
+  bool lacks_copies = false;  // Since the start of the shard epoch.
   uint64_t capacity = 1 << 20;
   uint64_t peer_capacity = UINT64_MAX;  // Limits the quota, but not the unassigned block count.
   bool is_quota_frozen = false;
