@@ -108,7 +108,6 @@ bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_i
   return record != records_.end() && record->second.slot->state == SlotState::suspended;
 }
 
-// I6: after a clean stop, only an open by another host makes the client stale.
 bool ClientRegistry::has_suspended_clients() const {
   return std::ranges::any_of(records_, [](const auto& record) {
     return record.second.slot->state == SlotState::suspended;
@@ -132,6 +131,7 @@ std::vector<SuspendedClient> ClientRegistry::list_suspended_clients(
   return clients;
 }
 
+// I6: after a clean stop, only an open by another host makes the client stale.
 void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
                                         const OpenHistory& history) {
   if (!is_suspended(client, disk_id)) {

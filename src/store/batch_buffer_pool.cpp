@@ -6,8 +6,8 @@
 namespace fencevol {
 namespace {
 
-constexpr uint32_t metadata_room_block_count = 16;
-constexpr uint32_t buffer_block_count = metadata_room_block_count + max_record_block_count;
+constexpr uint32_t reserved_metadata_block_count = 16;
+constexpr uint32_t buffer_block_count = reserved_metadata_block_count + max_record_block_count;
 constexpr size_t max_spare_overflow_count = 32;
 
 BatchBuffer take_last(std::vector<BatchBuffer>& buffers) {
@@ -26,7 +26,7 @@ BatchBuffer BatchBuffer::make_exact(uint32_t data_start, uint32_t data_block_cou
 
 BatchBufferPool::BatchBufferPool(const GroupContext& context) {
   for (size_t index = 0; index < contiguous_count; ++index) {
-    contiguous_buffers_.push_back({BatchBuffer::Kind::contiguous, metadata_room_block_count,
+    contiguous_buffers_.push_back({BatchBuffer::Kind::contiguous, reserved_metadata_block_count,
                                    context.allocate_buffer(buffer_block_count)});
   }
 }
@@ -39,7 +39,7 @@ BatchBuffer BatchBufferPool::take_overflow() {
   if (!overflow_buffers_.empty()) {
     return take_last(overflow_buffers_);
   }
-  return {BatchBuffer::Kind::overflow, metadata_room_block_count,
+  return {BatchBuffer::Kind::overflow, reserved_metadata_block_count,
           AlignedBuffer(buffer_block_count * block_size)};
 }
 

@@ -80,7 +80,7 @@ struct SweepState {
   StreamPosition start = 0;  // Of the current sweep or, if none is active, of the last one.
   uint32_t shard_index = 0;  // Among the shards of the group.
   ExtentIndex next_extent = 0;
-  int64_t debt = 0;  // The bytes of snapshots that are due.
+  int64_t due_bytes = 0;  // The bytes of snapshots that are due.
 };
 
 struct CheckpointRoot {

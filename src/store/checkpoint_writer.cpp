@@ -57,7 +57,7 @@ Task<> CheckpointWriter::start() {
 
 void CheckpointWriter::record_operation(const CheckpointOperation& operation) {
   const size_t size = append_operation(operation);
-  sweep_.debt += sweep_ratio * static_cast<int64_t>(size);
+  sweep_.due_bytes += sweep_ratio * static_cast<int64_t>(size);
   operation_bytes_ += size;
   // Only a checkpoint trims the stream.
   if (operation_bytes_ >= context_.layout.get_size() / 1024) {
@@ -117,13 +117,13 @@ void CheckpointWriter::on_timer() {
 void CheckpointWriter::begin_sweep() {
   sweep_ = {.is_active = true, .start = sealed_end_};
   for (const ShardContents& shard : contents_) {
-    sweep_.debt -=
+    sweep_.due_bytes -=
         static_cast<int64_t>(append_operation({shard.get_shard(), shard.get_committed_state()}));
   }
 }
 
 bool CheckpointWriter::is_sweep_due() const {
-  return sweep_.is_active && sweep_.debt > 0;
+  return sweep_.is_active && sweep_.due_bytes > 0;
 }
 
 void CheckpointWriter::advance_sweep() {
@@ -144,7 +144,7 @@ void CheckpointWriter::advance_sweep() {
     } else {
       snapshot = make_extent_snapshot(extent, entry, masks);
     }
-    sweep_.debt -= static_cast<int64_t>(append_operation({shard.get_shard(), snapshot}));
+    sweep_.due_bytes -= static_cast<int64_t>(append_operation({shard.get_shard(), snapshot}));
   };
   const auto next =
       shard.get_index().visit_extents(sweep_.next_extent, sweep_slice_cost, write_snapshot);
@@ -182,11 +182,12 @@ bool CheckpointWriter::should_drop_tombstone(const ShardContents& shard,
 
 void CheckpointWriter::begin_checkpoint() {
   for (const ShardContents& shard : contents_) {
-    sweep_.debt += sweep_ratio * static_cast<int64_t>(
-                                     append_operation({shard.get_shard(), shard.make_summary()}));
+    sweep_.due_bytes +=
+        sweep_ratio *
+        static_cast<int64_t>(append_operation({shard.get_shard(), shard.make_summary()}));
   }
   Chunk& chunk = seal_chunk();
-  sweep_.debt += sweep_ratio * block_size;  // For the padding of the last page.
+  sweep_.due_bytes += sweep_ratio * block_size;  // For the padding of the last page.
   if (sweep_.is_active) {
     marks_.push_back({sealed_end_, sweep_.shard_index, sweep_.next_extent});
     trim_previous_sweep();

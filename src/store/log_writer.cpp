@@ -102,7 +102,7 @@ void LogWriter::write_next_batch() {
     return;
   }
   Batch& batch = batches_.front();
-  if (!place_batch(batch)) {
+  if (!assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
     return;
   }
@@ -126,7 +126,7 @@ void LogWriter::write_next_batch() {
   write_range(location, bytes);
 }
 
-bool LogWriter::place_batch(Batch& batch) {
+bool LogWriter::assign_batch_position(Batch& batch) {
   const StoreLayout& layout = context_.layout;
   BatchHeader& header = batch.header;
   header.continuation_count = 0;

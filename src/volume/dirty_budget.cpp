@@ -11,7 +11,7 @@ DirtyBudget::DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_p
 
 bool DirtyBudget::try_reserve(uint64_t block_count, uint64_t own_count) {
   const bool is_heavy_writer = is_heavy(own_count);
-  if (!waiters_[is_heavy_writer].empty() || !has_room(block_count, is_heavy_writer)) {
+  if (!waiters_[is_heavy_writer].empty() || !has_space(block_count, is_heavy_writer)) {
     return false;
   }
   force_reserve(block_count);
@@ -43,7 +43,7 @@ void DirtyBudget::release(uint64_t block_count) {
 }
 
 // A write that is larger than the limit proceeds alone.
-bool DirtyBudget::has_room(uint64_t block_count, bool is_heavy_writer) const {
+bool DirtyBudget::has_space(uint64_t block_count, bool is_heavy_writer) const {
   return used_ == 0 || used_ + block_count <= (is_heavy_writer ? limit_ - limit_ / 8 : limit_);
 }
 
@@ -57,7 +57,7 @@ void DirtyBudget::serve_waiters() {
   }
   for (const bool is_heavy_writer : {false, true}) {
     std::deque<Waiter>& waiters = waiters_[is_heavy_writer];
-    while (!waiters.empty() && has_room(waiters.front().block_count, is_heavy_writer)) {
+    while (!waiters.empty() && has_space(waiters.front().block_count, is_heavy_writer)) {
       Waiter waiter = std::move(waiters.front());
       waiters.pop_front();
       used_ += waiter.block_count;

@@ -36,7 +36,7 @@ class DirtyBudget {
   };
 
   bool is_heavy(uint64_t own_count) const { return own_count > limit_ / 32; }
-  bool has_room(uint64_t block_count, bool is_heavy_writer) const;
+  bool has_space(uint64_t block_count, bool is_heavy_writer) const;
   bool has_waiters() const { return !waiters_[0].empty() || !waiters_[1].empty(); }
   void serve_waiters();
 

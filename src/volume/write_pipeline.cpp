@@ -46,7 +46,7 @@ WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& send
       credit_(credit),
       options_(options) {}
 
-bool WritePipeline::has_room(SendWindow& window) const {
+bool WritePipeline::has_space(SendWindow& window) const {
   return window.count_blocks(committed_sequence_) < options_.window_blocks &&
          (uncommitted_block_count_ < options_.window_blocks ||
           loop_.get_time() - uncommitted_.front().send_time < slow_commit_time);
@@ -55,7 +55,7 @@ bool WritePipeline::has_room(SendWindow& window) const {
 // Sends the blocks at the front of `list` for which `is_due` holds, as far as `window` allows.
 template <class List, class Predicate>
 void WritePipeline::send_prefix(List& list, SendWindow* window, Predicate is_due) {
-  while (window == nullptr || has_room(*window)) {
+  while (window == nullptr || has_space(*window)) {
     BlockBatch batch;
     for (CachedBlock& block : list) {
       if (batch.size() == max_write_block_count || !is_due(block)) {

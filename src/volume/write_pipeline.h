@@ -104,7 +104,7 @@ class WritePipeline {
     Callback<> done;
   };
 
-  bool has_room(SendWindow& window) const;
+  bool has_space(SendWindow& window) const;
   template <class List, class Predicate>
   void send_prefix(List& list, SendWindow* window, Predicate is_due);
   void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window);

@@ -132,7 +132,7 @@ def check_cell(writes: CellAccesses, reads: CellAccesses) -> Iterator[Violation]
             yield Violation("single-writer", f"{read} returned the superseded {version.write}")
         else:
             version.reads.append(read)
-    # A write without a successful reply has taken effect only if somebody read it.
+    # A write without a successful reply has taken effect only if a client read it.
     versions = [
         complete_version(version)
         for version in by_value.values()

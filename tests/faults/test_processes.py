@@ -219,7 +219,7 @@ def test_pause_of_500_ms_fences_nobody(scenario):
 def test_saturated_cpu_and_disk_fence_nobody(scenario):
     """One core runs every node, four busy loops, and a writer that syncs."""
     pinned = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
-    write_loop = f"dd if=/dev/zero of={scenario.root}/ballast bs=4M count=16 oflag=direct,dsync"
+    write_loop = f"dd if=/dev/zero of={scenario.root}/filler bs=4M count=16 oflag=direct,dsync"
     for node in scenario.nodes:
         command = ["taskset", "--all-tasks", "--pid", *pinned[1:], str(node.get_pid())]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)

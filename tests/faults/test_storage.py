@@ -246,8 +246,8 @@ def test_full_cluster_recovers_when_a_disk_is_deleted(unstarted_scenario, resour
     scenario = unstarted_scenario
     scenario.start_cluster(volume_size="128M" if resource == "volume" else "8T")
     scenario.start_load()
-    scenario.cluster.run_cli("disk", "create", "ballast", "--size", 128 * MIB)
-    client = scenario.create_client("ballast", scenario.hosts[1])
+    scenario.cluster.run_cli("disk", "create", "filler", "--size", 128 * MIB)
+    client = scenario.create_client("filler", scenario.hosts[1])
     cell_count = EXTENT_CELL_COUNT if resource == "store" else 1
     for extent in range(128):
         if (result := client.write_cells(extent * EXTENT_CELL_COUNT, cell_count)) != SUCCESS:
@@ -264,7 +264,7 @@ def test_full_cluster_recovers_when_a_disk_is_deleted(unstarted_scenario, resour
     for written_extent in range(extent):
         assert client.read_cells(written_extent * EXTENT_CELL_COUNT, cell_count) == SUCCESS
     client.close_disk()
-    scenario.cluster.run_cli("disk", "delete", "ballast")
+    scenario.cluster.run_cli("disk", "delete", "filler")
     deletion_time = time.monotonic()
     scenario.run_load(2)
     history = scenario.check_promises(may_fence=scenario.hosts[2:], may_fill=True)

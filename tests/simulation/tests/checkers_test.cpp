@@ -1,4 +1,4 @@
-// The checkers must accept each legal history here and reject its illegal twin.
+// The checkers must accept each legal history here and reject the illegal variant of it.
 #include "simulation/checkers.h"
 
 #include <gtest/gtest.h>

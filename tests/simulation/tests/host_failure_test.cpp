@@ -18,10 +18,10 @@ TEST_F(HostFailure, HostsSeeEachOthersUnflushedWrites) {
 TEST_F(HostFailure, S2DeadHostIsFencedAndReplayedBeforeItsLocksAreHandedOn) {
   Client& owner = open_client(0);
   Client& waiter = open_client(1);
-  Client& bystander =
+  Client& unrelated_client =
       cluster.start_client(2, simulator.run_task(cluster.create_disk(2, gibibyte, 10s)));
-  ASSERT_EQ(simulator.run_task(bystander.open_disk()), Outcome::success);
-  save_blocks(bystander, 0);
+  ASSERT_EQ(simulator.run_task(unrelated_client.open_disk()), Outcome::success);
+  save_blocks(unrelated_client, 0);
   std::vector<CellValue> values;
   values.reserve(500);
   for (uint64_t extent = 0; extent < 500; ++extent) {
@@ -38,7 +38,7 @@ TEST_F(HostFailure, S2DeadHostIsFencedAndReplayedBeforeItsLocksAreHandedOn) {
   const Duration crash_time = simulator.get_time();
   const PendingRequest blocked_read =
       send_request(waiter, OperationKind::read, CellRange::make_blocks(0));
-  save_blocks(bystander, 0);
+  save_blocks(unrelated_client, 0);
   EXPECT_LT(simulator.get_time() - crash_time, 50ms);
 
   EXPECT_EQ(wait_for_answer(blocked_read), Outcome::success);
