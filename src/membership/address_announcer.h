@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "membership/consensus.h"
+#include "membership/member_registry.h"
 #include "membership/monitor_locator.h"
 
 namespace fencevol {
@@ -13,17 +15,22 @@ namespace fencevol {
 // Once it has sent anything, it is destroyed only after the loops of the process have stopped.
 class AddressAnnouncer {
  public:
-  // Between rounds, and the timeout of each call.
-  static constexpr Duration interval = 1s;
+  AddressAnnouncer(const NodeContext& context, MonitorIdentity identity,
+                   const MemberRegistry& registry, const Consensus& consensus)
+      : context_(context), identity_(identity), registry_(registry), consensus_(consensus) {}
 
-  explicit AddressAnnouncer(const NodeContext& context) : runtime_(context.runtime) {}
+  void run_tick(TimePoint now);
 
+ private:
   // Sends to a bounded number of `addresses`, and continues after them at the next call.
   void send_round(const AddressAnnouncement& announcement,
                   const std::vector<std::string>& addresses);
 
- private:
-  Runtime& runtime_;
+  const NodeContext context_;
+  const MonitorIdentity identity_;
+  const MemberRegistry& registry_;
+  const Consensus& consensus_;
+  TimePoint round_time_;
   // The name of a dead node may not resolve, which blocks the loop that connects to it.
   EventLoop* loop_ = nullptr;
   size_t next_index_ = 0;

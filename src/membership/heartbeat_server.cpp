@@ -56,7 +56,7 @@ void HeartbeatServer::handle_message(uint64_t session_id, MemberMessage& message
   send_view_update(session);
 }
 
-Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) const {
+Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) {
   if (heartbeat.incarnation == Incarnation{} || heartbeat.sequence == 0) {
     return make_error(ErrorCode::invalid_argument, "heartbeat has incarnation {} and sequence {}",
                       heartbeat.incarnation, heartbeat.sequence);
@@ -72,7 +72,31 @@ Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) const {
     return make_error(ErrorCode::invalid_argument, "target index is {}; the cluster has {} targets",
                       heartbeat.find_target()->target, context_.cluster.targets.size());
   }
-  return observer_.check_identity(heartbeat);
+  return check_target_identity(heartbeat);
+}
+
+// Two processes of one target are safe, but would keep voiding each other's proofs.
+Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
+  const TargetHeartbeat* target = heartbeat.find_target();
+  if (target == nullptr) {
+    return {};
+  }
+  const TimePoint now = context_.loop.get_time();
+  const size_t index = to_integer(target->target);
+  const std::string& name = context_.cluster.targets[index].name;
+  const std::vector<TargetEntry>& entries = observer_.get_accepted_view().targets;
+  std::string conflict;
+  if (index < entries.size() && entries[index].address != target->address) {
+    increment_counter<"membership.target_address_rejected">();
+    conflict = describe_address_conflict(name, target->address, entries[index].address);
+  } else if (registry_.has_other_process(target->target, heartbeat.incarnation, now)) {
+    increment_counter<"membership.second_target_rejected">();
+    conflict = describe_process_conflict(name);
+  } else {
+    return {};
+  }
+  conflicts_.record_conflict(name, conflict, now);
+  return make_error(ErrorCode::busy, "{}", conflict);
 }
 
 Status HeartbeatServer::register_heartbeat(Session& session, const Heartbeat& heartbeat) {

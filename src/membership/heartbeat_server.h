@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "membership/identity_conflicts.h"
 #include "membership/member_registry.h"
 #include "protocol/connection.h"
 
@@ -15,8 +16,7 @@ class HeartbeatServer {
    public:
     virtual ~Observer() = default;
 
-    // Fails if the sender of `heartbeat`, which is well-formed, may not use its identity.
-    virtual Status check_identity(const Heartbeat& heartbeat) = 0;
+    virtual const View& get_accepted_view() const = 0;
     // `heartbeat` is valid, and recorded in the registry. The call must not wait for a disk.
     virtual HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) = 0;
     virtual void on_offered_view(View view) = 0;
@@ -24,12 +24,16 @@ class HeartbeatServer {
   };
 
   HeartbeatServer(const NodeContext& context, MonitorIdentity identity, MemberRegistry& registry,
-                  Observer& observer)
-      : context_(context), identity_(identity), registry_(registry), observer_(observer) {}
+                  IdentityConflicts& conflicts, Observer& observer)
+      : context_(context),
+        identity_(identity),
+        registry_(registry),
+        conflicts_(conflicts),
+        observer_(observer) {}
 
   Status listen();
   // Checks the parts that do not depend on the receiver, so it also serves relayed heartbeats.
-  Status validate_heartbeat(const Heartbeat& heartbeat) const;
+  Status validate_heartbeat(const Heartbeat& heartbeat);
   // Sends the committed `view` to every member that has an older one.
   void publish_view(ViewPointer view);
   const ViewPointer& get_published_view() const { return history_.get_view(); }
@@ -45,6 +49,7 @@ class HeartbeatServer {
 
   void accept_stream(std::unique_ptr<Stream> stream);
   void handle_message(uint64_t session_id, MemberMessage& message);
+  Status check_target_identity(const Heartbeat& heartbeat);
   Status register_heartbeat(Session& session, const Heartbeat& heartbeat);
   void send_view_update(Session& session);
   void close_session(uint64_t session_id, bool is_closed_by_member);
@@ -52,6 +57,7 @@ class HeartbeatServer {
   const NodeContext context_;
   const MonitorIdentity identity_;
   MemberRegistry& registry_;
+  IdentityConflicts& conflicts_;
   Observer& observer_;
   ViewHistory history_;
   std::map<uint64_t, Session> sessions_;

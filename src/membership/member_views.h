@@ -4,6 +4,8 @@
 // the monitors, only a member can show that a later view was committed.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "membership/heartbeat.h"
@@ -16,9 +18,11 @@ class MemberViews {
   MemberViews(TimePoint start_time, Duration lease_timeout)
       : listening_end_(start_time + lease_timeout) {}
 
-  // Returns whether the sender should offer its view.
-  bool record_heartbeat(const Heartbeat& heartbeat, const View& accepted, TimePoint now) {
+  void record_heartbeat(const Heartbeat& heartbeat) {
     newest_version_ = std::max(newest_version_, heartbeat.view_version);
+  }
+
+  bool is_offer_needed(const Heartbeat& heartbeat, const View& accepted, TimePoint now) const {
     // An ordinary recovery is over by then, and needs no view from a member.
     return now > listening_end_ &&
            heartbeat.view_version > std::max(accepted.version, offered_ ? offered_->version : 0);
@@ -30,16 +34,22 @@ class MemberViews {
     }
   }
 
-  void clear_evidence() {
-    newest_version_ = 0;
-    offered_.reset();
-  }
+  void discard_offer() { offered_.reset(); }
 
-  TimePoint get_listening_end() const { return listening_end_; }
-  uint64_t get_newest_version() const { return newest_version_; }
   // Whether the members have had their time, and none has a newer view than `accepted`.
   bool is_confirmed(const View& accepted, TimePoint now) const {
     return now >= listening_end_ && newest_version_ <= accepted.version;
+  }
+  // Returns nothing if `accepted` is confirmed or empty.
+  std::optional<std::string> find_wait_reason(const View& accepted, TimePoint now) const {
+    if (accepted.version == 0 || is_confirmed(accepted, now)) {
+      return std::nullopt;
+    }
+    if (newest_version_ <= accepted.version) {
+      return "it listens for a host or target with a newer view";
+    }
+    return fmt::format("the monitors' disks are old: they have view {}, and a member has {}",
+                       accepted.version, newest_version_);
   }
   // Null if there is none. The running members have made their offers by get_offer_deadline().
   const ViewPointer& get_offered_view() const { return offered_; }

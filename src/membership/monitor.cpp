@@ -83,18 +83,18 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
                  std::move(loaded.state), context.loop.get_time()),
       grantor_(context.node.settings.lease_timeout, context.loop.get_time()),
       registry_(context.node.settings, context.cluster.targets.size(), context.loop.get_time()),
-      server_(context, identity, registry_, *this),
+      server_(context, identity, registry_, conflicts_, *this),
       links_(context, identity, conflicts_, *this),
       peers_(identity.monitor_count),
       member_views_(context.loop.get_time(), context.node.settings.lease_timeout),
       locator_(context),
-      announcer_(context),
+      announcer_(context, identity, registry_, consensus_),
       tick_timer_(context.loop.create_timer([this] { run_tick(); })),
       step_timer_(context.loop.create_timer([this] { run_step(); })) {}
 
 const View& Monitor::get_view() const {
   const ViewPointer& committed = consensus_.get_committed_view();
-  return committed ? *committed : *consensus_.get_accepted_view();
+  return committed ? *committed : get_accepted_view();
 }
 
 std::string Monitor::describe_wait() const {
@@ -104,22 +104,13 @@ std::string Monitor::describe_wait() const {
       missing.emplace_back(context_.cluster.monitors[index].name);
     }
   }
-  if (const uint64_t version = consensus_.get_accepted_view()->version;
-      missing.empty() && version != 0 && member_views_.get_newest_version() > version) {
-    return fmt::format(
-        "{}, and the monitors' disks are old: they have view version {}, and a host or target has "
-        "{}",
-        disk_description_, version, member_views_.get_newest_version());
+  if (!missing.empty()) {
+    return fmt::format("{}, so it needs the state of {}", disk_description_,
+                       fmt::join(missing, ", "));
   }
-  if (missing.empty() && context_.loop.get_time() < member_views_.get_listening_end()) {
-    return fmt::format("{}, so it listens for a host or target with a newer view",
-                       disk_description_);
-  }
-  if (missing.empty()) {
-    return fmt::format("{}, and no majority of the monitors has an intact disk", disk_description_);
-  }
-  return fmt::format("{}, so it needs the state of {}", disk_description_,
-                     fmt::join(missing, ", "));
+  return fmt::format("{}, and {}", disk_description_,
+                     member_views_.find_wait_reason(get_accepted_view(), context_.loop.get_time())
+                         .value_or("no majority of the monitors has an intact disk"));
 }
 
 std::set<std::string> Monitor::list_conflicts(TimePoint now) const {
@@ -148,34 +139,11 @@ void Monitor::propose_decision(Decision decision) {
 Status Monitor::force_recovery() {
   return consensus_.force_recovery(member_views_.get_offered_view()).map([this] {
     increment_counter<"membership.monitor_forced">();
-    context_.events.record_event("override", context_.node.name,
-                                 fmt::format("view version {} is taken as current",
-                                             consensus_.get_accepted_view()->version));
+    context_.events.record_event(
+        "override", context_.node.name,
+        fmt::format("view version {} is taken as current", get_accepted_view().version));
     schedule_step(false);
   });
-}
-
-Status Monitor::check_identity(const Heartbeat& heartbeat) {
-  const TargetHeartbeat* target = heartbeat.find_target();
-  if (target == nullptr) {
-    return {};
-  }
-  const TimePoint now = context_.loop.get_time();
-  const size_t index = to_integer(target->target);
-  const std::string& name = context_.cluster.targets[index].name;
-  const std::vector<TargetEntry>& entries = consensus_.get_accepted_view()->targets;
-  std::string conflict;
-  if (index < entries.size() && entries[index].address != target->address) {
-    increment_counter<"membership.target_address_rejected">();
-    conflict = describe_address_conflict(name, target->address, entries[index].address);
-  } else if (registry_.has_other_process(target->target, heartbeat.incarnation, now)) {
-    increment_counter<"membership.second_target_rejected">();
-    conflict = describe_process_conflict(name);
-  } else {
-    return {};
-  }
-  conflicts_.record_conflict(name, conflict, now);
-  return make_error(ErrorCode::busy, "{}", conflict);
 }
 
 HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
@@ -188,9 +156,10 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   if (const HostHeartbeat* host = heartbeat.find_host(); host != nullptr && host->identity) {
     acknowledgement.epoch = host->identity->epoch;
   }
-  const View& accepted = *consensus_.get_accepted_view();
+  const View& accepted = get_accepted_view();
+  member_views_.record_heartbeat(heartbeat);
   if (!consensus_.is_current()) {  // I16
-    acknowledgement.is_view_requested = member_views_.record_heartbeat(heartbeat, accepted, now);
+    acknowledgement.is_view_requested = member_views_.is_offer_needed(heartbeat, accepted, now);
     return acknowledgement;
   }
   acknowledgement.accepted_version = accepted.version;
@@ -252,8 +221,7 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
 }
 
 std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
-  std::vector<std::string> addresses =
-      locator_.list_addresses(consensus_.get_accepted_view().get(), peer);
+  std::vector<std::string> addresses = locator_.list_addresses(&get_accepted_view(), peer);
   // The view on an old disk can have an outdated address for every peer.
   if (consensus_.is_collecting_reports()) {
     addresses.push_back(context_.cluster.monitors[to_integer(peer)].address);
@@ -278,28 +246,9 @@ void Monitor::run_tick() {
     server_.close_idle_sessions();
     registry_.remove_old_records(get_view(), now);
   }
-  if (now - announcement_time_ >= AddressAnnouncer::interval) {
-    announcement_time_ = now;
-    announce_address(now);
-  }
+  announcer_.run_tick(now);
   resend_peer_states();
   schedule_step(true);
-}
-
-void Monitor::announce_address(TimePoint now) {
-  const View& view = *consensus_.get_accepted_view();
-  const size_t self = to_integer(get_id());
-  if (view.monitors.size() != peers_.size() || view.monitors[self].address_version == 0 ||
-      view.monitors[self].address != context_.node.address) {
-    return;
-  }
-  std::vector<std::string> addresses = registry_.list_unheard_addresses(view, now);
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
-    if (index != self && !peers_[index].is_heard) {
-      addresses.push_back(view.monitors[index].address);
-    }
-  }
-  announcer_.send_round({identity_, view.monitors[self]}, addresses);
 }
 
 void Monitor::resend_peer_states() {
@@ -315,7 +264,7 @@ void Monitor::schedule_step(bool is_policy_due) {
 
 void Monitor::run_step() {
   const TimePoint now = context_.loop.get_time();
-  consensus_.continue_recovery(member_views_.is_confirmed(*consensus_.get_accepted_view(), now));
+  consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now));
   links_.close_replaced_links();
   track_leadership();
   publish_committed_view();
@@ -385,7 +334,7 @@ void Monitor::save_state(TimePoint now) {
     const bool was_current = consensus_.is_current();
     consensus_.finish_write(context_.loop.get_time());
     if (!was_current && consensus_.is_current()) {
-      member_views_.clear_evidence();
+      member_views_.discard_offer();
       // I2: the monitor that this one replaces may have granted leases until now.
       grantor_.assume_grants_at(context_.loop.get_time());
       context_.events.record_event(

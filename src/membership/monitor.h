@@ -55,7 +55,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   Monitor(const NodeContext& context, MonitorIdentity identity, std::unique_ptr<StateFile> file,
           LoadedState loaded);
 
-  Status check_identity(const Heartbeat& heartbeat) override;
+  const View& get_accepted_view() const override { return *consensus_.get_accepted_view(); }
   HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) override;
   void on_offered_view(View view) override;
   void on_target_disconnect() override;
@@ -72,7 +72,6 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void save_state(TimePoint now);
   void send_peer_states(TimePoint now);
   void resend_peer_states();
-  void announce_address(TimePoint now);
   void relay_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   Observation make_observation(TimePoint now);
 
@@ -91,7 +90,6 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   MemberViews member_views_;
   MonitorLocator locator_;
   AddressAnnouncer announcer_;
-  TimePoint announcement_time_;
   bool is_policy_due_ = false;
   uint64_t tick_count_ = 0;
   const std::unique_ptr<Timer> tick_timer_;

@@ -22,6 +22,7 @@ DiskProof::DiskProof(const ShardStore& store, PositionMarker marker)
   }
 }
 
+// I16: another machine may have acknowledged records since the proof.
 void DiskProof::adopt_generation(uint64_t generation) {
   if (std::exchange(generation_, generation) != generation && state_ == DiskState::proven) {
     increment_counter<"replication.proof_superseded">();
