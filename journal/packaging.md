@@ -31,4 +31,43 @@ emulated hypervisor takes over 3 minutes to boot.
 | `apt-get remove` | Stopped the units and kept the data |
 
 A fresh clone was also built without the tests, installed under a temporary prefix and deleted. The
-installed demo passed. Neither libvirtd nor Pacemaker has been run.
+installed demo passed.
+
+## On separate machines
+
+The guide was then followed on five virtual machines with 1 to 3 cores and a 3 ms round trip, with the
+package of 472a623. They do not boot with systemd, so each ran a clean Debian 12 root under
+`systemd-nspawn` on the machine's own network; the units ran unchanged, with the default timeouts.
+
+Deviations: 3 GiB stores and 1 GiB caches. The block device was a loop device, and got its owner and
+name by hand because the container has no udev. A guest under nested KVM did not leave the kernel's
+decompressor in 30 s, so it ran under emulation, with 512 MiB and `-kernel`.
+
+| Step | Result |
+|---|---|
+| Package, demo, key, `format`, units | Worked. `format` refused the loop device while it held ext4 |
+| A guest that fsyncs files on ext4, migrated to `hv2` and back | 20 and 21 ms of downtime, no error |
+| Meanwhile: a restart of one target and its monitor, SIGKILL of the other target, a restart of the guest's host | The guest continued |
+| `host fence` of the guest's host | Took 86 ms, and the next fsync failed. On the other hypervisor, all 1,790 fsynced files were right; `e2fsck` and `check` were clean |
+
+| Fault of the guide | Fix |
+|---|---|
+| The udev rule matched by `ID_SERIAL`, which a loop device lacks. In an emulated guest, the rule with the empty value gave every disk without a serial to the user `fencevol`, the root disk included | The rule matches a persistent link. With a wrong name it matches nothing |
+| `status` directly after the start of the hosts listed none | `fencevol wait` comes first |
+| The generated configuration kept the comment "Replace this line" above `key_file` | The comment names `cluster_id`, so the same `grep` removes it |
+| It did not link operations.md | It does |
+
+## libvirtd and Pacemaker
+
+Both ran in one emulated Debian 12 guest with systemd and AppArmor: libvirt 9.0, Pacemaker 2.1.5, and a
+corosync cluster of two nodes of which only `hv1` existed. Neither the XML nor the agent needed a change.
+
+| Step | Result |
+|---|---|
+| `virsh start` of the example domain, as type `qemu` | Booted a boot sector from the disk, and wrote. AppArmor was enforcing, and the line that the guide asked for was not needed |
+| A clean restart of the host | The guest paused, and continued after `virsh resume` |
+| The guide's `pcs stonith create` | Pacemaker fenced the missing `hv2` by itself, and the agent's `start` and `monitor` passed |
+| `stonith_admin --fence hv1` | The guest paused, and wrote nothing after `virsh resume`. A new start of it worked |
+
+The libvirt part is kept as a test, with the driver embedded in `virsh`. The Pacemaker part is not: it
+needs root and system services. A migration through libvirt was not run.
