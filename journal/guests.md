@@ -32,17 +32,16 @@ The panic therefore needs no fencevol, and the tests use the odd size. The count
 to prove that the size is the cure. Two other controls, a guest without a disk and an idle guest,
 survived 105 migrations at 256 MiB and nearly made us drop the hypothesis.
 
-## The single-writer policy does not make a double start harmless
+## A double start lost files under the single-writer policy
 
 The first version of the test booted a second guest while the first was writing, and mounted the
 disk. The policy did what it promises: the first guest failed from the second one's first write on.
 But file 495 of 507 fsynced files was missing. The likely cause: ext4 scans its journal and only then
 writes, so the second guest had fixed the end of the journal while the first one was still committing.
 
-No policy that starts at the first write can prevent this. Starting it at the open or the first read
-would, but a migration's destination opens the disk while the source still runs. The manual now says
-so, and tells the operator to fence first. The test makes a write before the mount, and so checks the
-promise that the policy does make.
+We first concluded that no policy that starts at the first write can prevent this, documented the
+loss, and weakened the test with a write before the mount. That was wrong: the first write can be
+refused. [single-writer.md](single-writer.md#outdated-reads) has the design, and the test mounts directly again.
 
 ## Linux 6.1
 

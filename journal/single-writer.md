@@ -44,3 +44,65 @@ to the cache, queue depth 32, 1 s each) and nine new clients on alternating host
 
 The difference in the rate is within the noise of that machine. 1,500 simulator seeds ran 17,485
 takeovers, of which 2,488 waited for running requests; none failed a checker.
+
+## Outdated reads
+
+A VM that was started twice lost fsynced files under the policy above ([guests.md](guests.md)): the
+second guest scanned the ext4 journal while the first one still wrote, and then replayed what it had
+seen. The writes never overlapped; the reads did. If everything that the newer client has read is still
+current when the older one stops, the history equals a crash followed by a start, which a journaling
+file system survives. So the takeover has to validate the reads, as an optimistic transaction does.
+
+### What a migration's destination reads
+
+Traced in QEMU 7.2 with `-trace nbd_send_request`, as offset+length:
+
+| Format | At its start, while the source writes | When the migration ends |
+|---|---|---|
+| raw | 0+512, twice if the format is probed | nothing |
+| qcow2 | header 0+112, L1 table, refcount table, two extensions, one L2 table, the guest's first sector | header, L1 table, refcount table, extensions |
+| luks | header 0+592, a key slot of 256,000 bytes, the guest's first sector | nothing |
+
+The guess that a destination rereads whatever it has read was wrong for all three. "The latest read of
+a block counts" would therefore refuse a qcow2 migration after any change of the first L2 table, and it
+is also unsafe, because a guest may still use its first read.
+
+The host sees the same requests from a client that discards a read and from one that relies on it. Any
+rule must thus either refuse some migrations or ignore some reads. We ignore only the two that the trace
+shows to be QEMU's own: the first sector before any other read, and everything before a short read of a
+qcow2 header. What remains is a refused `luks` migration if the guest rewrites its first sector.
+
+### Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Take over at the open or the first read | Stops a migration's source, and a VM whose disk a backup reads |
+| Make both clients stale on a conflict | Simple, but a mistaken start would end a healthy VM |
+| Detect the overwrite by the callback of the reader's lock | Locks are also released for space, direct reads take none, and a clean restart drops them all |
+| A checksum of every read | Unbounded in memory and in the time of the first write: a guest may read for hours first |
+| Refuse after any foreign write since the first read | Constant size, but refuses every `luks` migration, and every client that has read anything beside a busy writer |
+| Checksums of the first 16 reads, then a read barrier | Exact for what hypervisors read at their start, and of constant size. Beyond it, conservative only while two guests really run |
+
+The barrier is a commit in the header that revokes every permission to write, and a probe that waits
+for the writes that are running. A writer's next write renews its permission through the header, as its
+first one did, so the header shows whether anybody wrote after the barrier. That survives a crash of
+the writer's host. A write still tests one flag, and now also counts itself.
+
+### Details that mattered
+
+- **Validate twice.** The check before the takeover spares the running VM. Only the check after the
+  older writer has drained is conclusive. The barrier is also tested in the takeover's own transaction,
+  so both clients become stale only if the race hits one of the first 16 reads.
+- **Not CRC32C.** ext4's superblock ends in its own CRC32C, and such a block has a constant CRC32C.
+- **A read that overlaps the takeover is repeated.** It is in no set yet, and may hold an old value.
+- **The set is in the client registry,** so that it outlives a clean restart. A slot grew from 56 to
+  456 bytes, and the registry from 0.9 to 7.5 MB.
+- **No shortcut when the header names this host as the writer.** A host can crash between its commit
+  and its probe, and the older writer then still runs.
+- **A wrong refusal, found by the simulator.** A client that reconnected while its first write was
+  running got a copy of its reads from before that write, and conflicted with itself. A client without
+  a connection now loses its reads.
+- **A wrong checker.** It also flagged clients that had written before the policy was set. Their reads
+  are not tracked: they have already shared the disk.

@@ -177,9 +177,10 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
   transaction.write_value(pool->pin, pool->value);
   transaction.write_value(page->pin, page->value);
   transaction.write_value(
-      header->pin, DiskHeader{.id = entry.id,
-                              .is_in_use = true,
-                              .writer = {.revision = 1, .policy_revision = 1, .policy = policy}});
+      header->pin,
+      DiskHeader{.id = entry.id,
+                 .is_in_use = true,
+                 .writer = {.revision = 1, .revocation_revision = 1, .policy = policy}});
   co_return transaction.finish();
 }
 
@@ -321,18 +322,29 @@ Task<Result<DiskHeader>> Catalog::record_open(uint64_t disk_id) {
   });
 }
 
-Task<Result<WriterRecord>> Catalog::record_writer(uint64_t disk_id, uint64_t open_number) {
+Task<Result<WriterRecord>> Catalog::record_writer(uint64_t disk_id, uint64_t open_number,
+                                                  uint64_t barrier_revision) {
   const HostId host = store_.get_volume().get_identity().host;
   const auto updated = co_await update_header(disk_id, [=](DiskHeader& header) {
     WriterRecord& writer = header.writer;
-    if (writer.policy == DiskPolicy::shared || writer.supersedes(host, open_number)) {
+    if (writer.policy == DiskPolicy::shared || writer.supersedes(host, open_number) ||
+        writer.has_passed_barrier(host, barrier_revision)) {
       return;
     }
     ++writer.revision;
     if (std::exchange(writer.host, host) != host) {
       writer.foreign_open_number = writer.open_number;
+      writer.foreign_grant_revision = writer.grant_revision;
     }
+    writer.grant_revision = writer.revision;
     writer.open_number = std::max(writer.open_number, open_number);
+  });
+  co_return updated.map([](const DiskHeader& header) { return header.writer; });
+}
+
+Task<Result<WriterRecord>> Catalog::record_read_barrier(uint64_t disk_id) {
+  const auto updated = co_await update_header(disk_id, [](DiskHeader& header) {
+    header.writer.revocation_revision = ++header.writer.revision;
   });
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }
@@ -341,7 +353,7 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy) {
   const auto updated = co_await update_header(disk_id, [policy](DiskHeader& header) {
     if (header.writer.policy != policy) {
       const uint64_t revision = header.writer.revision + 1;
-      header.writer = {.revision = revision, .policy_revision = revision, .policy = policy};
+      header.writer = {.revision = revision, .revocation_revision = revision, .policy = policy};
     }
   });
   co_return updated.map([](const DiskHeader&) {});

@@ -34,10 +34,13 @@ class Catalog {
   Task<Status> rename_entry(CatalogEntry entry, std::string new_name);
 
   Task<Result<DiskHeader>> read_header(uint64_t disk_id);
-  // These three complete at commit.
+  // These four complete at commit.
   Task<Result<DiskHeader>> record_open(uint64_t disk_id);
-  // Changes nothing if the policy is `shared`, or if this host's client is superseded.
-  Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number);
+  // Changes nothing if the policy is `shared`, if this host's client is superseded, or if another
+  // host has passed its read barrier.
+  Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number,
+                                           uint64_t barrier_revision);
+  Task<Result<WriterRecord>> record_read_barrier(uint64_t disk_id);
   Task<Status> set_policy(uint64_t disk_id, DiskPolicy policy);
   Task<Result<OpenHistory>> get_open_history(uint64_t disk_id);
 

@@ -29,6 +29,10 @@ ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo 
 }
 
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
+  if (permit_.is_read_tracked(offset, output.size())) {
+    run_task(permit_.read_tracked(offset, output), std::move(done));
+    return;
+  }
   PinnedExtent extent = permit_.is_stale() ? PinnedExtent{} : try_pin_range(offset, output.size());
   if (!extent.pin) {
     run_task(io_.read(info_.id, offset, output), std::move(done));
@@ -57,8 +61,12 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
     return;
   }
   Request& request = start_request(std::move(extent.pin), std::move(done));
+  permit_.start_write();
   volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
-                [this, &request](Status status) { finish_request(request, std::move(status)); });
+                [this, &request](Status status) {
+                  permit_.finish_write();
+                  finish_request(request, std::move(status));
+                });
 }
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
@@ -80,7 +88,7 @@ Task<Status> ClientHandle::run_large_zero(Task<Status> task) {
 
 void ClientHandle::flush(Callback<Status> done) {
   if (permit_.is_stale()) {
-    done(WriterPermit::make_superseded_error());
+    done(permit_.make_superseded_error());
     return;
   }
   Request& request = start_request({}, std::move(done));
@@ -89,7 +97,15 @@ void ClientHandle::flush(Callback<Status> done) {
 
 void ClientHandle::get_allocation(uint64_t offset, uint64_t length,
                                   Callback<Result<std::vector<AllocationRun>>> done) {
-  run_task(map_.get_allocation(info_.id, offset, length), std::move(done));
+  run_task(read_allocation(offset, length), std::move(done));
+}
+
+Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t offset,
+                                                                       uint64_t length) {
+  if (const Status status = co_await permit_.ensure_read_barrier(); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await map_.get_allocation(info_.id, offset, length);
 }
 
 void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
@@ -142,7 +158,7 @@ template <class Value>
 void ClientHandle::run_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
   FENCEVOL_CHECK(!is_closing_);
   if (permit_.is_stale()) {
-    done(WriterPermit::make_superseded_error());
+    done(permit_.make_superseded_error());
     return;
   }
   ++operation_count_;
@@ -154,16 +170,20 @@ void ClientHandle::run_task(Task<Result<Value>> task, Callback<Result<Value>> do
 
 template <class Value>
 void ClientHandle::run_modification(Task<Result<Value>> task, Callback<Result<Value>> done) {
-  run_task(permit_.may_write() ? std::move(task) : run_with_permit(std::move(task)),
-           std::move(done));
+  run_task(run_with_permit(std::move(task)), std::move(done));
 }
 
 template <class Value>
 Task<Result<Value>> ClientHandle::run_with_permit(Task<Result<Value>> task) {
-  if (const Status status = co_await permit_.acquire(); !status) {
-    co_return forward_error(status);
+  if (!permit_.may_write()) {
+    if (const Status status = co_await permit_.acquire(); !status) {
+      co_return forward_error(status);
+    }
   }
-  co_return co_await task;
+  permit_.start_write();
+  Result<Value> result = co_await task;
+  permit_.finish_write();
+  co_return result;
 }
 
 // I1: the lease is checked after the operation, immediately before the client learns its result.
@@ -178,7 +198,7 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
   }
   // I6: nothing is acknowledged to a superseded client, although the operation may have happened.
   if (permit_.is_stale()) {
-    result = WriterPermit::make_superseded_error();
+    result = permit_.make_superseded_error();
   }
   permit_.finish_operation();
   // `done` may close and destroy the handle, unless a close is waiting for this operation.

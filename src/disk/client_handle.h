@@ -56,6 +56,7 @@ class ClientHandle final : public DiskHandle {
   Task<Result<Value>> run_with_permit(Task<Result<Value>> task);
   template <class Value>
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
+  Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
   Task<Status> run_large_zero(Task<Status> task);
   void finish_close();
 

@@ -269,7 +269,7 @@ class DiskManagerImpl final : public DiskManager {
   ExtentMap map_{store_, allocator_};
   DiskIo io_{store_, map_};
   OpenDiskTable open_disks_{volume_, io_};
-  WriterTable writers_{volume_, catalog_};
+  WriterTable writers_{volume_, catalog_, io_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
 

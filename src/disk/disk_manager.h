@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/read_set.h"
 #include "volume/volume.h"
 
 namespace fencevol {
@@ -32,9 +33,17 @@ struct DiskDescription {
 // What the single-writer policy knows about one client process and one disk. It is part of the
 // client registry's format.
 struct WriterState {
+  // Requires `is_superseded`.
+  std::string_view get_stale_reason() const {
+    return reads.is_outdated != 0
+               ? "the writer on another host has changed the disk since this client read it"
+               : "a newer client on another host has written to it";
+  }
+
   uint64_t open_number = 0;  // OpenHistory::open_count after the client's first open.
   uint32_t has_written = 0;
   uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
+  ReadSet reads;               // Until `has_written`.
 };
 
 struct AllocationRun {

@@ -38,6 +38,10 @@ Task<std::monostate> WriterTable::enforce_header(uint64_t disk_id) {
     gate->mark_writers_stale();
   }
   co_await await_callback([&](auto done) { gate->drain_stale_writers(std::move(done)); });
+  while (gate->has_revoked_writes()) {
+    increment_counter<"disk.probe_waited_for_revoked_writes">();
+    co_await gate->revoked_writes_finished_.wait();
+  }
   co_return {};
 }
 
@@ -66,10 +70,10 @@ void WriterPermit::track_writer(WriterState& state) {
   update_staleness();
 }
 
-tl::unexpected<Error> WriterPermit::make_superseded_error() {
+tl::unexpected<Error> WriterPermit::make_superseded_error() const {
   return make_error(ErrorCode::stale,
-                    "the disk has the single-writer policy, and a newer client on another host has "
-                    "written to it; stop this client");
+                    "the disk has the single-writer policy, and {}; stop this client",
+                    state_->get_stale_reason());
 }
 
 // The wait does not count as an operation. It can depend on another host's answer, which can depend
@@ -88,11 +92,12 @@ Task<Status> WriterPermit::wait_for_permission() {
       state_->is_superseded = 1;
       co_return make_superseded_error();
     }
-    if (gate_->record_.policy == DiskPolicy::shared) {
+    if (write_count_ > 0) {
+      // A probe may be waiting for these writes, and new ones would prolong that.
+      co_await gate_->revoked_writes_finished_.wait();
+    } else if (gate_->record_.policy == DiskPolicy::shared) {
       may_write_ = true;
-    } else if (is_taking_over_) {
-      co_await takeover_finished_.wait();
-    } else if (Status status = co_await take_over_disk(); !status) {
+    } else if (Status status = co_await run_header_update(take_over_disk()); !status) {
       co_return status;
     }
   }
@@ -101,24 +106,50 @@ Task<Status> WriterPermit::wait_for_permission() {
 }
 
 // The probe is sent even if the header already names this host, because the client that committed
-// that record may still be waiting for its own probe.
+// that record may still be waiting for its own probe. The first validation keeps the earlier writer
+// running if the takeover is refused; the second one decides, because that writer has stopped.
 Task<Status> WriterPermit::take_over_disk() {
+  if (Status status = co_await validate_reads(); !status) {
+    co_return status;
+  }
   WriterTable& table = gate_->table_;
-  is_taking_over_ = true;
+  const uint64_t barrier_revision = is_tracking_reads() ? state_->reads.barrier_revision : 0;
   const Result<WriterRecord> record =
-      co_await table.catalog_.record_writer(gate_->disk_id_, state_->open_number);
-  if (record) {
-    gate_->apply_record(*record);
+      co_await table.catalog_.record_writer(gate_->disk_id_, state_->open_number, barrier_revision);
+  if (!record) {
+    co_return forward_error(record);
   }
-  if (record && !gate_->is_superseded(*state_)) {
-    increment_counter<"disk.writer_takeover">();
-    co_await table.probe_other_hosts(gate_->disk_id_);
-    may_write_ = !is_stale() && !gate_->is_superseded(*state_) &&
-                 gate_->record_.policy_revision == record->policy_revision;
+  gate_->apply_record(*record);
+  if (gate_->is_superseded(*state_) ||
+      record->has_passed_barrier(table.get_host(), barrier_revision)) {
+    co_return {};  // The next attempt refuses the write.
   }
-  is_taking_over_ = false;
-  takeover_finished_.notify_all();
-  co_return record.map([](const WriterRecord&) {});
+  increment_counter<"disk.writer_takeover">();
+  co_await table.probe_other_hosts(gate_->disk_id_);
+  Status status = co_await validate_reads();
+  if (status && !is_stale() && !gate_->is_superseded(*state_)) {
+    state_->has_written = 1;
+    may_write_ = gate_->record_.revocation_revision == record->revocation_revision;
+  }
+  co_return status;
+}
+
+void WriterPermit::finish_write() {
+  if (--write_count_ == 0 && !may_write_) {
+    gate_->revoked_writes_finished_.notify_all();
+  }
+}
+
+Task<Status> WriterPermit::run_header_update(Task<Status> update) {
+  if (is_updating_header_) {
+    co_await header_updated_.wait();
+    co_return {};
+  }
+  is_updating_header_ = true;
+  Status status = co_await update;
+  is_updating_header_ = false;
+  header_updated_.notify_all();
+  co_return status;
 }
 
 void WriterPermit::update_staleness() {
@@ -162,16 +193,22 @@ void WriterGate::apply_record(const WriterRecord& record) {
   if (record.revision <= record_.revision) {
     return;
   }
-  const bool is_policy_changed = record.policy_revision != record_.policy_revision;
+  const bool is_revoked = record.revocation_revision != record_.revocation_revision;
   record_ = record;
   for (WriterPermit* permit : permits_) {
-    permit->may_write_ = permit->may_write_ && !is_policy_changed;
+    permit->may_write_ = permit->may_write_ && !is_revoked;
     permit->update_staleness();
   }
 }
 
 bool WriterGate::is_superseded(const WriterState& state) const {
-  return record_.supersedes(table_.volume_.get_identity().host, state.open_number);
+  return record_.supersedes(table_.get_host(), state.open_number);
+}
+
+bool WriterGate::has_revoked_writes() const {
+  return std::ranges::any_of(permits_, [](const WriterPermit* permit) {
+    return !permit->may_write_ && permit->write_count_ > 0;
+  });
 }
 
 void WriterGate::mark_writers_stale() {

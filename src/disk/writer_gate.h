@@ -4,6 +4,10 @@
 // The first write commits the client's open number in the disk's header, and then probes the hosts
 // that have the disk open. Each of them reads the header, marks its superseded writers stale, waits
 // for their requests, flushes and answers. Later writes test one flag.
+//
+// The takeover is refused if the client's earlier reads are out of date. Its first reads are
+// compared by content. For the others it commits a read barrier, which revokes every permission to
+// write, so that any later write of another host shows in the header.
 #pragma once
 
 #include <list>
@@ -19,7 +23,8 @@ class WriterGate;
 // The gates of the disks that this host has open.
 class WriterTable {
  public:
-  WriterTable(Volume& volume, Catalog& catalog) : volume_(volume), catalog_(catalog) {}
+  WriterTable(Volume& volume, Catalog& catalog, DiskIo& io)
+      : volume_(volume), catalog_(catalog), io_(io) {}
 
   // Requires the disk's open lock, so that the gate learns of every later change of the header.
   std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
@@ -31,11 +36,13 @@ class WriterTable {
   friend class WriterGate;
   friend class WriterPermit;
 
+  HostId get_host() const { return volume_.get_identity().host; }
   Task<std::monostate> enforce_header(uint64_t disk_id);
   Task<> probe_other_hosts(uint64_t disk_id);
 
   Volume& volume_;
   Catalog& catalog_;
+  DiskIo& io_;
   std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
   TaskScope tasks_;
 };
@@ -55,7 +62,7 @@ class WriterPermit {
 
   bool may_write() const { return may_write_; }
   bool is_stale() const { return state_->is_superseded != 0; }
-  static tl::unexpected<Error> make_superseded_error();
+  tl::unexpected<Error> make_superseded_error() const;
 
   // Every operation of the handle lies between these two calls. None starts once is_stale().
   void start_operation() { ++running_count_; }
@@ -67,16 +74,37 @@ class WriterPermit {
 
   // Call it within an operation. After a success, may_write() holds until the caller suspends.
   Task<Status> acquire();
+  // Every modification lies between these two calls. The first requires may_write().
+  void start_write() { ++write_count_; }
+  void finish_write();
+
+  // If it returns true, the read must go through read_tracked().
+  bool is_read_tracked(uint64_t offset, size_t length) const {
+    return is_tracking_reads() && state_->reads.needs_content(offset, length);
+  }
+  // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
+  Task<Status> read_tracked(uint64_t offset, MutableByteView output);
+  // Makes the ReadSet cover all later reads. Call it within an operation.
+  Task<Status> ensure_read_barrier();
 
  private:
   friend class WriterGate;
 
   Task<Status> wait_for_permission();
+  // Runs `update` unless another one is running; then it only waits for that one.
+  Task<Status> run_header_update(Task<Status> update);
   Task<Status> take_over_disk();
   void update_staleness();
   // Requires is_stale(). Completes when the handle's writes have ended and are committed.
   void drain_writes(Callback<> done);
   void flush_stale_writes();
+
+  // In read_tracking.cpp.
+  bool is_tracking_reads() const;
+  Task<Status> commit_read_barrier();
+  // Makes the client stale if its ReadSet is out of date.
+  Task<Status> validate_reads();
+  Task<Result<bool>> are_reads_current(const ReadSet& reads);
 
   std::shared_ptr<WriterGate> gate_;
   std::list<WriterPermit*>::iterator position_;
@@ -84,9 +112,10 @@ class WriterPermit {
   WriterState own_state_;
   WriterState* state_ = &own_state_;
   bool may_write_ = false;
-  bool is_taking_over_ = false;
-  Condition takeover_finished_;
+  bool is_updating_header_ = false;  // For a takeover or a read barrier.
+  Condition header_updated_;
   uint64_t running_count_ = 0;
+  uint64_t write_count_ = 0;
   enum class DrainState : uint8_t { not_started, flushing, finished };
   DrainState drain_state_ = DrainState::not_started;
   std::vector<Callback<>> drain_waiters_;
@@ -108,6 +137,7 @@ class WriterGate {
   friend class WriterTable;
 
   bool is_superseded(const WriterState& state) const;
+  bool has_revoked_writes() const;
   void mark_writers_stale();
   void drain_stale_writers(Callback<> done);
 
@@ -115,6 +145,7 @@ class WriterGate {
   const uint64_t disk_id_;
   WriterRecord record_;
   std::list<WriterPermit*> permits_;
+  Condition revoked_writes_finished_;
 };
 
 }  // namespace fencevol

@@ -50,7 +50,7 @@ Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(Runtime& r
                                                                       const std::string& path,
                                                                       ClusterId cluster_id,
                                                                       size_t capacity) {
-  static_assert(sizeof(Header) == 24 && sizeof(Slot) == 56);
+  static_assert(sizeof(Header) == 24 && sizeof(Slot) == 456);
   auto region = runtime.map_volatile_region(path, sizeof(Header) + capacity * sizeof(Slot));
   if (!region) {
     return forward_error(region);
@@ -75,9 +75,8 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
     const Slot& slot = *record->second.slot;
     if (slot.disk_id == disk.id && slot.writer.is_superseded != 0) {
       return make_error(ErrorCode::stale,
-                        "process {} is stale for the single-writer disk '{}': a newer client on "
-                        "another host has written to it; stop the process",
-                        client.pid, disk.name);
+                        "process {} is stale for the single-writer disk '{}': {}; stop the process",
+                        client.pid, disk.name, slot.writer.get_stale_reason());
     }
     if (slot.disk_id == disk.id && slot.state == SlotState::stale) {
       return make_error(ErrorCode::stale,

@@ -65,7 +65,8 @@ Task<Status> DiskSession::restore_writer_state(std::optional<WriterState> earlie
   const DiskInfo disk = handle_->get_info();
   WriterState& state = *registry_.find_writer_state(*client_, disk.id);
   if (state.open_number == 0 && earlier_state) {
-    state = *earlier_state;
+    // The closed connection may have written since the copy, and so outdated its own reads.
+    state = {earlier_state->open_number, earlier_state->has_written, earlier_state->is_superseded};
   }
   handle_->track_writer(state);
   const Status status = registry_.check_client(*client_, disk);

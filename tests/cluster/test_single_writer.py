@@ -81,6 +81,33 @@ def test_no_write_of_a_busy_writer_lands_after_the_takeover(shared_cluster):
         pass
 
 
+def test_client_whose_read_was_overwritten_cannot_take_over(shared_cluster):
+    disk = create_single_writer_disk(shared_cluster, "outdated read")
+    old_host, new_host, _ = shared_cluster.hosts
+    with open_disk(old_host, disk) as older, open_disk(new_host, disk) as newer:
+        older.pwrite(b"a", BLOCK_SIZE)
+        assert newer.pread(1, BLOCK_SIZE) == b"a"
+        older.pwrite(b"b", BLOCK_SIZE)
+        with pytest.raises(nbd.Error):
+            newer.pwrite(b"c", 0)
+        older.pwrite(b"d", BLOCK_SIZE)
+        assert older.pread(1, 0) == bytes(1)
+    with pytest.raises(nbd.Error, match="policy"), open_disk(new_host, disk):
+        pass
+    assert "has changed the disk since this client read it" in new_host.read_log()
+    run_qemu_io(new_host, disk, "write 0 4k")
+
+
+def test_block_status_counts_as_a_read(shared_cluster):
+    disk = create_single_writer_disk(shared_cluster, "outdated status")
+    old_host, new_host, _ = shared_cluster.hosts
+    with open_disk(old_host, disk) as older, open_disk(new_host, disk) as newer:
+        newer.block_status(BLOCK_SIZE, 0, lambda *_: 0)
+        older.pwrite(b"a", 0)
+        with pytest.raises(nbd.Error):
+            newer.pwrite(b"b", 0)
+
+
 def test_policy_changes_while_the_disk_is_open(shared_cluster, disk):
     first, second, third = shared_cluster.hosts
     with open_disk(first, disk) as oldest, open_disk(second, disk) as newer:

@@ -25,12 +25,20 @@ MEMORY_SIZE = f"{256 * 1024 + 8}K"
 STATUS_PATTERN = re.compile(rb"\n@status (\d+)\n")
 
 
+def get_nbd_options(
+    host: Node, disk: str, node_name: str, reconnect_delay: float = GUEST_TIMEOUT
+) -> str:
+    return (
+        f"driver=nbd,node-name={node_name},server.type=unix,server.path={host.socket_path},"
+        f"export={disk},reconnect-delay={reconnect_delay:.0f},discard=unmap"
+    )
+
+
 def get_disk_options(host: Node, disk: str, reconnect_delay: float = GUEST_TIMEOUT) -> list[str]:
     """Returns the QEMU options of docs/deployment.md."""
     return [
         "-blockdev",
-        f"driver=nbd,node-name=root,server.type=unix,server.path={host.socket_path},"
-        f"export={disk},reconnect-delay={reconnect_delay:.0f},discard=unmap",
+        get_nbd_options(host, disk, "root", reconnect_delay),
         "-device",
         "virtio-blk-pci,drive=root,werror=report,rerror=report",
     ]

@@ -131,22 +131,62 @@ def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, init
     new_load.verify_files(new_guest)
 
 
-def test_guest_that_is_started_twice_writes_from_one_host(cluster, guests, initramfs, disk):
+def verify_files_after_restart(cluster, guests, initramfs, disk, load):
+    file_count = load.get_file_count()
+    load.guest.kill_process()
+    guest = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[2], disk))
+    guest.run_command(MOUNT_COMMAND)
+    guest.run_command(f"file_load verify {load.directory} 0 {file_count} && umount /mnt")
+    check_file_system(cluster, disk)
+
+
+def test_guest_that_is_started_twice_loses_no_file(cluster, guests, initramfs, disk):
     old_host, new_host, _ = cluster.hosts
     old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk))
     load = start_load(old_guest)
     new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
     load.wait_for_progress()
 
-    # The policy starts at the first write, here to the unused boot sector. It does not cover what
-    # the guest has read before, so the mount comes afterwards (journal/guests.md).
-    new_guest.run_command("dd if=/dev/zero of=/dev/vda bs=512 count=1 oflag=direct")
-    new_guest.run_command("blockdev --flushbufs /dev/vda")
+    # Which guest continues depends on whether the old one writes during the journal's scan.
+    status, _ = new_guest.try_command(MOUNT_COMMAND)
+    if status == 0:
+        assert_cannot_write(old_guest)
+        new_guest.run_command("umount /mnt")
+    else:
+        assert_cannot_write(new_guest)
+        old_guest.try_command("kill $(pidof file_load)")
+    assert "wrong content" not in load.wait_for_exit()[1]
+    assert cluster.get_node_status(old_host)["state"] == "active"
+    verify_files_after_restart(cluster, guests, initramfs, disk, load)
+
+
+def test_second_guest_with_outdated_metadata_cannot_write(cluster, guests, initramfs, disk):
+    old_host, new_host, _ = cluster.hosts
+    load = start_load(guests.boot_guest(initramfs, get_disk_options(old_host, disk)))
+    new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
+    # The open descriptor keeps the superblock, the bitmaps and the inodes in the page cache.
+    new_guest.run_command("(sleep 3600 </dev/vda &); dd if=/dev/vda of=/dev/null bs=1M count=8")
+    load.wait_for_progress()
+
+    assert new_guest.try_command(MOUNT_COMMAND)[0] != 0
+    assert_cannot_write(new_guest)
+    load.wait_for_progress()
+    load.stop_process()
+    verify_files_after_restart(cluster, guests, initramfs, disk, load)
+
+
+def test_second_guest_takes_over_from_a_paused_one(cluster, guests, initramfs, disk):
+    old_host, new_host, _ = cluster.hosts
+    old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk))
+    load = start_load(old_guest)
+    old_guest.run_monitor_command("stop")
+    new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
     new_guest.run_command(MOUNT_COMMAND)
+
+    old_guest.run_monitor_command("cont")
     status, errors = load.wait_for_exit()
     assert status == 1 and "wrong content" not in errors, errors
     assert_cannot_write(old_guest)
-    assert cluster.get_node_status(old_host)["state"] == "active"
     load.verify_files(new_guest)
     new_guest.run_command("umount /mnt")
     check_file_system(cluster, disk)

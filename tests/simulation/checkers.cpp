@@ -87,7 +87,8 @@ bool is_outcome_justified(const History& history, Outcome outcome, const ClientR
     case Outcome::not_found:
       return history.disks[client.disk].is_deletion_requested;
     case Outcome::failure:
-      return may_be_stale(history, client, time) || may_be_superseded(history, client, time);
+      return may_be_stale(history, client, time) || may_be_superseded(history, client, time) ||
+             may_have_outdated_reads(history, client, time);
     default:
       return true;
   }
@@ -221,9 +222,9 @@ std::optional<Violation> check_fences(const History& history) {
 }
 
 std::optional<Violation> check_history(const History& history) {
-  for (const auto check :
-       {check_data_origin, check_cell_linearizability, check_block_atomicity, check_leases,
-        check_stale_clients, check_single_writer, check_errors, check_fences}) {
+  for (const auto check : {check_data_origin, check_cell_linearizability, check_block_atomicity,
+                           check_leases, check_stale_clients, check_single_writer,
+                           check_takeover_reads, check_errors, check_fences}) {
     if (auto violation = check(history)) {
       return violation;
     }

@@ -59,6 +59,13 @@ MUTATIONS = (
         ("single-writer",),
     ),
     Mutation(
+        "I6-takeover-with-changed-reads",
+        "src/disk/read_tracking.cpp",
+        "compute_crc64(content) != entry.checksum",
+        "content.empty()",
+        ("single-writer",),
+    ),
+    Mutation(
         "I9-release-before-commit",
         "src/lock/lock_client.cpp",
         "blocks -= writeback.uncommitted;",

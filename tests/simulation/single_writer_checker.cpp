@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace fencevol {
 namespace {
@@ -25,6 +26,32 @@ std::vector<Duration> compute_latest_open_times(const History& history) {
     }
   }
   return open_times;
+}
+
+// Returns whether `write` certainly changed a cell that `read` had returned, and remained.
+bool is_overwritten(const History& history, const OperationRecord& read,
+                    const OperationRecord& write) {
+  const CellIndex cell = std::max(read.cells.begin, write.cells.begin);
+  // A trim can restore zeros, and a fence can discard the write.
+  return write.kind == OperationKind::write && write.outcome == Outcome::success &&
+         write.start_time > read.end_time && read.cells.contains(cell) &&
+         write.cells.contains(cell) && read.values[cell - read.cells.begin] != zero_value &&
+         !history.get_epoch(write).is_fenced;
+}
+
+// Returns the index of a write by which an older client on another host outdated `read`.
+std::optional<size_t> find_outdating_write(const History& history, const OperationRecord& read) {
+  const ClientRecord& reader = history.get_client(read);
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const OperationRecord& write = history.operations[index];
+    const ClientRecord& writer = history.get_client(write);
+    if (writer.disk == reader.disk && writer.host != reader.host &&
+        history.connections[write.connection].answer_time < reader.start_time &&
+        is_overwritten(history, read, write)) {
+      return index;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -69,6 +96,30 @@ bool may_be_superseded(const History& history, const ClientRecord& client, Durat
          });
 }
 
+bool may_have_outdated_reads(const History& history, const ClientRecord& client, Duration time) {
+  Duration first_read_time = never;
+  Duration last_other_write_time{};
+  bool has_own_write = false;
+  bool has_foreign_write = false;
+  for (const OperationRecord& operation : history.operations) {
+    const ClientRecord& other = history.get_client(operation);
+    if (other.disk != client.disk || operation.start_time > time) {
+      continue;
+    }
+    if (&other == &client) {
+      has_own_write = has_own_write || modifies_disk(operation);
+      if (operation.kind == OperationKind::read) {
+        first_read_time = std::min(first_read_time, operation.start_time);
+      }
+    } else if (modifies_disk(operation)) {
+      has_foreign_write = has_foreign_write || other.host != client.host;
+      last_other_write_time = std::max(last_other_write_time, operation.end_time);
+    }
+  }
+  return history.disks[client.disk].policy_request_time <= time && has_own_write &&
+         has_foreign_write && first_read_time != never && last_other_write_time >= first_read_time;
+}
+
 std::optional<Violation> check_single_writer(const History& history) {
   const std::vector<Duration> takeover_times = compute_takeover_times(history);
   const auto is_late = [&](const OperationRecord& operation) {
@@ -98,6 +149,33 @@ std::optional<Violation> check_single_writer(const History& history) {
       if (value < history.operations.size() && is_late(history.operations[value])) {
         return report("a write of an older client was applied", value);
       }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_takeover_reads(const History& history) {
+  std::vector<const OperationRecord*> first_writes(history.clients.size());
+  for (const OperationRecord& operation : history.operations | std::views::reverse) {
+    if (modifies_disk(operation)) {
+      first_writes[history.connections[operation.connection].client] = &operation;
+    }
+  }
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const OperationRecord& read = history.operations[index];
+    const OperationRecord* first_write = first_writes[history.connections[read.connection].client];
+    if (read.kind != OperationKind::read || read.outcome != Outcome::success ||
+        first_write == nullptr || first_write->connection != read.connection ||
+        first_write->outcome != Outcome::success ||
+        std::min(read.start_time, first_write->start_time) <
+            history.disks[history.get_client(read).disk].policy_start_time) {
+      continue;
+    }
+    if (const std::optional<size_t> write_index = find_outdating_write(history, read)) {
+      return Violation{"single-writer",
+                       "a client took the disk over after an outdated read: " +
+                           history.describe_operation(index),
+                       {history.describe_operation(*write_index)}};
     }
   }
   return std::nullopt;

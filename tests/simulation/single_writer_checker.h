@@ -15,8 +15,16 @@ std::vector<Duration> compute_takeover_times(const History& history);
 // `time`.
 bool may_be_superseded(const History& history, const ClientRecord& client, Duration time);
 
+// Returns whether, by `time`, `client` has sent a write, the disk has had a writer on another host,
+// and another client may have written since `client` first read.
+bool may_have_outdated_reads(const History& history, const ClientRecord& client, Duration time);
+
 // After the takeover, no write of the older client succeeds or is read, and no request of an older
 // writer succeeds. check_cell_linearizability() covers the writes that were sent before it.
 std::optional<Violation> check_single_writer(const History& history);
+
+// A client's first write does not succeed if an older client on another host has overwritten
+// something that it has read.
+std::optional<Violation> check_takeover_reads(const History& history);
 
 }  // namespace fencevol

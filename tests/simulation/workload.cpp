@@ -119,6 +119,7 @@ Task<Status> Workload::start_competing_slots() {
   for (size_t count = random.draw_between(2, 3); count > 0; --count) {
     // A slot that never writes is the destination of migrations that fail.
     DiskPlan plan = *disk;
+    plan.max_initial_read_count = random.draw_one_of<uint64_t>({0, 4, 40});
     if (count == 1 && random.draw_chance(0.3)) {
       plan.write_probability = plan.zero_probability = 0;
     }
@@ -175,6 +176,10 @@ Task<> Workload::supervise_client(SlotPlan plan) {
       .stop_time = cluster_.get_time() +
                    random.draw_duration(plan.max_client_lifetime / 10, plan.max_client_lifetime),
       .process = &client.get_process()});
+  if (plan.disk.max_initial_read_count > 0) {
+    state.initial_read_count = random.draw_between(0, plan.disk.max_initial_read_count);
+    start_burst(2 * state.initial_read_count);
+  }
   state.process->get_main_loop().post(
       [this, &client, &state] { client.get_tasks().spawn(run_client(client, state)); });
   const auto stall_timeout = random.draw_one_of<Duration>({300ms, 1s, 3s, 1h});
@@ -258,7 +263,7 @@ Task<Status> Workload::run_requests(Client& client, ClientState& state) {
     }
     if (random.draw_chance(0.004)) {
       client.close_socket();
-    } else if (co_await track_request(state, make_random_request(client, state.plan)) ==
+    } else if (co_await track_request(state, make_random_request(client, state)) ==
                Outcome::failure) {
       status = make_error(ErrorCode::io_error, "the request failed");
       state.has_failed = true;
@@ -274,8 +279,13 @@ Task<Outcome> Workload::track_request(ClientState& state, Task<Outcome> request)
   co_return outcome;
 }
 
-Task<Outcome> Workload::make_random_request(Client& client, const DiskPlan& plan) {
+Task<Outcome> Workload::make_random_request(Client& client, ClientState& state) {
   Random& random = cluster_.get_random();
+  const DiskPlan& plan = state.plan;
+  if (state.initial_read_count > 0) {
+    --state.initial_read_count;
+    return client.execute_request(OperationKind::read, choose_cells(plan));
+  }
   if (random.draw_chance(plan.flush_probability)) {
     return client.execute_request(OperationKind::flush);
   }

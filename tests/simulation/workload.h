@@ -17,6 +17,7 @@ struct DiskPlan {
   double flush_probability = 0;
   double zero_probability = 0;
   double write_probability = 0;
+  uint64_t max_initial_read_count = 0;  // A client starts with up to this many reads.
 };
 
 class Workload {
@@ -40,6 +41,7 @@ class Workload {
     Duration stop_time{};
     SimulatedProcess* process = nullptr;
     std::multiset<Duration> request_start_times;  // Of the outstanding requests and opens.
+    uint64_t initial_read_count = 0;              // That remain.
     bool has_failed = false;                      // The client got an error, so it may be stale.
   };
 
@@ -66,7 +68,7 @@ class Workload {
   Task<> run_client(Client& client, ClientState& state);
   Task<Status> run_requests(Client& client, ClientState& state);
   Task<Outcome> track_request(ClientState& state, Task<Outcome> request);
-  Task<Outcome> make_random_request(Client& client, const DiskPlan& plan);
+  Task<Outcome> make_random_request(Client& client, ClientState& state);
   CellRange choose_cells(const DiskPlan& plan);
   bool should_stop(const ClientState& state) const;
 

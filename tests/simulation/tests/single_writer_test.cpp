@@ -1,4 +1,5 @@
 #include "admin/host_admin.h"
+#include "disk/read_set.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -13,6 +14,13 @@ class SingleWriterScenario : public Scenario {
 
   Outcome try_write(Client& client, uint64_t block) {
     return run_request(client, OperationKind::write, CellRange::make_blocks(block));
+  }
+
+  // Reads more blocks than a ReadSet has entries, so that the last ones need the read barrier.
+  void read_past_barrier(Client& client, uint64_t last_block) {
+    for (uint64_t block = last_block - ReadSet{}.entries.size(); block <= last_block; ++block) {
+      read_block(client, block);
+    }
   }
 
   void stop_host(size_t host) {
@@ -58,6 +66,93 @@ TEST_F(SingleWriterScenario, FailedMigrationResumesOnTheSource) {
   EXPECT_EQ(run_request(destination, OperationKind::flush), Outcome::success);
   destination.get_process().kill_process();
   save_blocks(source, 0);
+}
+
+TEST_F(SingleWriterScenario, ClientWithAnOverwrittenReadBecomesStaleInsteadOfTheWriter) {
+  Client& writer = open_client(0);
+  write_blocks(writer, 5);
+  Client& duplicate = open_client(1);
+  read_block(duplicate, 5);
+  const CellValue value = write_blocks(writer, 5);
+  // The client may still use the first value.
+  EXPECT_EQ(read_block(duplicate, 5), value);
+
+  EXPECT_EQ(try_write(duplicate, 9), Outcome::failure);
+  EXPECT_EQ(simulator.run_task(duplicate.open_disk()), Outcome::failure);
+  EXPECT_EQ(read_block(writer, 9), zero_value);
+  save_blocks(writer, 5);
+}
+
+TEST_F(SingleWriterScenario, WriteAfterTheReadBarrierRefusesTheTakeover) {
+  Client& writer = open_client(0);
+  write_blocks(writer, 100);
+  Client& duplicate = open_client(1);
+  read_past_barrier(duplicate, 100);
+  write_blocks(writer, 100);
+  EXPECT_EQ(try_write(duplicate, 9), Outcome::failure);
+  save_blocks(writer, 100);
+}
+
+TEST_F(SingleWriterScenario, DestinationMayReadMuchAfterTheSourcesLastWrite) {
+  Client& source = open_client(0);
+  Client& destination = open_client(1);
+  read_block(destination, 1);
+  save_blocks(source, 100);
+  read_past_barrier(destination, 100);
+  read_past_barrier(open_client(2), 100);
+  EXPECT_EQ(run_request(source, OperationKind::flush), Outcome::success);
+  write_blocks(destination, 100);
+  EXPECT_EQ(try_write(source, 100), Outcome::failure);
+}
+
+// The write starts at each step of the barrier's creation. A running write must either be visible
+// to the read that needed the barrier, or refuse the takeover.
+TEST_F(SingleWriterScenario, ReadBarrierCoversRunningWrites) {
+  for (Duration delay{}; delay < 4ms; delay += 100us) {
+    Client& writer = open_client(0);
+    const uint64_t block = (1 + delay / 100us) * 100 * blocks_per_extent;
+    write_blocks(writer, 0);
+    Client& duplicate = open_client(1);
+    for (size_t count = ReadSet{}.entries.size(); count > 0; --count) {
+      read_block(duplicate, 1);
+    }
+    const PendingRequest read =
+        send_request(duplicate, OperationKind::read, CellRange::make_blocks(block));
+    simulator.run_task(cluster.sleep(delay));
+    const size_t read_index = get_last_value();
+    const CellValue value = write_blocks(writer, block);
+    ASSERT_EQ(wait_for_answer(read), Outcome::success);
+    const bool is_read_current = history.operations[read_index].values[0] == value;
+    EXPECT_TRUE(is_read_current || try_write(duplicate, 9) == Outcome::failure);
+  }
+}
+
+TEST_F(SingleWriterScenario, ReadsAreRememberedAcrossACleanRestart) {
+  Client& writer = open_client(0);
+  write_blocks(writer, 5);
+  Client& duplicate = open_client(1);
+  read_block(duplicate, 5);
+  stop_host(1);
+  write_blocks(writer, 5);
+  start_host(1);
+  ASSERT_EQ(simulator.run_task(duplicate.open_disk()), Outcome::success);
+  EXPECT_EQ(try_write(duplicate, 9), Outcome::failure);
+  save_blocks(writer, 5);
+}
+
+// The overwrite falls before, into and after each step of the takeover.
+TEST_F(SingleWriterScenario, OverwriteDuringTheTakeoverExcludesIt) {
+  for (Duration delay{}; delay < 10ms; delay += 250us) {
+    Client& writer = open_client(0);
+    write_blocks(writer, 5);
+    Client& duplicate = open_client(1);
+    read_block(duplicate, 5);
+    const PendingRequest takeover =
+        send_request(duplicate, OperationKind::write, CellRange::make_blocks(9));
+    simulator.run_task(cluster.sleep(delay));
+    const Outcome overwrite = try_write(writer, 5);
+    EXPECT_TRUE(overwrite == Outcome::failure || wait_for_answer(takeover) == Outcome::failure);
+  }
 }
 
 TEST_F(SingleWriterScenario, OlderReaderContinuesUntilItWrites) {

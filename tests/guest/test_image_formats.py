@@ -1,0 +1,47 @@
+"""What a migration's destination reads at its start does not prevent its takeover."""
+
+import pytest
+
+from guest import get_nbd_options
+from harness import run_command
+from image import build_initramfs, upload_image
+
+SECRET = ["--object", "secret,id=secret,data=passphrase"]
+DESTINATION_COMMAND = (
+    "dd if=/dev/vda of=/tmp/actual bs=4096 count=256 iflag=direct && cmp /tmp/actual /tmp/expected"
+    " && dd if=/dev/urandom of=/dev/vda bs=4096 count=1 oflag=direct conv=fsync"
+)
+
+
+# LUKS moves the guest's first sector, which must then stay unchanged (docs/disks.md).
+@pytest.mark.parametrize(("image_format", "first_sector"), [("raw", 0), ("qcow2", 0), ("luks", 1)])
+def test_source_writes_after_the_destination_has_started(
+    cluster, guests, directory, image_format, first_sector
+):
+    key_option = ",key-secret=secret" if image_format == "luks" else ""
+    image = directory / "image"
+    creation_options = f"size=32M{key_option}" + (",iter-time=10" if key_option else "")
+    run_command("qemu-img", "create", *SECRET, "-f", image_format, "-o", creation_options, image)
+    cluster.run_cli("disk", "create", "vm", "--size", "64M", "--single-writer")
+    upload_image(image, cluster.hosts[0], "vm")
+
+    def get_options(host):
+        # fmt: off
+        return [
+            *SECRET, "-blockdev", get_nbd_options(host, "vm", "storage"),
+            "-blockdev", f"driver={image_format},node-name=root,file=storage{key_option}",
+            "-device", "virtio-blk-pci,drive=root",
+        ]
+        # fmt: on
+
+    initramfs = build_initramfs(directory / "initramfs", [])
+    source = guests.boot_guest(initramfs, get_options(cluster.hosts[0]))
+    destination = guests.start_guest(
+        initramfs, [*get_options(cluster.hosts[1]), "-incoming", "defer"]
+    )
+    source.run_command(
+        f"dd if=/dev/urandom of=/dev/vda seek={first_sector} count=1024 conv=fsync"
+        " && dd if=/dev/vda of=/tmp/expected bs=4096 count=256"
+    )
+    source.migrate_to(destination)
+    destination.run_command(DESTINATION_COMMAND)
