@@ -95,3 +95,17 @@ It cannot be closed: if every witness is down, old disks look exactly like a pow
 targets after every power cut would narrow it further, but then one dead target would need an operator.
 Storing the view on the targets was not built. It would also expose repeated host epochs after a full
 power cut, at the cost of a second file and a sync on each target's disk for every view.
+
+## The stall at the loss of a monitor
+
+Two runs of `fleet` at 30,000 ops/s on 64 hosts, with the stores in memory, and twelve faults in each:
+SIGKILL and SIGSTOP of the leader and of a follower, three times each. Both had no wrong answer, no
+fence and no failover.
+
+| priority | load average | longest request |
+|---|---|---|
+| Normal | about 100, from other work | 493 ms, twice, each within 2 s of a killed leader; 294 ms in a second without a new fault; 116 ms before the first fault |
+| Real-time (`chrt -r 1`) | similar | 27 ms; 22 ms before the first fault |
+
+The first run looked like a stall at the loss of the leader, but it did not survive the removal of the
+competition for cores. Neither run used a disk or the full rate.
