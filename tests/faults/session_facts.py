@@ -97,6 +97,8 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
             add_foreign_opens(facts, foreign, history)
             if disk.startswith(SINGLE_WRITER_PREFIX):
                 add_takeovers(facts, foreign)
+                if any(other.write_start < math.inf for other in foreign):
+                    add_outdated_reads(facts, all_facts)
     return facts_by_disk
 
 
@@ -172,3 +174,16 @@ def add_takeovers(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
         if other.open_start > facts.open_end:
             facts.takeover_time = min(facts.takeover_time, other.write_end)
     facts.add_commit(facts.takeover_time, facts.takeover_time)
+
+
+def add_outdated_reads(facts: SessionFacts, all_facts: list[SessionFacts]) -> None:
+    """The first write may be refused if another client has written since the first read."""
+    read_start = next((r.start for r in facts.session.requests if r.kind == "read"), math.inf)
+    if read_start > facts.write_start or facts.write_end < math.inf:
+        return
+    for other in all_facts:
+        if other is not facts:
+            writes = (r for r in other.session.requests if r.kind in WRITE_KINDS)
+            start = next((write.start for write in writes if write.end > read_start), math.inf)
+            stale_time = max(start, facts.write_start)
+            facts.earliest_stale_time = min(facts.earliest_stale_time, stale_time)

@@ -214,6 +214,17 @@ def test_single_writer_supersedes_only_writers_on_other_hosts():
     assert find_takeover_promises([make_flush(1), make_flush(5, result="EIO")]) == {"availability"}
 
 
+def test_single_writer_refuses_a_first_write_only_after_an_outdated_read():
+    def find_refusal_promises(overwrite_time):
+        old = make_session("a", make_flush(1), make_write(overwrite_time, 1), disk="single-writer")
+        read = make_read(5, int(overwrite_time < 5))
+        new = make_session("b", read, make_write(7, 2, result="EIO"), disk="single-writer")
+        return find_promises(old, new)
+
+    assert not find_refusal_promises(overwrite_time=6)
+    assert find_refusal_promises(overwrite_time=3) == {"availability"}
+
+
 def test_single_writer_failed_write_lands_after_the_takeover():
     late_write = [make_flush(1), make_write(11, 1, result="EIO")]
     assert find_takeover_promises(late_write, [make_read(12, 1)]) == {"single-writer"}
