@@ -12,6 +12,7 @@ import functools
 import json
 import os
 import random
+import resource
 import socket
 import struct
 import sys
@@ -142,5 +143,8 @@ def find_address(config_path: Path, node_name: str) -> tuple[str, int]:
 
 
 if __name__ == "__main__":
+    # Each connection attempt over a cut link keeps a descriptor until the link heals.
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     proxied_links = [(source, peer) for source, peer in json.loads(sys.argv[2])]
     asyncio.run(Proxies(Path(sys.argv[1])).serve_links(proxied_links))
