@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "bench/metadata/metadata_load.h"
 #include "bench/scenarios/scenarios.h"
+#include "bench/tool/disk_roofline.h"
 #include "bench/tool/session.h"
 
 namespace fencevol::bench {
@@ -236,6 +237,21 @@ void add_metadata_command(CLI::App& parent) {
   app.callback([options] { run_metadata_load(*options); });
 }
 
+void add_disk_command(CLI::App& parent) {
+  auto options = std::make_shared<DiskRooflineOptions>();
+  CLI::App& app = *parent.add_subcommand(
+      "disk", "Measure the sustained rate of a disk, and the least latency of logs on it");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--dir", options->directory, "A directory on the disk")->required();
+  add_size_option(app, "--size", options->file_size, "Of the test file; that of all stores");
+  app.add_option("--logs", options->log_count, "Concurrent logs")->check(CLI::Range(1, 64));
+  app.add_option("--rates", options->rates, "Offered MB/s of all logs together")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 1000000));
+  add_seconds_option(app, "--duration", options->duration, "Of each measurement", 1);
+  app.callback([options] { measure_disk_roofline(*options); });
+}
+
 int run_command_line(int argument_count, char** argument_values) {
   CLI::App app("An NBD load generator that verifies every read", "fencevol-bench");
   app.require_subcommand(1);
@@ -245,6 +261,7 @@ int run_command_line(int argument_count, char** argument_values) {
   }
   add_verify_command(app);
   add_metadata_command(app);
+  add_disk_command(app);
   CLI::App& scenario =
       *app.add_subcommand("scenario", "Inject a fault under fleet load")->require_subcommand(1);
   for (const ScenarioDefinition& definition : get_scenarios()) {

@@ -5,10 +5,8 @@
 
 #include <cstring>
 
-#include "base/posix.h"
 #include "bench/load/failure_log.h"
 #include "bench/verify/sector_content.h"
-#include "runtime/file.h"
 
 namespace fencevol::bench {
 namespace {
@@ -17,16 +15,6 @@ constexpr uint64_t file_size = 128 * mebibyte;
 constexpr uint64_t large_write_size = 8 * mebibyte;
 constexpr uint64_t max_small_write_count = 1000;
 constexpr Duration max_small_write_time = 1s;
-
-Duration time_write(const FileDescriptor& file, ByteView data, uint64_t offset) {
-  const auto start_time = std::chrono::steady_clock::now();
-  const ssize_t size = pwrite(file.get(), data.data(), data.size(), static_cast<off_t>(offset));
-  if (size != static_cast<ssize_t>(data.size())) {
-    throw SetupError("the disk probe cannot write {} bytes: {}", data.size(),
-                     std::strerror(size < 0 ? errno : ENOSPC));
-  }
-  return std::chrono::steady_clock::now() - start_time;
-}
 
 Duration time_file_write(const FileDescriptor& file, ByteView data) {
   Duration total{};
@@ -38,17 +26,37 @@ Duration time_file_write(const FileDescriptor& file, ByteView data) {
 
 }  // namespace
 
-DiskMeasurement measure_disk(const std::filesystem::path& directory) {
+FileDescriptor create_probe_file(const std::filesystem::path& directory) {
   std::string path = directory / "disk-probe-XXXXXX";
-  const FileDescriptor file(mkostemp(path.data(), O_DIRECT | O_DSYNC | O_CLOEXEC));
+  FileDescriptor file(mkostemp(path.data(), O_DIRECT | O_DSYNC | O_CLOEXEC));
   const int error = errno;
   unlink(path.c_str());
   if (file.get() < 0) {
     throw SetupError("the disk probe cannot create a file for direct I/O in {}: {}",
                      directory.string(), std::strerror(error));
   }
-  const AlignedBuffer buffer(large_write_size);
+  return file;
+}
+
+AlignedBuffer make_probe_data(size_t size) {
+  AlignedBuffer buffer = AlignedBuffer::make_contiguous(size);
   DiskContent(0, 0).generate_sectors(0, 1, buffer.get_bytes());
+  return buffer;
+}
+
+Duration time_write(const FileDescriptor& file, ByteView data, uint64_t offset) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const ssize_t size = pwrite(file.get(), data.data(), data.size(), static_cast<off_t>(offset));
+  if (size != static_cast<ssize_t>(data.size())) {
+    throw SetupError("the disk probe cannot write {} bytes: {}", data.size(),
+                     std::strerror(size < 0 ? errno : ENOSPC));
+  }
+  return std::chrono::steady_clock::now() - start_time;
+}
+
+DiskMeasurement measure_disk(const std::filesystem::path& directory) {
+  const FileDescriptor file = create_probe_file(directory);
+  const AlignedBuffer buffer = make_probe_data(large_write_size);
 
   // The first pass allocates the file. Stores are only ever overwritten.
   time_file_write(file, buffer.get_bytes());

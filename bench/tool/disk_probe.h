@@ -3,7 +3,9 @@
 
 #include <filesystem>
 
+#include "base/posix.h"
 #include "bench/load/histogram.h"
+#include "runtime/file.h"
 
 namespace fencevol::bench {
 
@@ -12,7 +14,15 @@ struct DiskMeasurement {
   double bytes_per_second = 0;  // The same with 8 MiB.
 };
 
-// Uses an unnamed file of 128 MiB in `directory`. Throws SetupError.
+// These throw SetupError.
+
+// Returns an unnamed file in `directory` whose writes are direct and synced.
+FileDescriptor create_probe_file(const std::filesystem::path& directory);
+// Returns incompressible data in huge pages, like the buffers of a store.
+AlignedBuffer make_probe_data(size_t size);
+Duration time_write(const FileDescriptor& file, ByteView data, uint64_t offset);
+
+// A short measurement, on a file of 128 MiB.
 DiskMeasurement measure_disk(const std::filesystem::path& directory);
 
 }  // namespace fencevol::bench
