@@ -17,7 +17,7 @@ constexpr int max_batching_round_count = 4;
 // The loop polls if this many of its last 32 waits were short.
 constexpr int min_short_wait_count = 24;
 // Further small sends to nodes go to worker threads (journal/hot-blocks.md).
-constexpr int max_inline_send_count = 2;
+constexpr int max_inline_send_count = 8;
 
 }  // namespace
 
@@ -105,7 +105,6 @@ bool Reactor::try_count_inline_send() {
 
 void Reactor::poll_ring() {
   arm_wakeup();
-  arm_timeout();
   if (batching_timers_.empty() && output_timers_.empty()) {
     wait_for_event();
   } else {
@@ -114,8 +113,12 @@ void Reactor::poll_ring() {
 }
 
 void Reactor::wait_for_event() {
-  const TimePoint poll_deadline = read_boot_clock() + poll_time_;
-  if (std::popcount(short_waits_) < min_short_wait_count || !poll_until(poll_deadline)) {
+  const TimePoint now = read_boot_clock();
+  const TimePoint poll_deadline = now + poll_time_;
+  const bool should_poll = std::popcount(short_waits_) >= min_short_wait_count || is_timer_due(now);
+  if (!should_poll || !poll_until(poll_deadline)) {
+    // Only a sleep needs a kernel timer, which costs a virtual machine two exits.
+    arm_timeout();
     // post() writes the two flags in the opposite order, so one side sees the other's write.
     is_sleeping_ = true;
     ring_->poll(!has_posted_callbacks_);
@@ -127,15 +130,21 @@ void Reactor::wait_for_event() {
 // Returns whether an event arrived. Yields, so that it only uses a processor that would be idle.
 bool Reactor::poll_until(TimePoint deadline) {
   while (true) {
+    // Read first, so that input that arrived during a pause precedes the timeouts that expired.
+    const TimePoint now = read_boot_clock();
     ring_->poll(false);
-    if (ring_->get_completion_count() != 0 || has_posted_callbacks_) {
+    if (ring_->get_completion_count() != 0 || has_posted_callbacks_ || is_timer_due(now)) {
       return true;
     }
-    if (read_boot_clock() >= deadline) {
+    if (now >= deadline) {
       return false;
     }
     std::this_thread::yield();
   }
+}
+
+bool Reactor::is_timer_due(TimePoint now) const {
+  return !timers_.empty() && timers_.begin()->deadline_ <= now;
 }
 
 void Reactor::arm_wakeup() {
@@ -201,7 +210,7 @@ void Reactor::run_posted_callbacks() {
 
 void Reactor::run_expired_timers() {
   const TimePoint now = timers_.empty() ? TimePoint() : read_boot_clock();
-  while (!timers_.empty() && timers_.begin()->deadline_ <= now && !has_failed()) {
+  while (is_timer_due(now) && !has_failed()) {
     timers_.begin()->expire();
   }
 }

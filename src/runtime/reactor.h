@@ -120,6 +120,7 @@ class Reactor {
   void poll_ring();
   void wait_for_event();
   bool poll_until(TimePoint deadline);
+  bool is_timer_due(TimePoint now) const;
   void arm_wakeup();
   void arm_timeout();
   void run_posted_callbacks();
