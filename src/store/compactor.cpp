@@ -1,7 +1,6 @@
 #include "store/compactor.h"
 
 #include <cmath>
-#include <cstring>
 
 #include "base/checksum.h"
 #include "base/counters.h"
@@ -9,17 +8,14 @@
 namespace fencevol {
 namespace {
 
-constexpr uint32_t max_write_block_count = 128;
-constexpr uint32_t max_read_block_count = 512;
-// A log write waits behind a read, so reads are short while compaction keeps up.
-constexpr uint32_t paced_read_block_count = 96;
 // Reading this many dead blocks costs less than another request.
 constexpr uint32_t max_read_gap = 8;
 // Bounds the memory of a pass to 128 MiB.
 constexpr uint64_t max_pass_block_count = 4 * mebibyte;
-// The entries and blocks in one uninterrupted part of the index scan: about 100 us.
-constexpr size_t scan_slice_cost = 32768;
-constexpr Duration scan_slice_interval = 20us;
+// One slice of computation: entries and blocks of the index scan, lookups, or copied blocks.
+constexpr size_t scan_slice_cost = 4096;
+constexpr size_t lookup_slice_count = 48;
+constexpr size_t copy_slice_count = 16;
 // Bounds how often a group that is short of space examines all segments.
 constexpr Duration garbage_check_interval = 2ms;
 
@@ -35,8 +31,9 @@ Compactor::Compactor(GroupContext& context, GroupContents& contents, CheckpointW
     : context_(context),
       contents_(contents),
       checkpoints_(checkpoints),
-      read_buffer_(context.allocate_buffer(max_read_block_count)),
-      write_buffer_(context.allocate_buffer(max_write_block_count)),
+      pacer_(context),
+      read_buffer_(context.allocate_buffer(CompactionPacer::max_io_block_count)),
+      write_buffer_(context.allocate_buffer(CompactionPacer::max_io_block_count)),
       garbage_timer_(context.loop.create_timer([this] { has_changed_.notify_all(); })) {}
 
 void Compactor::on_references_dropped() {
@@ -64,7 +61,7 @@ Task<> Compactor::run_passes() {
       co_await sleep_for(context_.loop, garbage_check_interval);  // Only reads refer to them.
     }
     for (const SegmentIndex victim : victims) {
-      while (!co_await evacuate_victim(blocks[victim]) && reclaim_segments(false) > 0) {
+      while (!co_await evacuate_victim(victim, blocks[victim]) && reclaim_segments(false) > 0) {
         increment_counter<"store.compaction_waits_for_space">();
         checkpoints_.request_checkpoint();
         co_await has_changed_.wait();
@@ -158,22 +155,56 @@ Task<Compactor::VictimBlocks> Compactor::find_live_blocks(std::vector<SegmentInd
     };
     for (std::optional<ExtentIndex> start = 0; start;) {
       start = shard.get_index().visit_extents(*start, scan_slice_cost, add_extent);
-      co_await sleep_for(context_.loop, scan_slice_interval);
+      co_await pacer_.finish_slice();
     }
   }
   co_return blocks;
 }
 
-Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
-  const auto get_location = [](const LiveBlock& block) { return block.reference.stored.location; };
-  std::erase_if(blocks,
-                [](const LiveBlock& block) { return !block.shard->is_live(block.reference); });
-  std::ranges::sort(blocks, {}, get_location);
-  blocks.erase(std::ranges::unique(blocks, {}, get_location).begin(), blocks.end());
+// Calls `visit` with the index in `blocks` of each one, which it may look up in its shard's index.
+template <class Visitor>
+Task<> Compactor::visit_in_slices(std::span<const LiveBlock> blocks, Visitor visit) {
+  std::vector<BlockIndex> shard_blocks;
+  for (size_t begin = 0; begin < blocks.size(); begin += lookup_slice_count) {
+    const size_t end = std::min(blocks.size(), begin + lookup_slice_count);
+    for (const ShardContents& shard : contents_) {
+      shard_blocks.clear();
+      for (const LiveBlock& block : blocks.subspan(begin, end - begin)) {
+        if (block.shard == &shard) {
+          shard_blocks.push_back(block.reference.block);
+        }
+      }
+      shard.get_index().prefetch_blocks(shard_blocks);
+    }
+    for (size_t index = begin; index < end; ++index) {
+      visit(index);
+    }
+    co_await pacer_.finish_slice();
+  }
+}
 
-  if (blocks.empty()) {
+Task<bool> Compactor::evacuate_victim(SegmentIndex victim, std::span<const LiveBlock> candidates) {
+  // A checkpoint may have freed the victim since the scan. From here on it must not be reused, even
+  // if all its blocks die.
+  if (context_.segments.get_reference_count(victim) == 0) {
     co_return true;
   }
+  context_.segments.add_reference(context_.layout.get_start(victim));
+  std::vector<LiveBlock> blocks;
+  co_await visit_in_slices(candidates, [&](size_t index) {
+    if (candidates[index].shard->is_live(candidates[index].reference)) {
+      blocks.push_back(candidates[index]);
+    }
+  });
+  const bool is_moved = co_await move_blocks(std::move(blocks));
+  context_.segments.remove_reference(context_.layout.get_start(victim));
+  co_return is_moved;
+}
+
+Task<bool> Compactor::move_blocks(std::vector<LiveBlock> blocks) {
+  const auto get_location = [](const LiveBlock& block) { return block.reference.stored.location; };
+  std::ranges::sort(blocks, {}, get_location);
+  blocks.erase(std::ranges::unique(blocks, {}, get_location).begin(), blocks.end());
 
   // I18: a victim is started only with room for all its blocks, so each segment that compaction
   // takes from the reserve returns at least one.
@@ -184,8 +215,6 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
       co_return false;
     }
   }
-  // The victim must not be reused while it is read, even if all its blocks die.
-  context_.segments.add_reference(get_location(blocks.front()));
   for (std::span<const LiveBlock> remaining = blocks; !remaining.empty();) {
     if (write_location_ == no_location) {
       context_.segments.set_state(next_segment.front(), SegmentState::open);
@@ -193,20 +222,31 @@ Task<bool> Compactor::evacuate_victim(std::vector<LiveBlock> blocks) {
     }
     remaining = remaining.subspan(co_await copy_blocks(remaining));
   }
-  context_.segments.remove_reference(get_location(blocks.front()));
   co_return true;
 }
 
+size_t Compactor::copy_cached_blocks(std::span<const LiveBlock> blocks,
+                                     MutableByteView output) const {
+  size_t count = 0;
+  for (; count < std::min(blocks.size(), copy_slice_count); ++count) {
+    const StoredBlock stored = blocks[count].reference.stored;
+    const uint8_t* cached = context_.cache.find_block(stored.location);
+    if (cached == nullptr || compute_crc32c({cached, block_size}) != stored.checksum) {
+      break;
+    }
+    copy_bytes({cached, block_size}, &output[count * block_size]);
+  }
+  return count;
+}
+
 Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableByteView output) {
-  const StoredBlock first = blocks.front().reference.stored;
-  if (const uint8_t* cached = context_.cache.find_block(first.location);
-      cached != nullptr && compute_crc32c({cached, block_size}) == first.checksum) {
-    std::copy_n(cached, block_size, output.data());
-    co_return 1;
+  if (const size_t count = copy_cached_blocks(blocks, output); count > 0) {
+    co_await pacer_.finish_slice();
+    co_return count;
   }
   ReadPlan plan;
   std::vector<uint32_t> buffer_indexes;
-  const uint32_t max_count = get_slack() > 0 ? paced_read_block_count : max_read_block_count;
+  const uint32_t max_count = pacer_.get_read_block_count();
   while (buffer_indexes.size() < blocks.size() &&
          plan.get_block_count() + max_read_gap < max_count) {
     buffer_indexes.push_back(
@@ -216,6 +256,7 @@ Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableBy
   const TimePoint start_time = context_.loop.get_time();
   read_buffer_ = co_await await_callback<AlignedBuffer>(
       [&](auto done) { context_.file->read(plan, std::move(read_buffer_), std::move(done)); });
+  co_await pacer_.pause_after_io(start_time);
 
   for (size_t index = 0; index < buffer_indexes.size(); ++index) {
     const ByteView data = get_blocks(read_buffer_, buffer_indexes[index], 1);
@@ -225,13 +266,16 @@ Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableBy
       ++context_.statistics.corrupt_block_count;
     }
     copy_bytes(data, &output[index * block_size]);
+    if ((index + 1) % copy_slice_count == 0) {
+      co_await pacer_.finish_slice();
+    }
   }
-  co_await pause_after_io(start_time);
   co_return buffer_indexes.size();
 }
 
 Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
-  blocks = blocks.first(std::min<size_t>({blocks.size(), max_write_block_count, get_write_room()}));
+  blocks = blocks.first(
+      std::min<size_t>({blocks.size(), pacer_.get_write_block_count(), get_write_room()}));
   for (size_t index = 0; index < blocks.size();) {
     index += co_await read_blocks(blocks.subspan(index),
                                   get_blocks(write_buffer_, index, blocks.size() - index));
@@ -239,7 +283,7 @@ Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
   const TimePoint start_time = context_.loop.get_time();
   co_await context_.file->write_blocks(write_location_,
                                        get_blocks(write_buffer_, 0, blocks.size()));
-  co_await pause_after_io(start_time);
+  co_await pacer_.pause_after_io(start_time);
   context_.statistics.compaction_bytes += blocks.size() * block_size;
 
   const Location first_location = write_location_;
@@ -250,30 +294,18 @@ Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
   } else {
     write_location_ += blocks.size();
   }
-  for (size_t index = 0; index < blocks.size(); ++index) {
+  // I17: a checkpoint between two slices must not free the segment that has just been closed.
+  context_.segments.add_reference(first_location);
+  co_await visit_in_slices(blocks, [&](size_t index) {
     blocks[index].shard->relocate_block(blocks[index].reference, first_location + index);
-  }
+  });
+  context_.segments.remove_reference(first_location);
   co_return blocks.size();
 }
 
 uint32_t Compactor::get_write_room() const {
   return write_location_ == no_location ? 0
                                         : context_.layout.count_remaining_blocks(write_location_);
-}
-
-double Compactor::get_slack() const {
-  return 1 -
-         std::min(1.0, 2.0 * context_.pool.get_deficit() / context_.layout.get_compaction_margin());
-}
-
-// Compaction uses the disk a quarter of the time at first, and all the time once no slack is left.
-// It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
-Task<> Compactor::pause_after_io(TimePoint start_time) {
-  const Duration io_time = std::min<Duration>(context_.loop.get_time() - start_time, 10ms);
-  if (const auto pause = std::chrono::duration_cast<Duration>(io_time * 3 * get_slack());
-      pause > 0ns) {
-    co_await sleep_for(context_.loop, pause);
-  }
 }
 
 }  // namespace fencevol

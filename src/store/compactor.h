@@ -8,6 +8,7 @@
 #include <map>
 
 #include "store/checkpoint_writer.h"
+#include "store/compaction_pacer.h"
 
 namespace fencevol {
 
@@ -39,20 +40,22 @@ class Compactor {
   // Returns them best first, or none if the group should not compact now.
   std::vector<SegmentIndex> choose_victims();
   Task<VictimBlocks> find_live_blocks(std::vector<SegmentIndex> victims);
-  // Returns false, and does nothing, if there is no room for the blocks.
-  Task<bool> evacuate_victim(std::vector<LiveBlock> blocks);
+  template <class Visitor>
+  Task<> visit_in_slices(std::span<const LiveBlock> blocks, Visitor visit);
+  // These two return false, and do nothing, if there is no space for the blocks.
+  Task<bool> evacuate_victim(SegmentIndex victim, std::span<const LiveBlock> candidates);
+  Task<bool> move_blocks(std::vector<LiveBlock> blocks);
   // Copies a prefix of `blocks` with one write, and returns its length.
   Task<size_t> copy_blocks(std::span<const LiveBlock> blocks);
-  // Reads a prefix of `blocks` into `output`, and returns its length.
+  // These two copy a prefix of `blocks` into `output`, and return its length.
+  size_t copy_cached_blocks(std::span<const LiveBlock> blocks, MutableByteView output) const;
   Task<size_t> read_blocks(std::span<const LiveBlock> blocks, MutableByteView output);
   uint32_t get_write_room() const;
-  // Falls from 1, when compaction starts, to 0 when half of the margin is used.
-  double get_slack() const;
-  Task<> pause_after_io(TimePoint start_time);
 
   GroupContext& context_;
   GroupContents& contents_;
   CheckpointWriter& checkpoints_;
+  CompactionPacer pacer_;
   Location write_location_ = no_location;
   AlignedBuffer read_buffer_;
   AlignedBuffer write_buffer_;

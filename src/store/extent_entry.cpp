@@ -1,13 +1,6 @@
 #include "store/extent_entry.h"
 
 namespace fencevol {
-namespace {
-
-uint32_t count_blocks_before(const BlockMask& mask, uint32_t offset) {
-  return (mask & BlockMask::make_range(0, offset)).count_blocks();
-}
-
-}  // namespace
 
 BlockMask ExtentEntry::get_changed_mask() const {
   return table_ ? table_->changed : make_single_mask(is_single_changed_);
@@ -33,19 +26,6 @@ std::optional<StoredBlock> ExtentEntry::find_block(uint32_t offset) const {
     return single_block_;
   }
   return std::nullopt;
-}
-
-void ExtentEntry::prefetch_table() const {
-  if (table_) {
-    __builtin_prefetch(&table_->mapped);
-    __builtin_prefetch(&table_->blocks);
-  }
-}
-
-void ExtentEntry::prefetch_block(uint32_t offset) const {
-  if (table_) {
-    __builtin_prefetch(table_->blocks.data() + count_blocks_before(table_->mapped, offset));
-  }
 }
 
 void ExtentEntry::begin_change(Lsn lsn, Lsn change_floor) {

@@ -32,8 +32,17 @@ class ExtentEntry {
   }
   std::optional<StoredBlock> find_block(uint32_t offset) const;
   // The two steps of ShardIndex::prefetch_blocks().
-  void prefetch_table() const;
-  void prefetch_block(uint32_t offset) const;
+  void prefetch_table() const {
+    if (table_) {
+      __builtin_prefetch(&table_->mapped);
+      __builtin_prefetch(&table_->blocks);
+    }
+  }
+  void prefetch_block(uint32_t offset) const {
+    if (table_) {
+      __builtin_prefetch(table_->blocks.data() + count_blocks_before(table_->mapped, offset));
+    }
+  }
 
   // Precedes the modifications of the record at `lsn`. Forgets changes that every replica has.
   void begin_change(Lsn lsn, Lsn change_floor);
@@ -52,6 +61,9 @@ class ExtentEntry {
     std::vector<StoredBlock> blocks;
   };
 
+  static uint32_t count_blocks_before(const BlockMask& mask, uint32_t offset) {
+    return (mask & BlockMask::make_range(0, offset)).count_blocks();
+  }
   void assign_blocks(const BlockMask& mapped, const BlockMask& changed,
                      std::span<const StoredBlock> blocks);
   BlockMask make_single_mask(bool is_set) const {

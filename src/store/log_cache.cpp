@@ -7,6 +7,16 @@ namespace {
 
 constexpr uint32_t huge_page_block_count = 2 * mebibyte / block_size;
 
+// A cached block is read much later, if at all, so it should not evict the index from the
+// processor's cache. Both addresses are aligned to a block.
+void copy_past_processor_cache(const uint8_t* source, uint8_t* destination) {
+  using Vector = uint8_t __attribute__((vector_size(16)));
+  for (size_t index = 0; index < block_size / sizeof(Vector); ++index) {
+    __builtin_nontemporal_store(reinterpret_cast<const Vector*>(source)[index],
+                                reinterpret_cast<Vector*>(destination) + index);
+  }
+}
+
 }  // namespace
 
 LogCache::LogCache(const StoreLayout& layout, uint64_t size)
@@ -25,7 +35,7 @@ void LogCache::insert_block(Location location, ByteView data) {
     segment = {next_age_rank_++, std::vector<uint8_t*>(layout_.segment_block_count)};
     segments_by_age_.emplace(segment.age_rank, index);
   }
-  std::ranges::copy(data, free_blocks_.back());
+  copy_past_processor_cache(data.data(), free_blocks_.back());
   segment.blocks[location - layout_.get_start(index)] = free_blocks_.back();
   free_blocks_.pop_back();
 }

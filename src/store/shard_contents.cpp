@@ -32,11 +32,29 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
 
 void ShardContents::commit(Lsn lsn) {
   FENCEVOL_CHECK(lsn <= get_last_lsn(), "shard={} lsn={} last={}", shard_, lsn, get_last_lsn());
+  Lsn prefetched_lsn = 0;
   while (state_.position.lsn < lsn) {
+    if (state_.position.lsn >= prefetched_lsn) {
+      prefetched_lsn = prefetch_tail(lsn);
+    }
     TailRecord record = std::move(tail_.front());
     tail_.pop_front();
     commit_record(std::move(record));
   }
+}
+
+Lsn ShardContents::prefetch_tail(Lsn last_lsn) const {
+  constexpr size_t max_block_count = 32;
+  std::vector<BlockIndex> blocks;
+  blocks.reserve(2 * max_block_count);
+  Lsn lsn = state_.position.lsn;
+  for (auto record = tail_.begin(); lsn < last_lsn && blocks.size() < max_block_count; ++lsn) {
+    if (const auto* write = std::get_if<WriteBlocks>(&record++->header.body)) {
+      blocks.insert(blocks.end(), write->blocks.begin(), write->blocks.end());
+    }
+  }
+  index_.prefetch_blocks(blocks);
+  return lsn;
 }
 
 void ShardContents::commit_record(TailRecord record) {

@@ -54,6 +54,8 @@ class ShardContents {
 
  private:
   void perform_operation(decltype(CheckpointOperation::body) body);
+  // Prefetches the index for a prefix of the tail up to `last_lsn`, and returns that prefix's end.
+  Lsn prefetch_tail(Lsn last_lsn) const;
   void commit_record(TailRecord record);
   void unmap_blocks(const BlockSet& blocks, Lsn lsn);
   void install_blocks(const InstallEntry& entry, std::span<const StoredBlock> blocks);

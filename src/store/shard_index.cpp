@@ -35,6 +35,22 @@ void ShardIndex::prefetch_blocks(std::span<const BlockIndex> blocks) const {
   }
 }
 
+void ShardIndex::prefetch_pages(Pages::const_iterator page) const {
+  for (const ExtentEntry& entry : page->second->entries) {
+    entry.prefetch_block(0);
+  }
+  if (++page == pages_.end()) {
+    return;
+  }
+  std::ranges::for_each(page->second->entries, &ExtentEntry::prefetch_table);
+  if (++page == pages_.end()) {
+    return;
+  }
+  for (const ExtentEntry& entry : page->second->entries) {
+    __builtin_prefetch(&entry);
+  }
+}
+
 void ShardIndex::map_block(BlockIndex block, StoredBlock stored, Lsn lsn, Lsn change_floor) {
   ExtentEntry& entry = get_or_create_extent(block / blocks_per_extent);
   const uint32_t offset = block % blocks_per_extent;

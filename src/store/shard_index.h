@@ -37,6 +37,7 @@ class ShardIndex {
     size_t cost = 0;
     for (auto page = pages_.lower_bound(start / extents_per_page); page != pages_.end(); ++page) {
       const ExtentIndex first = page->first * extents_per_page;
+      prefetch_pages(page);
       for (ExtentIndex extent = std::max(start, first); extent < first + extents_per_page;
            ++extent) {
         if (cost++ >= max_cost) {
@@ -67,13 +68,18 @@ class ShardIndex {
     std::array<ExtentEntry, extents_per_page> entries;
   };
 
+  using Pages = absl::btree_map<uint64_t, std::unique_ptr<Page>>;
+
+  // One step of a scan's pipeline: the blocks of `page`, and the tables and entries of the next
+  // two.
+  void prefetch_pages(Pages::const_iterator page) const;
   ExtentEntry& get_or_create_extent(ExtentIndex extent);
   void add_block(BlockIndex block, StoredBlock stored);
   void remove_block(BlockIndex block, StoredBlock stored);
   void remove_blocks(ExtentIndex extent, const ExtentEntry& entry, const BlockMask& mask);
 
   SegmentTable& segments_;
-  absl::btree_map<uint64_t, std::unique_ptr<Page>> pages_;
+  Pages pages_;
   uint64_t block_count_ = 0;
   uint64_t tombstone_count_ = 0;
   uint64_t digest_ = 0;
