@@ -73,8 +73,8 @@ struct ClusterConfig {
   uint64_t volume_size = 8 * tebibyte;
   uint32_t min_copies = 1;
   // These two are read by `format` only.
-  uint32_t data_shard_count = 4;
-  uint32_t shard_group_count = 2;  // Threads on each target.
+  uint32_t data_shard_count = 6;
+  uint32_t shard_group_count = 3;  // Threads on each target.
   std::vector<NodeConfig> monitors;
   std::vector<NodeConfig> targets;
   std::vector<NodeConfig> hosts;
