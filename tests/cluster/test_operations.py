@@ -195,7 +195,7 @@ def test_store_on_a_block_device_grows_with_the_device(unstarted_cluster):
         cluster.kill_nodes()
 
         resize_loop_device(device, backing_file, 4 * GIB)  # Beyond the limit of the store's layout.
-        assert "has 3" in cluster.run_cli("target", "grow", device_target.name)
+        assert "has 2544M" in cluster.run_cli("target", "grow", device_target.name)
         cluster.reopen_cluster()
         cluster.run_cli("wait")
         cluster.run_cli("scrub")
@@ -223,7 +223,8 @@ def test_status_starts_with_the_redundancy(cluster):
     assert "target-1 is down" in cluster.run_failing_cli("wait", "--timeout", "100ms")
     cluster.targets[0].kill_process()
     status = cluster.wait_for_health("unavailable")
-    assert "I/O waits for shards 0,1,2,3,4: primary target-0 is down" in status["health_details"][0]
+    expected_detail = "I/O waits for shards 0,1,2,3,4,5,6: primary target-0 is down"
+    assert expected_detail in status["health_details"][0]
 
 
 def test_events_outlive_the_leader_and_a_restart_of_the_cluster(cluster):

@@ -45,8 +45,8 @@ RunPlan draw_plan(uint64_t seed, const RunOptions& options) {
                .fills_store = random.draw_chance(0.15),
                .is_volume_small = random.draw_chance(0.15)};
   plan.config.volume_size = plan.is_volume_small ? 24 * mebibyte : 64 * gibibyte;
-  plan.config.data_shard_count = random.draw_one_of({1, 2, 2, 4});
-  plan.config.shard_group_count = plan.config.data_shard_count == 4 ? 2 : 1;
+  plan.config.data_shard_count = random.draw_one_of({1, 2, 6, 4});
+  plan.config.shard_group_count = std::max(1U, plan.config.data_shard_count / 2);
   const Settings settings = draw_settings(random, plan.fills_store);
   for (auto* nodes : {&plan.config.monitors, &plan.config.targets, &plan.config.hosts}) {
     for (NodeConfig& node : *nodes) {
