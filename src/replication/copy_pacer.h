@@ -1,15 +1,14 @@
 // Decides when a resync may read more blocks (journal/failover-stalls.md).
 //
-// Copied data shares the source's thread and the joiner's log with the foreground. A small window
-// bounds the latency that it adds, and the copy then slows down by itself as the load rises. An
-// overload would stop it, so it is also entitled to a share of the bytes that the foreground
-// commits.
+// Copied data shares the source's thread and the joiner's log with the foreground. While the shard
+// is busy, a small window bounds the latency that the copy adds. An overload would then stop the
+// copy, so it is also entitled to a share of the bytes that the foreground commits.
 #pragma once
 
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "base/time.h"
+#include "protocol/geometry.h"
 
 namespace fencevol {
 
@@ -22,7 +21,8 @@ class CopyPacer {
   };
 
   void record_foreground_bytes(uint64_t byte_count, TimePoint now) {
-    idle_time_ = now + idle_timeout;
+    const Duration work = busy_time_per_block * static_cast<int64_t>(byte_count / block_size);
+    drain_time_ = std::min(std::max(drain_time_, now) + work, now + 2 * busy_threshold);
     entitled_bytes_ =
         std::min(entitled_bytes_ + byte_count / share_divisor, entitled_limits.window_bytes);
   }
@@ -35,17 +35,19 @@ class CopyPacer {
     if (entitled_bytes_ >= busy_limits.window_bytes) {
       return entitled_limits;
     }
-    return now < idle_time_ ? busy_limits : idle_limits;
+    return drain_time_ - now > busy_threshold ? busy_limits : idle_limits;
   }
 
  private:
-  static constexpr Duration idle_timeout = 10ms;
+  // A leaky bucket: the shard is busy while it commits more than 2,000 blocks per second.
+  static constexpr Duration busy_time_per_block = 500us;
+  static constexpr Duration busy_threshold = 10ms;
   static constexpr uint64_t share_divisor = 2;
   static constexpr Limits idle_limits{512 * kibibyte, 16, 64};
   static constexpr Limits busy_limits{64 * kibibyte, 16, 16};
   static constexpr Limits entitled_limits{32 * mebibyte, 256, 16};
 
-  TimePoint idle_time_;
+  TimePoint drain_time_;
   uint64_t entitled_bytes_ = 0;
 };
 

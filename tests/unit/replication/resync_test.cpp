@@ -164,18 +164,25 @@ TEST_P(StalledJoiner, NeitherStopsCommitsNorRestartsTheCopy) {
 
 INSTANTIATE_TEST_SUITE_P(Resync, StalledJoiner, testing::Bool());
 
-TEST(CopyPacer, NarrowsTheWindowWhileTheForegroundIsActive) {
+TEST(CopyPacer, NarrowsTheWindowWhileTheShardIsBusy) {
   CopyPacer pacer;
-  const TimePoint start(1s);
-  const uint64_t idle_window = pacer.get_limits(start).window_bytes;
-  pacer.record_foreground_bytes(block_size, start);
-  EXPECT_LT(pacer.get_limits(start + 1ms).window_bytes, idle_window);
-  EXPECT_EQ(pacer.get_limits(start + 1s).window_bytes, idle_window);
+  TimePoint now(1s);
+  const auto get_window_after_writes = [&](Duration write_interval) {
+    for (const TimePoint end = now + 100ms; now < end; now += write_interval) {
+      pacer.record_foreground_bytes(block_size, now);
+      pacer.record_copied_bytes(block_size);
+    }
+    return pacer.get_limits(now).window_bytes;
+  };
+  const uint64_t idle_window = pacer.get_limits(now).window_bytes;
+  EXPECT_EQ(get_window_after_writes(1ms), idle_window);
+  EXPECT_LT(get_window_after_writes(100us), idle_window);
+  EXPECT_EQ(get_window_after_writes(1ms), idle_window);
 
-  pacer.record_foreground_bytes(2 * mebibyte, start);
-  EXPECT_GT(pacer.get_limits(start).window_bytes, idle_window);
+  pacer.record_foreground_bytes(2 * mebibyte, now);
+  EXPECT_GT(pacer.get_limits(now).window_bytes, idle_window);
   pacer.record_copied_bytes(mebibyte);
-  EXPECT_LT(pacer.get_limits(start).window_bytes, idle_window);
+  EXPECT_LT(pacer.get_limits(now).window_bytes, idle_window);
 }
 
 TEST(Resync, SurvivesInterruptionsOnEitherSide) {
