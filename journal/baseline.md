@@ -62,7 +62,8 @@ Nothing was changed for that. Both pass at 50,000 ops/s with 64 hosts, 2,400 dis
 backlog and a 2 GiB working set. They should be repeated at the full rate once the system sustains it.
 
 One `target-silent` run at 100,000 ops/s left about 45% of the saved writes waiting for up to 17 s. Seven
-later runs of various sizes did not repeat it, and its cause is not known.
+later runs of various sizes did not repeat it, and its cause is not known. (failover-stalls.md
+infers an overload.)
 
 `host-killed` and `host-stopped` first failed their own precondition, with about 4,000 replayed
 transactions instead of 10,000. The scenario was wrong, and was made stricter (review.md). The one
