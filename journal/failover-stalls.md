@@ -70,6 +70,11 @@ Reading the code showed two ways in which an overload could keep a resync from e
   again from its base. The cursor is now rewound within the session. The simulator's stores are too
   small to reach that; with the backlog limit lowered to 16 KiB, 1,200 seeds passed with 103 stalls.
 
+The first rewind had a bug that those seeds, the tests and the model all missed, and that a second
+reading found. A copy to an empty joiner sends no discards. After a rewind that is wrong, because the
+joiner has some blocks of extents that the cursor had not finished, so a discarded block survived. The
+model had no empty joiner; it now has one, and the variant `REWIND_SKIPS_DISCARDS`.
+
 ## The stall timeouts of S4a and S4b
 
 Both pass at 100,000 ops/s on tmpfs, where S4a saves its backlog in 12.5 s. S4b on the shared, busy

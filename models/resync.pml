@@ -12,6 +12,7 @@
 // variant: SKIP_DISCARDS         the copy leaves out blocks that were discarded
 // variant: FORWARD_UNCOMMITTED   records are forwarded when they are appended
 // variant: ADVANCE_BASE_EARLY    an interrupted resync continues from the LSN at which it began
+// variant: REWIND_SKIPS_DISCARDS a full copy leaves out discards even after a rewind
 // variant: REWIND_PAST_READS     a rewind counts a block as passed although its read is dropped
 
 #define BLOCK_COUNT 2
@@ -35,6 +36,7 @@ bool was_interrupted;
 
 byte joiner[BLOCK_COUNT] = INITIAL;
 byte base_lsn;
+bool is_full_copy;  // The joiner starts each session empty.
 bool was_rewound;
 byte passed_end;
 byte rewind_lsn;
@@ -79,7 +81,15 @@ inline commit_record() {
 }
 
 inline advance_cursor() {
-  is_reading[cursor] = changed_lsn[cursor] > (cursor < passed_end -> rewind_lsn : base_lsn);
+  if
+  :: cursor < passed_end -> is_reading[cursor] = changed_lsn[cursor] > rewind_lsn
+  :: cursor >= passed_end && !is_full_copy -> is_reading[cursor] = changed_lsn[cursor] > base_lsn
+#ifdef REWIND_SKIPS_DISCARDS
+  :: else -> is_reading[cursor] = source[cursor] != DISCARDED
+#else
+  :: else -> is_reading[cursor] = source[cursor] != DISCARDED || was_rewound
+#endif
+  fi;
 #ifdef SKIP_DISCARDS
   is_reading[cursor] = is_reading[cursor] && source[cursor] != DISCARDED;
 #endif
@@ -90,6 +100,15 @@ inline advance_cursor() {
 inline finish_read(index) {
   is_reading[index] = false;
   link ! index, read_value[index]
+}
+
+inline begin_session() {
+  is_copying = true;
+  start_lsn = committed_lsn;
+  if
+  :: is_full_copy -> joiner[0] = DISCARDED; joiner[1] = DISCARDED
+  :: else
+  fi
 }
 
 inline rewind_cursor() {
@@ -126,10 +145,11 @@ inline break_session() {
 }
 
 init {
+  select (is_full_copy : 0 .. 1);
   do
   :: atomic { !has_uncommitted && record_count < MAX_RECORDS -> append_record() }
   :: atomic { has_uncommitted -> commit_record() }
-  :: atomic { !is_copying -> is_copying = true; start_lsn = committed_lsn }
+  :: atomic { !is_copying -> begin_session() }
   :: atomic { is_copying && cursor < BLOCK_COUNT -> advance_cursor() }
   :: atomic { is_reading[0] -> finish_read(0) }
   :: atomic { is_reading[1] -> finish_read(1) }

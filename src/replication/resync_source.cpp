@@ -142,10 +142,10 @@ void ResyncSource::continue_copy() {
 void ResyncSource::take_scanned_extent() {
   const ExtentIndex extent = scanned_extents_.front();
   scanned_extents_.pop_front();
-  const Lsn base_lsn = get_base_lsn(extent);
-  const BlockMask changed = core_.store.get_changed_blocks(extent, base_lsn);
+  const BlockMask changed = core_.store.get_changed_blocks(extent, get_base_lsn(extent));
   unread_blocks_ = {extent, changed & core_.store.get_mapped_blocks(extent)};
-  if (base_lsn != 0 && changed != unread_blocks_.mask) {
+  // I15: a joiner that began empty has a discarded block only if a rewound pass has sent it one.
+  if (oldest_discard_lsn_ != 0 && changed != unread_blocks_.mask) {
     send_blocks({.blocks = {extent, changed - unread_blocks_.mask},
                  .source_lsn = core_.store.get_committed_state().position.lsn},
                 sent_.copied_bytes);

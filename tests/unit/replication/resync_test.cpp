@@ -129,25 +129,35 @@ TEST(Resync, KeepsItsShareWhileTheJoinerIsSlow) {
 }
 
 // The parameter says whether the joiner's store is empty, so that the base is LSN 0.
-class StalledJoiner : public testing::TestWithParam<bool> {};
+class StalledJoiner : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr uint32_t extent_count = 80;
+
+  void SetUp() override {
+    write_blocks(cluster, 0, blocks_per_extent);
+    exclude_target_0(cluster);
+    write_blocks(cluster, 0, extent_count * blocks_per_extent);
+    if (GetParam()) {
+      cluster.get_machine(0).get_disk().erase_files();
+    }
+    start_slow_joiner(cluster, 20ms, 8 * mebibyte);
+    interrupted_count = get_counter("replication.resync_interrupted");
+  }
+
+  void stall_joiner_until_rewind() {
+    const uint64_t stalled_count = get_counter("replication.resync_stalled");
+    cluster.get_machine(0).get_disk().set_conditions({.is_stalled = true});
+    while (get_counter("replication.resync_stalled") == stalled_count && !HasFailure()) {
+      write_blocks(cluster, 0, blocks_per_extent);
+    }
+  }
+
+  TestCluster cluster{make_idle_options(extent_count, 256 * mebibyte)};
+  uint64_t interrupted_count = 0;
+};
 
 TEST_P(StalledJoiner, NeitherStopsCommitsNorRestartsTheCopy) {
-  constexpr uint32_t extent_count = 80;
-  TestCluster cluster(make_idle_options(extent_count, 256 * mebibyte));
-  write_blocks(cluster, 0, blocks_per_extent);
-  exclude_target_0(cluster);
-  write_blocks(cluster, 0, extent_count * blocks_per_extent);
-  if (GetParam()) {
-    cluster.get_machine(0).get_disk().erase_files();
-  }
-  start_slow_joiner(cluster, 20ms, 8 * mebibyte);
-  const uint64_t interrupted_count = get_counter("replication.resync_interrupted");
-  const uint64_t stalled_count = get_counter("replication.resync_stalled");
-  cluster.get_machine(0).get_disk().set_conditions({.is_stalled = true});
-  while (get_counter("replication.resync_stalled") == stalled_count && !HasFailure()) {
-    write_blocks(cluster, 0, blocks_per_extent);
-  }
-
+  stall_joiner_until_rewind();
   const uint64_t sent_bytes = get_sent_bytes(cluster);
   write_blocks(cluster, blocks_per_extent + 3, 5);
   write_blocks(cluster, (extent_count - 1) * blocks_per_extent, 5);
@@ -160,6 +170,28 @@ TEST_P(StalledJoiner, NeitherStopsCommitsNorRestartsTheCopy) {
   cluster.verify_replicas();
   EXPECT_EQ(get_counter("replication.resync_interrupted"), interrupted_count);
   EXPECT_LT(get_sent_bytes(cluster) - sent_bytes, (extent_count - 8) * extent_size);
+}
+
+// At a rewind, the joiner has blocks of extents that the cursor has not finished: those that were
+// forwarded after the scan, and the first part of the extent that was being read.
+TEST_P(StalledJoiner, ReceivesTheDiscardsOfExtentsThatItHasInPart) {
+  for (uint32_t round = 0; round < 2; ++round) {
+    for (ExtentIndex extent = 1; extent < extent_count; ++extent) {
+      write_blocks(cluster, extent * blocks_per_extent + 10 * round, 1);
+    }
+    stall_joiner_until_rewind();
+    for (ExtentIndex extent = 1; extent < extent_count; ++extent) {
+      const uint32_t end = extent % 8 == round ? blocks_per_extent : 10 * round + 5;
+      get_service(cluster).zero_blocks({extent, BlockMask::make_range(10 * round, end)});
+    }
+    const uint64_t sent_bytes = get_sent_bytes(cluster);
+    cluster.get_machine(0).get_disk().set_conditions({.min_latency = 20ms, .max_latency = 20ms});
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return get_sent_bytes(cluster) > sent_bytes + 4 * mebibyte; }));
+  }
+  cluster.get_machine(0).get_disk().set_conditions({});
+  cluster.verify_replicas();
+  EXPECT_EQ(get_counter("replication.resync_interrupted"), interrupted_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Resync, StalledJoiner, testing::Bool());
