@@ -71,3 +71,6 @@ repeated type name.
   seed in 20,000 reached, because the run itself acted as the operator.
 - The fence checker raised two false alarms, and now accepts both cases: a host that stops before it
   has seen its new epoch, and a join that is committed after the joining process has died.
+- The mutation of a target's disk proof was caught only by luck, and after a change of the fault mix not
+  within about 2,500 seeds: the committed floor exposes every copy that is older than the last report.
+  Half of the old copies are now taken just before the failure, and seed 46 catches it.

@@ -16,6 +16,11 @@ bool is_every_shard_replicated(const View& view) {
   });
 }
 
+bool may_replace_disk(FaultContext& context, Role role) {
+  return role != Role::target ||
+         is_every_shard_replicated(context.cluster.get_observer().get_view());
+}
+
 // Returns whether the node whose disk was last replaced has caught up.
 Task<bool> has_stale_node_recovered(FaultContext& context, Role role) {
   const ClusterNode* node = context.stale_nodes[role];
@@ -140,13 +145,21 @@ Task<> fail_disk_writes(FaultContext& context) {
 
 Task<> replace_disk(FaultContext& context) {
   const Role role = choose_storage_role(context);
-  if (!co_await has_stale_node_recovered(context, role) ||
-      (role == Role::target &&
-       !is_every_shard_replicated(context.cluster.get_observer().get_view()))) {
+  const Duration previous_time = context.disk_replacement_times[role];
+  if (!co_await has_stale_node_recovered(context, role) || !may_replace_disk(context, role)) {
     co_return;
   }
   ClusterNode* node = context.claim_node(role);
   if (node == nullptr) {
+    co_return;
+  }
+  // The committed floor exposes an older copy by itself, so only a recent one tests the proofs.
+  if (context.random.draw_chance(0.5)) {
+    context.old_disks[node->machine.get_index()] = node->machine.get_disk().take_snapshot();
+    co_await context.sleep_until_burst(context.random.draw_duration(5ms, 50ms));
+  }
+  if (!may_replace_disk(context, role) || context.disk_replacement_times[role] != previous_time) {
+    context.release_node(*node);
     co_return;
   }
   context.stale_nodes[role] = node;
