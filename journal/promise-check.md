@@ -1,8 +1,8 @@
 # Independent promise check
 
-This check is model-labelled. Its author wrote none of the system, and wrote the checker from the
+This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
-and describes the suite.
+and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs.
 
 ## Choices
 
@@ -67,18 +67,96 @@ lost power, was paused or was cut off. These power losses keep direct writes and
 they test the monitors' and targets' recovery more than their syncs. That run preceded the second
 and the last fix above.
 
-## Not covered
-
-- Torn and reordered writes, and clock drift: only the simulator has them.
-- The tests for crashes during replay, resync, fail-back and compaction wait until `status` or a
-  counter shows that phase, but do not control the step at which the process dies.
-- Application locks and atomic operations, five monitors, and more than three hosts.
-- That a flush covers the other connections of the same host: the checker credits a flush only to
-  its own client.
-
 ## Simultaneous kills
 
 `test_force_an_in_sync_target_whose_peer_is_lost` failed once on a loaded machine. The harness sent
 SIGKILL to the two targets about 15 ms apart, and the second one correctly took over in between, so the test's
 precondition, two in-sync targets, no longer held. A kill of several nodes now stops all of them with
 SIGSTOP first. No assertion or timeout changed.
+
+## The audit
+
+### What the first checker missed
+
+It was written for runs of a minute with three hosts. In a long run every host is fenced sooner or
+later, and several of its rules would then have excused almost anything.
+
+| Weakness | Change |
+|---|---|
+| Any later fence of a host excused an error of its clients. | The fence must have been possible by the time of the error. |
+| Only the client's own flush saved a write, so a fence minutes later excused its loss. | A FUA write, an unlock, a clean stop, the next open after the client's exit, a single-writer takeover, and a later success of the same process save it too. |
+| A test listed the hosts that may be fenced, for its whole duration. | Each fence needs a fault of that host since the last recovery. |
+| The two cells of a block were independent. | A read must not mix two writes that each covered the block. |
+| Single-writer disks, `min_copies`, application locks, atomic operations, write-zeroes, block status and deleted disks were not in the load. | All are, with a rule each. |
+| A power loss kept every completed write, so it could not show a missing sync. | The shim saves the durable content of each block that gets an unsynced write, and a power loss restores it. |
+| On separate machines every request was widened by 50 ms, which hides any stale read within 100 ms. | UDP probes bound each clock's offset; the median error was under 1 ms. |
+| One thread ran all proxies, and one process checked everything. | A process for each 60 links, and one for each disk. 1.5 million requests take 14 s on 8 cores. |
+
+### Can each check fail?
+
+`test_checker.py` has a synthetic violation of each rule. On real processes, the suite requires P1
+when the shim drops every sync, and `min_copies` when that is 1. In addition, 13 builds each lacked one
+rule of the product, and ran the long run with 8 hosts for 100 s; three that passed then ran for 420 s.
+
+| Removed | Reported |
+|---|---|
+| The lease check (I1) | P4 |
+| Keeping locks until `fenced` (I5) | Atomic operations, once |
+| The commit before a release (I9) | P1, P8, and more |
+| The backup's acknowledgement (I12) | P1, P5 |
+| The duplicate check of direct operations (I13) | Atomic operations, only in 420 s |
+| The probe of a takeover | Single-writer |
+| The reclaim of application locks | Locks |
+| The flush of an unlock | P1, once, only in 420 s |
+| The wait of a fence for a lock's promise | **Nothing.** Probably because a live holder learns of the loss from its socket at once. `ApplicationScenario.FenceByCommandWaitsForThePromise` covers the rule |
+| The zeroing of extents | P8 |
+| The zeroing of a partial block | P1, P5 |
+| `min_copies` | `min_copies`, P1 |
+| The refusal after outdated reads (a 14th build, from before that rule; 4 hosts, 40 s) | Single-writer |
+| The exemption of outages from the fence timers | False fence |
+
+The power loss of the separate machines keeps direct writes and tears no block. With the unchanged
+product it therefore tests recovery, but not syncs. For most of the time the shim removed `O_DIRECT`
+on the servers, so that unsynced writes stayed in the page cache and were dropped. As a control, with
+the syncs removed too, one power loss erased all 20 disks. Neither shows that a device honors a sync.
+
+### Findings
+
+| Violation | Found by | Cause | Fix |
+|---|---|---|---|
+| With `min_copies = 2`, clients read a value that was later undone, and a compare-and-write that another host had seen reported a difference. No acknowledged write was lost. | 2 of the 6 first episodes that lose both targets in turn | A primary that started alone served direct writes from its recovered log which only it had. It was then destroyed, and the hosts' resends ran in another order. | Hosts list their unanswered direct writes in the reclaim, and those blocks are withheld. `test_write_with_one_copy_is_not_read` reproduces it; 28 such episodes then passed |
+| An empty target that stalled during its resync became in sync with blocks that had been trimmed. | Reading the new rewind of the resync's cursor; then a unit test. No run had reached it. | The second pass sent no discards for base 0, although the joiner already had blocks of extents that the cursor had not finished. | After a rewind, discards are sent for base 0 too. |
+
+Errors of the new checks, each replaced by a rule that the documents support:
+
+| Reported | Cause | Change |
+|---|---|---|
+| 57 false fences | The partition had put all servers with four hosts, so the other 60 were the ones cut off. | The side without the monitors' majority may be fenced. |
+| 11 false fences | A node reaches a moved peer without its proxy until it restarts. A cut of all hosts then hit only the restarted ones, which were exactly those fenced. | Every node restarts cleanly after a move. |
+| P7 and P3, in the builds without a rule | A client that lost its lock closed the disk, and the host had flushed and forgotten it before the fence. | Its reopen is a new session. If that succeeds, all of its earlier writes must be saved. |
+| 20 false fences at a load average above 60 | Probably proxies without CPU time: the monitors also lost each other, and the fenced hosts had the same links on one proxy process. Nothing recorded it then. | Proxies record their stalls. A fence that only a stall explains is counted and printed, but passes. |
+
+### Runs
+
+All had the default timeouts. One machine: 64 hosts, with the stores in memory, on 32 cores that other
+work overloaded. Separate machines: 3 monitors, 2 targets, 16 hosts on 4 machines, and an observer.
+
+| Run | Faults | Requests | Fences | Violations |
+|---|---|--:|--:|---|
+| One machine, 10 minutes | 240, with 3,131 compaction passes | 1,491,045 | 180 | None; 68 errors of the check |
+| One machine, 10 minutes | 166 | 1,187,154 | 265 | 10, all the first finding; 20 errors of the check |
+| One machine, 10 minutes | 149 | 1,056,879 | 246 | None |
+| Separate machines, 17 minutes | 33 power losses, of which 8 hit all but the observer; 24 partitions, 18 pauses, 2 machines replaced | 1,377,804 | 201 | None |
+| Separate machines, 15 minutes | 26 power losses, of which 6 hit all but the observer; 24 partitions, 8 pauses, 2 machines replaced | 1,166,900 | 156 | None |
+| Simulator, seeds 1,000,001 to 1,025,000 and 1,100,001 to 1,108,000; 0.2 s of CPU each | | | | None |
+
+### Not covered
+
+- Torn writes and clock drift: only the simulator has them. Five monitors likewise.
+- The tests for crashes during replay, resync, fail-back and compaction wait until `status` or a
+  counter shows that phase, but do not control the step at which the process dies.
+- The load is light, about 2,500 requests per second with one in flight for each client. A joiner
+  never has a backlog of 64 MiB, and no store is full.
+- The history does not show the order of lock grants, the cause of a lost lock, bit clear, or a flush
+  on another connection. `tests/cluster` has a test of each but the first, which is a unit test.
+- On separate machines, machines with hosts lose power but are not replaced, because they hold the record.

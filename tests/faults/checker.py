@@ -1,9 +1,9 @@
 """Checks a history against the promises of docs/guarantees.md. It knows nothing of the design."""
 
 from application_checker import check_applications
-from history import History
+from history import SINGLE_WRITER_PREFIX, History
 from register_checker import check_registers
-from session_checker import check_session
+from session_checker import check_outdated_reads, check_session
 from session_facts import Violation, collect_facts
 
 
@@ -13,5 +13,7 @@ def check_history(history: History) -> list[Violation]:
     for disk, all_facts in collect_facts(history).items():
         found = [violation for facts in all_facts for violation in check_session(history, facts)]
         found += [*check_registers(all_facts), *check_applications(all_facts)]
+        if disk.startswith(SINGLE_WRITER_PREFIX):
+            found += check_outdated_reads(all_facts)
         violations += [Violation(item.promise, f"{disk}: {item.description}") for item in found]
     return violations

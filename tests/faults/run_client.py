@@ -19,7 +19,15 @@ import nbd
 from application_client import ApplicationClient
 from client import Client
 from harness import FENCEVOL
-from history import CELL_SIZE, DISCONNECTED, EXTENT_CELL_COUNT, NO_SPACE, NOT_APPLIED, SUCCESS
+from history import (
+    CELL_SIZE,
+    DISCONNECTED,
+    EXTENT_CELL_COUNT,
+    NO_SPACE,
+    NOT_APPLIED,
+    SINGLE_WRITER_PREFIX,
+    SUCCESS,
+)
 
 HOT_CELL_COUNT = 8
 RETRY_INTERVAL = 0.05
@@ -99,6 +107,10 @@ def send_request(client: Any, options: argparse.Namespace) -> str:
 def run_until_stale(client: Any, options: argparse.Namespace, hosts: list[str]) -> None:
     """Runs on hosts[0]. A migration rotates `hosts`."""
     client.start_session(hosts[0])
+    if options.disk.startswith(SINGLE_WRITER_PREFIX) and random.random() < 0.3:
+        # The current writer is likely to overwrite this, which must fail the takeover.
+        client.read_cells(0, HOT_CELL_COUNT)
+        time.sleep(0.2)
     for request_count in itertools.count(1):
         if options.migration_period and request_count % options.migration_period == 0:
             if (result := client.flush_disk()) == SUCCESS:

@@ -34,12 +34,15 @@ def check_session(history: History, facts: SessionFacts) -> Iterator[Violation]:
         yield from check_flushes(facts, period)
 
 
+def get_start(request: Request) -> float:
+    return request.start
+
+
 def list_successes(facts: SessionFacts, interval: HostInterval) -> list[Request]:
     """Returns the successful requests that were sent and answered within `interval`."""
     requests = facts.session.requests
     first, last = (
-        bisect.bisect(requests, time, key=lambda request: request.start)
-        for time in (interval.start, interval.end)
+        bisect.bisect(requests, time, key=get_start) for time in (interval.start, interval.end)
     )
     return [r for r in requests[first:last] if r.result == SUCCESS and r.end < interval.end]
 
@@ -72,6 +75,35 @@ def check_results(facts: SessionFacts) -> Iterator[Violation]:
             if request.end < min(stale_times):
                 yield Violation("availability", f"{Access(facts, request)} failed without a cause")
                 return
+
+
+def check_outdated_reads(all_facts: list[SessionFacts]) -> Iterator[Violation]:
+    """A first write to a single-writer disk fails if a saved write has replaced what was read."""
+    for facts in all_facts:
+        index = bisect.bisect_left(facts.session.requests, facts.write_start, key=get_start)
+        first_write = facts.session.requests[index:index + 1]
+        if not first_write or first_write[0].result != SUCCESS:
+            continue
+        # Zeros can return, so only other values prove a change.
+        for read in (request for request in facts.session.requests[:index] if any(request.values)):
+            cells = {cell for cell, value in enumerate(read.values, read.first_cell) if value}
+            interval = HostInterval(facts.session.host, read.end, facts.write_start)
+            for write in find_saved_foreign_writes(all_facts, interval):
+                first_cell = write.request.first_cell
+                if not cells.isdisjoint(range(first_cell, first_cell + len(write.request.values))):
+                    takeover = Access(facts, first_write[0])
+                    yield Violation("single-writer", f"{takeover} followed the unseen {write}")
+                    break
+
+
+def find_saved_foreign_writes(
+    all_facts: list[SessionFacts], interval: HostInterval
+) -> Iterator[Access]:
+    for facts in all_facts:
+        if facts.session.host != interval.host and facts.open_start < interval.end:
+            for request in list_successes(facts, interval):
+                if request.kind in WRITE_KINDS and request.end <= facts.save_time:
+                    yield Access(facts, request)
 
 
 def find_fences_without_fault(history: History) -> Iterator[HostInterval]:

@@ -225,6 +225,14 @@ def test_single_writer_refuses_a_first_write_only_after_an_outdated_read():
     assert find_refusal_promises(overwrite_time=3) == {"availability"}
 
 
+@pytest.mark.parametrize(("cell", "expected"), [(0, {"single-writer"}), (1, set())])
+def test_single_writer_takeover_follows_an_outdated_read(cell, expected):
+    writes = [make_write(1, 1), make_write(7, 2, first_cell=cell)]
+    old = make_session("a", *writes, disk="single-writer")
+    new = make_session("b", make_read(5, 1), make_write(10, 3), disk="single-writer")
+    assert find_promises(old, new) == expected
+
+
 def test_single_writer_failed_write_lands_after_the_takeover():
     late_write = [make_flush(1), make_write(11, 1, result="EIO")]
     assert find_takeover_promises(late_write, [make_read(12, 1)]) == {"single-writer"}
