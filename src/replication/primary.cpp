@@ -212,7 +212,9 @@ void Primary::on_view() {
   if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
     revision_ = revision;
     // I18: the exclusion of a peer must not grant a request that only this peer could agree to.
-    if (!has_fully_synced_target() && get_quota() < shipping_.quota.block_count) {
+    // An inherited quota is not a request: it stays, although the peer may not have answered yet.
+    if (!awaited_quota_sequences_.empty() && !has_fully_synced_target() &&
+        get_quota() < shipping_.quota.block_count) {
       increment_counter<"replication.quota_request_withdrawn">();
       reserve_quota(get_quota());
     }

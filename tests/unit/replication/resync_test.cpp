@@ -307,16 +307,21 @@ TEST(Quota, IsLimitedByTheSmallerStore) {
   EXPECT_EQ(service.get_log().get_quota(), 10U);
 }
 
-// I18: target 0 does not know the quota of the shard that it is still copying.
-TEST(Quota, ARequestIsNotGrantedByExcludingTheOnlyFullySyncedTarget) {
-  ClusterOptions options = make_idle_options(16, 32 * mebibyte);
-  options.data_shard_count = 2;
-  TestCluster cluster(options);
+// Target 0 resyncs data_shard for much longer than the other shards.
+void start_slow_resync(TestCluster& cluster) {
   exclude_target_0(cluster);
   write_blocks(cluster, 0, 16 * blocks_per_extent);
   cluster.get_network().get_link(cluster.get_machine(1), cluster.get_machine(0)).conditions = {
       .min_latency = 200ms, .max_latency = 200ms};
   cluster.start_target(0);
+}
+
+// I18: target 0 does not know the quota of the shard that it is still copying.
+TEST(Quota, ARequestIsNotGrantedByExcludingTheOnlyFullySyncedTarget) {
+  ClusterOptions options = make_idle_options(16, 32 * mebibyte);
+  options.data_shard_count = 2;
+  TestCluster cluster(options);
+  start_slow_resync(cluster);
   const size_t shard = cluster.get_entry(0).replicas.front() == TargetId{0} ? 0 : 2;
   ASSERT_TRUE(cluster.wait_until([&] {
     const OracleService* service = cluster.get_oracle(shard).service;
@@ -334,6 +339,24 @@ TEST(Quota, ARequestIsNotGrantedByExcludingTheOnlyFullySyncedTarget) {
   cluster.run_for(1s);
   EXPECT_EQ(log.get_quota(), agreed_quota);
   EXPECT_FALSE(log.may_raise_quota());
+}
+
+// I18: the quota backs credit that the hosts have not reclaimed yet.
+TEST(Quota, SurvivesAnExclusionBeforeThePeerAnswersANewPrimary) {
+  constexpr size_t shard = 2;
+  ClusterOptions options = make_idle_options(16, 32 * mebibyte);
+  options.data_shard_count = 2;
+  options.workload.desired_quota = 128;
+  TestCluster cluster(options);
+  start_slow_resync(cluster);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_entry(shard).primary == TargetId{0}; }));
+  ASSERT_EQ(cluster.get_entry(data_shard).in_sync.size(), 1U);
+
+  cluster.kill_target(1);
+  const ShardOracle& oracle = cluster.get_oracle(shard);
+  ASSERT_TRUE(cluster.wait_until([&] { return oracle.service != nullptr; }));
+  ASSERT_EQ(cluster.get_entry(shard).in_sync.size(), 1U);
+  EXPECT_EQ(oracle.service->get_initial_quota(), options.workload.desired_quota);
 }
 
 TEST(Quota, AJoinerThatCannotMatchItSaysSo) {

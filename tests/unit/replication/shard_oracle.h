@@ -63,6 +63,8 @@ class OracleService final : public ShardService {
   const std::string& get_target_name() const { return context_.node.name; }
   PrimaryLog& get_log() { return log_; }
   size_t get_pending_read_count() const { return pending_read_count_; }
+  // Before this service requested any.
+  uint64_t get_initial_quota() const { return initial_quota_; }
   uint64_t get_quota_answer_count() const { return quota_answer_count_; }
   void write_blocks(const std::vector<BlockIndex>& blocks);
   void zero_blocks(const BlockSet& blocks);
@@ -83,6 +85,7 @@ class OracleService final : public ShardService {
   NodeContext context_;
   ShardOracle& oracle_;
   PrimaryLog& log_;
+  const uint64_t initial_quota_ = log_.get_quota();
   bool is_paused_ = false;
   size_t pending_read_count_ = 0;
   uint64_t quota_answer_count_ = 0;
