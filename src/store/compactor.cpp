@@ -94,7 +94,7 @@ std::vector<SegmentIndex> Compactor::choose_victims() {
   const uint32_t size = layout.segment_block_count;
   uint32_t max_live_count = size - std::max(1U, size / 32);
   if (!context_.pool.can_allocate_segment(SegmentUse::compaction)) {
-    max_live_count = std::min(max_live_count, get_write_room());
+    max_live_count = std::min(max_live_count, get_writable_block_count());
   }
   const uint64_t clock = context_.pool.get_clock();
   std::vector<Victim> candidates;
@@ -209,7 +209,7 @@ Task<bool> Compactor::move_blocks(std::vector<LiveBlock> blocks) {
   // I18: a victim is started only with room for all its blocks, so each segment that compaction
   // takes from the reserve returns at least one.
   std::vector<SegmentIndex> next_segment;
-  if (blocks.size() > get_write_room()) {
+  if (blocks.size() > get_writable_block_count()) {
     next_segment = context_.pool.allocate_segments(SegmentUse::compaction, 1);
     if (next_segment.empty()) {
       co_return false;
@@ -274,8 +274,8 @@ Task<size_t> Compactor::read_blocks(std::span<const LiveBlock> blocks, MutableBy
 }
 
 Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
-  blocks = blocks.first(
-      std::min<size_t>({blocks.size(), pacer_.get_write_block_count(), get_write_room()}));
+  blocks = blocks.first(std::min<size_t>(
+      {blocks.size(), pacer_.get_write_block_count(), get_writable_block_count()}));
   for (size_t index = 0; index < blocks.size();) {
     index += co_await read_blocks(blocks.subspan(index),
                                   get_blocks(write_buffer_, index, blocks.size() - index));
@@ -287,7 +287,7 @@ Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
   context_.statistics.compaction_bytes += blocks.size() * block_size;
 
   const Location first_location = write_location_;
-  if (blocks.size() == get_write_room()) {
+  if (blocks.size() == get_writable_block_count()) {
     context_.segments.close_segment(context_.layout.get_segment(write_location_),
                                     context_.pool.get_clock());
     write_location_ = no_location;
@@ -303,7 +303,7 @@ Task<size_t> Compactor::copy_blocks(std::span<const LiveBlock> blocks) {
   co_return blocks.size();
 }
 
-uint32_t Compactor::get_write_room() const {
+uint32_t Compactor::get_writable_block_count() const {
   return write_location_ == no_location ? 0
                                         : context_.layout.count_remaining_blocks(write_location_);
 }

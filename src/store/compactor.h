@@ -50,7 +50,7 @@ class Compactor {
   // These two copy a prefix of `blocks` into `output`, and return its length.
   size_t copy_cached_blocks(std::span<const LiveBlock> blocks, MutableByteView output) const;
   Task<size_t> read_blocks(std::span<const LiveBlock> blocks, MutableByteView output);
-  uint32_t get_write_room() const;
+  uint32_t get_writable_block_count() const;
 
   GroupContext& context_;
   GroupContents& contents_;
