@@ -24,7 +24,7 @@ violation. `scripts/check-structure` now derives the allowed includes from `CMak
 | Finding | Change |
 |---|---|
 | `src/node` was meant to be wiring, but held three protocols with their clients and handlers | They are in `src/admin` |
-| The code cited I1 to I21 about 140 times, but no page defined them, and several were named only in headers | `docs/invariants.md`, and a comment at each function that it lists. The lint stage checks the table |
+| The code cited I1 to I21 151 times, but no page defined them, and several were named only in headers | `docs/invariants.md`, and a comment at each function that it lists. The lint stage checks the table |
 | One class held the options of every command, in fields such as `name_` that unrelated commands shared | One file for each group of commands. The help text was compared before and after. It costs about 190 lines, and 97 s of compile time in place of 44 s (one build each, on a busy machine), because each file compiles CLI11 |
 | `local_cluster.cpp` managed both files and processes | `local_directory.cpp` has the files |
 | The command line included `disk/concurrency.h` | It is `runtime/concurrency.h` |
@@ -36,7 +36,8 @@ their unoptimized copies of inline functions for the data path.
 
 A search for runs of six equal or equally shaped lines gave 65 pairs. Two were repeated logic: a pytest
 fixture, and the unwrapping of a response. The others are lists of fields, constants or includes, `switch`
-tables, `main` functions, test cases with the same steps, and one five-line loop in two simulated clients.
+tables, `main` functions and test cases with the same steps. Two pairs of test doubles repeat a few lines:
+the parse loops of the simulated clients, and the recording stream handlers.
 
 Most real duplicates were shorter than six lines or differently shaped. A list of the free functions that
 are defined under one name in several files found more than that search did.
@@ -49,13 +50,20 @@ are defined under one name in several files found more than that search did.
 | Print a JSON array as a table; ask a node of any role for its events; choose the bound address; store a task's result | 2 each |
 
 Three `get_file_size` functions stay apart. The one for a node's log must not open the file, which can be
-a FIFO; the merged version would have blocked on it.
+a FIFO; opening one blocks.
 
 ## Dead code
 
 A count of the uses of every declared name found little: one client function that only a test called, and
-four statistics and one getter of the simulated disk. Every configuration key is read. No hand-written
+four statistics and one getter of the simulated disk. One of those statistics came back, for a test that
+was being written at the same time. Every configuration key is read. No hand-written
 plumbing was found that one of the installed libraries does with the same durability or determinism.
+
+## Vocabulary
+
+A list of all words in the sources gave a few everyday words in identifiers, such as `room`, `debt`,
+`obstacle`, `judge` and `bystander`, which are replaced. A search found no comment that tells history.
+Functions named by one verb (`read`, `flush`, `append`) remain where their class supplies the noun.
 
 ## The manual
 

@@ -1,0 +1,72 @@
+# Journal
+
+Each entry records a problem, the options with their numbers, the choice, and the wrong guesses. Entries
+are history; [docs/](../docs/) describes the present.
+
+## Membership
+
+- [consensus](consensus.md): Own consensus, against etcd or a Raft library
+- [monitor-generations](monitor-generations.md): Keeping a replaced monitor's or target's machine from acting again
+- [operations](operations.md): Changing a running cluster: `min_copies`, drains, addresses, store growth
+
+## Replication and the store
+
+- [replication-catch-up](replication-catch-up.md): One resync mechanism, driven by a cursor
+- [replication-disk-proof](replication-disk-proof.md): Proving that a target's disk is current
+- [store-design](store-design.md): A log-structured store, against a write-ahead log with updates in place
+- [store-checkpoints](store-checkpoints.md): Checkpoints and the index
+- [store-compaction](store-compaction.md): Compaction: finding a victim's blocks, the policy, the pacing
+- [target-cache](target-cache.md): A block cache on the targets
+- [space-limits](space-limits.md): Keeping every shard within one store
+
+## Locks
+
+- [lock-masters](lock-masters.md): Where lock masters run, and what a lock record is
+- [hot-blocks](hot-blocks.md): Hold time and direct mode for contended blocks
+- [application-locks](application-locks.md): Application locks, and how a client learns of their loss
+
+## Disks and clients
+
+- [metadata-journal](metadata-journal.md): The hosts' metadata journals and their replay
+- [extent-allocation](extent-allocation.md): Reservations, the catalog and the online check
+- [metadata-contention](metadata-contention.md): Contention on the volume's metadata
+- [disk-images](disk-images.md): Import, export and rename
+- [stale-clients](stale-clients.md): Recognizing the clients that lost writes
+- [single-writer](single-writer.md): The single-writer policy, and takeovers after outdated reads
+- [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients
+
+## Speed
+
+- [baseline](baseline.md): The version that later ones are measured against
+- [roofline](roofline.md): Where the fleet job's time goes, and what each change gained
+- [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
+- [runtime-io](runtime-io.md): Streams and files on io_uring
+- [polling](polling.md): Polling before sleeping
+- [scale](scale.md): Operations outside the main job, large stores and many hosts
+
+## Tools and packaging
+
+- [local-cluster](local-cluster.md): Addresses and runtime directories of local clusters
+- [monitoring](monitoring.md): Metrics and the log limit
+- [packaging](packaging.md): The package, and following the deployment guide
+
+## Testing
+
+- [simulator](simulator.md): The simulator and its checkers
+- [benchmark-verifier](benchmark-verifier.md): How the load generator verifies every read
+- [promise-check](promise-check.md): The independent check of the guarantees on real processes
+- [guests](guests.md): Real guests, and what they found
+- [fuzzing](fuzzing.md): Fuzzing behind the checksums
+- [test-time](test-time.md): The cost of `make test`
+
+## Bugs and model-labelled reviews
+
+- [bugs-membership](bugs-membership.md): Bugs in leases, fencing and failover decisions
+- [bugs-replication](bugs-replication.md): Bugs in resync, repair and hand-over
+- [bugs-shard](bugs-shard.md): Bugs in the shard server
+- [bugs-store](bugs-store.md): Bugs in the store
+- [bugs-runtime](bugs-runtime.md): Bugs in streams and files
+- [review](review.md): Faults found by reading the code against the guarantees and invariants
+- [review-space](review-space.md): A second reading of late fixes, and an audit of crash consistency
+- [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
+- [audit-structure](audit-structure.md): The layout, duplicates, dead code and the manual
