@@ -106,3 +106,15 @@ the writer's host. A write still tests one flag, and now also counts itself.
   a connection now loses its reads.
 - **A wrong checker.** It also flagged clients that had written before the policy was set. Their reads
   are not tracked: they have already shared the disk.
+
+### Evidence
+
+| Check | Result |
+|---|---|
+| The guest tests, with the tracking of reads disabled | The direct mount lost file 276 of 285 fsynced files, and the guest with old metadata could mount |
+| The same tests with it, and migrations with raw, qcow2 and luks | Passed |
+| Without the probe's wait for running writes | `ReadBarrierCoversRunningWrites` failed |
+| Without the comparison of checksums | The simulator's third seed failed; this is kept as a mutation |
+| 3,000 simulator seeds | 30,206 takeovers, 12,573 refusals and 8,630 barriers; no failure |
+
+The cost of the write counter was not measured.
