@@ -134,18 +134,21 @@ Errors of the new checks, each replaced by a rule that the documents support:
 | 57 false fences | The partition had put all servers with four hosts, so the other 60 were the ones cut off. | The side without the monitors' majority may be fenced. |
 | 11 false fences | A node reaches a moved peer without its proxy until it restarts. A cut of all hosts then hit only the restarted ones, which were exactly those fenced. | Every node restarts cleanly after a move. |
 | P7 and P3, in the builds without a rule | A client that lost its lock closed the disk, and the host had flushed and forgotten it before the fence. | Its reopen is a new session. If that succeeds, all of its earlier writes must be saved. |
-| 20 false fences at a load average above 60 | Probably proxies without CPU time: the monitors also lost each other, and the fenced hosts had the same links on one proxy process. Nothing recorded it then. | Proxies record their stalls. A fence that only a stall explains is counted and printed, but passes. |
+| 20 false fences at a load average above 60 | Probably proxies without CPU time: the monitors also lost each other, and the fenced hosts had the same links on one proxy process. Nothing recorded it then. | Proxies record their stalls. A fence that only a stall explains is counted and printed, but passes. With six proxy processes instead of four, the next such fences hit every sixth host instead of every fourth, during recorded stalls. |
 
 ### Runs
 
 All had the default timeouts. One machine: 64 hosts, with the stores in memory, on 32 cores that other
 work overloaded. Separate machines: 3 monitors, 2 targets, 16 hosts on 4 machines, and an observer.
+The runs are of development versions, and all precede the second fix.
 
 | Run | Faults | Requests | Fences | Violations |
 |---|---|--:|--:|---|
 | One machine, 10 minutes | 240, with 3,131 compaction passes | 1,491,045 | 180 | None; 68 errors of the check |
 | One machine, 10 minutes | 166 | 1,187,154 | 265 | 10, all the first finding; 20 errors of the check |
 | One machine, 10 minutes | 149 | 1,056,879 | 246 | None |
+| One machine, 15 minutes, after the first fix | 263 | 1,696,401 | 438 | None; 10 fences during stalls of the proxies of up to 1.5 s |
+| One machine, 16 hosts, 7 minutes, with six data shards | 169 | 387,469 | 175 | None |
 | Separate machines, 17 minutes | 33 power losses, of which 8 hit all but the observer; 24 partitions, 18 pauses, 2 machines replaced | 1,377,804 | 201 | None |
 | Separate machines, 15 minutes | 26 power losses, of which 6 hit all but the observer; 24 partitions, 8 pauses, 2 machines replaced | 1,166,900 | 156 | None |
 | Simulator, seeds 1,000,001 to 1,025,000 and 1,100,001 to 1,108,000; 0.2 s of CPU each | | | | None |
