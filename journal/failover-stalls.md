@@ -112,3 +112,9 @@ Scenarios now report `baseline_stall_ms`, so a run that was overloaded before it
 
 The longest unrelated stall was 118 ms, 2.6 s after the fence, and 77 ms before the fault. In the 100 ms
 around the fence, with the replay of 10,428 transactions, it was 20 ms. Nothing was changed.
+
+## With sliced compaction and six data shards
+
+One run each at `e6a7f1e`: a killed target stalls I/O for 200 ms, and a killed host unrelated I/O for
+23 ms. The resync's p99 is 9.0 ms, against 1.8 before the fault and 11.8 with one target, so it still
+misses its goal, and the noise still hides by how much.
