@@ -12,8 +12,8 @@ store. `src/store`, `src/runtime` and the rest of `src/membership` were only sea
 | A target sometimes exited at its start, because its own closed descriptor still locked the store | One error in 165 cluster tests after an unrelated change | See [bugs-runtime](bugs-runtime.md#a-target-that-found-its-own-store-locked) |
 | `disk create A B C` that failed midway left the earlier disks, uncommitted, and its help promised "all or none" | Reading | They are committed, and the error gives their number. A rollback could itself fail, and another host may already have opened one |
 
-One is left: if the format of a local cluster fails, the cleanup also deletes a `cluster.key` that the
-user had put into the directory.
+A failed format of a local cluster also deleted a `cluster.key` that the user had supplied. The cleanup
+now deletes only a key that the same command generated.
 
 ## Layout
 

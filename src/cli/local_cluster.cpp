@@ -248,11 +248,12 @@ Status destroy_local_cluster(const std::string& directory) {
   }
   Status status;
   if (has_interrupted_format(directory)) {
-    remove_interrupted_format(directory);
+    remove_interrupted_format(directory, KeyAction::remove);
   } else {
     status = load_cluster(directory, {}).and_then([&](const LocalCluster& cluster) {
       return kill_nodes(cluster.nodes).map([&] {
-        remove_cluster_files(directory, *cluster.config, get_config_path(directory));
+        remove_cluster_files(directory, *cluster.config, get_config_path(directory),
+                             KeyAction::remove);
       });
     });
   }

@@ -59,7 +59,7 @@ uint64_t sum_local_store_sizes(const ClusterConfig& config) {
 }
 
 Status format_cluster(const std::string& directory, const LocalClusterOptions& options) {
-  remove_interrupted_format(directory);
+  remove_interrupted_format(directory, KeyAction::keep);
   const Result<ConfigDocument> document = create_local_config(options);
   const Result<ClusterConfig> config = document.and_then([&](const ConfigDocument& created) {
     return resolve_config(created, filesystem::absolute(directory));
@@ -78,16 +78,14 @@ Status format_cluster(const std::string& directory, const LocalClusterOptions& o
     print_note(fmt::format("formatting {} of stores", format_size(store_size)));
   }
   const std::string pending_path = get_pending_config_path(directory);
-  Status status = write_text_file(pending_path, format_config_document(*document))
-                      .and_then([&] { return register_runtime_directories(*config, pending_path); })
-                      .and_then([&] {
-                        return filesystem::exists(config->key_file)
-                                   ? Status()
-                                   : generate_key_file(config->key_file);
-                      })
-                      .and_then([&] { return format_nodes(*config); });
+  const bool has_key = filesystem::exists(config->key_file);
+  Status status =
+      write_text_file(pending_path, format_config_document(*document))
+          .and_then([&] { return register_runtime_directories(*config, pending_path); })
+          .and_then([&] { return has_key ? Status() : generate_key_file(config->key_file); })
+          .and_then([&] { return format_nodes(*config); });
   if (!status) {
-    remove_interrupted_format(directory);
+    remove_interrupted_format(directory, has_key ? KeyAction::keep : KeyAction::remove);
     return status;
   }
   // Both files exist while the registration changes, so that no other command sees an orphan.
@@ -164,20 +162,21 @@ bool has_interrupted_format(const std::string& directory) {
          filesystem::exists(get_pending_config_path(directory));
 }
 
-void remove_interrupted_format(const std::string& directory) {
+void remove_interrupted_format(const std::string& directory, KeyAction key_action) {
   const std::string path = get_pending_config_path(directory);
   if (const Result<ClusterConfig> config = load_config(path)) {
-    remove_cluster_files(directory, *config, path);
+    remove_cluster_files(directory, *config, path, key_action);
   }
 }
 
 void remove_cluster_files(const std::string& directory, const ClusterConfig& config,
-                          const std::string& config_path) {
+                          const std::string& config_path, KeyAction key_action) {
   for (const NodeReference& node : list_nodes(config)) {
     filesystem::remove_all(filesystem::path(directory) / node.config->name);
   }
-  if (filesystem::weakly_canonical(config.key_file) ==
-      filesystem::weakly_canonical(filesystem::path(directory) / "cluster.key")) {
+  if (key_action == KeyAction::remove &&
+      filesystem::weakly_canonical(config.key_file) ==
+          filesystem::weakly_canonical(filesystem::path(directory) / "cluster.key")) {
     filesystem::remove(config.key_file);
   }
   filesystem::remove(config_path);

@@ -157,3 +157,18 @@ def test_host_with_a_longer_lease_timeout_gets_the_monitors_lease(cluster):
                 monitor.resume_process()
             while not handle.aio_command_completed(cookie):
                 handle.poll(-1)
+
+
+def test_failed_format_keeps_a_supplied_key_and_the_foreign_store(unstarted_cluster):
+    directory = unstarted_cluster.directory
+    directory.mkdir(exist_ok=True)
+    key_path, store_path = directory / "cluster.key", directory / "foreign"
+    run_command(FENCEVOL, "key", "generate", key_path)
+    key, contents = key_path.read_bytes(), b"\xff" * (64 << 20)
+    store_path.write_bytes(contents)
+    options = ["--hosts", 1, "--store-size", "64M", "--set", f"target-1:store_path={store_path}"]
+    result = run_command(FENCEVOL, "cluster", "up", "--dir", directory, *options, check=False)
+    assert result.returncode != 0
+    assert str(store_path) in result.stderr
+    assert key_path.read_bytes() == key
+    assert store_path.read_bytes() == contents
