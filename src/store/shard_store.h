@@ -84,16 +84,6 @@ class ShardStore {
   // that includes every extent that has a mapped block. One call examines a bounded number of
   // extents, from `start` on.
   virtual ChangedExtents scan_changed_extents(Lsn lsn, ExtentIndex start) const = 0;
-  // Runs a whole scan at once, which takes about 5 ms per million extents.
-  std::vector<ExtentIndex> list_changed_extents(Lsn lsn) const {
-    std::vector<ExtentIndex> extents;
-    for (std::optional<ExtentIndex> start = 0; start;) {
-      const ChangedExtents part = scan_changed_extents(lsn, *start);
-      extents.insert(extents.end(), part.extents.begin(), part.extents.end());
-      start = part.next;
-    }
-    return extents;
-  }
   // Returns a superset of the blocks of `extent` that they changed, which is close to exact if
   // `lsn` is at least the change floor.
   virtual BlockMask get_changed_blocks(ExtentIndex extent, Lsn lsn) const = 0;

@@ -263,7 +263,7 @@ void ShardDriver::check_contents() {
 void ShardDriver::check_change_tracking() {
   const Lsn oldest_lsn = get_store().get_oldest_tracked_lsn();
   const Lsn lsn = random_.draw_between(oldest_lsn, std::max(oldest_lsn, current_.get_last_lsn()));
-  const std::vector<ExtentIndex> extents = get_store().list_changed_extents(lsn);
+  const std::vector<ExtentIndex> extents = list_changed_extents(get_store(), lsn);
   for (const auto& [block, change_lsn] : current_.change_lsns) {
     const ExtentIndex extent = block / blocks_per_extent;
     ASSERT_TRUE(change_lsn <= lsn ||
@@ -275,7 +275,7 @@ void ShardDriver::check_change_tracking() {
 
 std::map<BlockIndex, Version> ShardDriver::read_all_blocks() {
   std::map<BlockIndex, Version> blocks;
-  for (const ExtentIndex extent : get_store().list_changed_extents(0)) {
+  for (const ExtentIndex extent : list_changed_extents(get_store(), 0)) {
     ExtentContents contents = environment_.harness.read_extent(shard_, extent);
     blocks.merge(contents.versions);
     contents.corrupt.for_each_block(

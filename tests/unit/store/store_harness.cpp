@@ -145,4 +145,14 @@ ExtentContents StoreHarness::read_extent(uint32_t shard, ExtentIndex extent) {
   return *contents;
 }
 
+std::vector<ExtentIndex> list_changed_extents(const ShardStore& store, Lsn lsn) {
+  std::vector<ExtentIndex> extents;
+  for (std::optional<ExtentIndex> start = 0; start;) {
+    const ChangedExtents part = store.scan_changed_extents(lsn, *start);
+    extents.insert(extents.end(), part.extents.begin(), part.extents.end());
+    start = part.next;
+  }
+  return extents;
+}
+
 }  // namespace fencevol

@@ -69,4 +69,7 @@ class StoreHarness {
   Target* target_ = nullptr;
 };
 
+// Runs a whole scan of ShardStore::scan_changed_extents().
+std::vector<ExtentIndex> list_changed_extents(const ShardStore& store, Lsn lsn);
+
 }  // namespace fencevol

@@ -320,7 +320,7 @@ TEST_F(StoreTest, FullStoreAcceptsOverwritesAndGivesItsSpaceToAnotherGroup) {
       write_blocks(shard, record * 4, 4, index << 32);
     }
     ASSERT_EQ(get_shard(shard).get_live_block_count(), record_count * 4);
-    for (const ExtentIndex extent : get_shard(shard).list_changed_extents(0)) {
+    for (const ExtentIndex extent : list_changed_extents(get_shard(shard), 0)) {
       commit_record(shard, ZeroBlocks{{extent, BlockMask::make_full()}});
     }
     EXPECT_EQ(get_shard(shard).get_live_block_count(), 0);
@@ -357,10 +357,10 @@ TEST_F(StoreTest, ChangesAfterTheFloorAreExact) {
   commit_record(data_shard, ZeroBlocks{{5, BlockMask::make_full()}});
   simulator.run_for(1s);
   ASSERT_TRUE(open());
-  EXPECT_EQ(get_data_shard().list_changed_extents(2), std::vector<ExtentIndex>{0});
+  EXPECT_EQ(list_changed_extents(get_data_shard(), 2), std::vector<ExtentIndex>{0});
   EXPECT_EQ(get_data_shard().get_changed_blocks(0, 2),
             BlockMask::make_single(3) | BlockMask::make_single(9));
-  EXPECT_EQ(get_data_shard().list_changed_extents(0), (std::vector<ExtentIndex>{0, 1}));
+  EXPECT_EQ(list_changed_extents(get_data_shard(), 0), (std::vector<ExtentIndex>{0, 1}));
 }
 
 TEST_F(StoreTest, TombstonesAreBounded) {
@@ -369,7 +369,7 @@ TEST_F(StoreTest, TombstonesAreBounded) {
     write_block(extent * blocks_per_extent, 1);
     commit_record(data_shard, ZeroBlocks{{extent, BlockMask::make_full()}});
   }
-  EXPECT_LT(get_data_shard().list_changed_extents(0).size(), extent_count / 4);
+  EXPECT_LT(list_changed_extents(get_data_shard(), 0).size(), extent_count / 4);
   EXPECT_GT(get_data_shard().get_oldest_tracked_lsn(), 0);
 }
 
