@@ -119,6 +119,11 @@ class FaultInjector:
         self._scenario.history.fence_causes += causes
         return hosts
 
+    def _allow_fences_if_cut_is_incomplete(self) -> None:
+        """After a move, a cut of all hosts from that server affects only the restarted ones."""
+        if self._are_proxies_bypassed:
+            self._allow_fences(self._scenario.hosts)
+
     def _draw_servers(self) -> list[Node]:
         groups = [self._scenario.targets, self._scenario.monitors, self._servers]
         if self._random.random() < 0.25:
@@ -171,6 +176,7 @@ class FaultInjector:
         isolated_hosts = [host for host in scenario.hosts if (host in nodes) != has_majority]
         if len(isolated_hosts) < len(scenario.hosts):
             self._allow_fences(isolated_hosts)
+        self._allow_fences_if_cut_is_incomplete()
         scenario.partition_nodes(nodes)
         if not self._are_proxies_bypassed:
             scenario.expect_no_service(*isolated_hosts)
@@ -181,6 +187,7 @@ class FaultInjector:
         self._scenario.cut_links(*sides)
 
     def _cut_all_hosts(self) -> None:
+        self._allow_fences_if_cut_is_incomplete()
         sides = [self._scenario.hosts, self._draw_servers()]
         self._random.shuffle(sides)
         self._scenario.cut_links(*sides)
@@ -254,8 +261,6 @@ class FaultInjector:
             address = cluster.read_node_config(node)["address"]
             cluster.replace_config_text(address, cluster.make_unused_address(node))
             scenario.retry_command("config", "apply")
-            # Hosts that restart from now on have other links than the rest.
-            self._allow_fences(scenario.hosts)
         scenario.start_nodes(node)
 
     def _drain_target(self) -> None:

@@ -17,6 +17,8 @@ from history import (
 from session_facts import Access, SessionFacts, Violation
 
 FENCE_TIMEOUT = 1.5
+# A pause of this length fences nobody, so the proxies must have stalled for longer in total.
+TOLERATED_STALL = 0.5
 ORDINARY_FAILURES = (NO_REPLY, DISCONNECTED, NO_SPACE, NOT_APPLIED)
 
 
@@ -116,5 +118,6 @@ def find_fences_without_fault(history: History) -> Iterator[HostInterval]:
 def check_fences(history: History) -> Iterator[Violation]:
     for fence in find_fences_without_fault(history):
         start = fence.start - FENCE_TIMEOUT
-        if not any(stall.overlaps_interval(start, fence.end) for stall in history.proxy_stalls):
+        stalls = (s for s in history.proxy_stalls if s.overlaps_interval(start, fence.end))
+        if sum(stall.end - stall.start for stall in stalls) <= TOLERATED_STALL:
             yield Violation("false-fence", f"no fault of the host explains the fence {fence}")

@@ -58,7 +58,11 @@ Task<> run_with_two_copies(FaultContext& context) {
   SimulatedCluster& cluster = context.cluster;
   context.record_fault("min_copies", "2");
   edit_config(context).min_copies = 2;
-  co_await try_apply_config(cluster);  // It is refused while a target is out of sync.
+  // It is refused while a target is out of sync, which may last until an operator acts.
+  const Duration deadline = cluster.get_time() + 10s;
+  while (!co_await try_apply_config(cluster) && cluster.get_time() < deadline) {
+    co_await cluster.sleep(retry_delay);
+  }
   if (ClusterNode* target =
           context.random.draw_chance(0.7) ? context.claim_node(Role::target) : nullptr) {
     const Duration downtime = context.draw_fault_duration();
