@@ -134,7 +134,7 @@ Errors of the new checks, each replaced by a rule that the documents support:
 | 57 false fences | The partition had put all servers with four hosts, so the other 60 were the ones cut off. | The side without the monitors' majority may be fenced. |
 | 11 false fences | A node reaches a moved peer without its proxy until it restarts. A cut of all hosts then hit only the restarted ones, which were exactly those fenced. | Every node restarts cleanly after a move. |
 | P7 and P3, in the builds without a rule | A client that lost its lock closed the disk, and the host had flushed and forgotten it before the fence. | Its reopen is a new session. If that succeeds, all of its earlier writes must be saved. |
-| 20 false fences at a load average above 60 | Probably proxies without CPU time: the monitors also lost each other, and the fenced hosts had the same links on one proxy process. Nothing recorded it then. | Proxies record their stalls. A fence that only a stall explains is counted and printed, but passes. With six proxy processes instead of four, the next such fences hit every sixth host instead of every fourth, during recorded stalls. |
+| 20 false fences at a load average above 60 | Probably proxies without CPU time: the monitors also lost each other, and the fenced hosts had the same links on one proxy process. Nothing recorded it then. | Proxies record their stalls. A fence that only stalls explain is counted and printed, but passes ([review-audit](review-audit.md) narrowed this). With six proxy processes instead of four, the next such fences hit every sixth host instead of every fourth, during recorded stalls. |
 
 ### Runs
 
