@@ -55,3 +55,10 @@ monitor. Three monitors on 6.1 ran in the deployment below.
 It worked at the first attempt. The first test did not finish, though: each guest verified all of the
 other's files while that one kept creating more, and every lookup moved the directory's lock. During
 the load, the test now verifies only the newest files, and all of them afterwards.
+
+## A truncated command
+
+On two cores, a guest's shell once got only the end of a command line. The shell was process 1, so it
+received SIGCHLD when the load's orphaned subshell exited, and busybox's `read` then restarts without
+the bytes that it has already consumed. A slow writer to busybox in a PID namespace reproduced it. The
+loop now runs in a subshell.
