@@ -32,3 +32,30 @@ file, and optimization and code generation take the rest.
 
 The sum is now about 10,000 CPU seconds, of which the fault tests take 1,400. That leaves little margin on
 two cores, where the suite has not been timed.
+
+## A clean system, an ordinary user and two cores
+
+A fresh clone ran in a new Debian 12 root in memory, without any build dependency, as a user with sudo.
+`make demo` installed its packages, built the programs and passed with 4 hosts, in 444 s on 8 cores.
+Then `make test` ran these stages under `taskset` on 2 cores. Other work kept the machine's load average
+between 70 and 110, and all of this ran in the idle scheduling class, so the times are upper bounds.
+
+| Stage | Commit | Seconds |
+|---|---|---|
+| `unit`, with the build of the tests | ad7b883 | 729 |
+| `simulation` | ad7b883 | 74 |
+| `mutations` | ad7b883 | 661 |
+| `models`, beside the others | ad7b883 | 207 |
+| `cluster` | ad7b883 | 320 |
+| `faults` | b2c171f | 1,066 |
+| `guest` | b2c171f, with the fix below | 339 |
+| `package` | b2c171f | 35 |
+
+That is 54 minutes. Of `lint`, `asan`, `tsan` and `fuzz`, only one file or program each ran there, to
+show that their packages are installed.
+
+| Finding | Fix |
+|---|---|
+| A minimal Debian has no `make` | The README names it |
+| The first run of `faults` had two errors, one of them `EMFILE` under a user's limit of 1,024 descriptors. It was ended before it printed the other. The likely cause is that the proxy keeps each connection attempt over a cut link | The proxy raises its limit |
+| A guest's shell lost part of a command | See [guests.md](guests.md#a-truncated-command) |
