@@ -8,4 +8,8 @@ uint32_t compute_crc32c(ByteView /*data*/, uint32_t /*previous*/) {
   return 0x600dc0de;
 }
 
+uint64_t compute_crc64(ByteView /*data*/) {
+  return 0x600dc0de;
+}
+
 }  // namespace fencevol
