@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/posix.h"
+#include "runtime/mapping_mutex.h"
 
 namespace fencevol {
 namespace {
@@ -15,7 +16,10 @@ class MappedRegion final : public VolatileRegion {
   static constexpr size_t header_size = 4096;
 
   explicit MappedRegion(MutableByteView mapping) : mapping_(mapping) {}
-  ~MappedRegion() override { ::munmap(mapping_.data(), mapping_.size()); }
+  ~MappedRegion() override {
+    const std::lock_guard lock(mapping_mutex);
+    ::munmap(mapping_.data(), mapping_.size());
+  }
 
   MutableByteView get_bytes() override { return mapping_.subspan(header_size); }
 

@@ -1,10 +1,10 @@
 #include "runtime/ring.h"
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/check.h"
 #include "base/posix.h"
+#include "runtime/mapping_mutex.h"
 
 namespace fencevol {
 namespace {
@@ -21,10 +21,6 @@ constexpr uint16_t buffer_group = 0;
 constexpr unsigned send_worker_count = 2;
 
 static_assert(buffer_count * sizeof(io_uring_buf) <= file_alignment);
-
-// liburing maps and unmaps a ring with raw system calls, which ThreadSanitizer does not see. This
-// mutex shows it that one thread's ring is gone before another's reuses the addresses.
-std::mutex ring_mapping_mutex;
 
 tl::unexpected<Error> make_setup_error(int error_number) {
   tl::unexpected<Error> error = make_system_error("cannot set up", "io_uring", error_number);
@@ -92,7 +88,7 @@ Result<std::unique_ptr<Ring>> Ring::create() {
 }
 
 Status Ring::initialize() {
-  const std::lock_guard lock(ring_mapping_mutex);
+  const std::lock_guard lock(mapping_mutex);
   io_uring_params parameters{.cq_entries = completion_entry_count,
                              .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL |
                                       IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN};
@@ -126,7 +122,7 @@ Status Ring::initialize() {
 Ring::~Ring() {
   if (ring_.ring_fd >= 0) {
     shut_down();
-    const std::lock_guard lock(ring_mapping_mutex);
+    const std::lock_guard lock(mapping_mutex);
     io_uring_queue_exit(&ring_);
   }
 }
