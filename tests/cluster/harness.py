@@ -257,7 +257,10 @@ class Cluster:
     def replace_config_text(self, old: str, new: str) -> None:
         text = self.config_path.read_text()
         assert old in text, text
-        self.config_path.write_text(text.replace(old, new))
+        # Other threads and processes read the file at any time.
+        edited_path = self.config_path.with_suffix(".edited")
+        edited_path.write_text(text.replace(old, new))
+        edited_path.replace(self.config_path)
 
     def make_unused_address(self, node: Node) -> str:
         """Returns another port at the cluster's own loopback address."""
