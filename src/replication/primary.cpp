@@ -300,7 +300,7 @@ void Primary::start_hand_over_if_due() {
     if (core_.is_stopping ||
         (link->get_peer() == preferred &&
          fail_back_.try_start(now, std::max(*stable_since, now - lease_duration)))) {
-      hand_over_ = {link.get(), now};
+      hand_over_ = {link.get(), link->get_peer_incarnation(), now};
       has_tried_final_hand_over_ = core_.is_stopping;
       return;
     }
@@ -354,7 +354,7 @@ std::optional<ShardChange> Primary::get_change() const {
     return ShardChange{.kind = ShardChangeKind::hand_over,
                        .revision = revision_,
                        .peer = hand_over_->link->get_peer(),
-                       .peer_incarnation = hand_over_->link->get_peer_incarnation()};
+                       .peer_incarnation = hand_over_->peer_incarnation};
   }
   for (const auto& link : links_) {
     if (std::optional<ShardChange> change = link->get_change()) {

@@ -52,6 +52,9 @@ class Primary final : public PrimaryLog {
   // The service is paused from the start of a hand-over until a view answers it.
   struct HandOver {
     BackupLink* link = nullptr;
+    // I16: the process whose log the link has verified. The link may reconnect to a later one, with
+    // an old disk, while the request is pending.
+    Incarnation peer_incarnation{};
     TimePoint start_time;
     bool is_requested = false;
   };
