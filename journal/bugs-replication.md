@@ -54,3 +54,14 @@ A seed is valid only for the commit that is named with it.
   No data was at risk, so the simulator's checkers, which accept a resync, did not notice.
 - Fix: once the hand-over is requested, a lost link ends it only after `target_timeout`. The monitors
   answer every request with a new revision, which ends it sooner.
+
+## A hand-over to an old disk lost saved writes
+
+- Symptom: in the audit's 100,000 seeds, seed 2033239 read a value that a saved write had replaced.
+- Cause: a hand-over request named the process that the link had reached last. While a slow monitor
+  left the request pending, the peer restarted with an old disk, the link reconnected, and the request
+  then named the new process. The monitors made it the primary, and it excluded the current copy.
+- Fix: the hand-over records the process when it starts, at which time the link has verified its log.
+  The monitors refuse it for any other. No other request makes a peer the primary: in every other case
+  a target proves its own disk. `add_peer` needs no such check, because a process that restarts in
+  sync must prove its disk anyway.

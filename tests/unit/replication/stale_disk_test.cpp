@@ -44,6 +44,44 @@ TEST_F(StaleDisk, OldCopyIsResyncedAfterAnImmediateRestart) {
   cluster_.verify_replicas();
 }
 
+TEST_F(StaleDisk, PendingHandOverDoesNotNameAPeerThatRestartedWithAnOldCopy) {
+  Simulator& simulator = cluster_.get_simulator();
+  const auto set_report_latency = [&](Duration latency) {
+    for (const NodeConfig& monitor : simulator.get_cluster_config().monitors) {
+      cluster_.get_network()
+          .get_link(cluster_.get_machine(1), simulator.get_machine(monitor.name))
+          .conditions = {.min_latency = latency, .max_latency = latency};
+    }
+  };
+  const auto find_hand_over = [&]() -> std::optional<ShardChange> {
+    for (const ReplicaStatistics& statistics : cluster_.collect_statistics(1)) {
+      const std::optional<ShardChange>& change = statistics.report.change;
+      if (change && change->kind == ShardChangeKind::hand_over) {
+        return change;
+      }
+    }
+    return std::nullopt;
+  };
+  cluster_.kill_target(0);
+  ASSERT_TRUE(cluster_.wait_for_commits());
+  set_report_latency(300ms);
+  cluster_.start_target(0);
+  ASSERT_TRUE(cluster_.wait_until([&] { return find_hand_over().has_value(); }));
+  const std::optional<ShardChange> request = find_hand_over();
+
+  const uint64_t incompatible_count = get_counter("replication.backup_log_incompatible");
+  cluster_.kill_target(0);
+  get_disk(0).restore_snapshot(old_disk_);
+  cluster_.start_target(0);
+  ASSERT_TRUE(cluster_.wait_until([&] {
+    return get_counter("replication.backup_log_incompatible") >=
+           incompatible_count + cluster_.get_shard_count();
+  }));
+  EXPECT_EQ(find_hand_over(), request);
+  set_report_latency(100us);
+  cluster_.verify_replicas();
+}
+
 TEST_F(StaleDisk, EmptyDiskIsResynced) {
   cluster_.kill_target(0);
   get_disk(0).erase_files();
