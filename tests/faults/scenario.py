@@ -218,9 +218,9 @@ class Scenario:
 
     def set_min_copies(self, count: int) -> None:
         self.record_fault(f"min_copies {count}")
-        path = self.cluster.config_path
-        lines = [line for line in path.read_text().split("\n") if not line.startswith("min_copies")]
-        path.write_text("\n".join([f"min_copies = {count}", *lines]))
+        text = self.cluster.config_path.read_text()
+        lines = [line for line in text.split("\n") if not line.startswith("min_copies")]
+        self.cluster.replace_config_text(text, "\n".join([f"min_copies = {count}", *lines]))
         self.retry_command("config", "apply", "--accept-data-loss")
 
     @contextlib.contextmanager

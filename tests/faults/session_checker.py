@@ -1,7 +1,7 @@
 """Checks which requests succeeded and which failed, regardless of their data."""
 
 import bisect
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from history import (
     DISCONNECTED,
@@ -115,9 +115,18 @@ def find_fences_without_fault(history: History) -> Iterator[HostInterval]:
             yield fence
 
 
+def measure_union(intervals: Iterable[HostInterval]) -> float:
+    """Counts a time only once, although a stall of the machine stalls every proxy."""
+    total, end = 0.0, float("-inf")
+    for interval in sorted(intervals, key=lambda interval: interval.start):
+        total += max(0.0, interval.end - max(end, interval.start))
+        end = max(end, interval.end)
+    return total
+
+
 def check_fences(history: History) -> Iterator[Violation]:
     for fence in find_fences_without_fault(history):
         start = fence.start - FENCE_TIMEOUT
         stalls = (s for s in history.proxy_stalls if s.overlaps_interval(start, fence.end))
-        if sum(stall.end - stall.start for stall in stalls) <= TOLERATED_STALL:
+        if measure_union(stalls) <= TOLERATED_STALL:
             yield Violation("false-fence", f"no fault of the host explains the fence {fence}")

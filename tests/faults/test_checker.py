@@ -160,6 +160,7 @@ def test_fence_needs_a_fault_of_its_host_at_that_time():
     assert count_violations(HostInterval("b", 45, 52), HostInterval("a", 40, 48)) == 1
     assert count_violations(stalls=[HostInterval("proxy", 47, 48)]) == 0
     assert count_violations(stalls=[HostInterval("proxy", 46, 47)]) == 1
+    assert count_violations(stalls=[HostInterval("proxy", 47.5, 47.8)] * 4) == 1
     short_stalls = [HostInterval("proxy", 48, 48.3), HostInterval("proxy", 48.4, 48.7)]
     assert count_violations(stalls=short_stalls[:1]) == 1
     assert count_violations(stalls=short_stalls) == 0
