@@ -123,12 +123,15 @@ def set_latency_scale(axis: Any) -> None:
 
 def mark_events(events: list[Any], axes: Any) -> None:
     previous_label = None
+    label_spacing = 0.025 * (axes[0].get_xlim()[1] - axes[0].get_xlim()[0])
+    label_seconds = -math.inf
     for seconds, label in events:
         for axis in axes:
             axis.axvline(seconds, color="gray", linewidth=0.6, linestyle="--")
         if label != previous_label:
             transform = axes[0].get_xaxis_transform()
-            axes[0].text(seconds, 1.03, label, transform=transform, rotation=90, ha="center")
+            label_seconds = max(seconds, label_seconds + label_spacing)
+            axes[0].text(label_seconds, 1.03, label, transform=transform, rotation=90, ha="center")
         previous_label = label
 
 
