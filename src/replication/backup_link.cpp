@@ -96,8 +96,12 @@ void BackupLink::open_connection() {
   state_ = State::greeting;
   peer_generation_ = core_.view->get_target(peer_).generation;
   connect_time_ = core_.get_time();
+  std::unique_ptr<Stream> stream =
+      core_.context.loop.connect(get_peer_endpoint(*core_.view, core_.shard, peer_));
+  // A turn behind hundreds of hosts that write would take so long that the peer seemed silent.
+  stream->prioritize_input();
   connection_ = std::make_unique<Connection<Result<PeerReply>, PeerRequest>>(
-      core_.context.loop.connect(get_peer_endpoint(*core_.view, core_.shard, peer_)),
+      std::move(stream),
       [this](Result<PeerReply>& reply) {
         if (reply) {
           on_reply(*reply);

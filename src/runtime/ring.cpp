@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/identifiers.h"
 #include "base/posix.h"
 #include "runtime/mapping_mutex.h"
 
@@ -13,14 +14,8 @@ namespace {
 // user share. These sizes cost 16 KiB, so the default limit of 8 MiB allows 512 loops.
 constexpr unsigned submission_entry_count = 64;
 constexpr unsigned completion_entry_count = 256;
-// Their product bounds the input that one loop iteration processes.
-constexpr uint16_t buffer_count = 128;
-constexpr size_t buffer_size = 16 * kibibyte;
-constexpr uint16_t buffer_group = 0;
 // Waking a worker costs as much as the send, so the workers must be few enough to stay busy.
 constexpr unsigned send_worker_count = 2;
-
-static_assert(buffer_count * sizeof(io_uring_buf) <= file_alignment);
 
 tl::unexpected<Error> make_setup_error(int error_number) {
   tl::unexpected<Error> error = make_system_error("cannot set up", "io_uring", error_number);
@@ -59,15 +54,16 @@ void Operation::start_poll(int descriptor, unsigned events) {
   io_uring_prep_poll_add(start(), descriptor, events);
 }
 
-void Operation::start_receive(int socket, bool is_multishot) {
+void Operation::start_receive(int socket, bool is_multishot, InputClass input_class) {
   io_uring_sqe* entry = start();
   if (is_multishot) {
     io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
   } else {
-    io_uring_prep_recv(entry, socket, nullptr, buffer_size, 0);
+    io_uring_prep_recv(entry, socket, nullptr, ReceiveBuffers::buffer_size, 0);
   }
   entry->flags |= IOSQE_BUFFER_SELECT;
-  entry->buf_group = buffer_group;
+  entry->buf_group = to_integer(input_class);
+  input_class_ = input_class;
 }
 
 void Operation::start_offloaded_send(int socket, ByteView data) {
@@ -103,20 +99,14 @@ Status Ring::initialize() {
       result < 0) {
     return make_setup_error(-result);
   }
-  buffers_ = AlignedBuffer(buffer_count * buffer_size);
-  buffer_ring_ = AlignedBuffer(file_alignment);
-  std::ranges::fill(buffer_ring_.get_bytes(), 0);
-  io_uring_buf_reg registration{
-      .ring_addr = reinterpret_cast<uintptr_t>(buffer_ring_.get_bytes().data()),
-      .ring_entries = buffer_count,
-      .bgid = buffer_group};
-  if (const int result = io_uring_register_buf_ring(&ring_, &registration, 0); result < 0) {
-    return make_setup_error(-result);
-  }
-  for (uint16_t index = 0; index < buffer_count; ++index) {
-    provide_buffer(index);
-  }
-  return {};
+  return enable_input_class(InputClass::normal);
+}
+
+Status Ring::enable_input_class(InputClass input_class) {
+  ReceiveBuffers& buffers = get_buffers(input_class);
+  const int result =
+      buffers.is_registered() ? 0 : buffers.register_group(ring_, to_integer(input_class));
+  return result < 0 ? make_setup_error(-result) : Status();
 }
 
 Ring::~Ring() {
@@ -164,7 +154,7 @@ void Ring::collect_completions() {
   io_uring_for_each_cqe(&ring_, head, entry) {
     ++count;
     if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry))) {
-      completions_.push_back({operation, entry->res, entry->flags});
+      completions_.push_back({operation, entry->res, entry->flags, operation->input_class_});
       if ((entry->flags & IORING_CQE_F_MORE) == 0) {
         operation->unlink();
       }
@@ -178,13 +168,14 @@ void Ring::dispatch_completion() {
   completions_.pop_front();
   const bool has_buffer = (completion.flags & IORING_CQE_F_BUFFER) != 0;
   const auto buffer_index = static_cast<uint16_t>(completion.flags >> IORING_CQE_BUFFER_SHIFT);
+  ReceiveBuffers& buffers = get_buffers(completion.input_class);
   if (Operation* operation = completion.operation) {
     operation->is_pending_ = (completion.flags & IORING_CQE_F_MORE) != 0;
     const size_t size = has_buffer ? std::max(completion.result, 0) : 0;
-    operation->handler_(completion.result, get_buffer(buffer_index).first(size));
+    operation->handler_(completion.result, buffers.get_buffer(buffer_index).first(size));
   }
   if (has_buffer) {
-    provide_buffer(buffer_index);
+    buffers.provide_buffer(buffer_index);
   }
 }
 
@@ -211,22 +202,6 @@ void Ring::shut_down() {
     wait_for_release(operations_in_kernel_.front());
   }
   is_shut_down_ = true;
-}
-
-void Ring::provide_buffer(uint16_t index) {
-  // The entries are indexed directly: in C++ the kernel header's flexible array member can have a
-  // nonzero offset.
-  uint8_t* memory = buffer_ring_.get_bytes().data();
-  auto* buffer_ring = reinterpret_cast<io_uring_buf_ring*>(memory);
-  io_uring_buf& entry = reinterpret_cast<io_uring_buf*>(memory)[buffer_ring->tail % buffer_count];
-  entry.addr = reinterpret_cast<uintptr_t>(get_buffer(index).data());
-  entry.len = buffer_size;
-  entry.bid = index;
-  io_uring_buf_ring_advance(buffer_ring, 1);
-}
-
-MutableByteView Ring::get_buffer(uint16_t index) const {
-  return buffers_.get_bytes().subspan(index * buffer_size, buffer_size);
 }
 
 }  // namespace fencevol

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "base/callback.h"
 #include "base/error.h"
-#include "runtime/file.h"
+#include "runtime/receive_buffers.h"
 
 namespace fencevol {
 
@@ -20,6 +20,9 @@ template <class Element>
 using UnlinkingList = boost::intrusive::list<Element, boost::intrusive::constant_time_size<false>>;
 
 class Ring;
+
+// The streams of one class share its receive buffers, and take turns when those run out.
+enum class InputClass : uint8_t { normal, prioritized };
 
 // One request at a time, possibly multishot. Destruction waits until the kernel has released the
 // request, and drops its completions.
@@ -37,7 +40,7 @@ class Operation : public UnlinkingListHook {
   // Returns the entry that the caller prepares at once.
   io_uring_sqe* start();
   void start_poll(int descriptor, unsigned events);
-  void start_receive(int socket, bool is_multishot);
+  void start_receive(int socket, bool is_multishot, InputClass input_class);
   // A non-blocking send on a kernel worker thread. `data` stays valid until the completion.
   void start_offloaded_send(int socket, ByteView data);
   // Asks for the final completion, which follows those that are already on their way.
@@ -52,6 +55,7 @@ class Operation : public UnlinkingListHook {
   Ring& ring_;
   Handler handler_;
   bool is_pending_ = false;
+  InputClass input_class_ = InputClass::normal;
 };
 
 // Used from the thread that created it; after shut_down(), from any one thread.
@@ -61,6 +65,9 @@ class Ring {
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
   ~Ring();
+
+  // Precedes the first receive of that class. Only InputClass::normal is enabled at first.
+  Status enable_input_class(InputClass input_class);
 
   // Returns an entry for a request whose completion is ignored.
   io_uring_sqe* get_entry();
@@ -83,6 +90,7 @@ class Ring {
     Operation* operation;  // Null if it was destroyed.
     int result;
     uint32_t flags;
+    InputClass input_class;
   };
 
   Ring() = default;
@@ -90,12 +98,12 @@ class Ring {
   void collect_completions();
   void wait_for_release(Operation& operation);
   void abandon_operation(Operation& operation);
-  void provide_buffer(uint16_t index);
-  MutableByteView get_buffer(uint16_t index) const;
+  ReceiveBuffers& get_buffers(InputClass input_class) {
+    return buffers_[static_cast<size_t>(input_class)];
+  }
 
   io_uring ring_{.ring_fd = -1};
-  AlignedBuffer buffer_ring_;
-  AlignedBuffer buffers_;
+  std::array<ReceiveBuffers, 2> buffers_;
   UnlinkingList<Operation> operations_in_kernel_;
   std::deque<Completion> completions_;
   bool is_shut_down_ = false;

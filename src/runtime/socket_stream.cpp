@@ -90,7 +90,7 @@ void SocketStream::start_receiving() {
   if (!receive_.is_pending() && state_ != State::connecting && !close_error_ &&
       !(is_paused_ && input_.get_size() >= paused_input_limit)) {
     has_received_since_start_ = false;
-    receive_.start_receive(socket_.get(), !has_peer_hung_up_);
+    receive_.start_receive(socket_.get(), !has_peer_hung_up_, input_class_);
     if (!has_peer_hung_up_ && !hangup_poll_.is_pending()) {
       hangup_poll_.start_poll(socket_.get(), POLLRDHUP);
     }
@@ -225,6 +225,15 @@ void SocketStream::end_input(Error error) {
     receive_.request_cancellation();
   }
   delivery_timer_.start_unless_pending(0s);
+}
+
+void SocketStream::prioritize_input() {
+  if (Status status = reactor_.get_ring().enable_input_class(InputClass::prioritized); !status) {
+    end_input(std::move(status.error()));
+    return;
+  }
+  input_class_ = InputClass::prioritized;
+  receive_.request_cancellation();  // The next receive uses the new class.
 }
 
 void SocketStream::pause_input() {

@@ -30,6 +30,7 @@ class SocketStream final : public Stream {
   bool is_established() const override { return state_ == State::open; }
   MutableByteView append_output(size_t size) override;
   size_t get_queued_bytes() const override;
+  void prioritize_input() override;
   void pause_input() override;
   void resume_input() override;
   bool is_peer_closed() const override;
@@ -65,6 +66,7 @@ class SocketStream final : public Stream {
 
   ByteQueue input_;  // Plaintext that the handler has not consumed.
   bool has_unpresented_input_ = false;
+  InputClass input_class_ = InputClass::normal;
   bool is_paused_ = false;
   bool has_peer_hung_up_ = false;
   bool has_received_since_start_ = false;  // Of the current multishot receive.
