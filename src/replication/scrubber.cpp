@@ -9,6 +9,10 @@ namespace {
 constexpr Duration pause_per_extent = 10ms;
 constexpr Duration pause_per_block = 400us;
 constexpr size_t immediate_concurrency = 16;
+// While the log is in use, the workers of an immediate pass together read a tenth of the time.
+constexpr int busy_pause_factor = 10 * immediate_concurrency - 1;
+constexpr Duration max_busy_pause = 500ms;
+constexpr Duration idle_time = 1s;
 constexpr int max_repair_attempt_count = 8;
 
 }  // namespace
@@ -84,7 +88,12 @@ Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& 
   if (mapped.is_empty()) {
     co_return {};
   }
+  const TimePoint start_time = core_.get_time();
   const BlockMask corrupt = co_await find_corrupt_blocks({extent, mapped});
+  const Duration read_time = core_.get_time() - start_time;
+  if (core_.store.get_write_stall() > Duration::zero()) {
+    busy_until_ = core_.get_time() + idle_time;
+  }
   report.verified_block_count += mapped.count_blocks();
   if (!corrupt.is_empty()) {
     increment_counter<"replication.scrub_found_corruption">();
@@ -95,6 +104,9 @@ Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& 
   if (pace == Pace::background) {
     co_await sleep_for(core_.context.loop,
                        pause_per_extent + pause_per_block * mapped.count_blocks());
+  } else if (core_.get_time() < busy_until_) {
+    increment_counter<"replication.scrub_paused_for_writes">();
+    co_await sleep_for(core_.context.loop, std::min(read_time * busy_pause_factor, max_busy_pause));
   }
   co_return {};
 }

@@ -24,6 +24,7 @@ class Scrubber {
 
   ReplicaCore& core_;
   BlockRepairer& repairer_;
+  TimePoint busy_until_;  // The log has been in use shortly before this time.
   TaskScope tasks_;
 };
 
