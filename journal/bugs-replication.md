@@ -65,3 +65,21 @@ A seed is valid only for the commit that is named with it.
   The monitors refuse it for any other. No other request makes a peer the primary: in every other case
   a target proves its own disk. `add_peer` needs no such check, because a process that restarts in
   sync must prove its disk anyway.
+
+## An old disk overwrote a running peer that knew better
+
+- Symptom: seed 3057759 of the audit's second 100,000 seeds lost saved writes.
+- Cause: a target became the only in-sync copy just as it lost power and received a disk that was
+  50 ms old. Both hosts then restarted, and the monitors' floor was older still, so the disk passed the
+  proof by hosts. The excluded peer was running and had committed 36 more records, but nobody asked it.
+- Fix: the proof also compares the committed position of every other replica. The shard then waits for
+  the operator to force that peer. If the peer is down too, nothing can expose such a copy.
+
+## Open: a lowered quota is released before the backup knows
+
+- Symptom: seed 3049439 of the same run never became redundant again. No data was lost.
+- Cause: a primary that was cut off lowered the quota of a shard from 15 to 13 blocks, and gave the
+  space to a shard of which it was the only copy. Its peer took the first shard over with the quota of
+  15 and used it. The two sole copies then exceeded one store.
+- Proposed fix: `Primary::reserve_quota` keeps the store's reservation until every link that shares the
+  quota has answered the lowering, or is excluded. docs/replication.md states the limit.

@@ -18,6 +18,14 @@ std::optional<std::string> find_shard_wait_reason(const View& view, const Eviden
   if (report.last_position < entry.committed_floor) {
     return describe_stale_log(report, entry.committed_floor, "the monitors");
   }
+  // I16: a replica that is no longer in sync still knows what was committed while it was.
+  for (const TargetId replica : entry.replicas) {
+    const ShardReport* replica_report = evidence.get_target(replica).find_report(report.shard);
+    if (replica_report != nullptr && replica_report->committed_position > report.last_position) {
+      return describe_stale_log(report, replica_report->committed_position,
+                                view.get_target(replica).name);
+    }
+  }
   for (size_t index = 0; index < view.hosts.size(); ++index) {
     const HostEntry& host = view.hosts[index];
     const HostShardReport* host_report = evidence.hosts[index].find_report(report.shard);
