@@ -229,6 +229,12 @@ TEST_F(PolicyTest, UnprovenPrimaryWaitsForEveryActiveHost) {
   get_host(2).report.shards[1].committed_position.lsn = 101;
   EXPECT_FALSE(run_policy(5s)) << "another shard of the same disk is stale";
   get_host(2).report.shards[1].committed_position = log_end;
+
+  get_report(backup).committed_position.lsn = 101;
+  EXPECT_FALSE(run_policy(5s)) << "the excluded replica has committed more";
+  EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("target-1 saw"),
+            std::string::npos);
+  get_report(backup).committed_position = log_end;
   ASSERT_TRUE(run_policy());
   expect_only_replica(primary, 2);
 }

@@ -429,6 +429,20 @@ TEST_F(Repair, ScrubReportsRepairedAndUnrepairedBlocks) {
   EXPECT_EQ(report.unrepaired_block_count, 1U);
 }
 
+TEST(Scrub, RequestedPassPausesOnlyWhileTheLogIsInUse) {
+  TestCluster cluster({.workload = {.interval = 200us}});
+  const auto count_pauses = [&] {
+    const uint64_t pause_count = get_counter("replication.scrub_paused_for_writes");
+    EXPECT_TRUE(cluster.get_simulator().run_task(cluster.get_replicas(0).scrub_replicas()));
+    return get_counter("replication.scrub_paused_for_writes") - pause_count;
+  };
+  ASSERT_TRUE(cluster.wait_for_commits());
+  EXPECT_GT(count_pauses(), 0U);
+  cluster.set_writing(false);
+  cluster.run_for(5s);
+  EXPECT_EQ(count_pauses(), 0U);
+}
+
 // A repair has no effect either if compaction moves the corrupt block before it is durable.
 TEST_F(Repair, ScrubRepeatsARepairThatHadNoEffect) {
   cluster_.corrupt_block(0, data_shard, 5);
