@@ -28,8 +28,8 @@ the same number of bytes. The log then waits for space only as a consequence. No
 avoid them. Writing fewer bytes would help, but the floor is 2 x 1.02 bytes for each byte of data,
 and the job writes 2 x 1.55.
 
-All further tuning used half of the job's sizes (stores of 8 GiB, a working set of 4 GiB and a target
-cache of 2 GiB), which keeps its ratios and mostly avoids the throttling.
+The 16 GiB file was throttled too in a later and longer run. All further tuning used half of the job's sizes (stores of 8 GiB, a working set of 4 GiB and a target
+cache of 2 GiB), which keeps its ratios and avoids the throttling for about 30 s.
 
 ## The hops of a flush
 
@@ -65,6 +65,20 @@ presumably because eight logs queue on the one disk, and they poll on two more c
 
 A slice that is short must not starve compaction when the loop's iterations are long. So the number
 of slices between two iterations follows their length (`CompactionPacer::finish_slice`).
+
+## Two faults of the tail
+
+- **256 hosts made a target seem silent.** In both of two prefills, a running target was
+  excluded. All streams of a loop shared 2 MiB of receive buffers and took turns, so the
+  replication link waited behind every host that was writing back. In a unit test with 128 busy streams,
+  another stream waited for 26 to 69 MB of their data. Replication links now have their own buffers.
+  That did not end the fault: one of two further prefills still had an exclusion, on a machine whose
+  hypervisor withheld processors. Its cause is open. The change's effect on the fleet's latency has not
+  been measured alternately; the one later run had a p99 of 2.7 ms at 50,000 ops/s, and 184 ms at
+  100,000, which may have been the disk.
+- **A requested scrub issued 70,000 reads per second**.
+  The saved write had a p50 of 23 ms and a p99 of 166 ms at 50,000 ops/s. It now pauses while the log is
+  in use. That gave 1.3 and 7.1 ms, with 12,500 reads per second, on a quieter machine.
 
 ## What remains
 
