@@ -2,7 +2,8 @@
 
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
-and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs.
+and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
+and [the final check](#the-final-check) repeated them.
 
 ## Choices
 
@@ -152,6 +153,40 @@ The runs are of development versions, and all precede the second fix.
 | Separate machines, 17 minutes | 33 power losses, of which 8 hit all but the observer; 24 partitions, 18 pauses, 2 machines replaced | 1,377,804 | 201 | None |
 | Separate machines, 15 minutes | 26 power losses, of which 6 hit all but the observer; 24 partitions, 8 pauses, 2 machines replaced | 1,166,900 | 156 | None |
 | Simulator, seeds 1,000,001 to 1,025,000 and 1,100,001 to 1,108,000; 0.2 s of CPU each | | | | None |
+
+### The final check
+
+The setups are those above, with six data shards. Two fixes each restarted a part of the check, so the
+results are from three commits. **The last one, 2c2250e, had only 15 minutes on one machine, and no run
+on separate machines.** Since 31634a9 it adds the second fix below, receive buffers for replication
+links, and the pacing of a scrub.
+
+| Commit | Run | Faults and operator actions | Requests | Fences | Without an injected fault | Violations |
+|---|---|---|--:|--:|--:|---|
+| 94f5ed4 | One machine, 30 minutes, seed 100 | 761 | 5,898,711 | 1,096 | 0 | None |
+| 94f5ed4 | Separate machines, 19 minutes; ended for the first fix | 29 power losses, 34 partitions, 10 pauses, 2 machines replaced | 1,556,613 | 176 | 0 | None |
+| 94f5ed4 | Seeds 2,000,001 to 2,100,002 | 2,118,811 | 314,857,126 | 434,080 | | **Seed 2033239** |
+| 31634a9 | One machine, 30 minutes, seed 101 | 726 | 5,686,486 | 1,109 | 0 | None |
+| 31634a9 | Separate machines, 31 minutes | 44 power losses, of which 9 hit all but the observer; 49 partitions, 21 pauses, 4 machines replaced | 2,492,508 | 268 | 0 | None |
+| 31634a9 | Seeds 3,000,001 to 3,100,002 | 2,117,724 | 314,451,758 | 434,876 | | **Seeds 3049439 and 3057759** |
+| 2c2250e | One machine, 15 minutes, seed 102 | 355 | 2,836,078 | 426 | 0 | None |
+| 2c2250e | Seeds 4,000,001 to 4,100,002 | 2,126,153 | 315,019,748 | 433,650 | 0 | None |
+
+[bugs-replication](bugs-replication.md) has the causes of the three failures.
+
+| Seed | Violation | State at 2c2250e |
+|---|---|---|
+| 2033239 | A pending hand-over made a target with an old disk the primary, which lost saved writes (P1, P2). | Fixed by 31634a9. The seed reaches the same state, and the old disk is excluded. |
+| 3057759 | An old disk passed the proof by hosts and overwrote its running peer, which lost saved writes (P1, P2). | Fixed by 2c2250e; the seed waits for `force`, and loses nothing. With the peer down, the documented limit remains. |
+| 3049439 | Two full stores never became redundant again. No data was lost. | **Open.** The seed still fails, and the manual states the limit. |
+
+Each failure occurred once in 300,000 seeds, and the hand-over's bug had passed an earlier range of
+100,000. One clean range therefore does not exclude further bugs of that rarity. No run of real
+processes found any of the three.
+
+Two errors were in the harness, and both are fixed. A proxy once read the configuration while it was
+being rewritten, and closed one connection. The rule for stalls added up those of all proxy processes,
+so one short stall of the machine still excused a fence; no run above needed that excuse.
 
 ### Not covered
 
