@@ -80,6 +80,13 @@ of slices between two iterations follows their length (`CompactionPacer::finish_
   The saved write had a p50 of 23 ms and a p99 of 166 ms at 50,000 ops/s. It now pauses while the log is
   in use. That gave 1.3 and 7.1 ms, with 12,500 reads per second, on a quieter machine.
 
+## Flushed writes beside Ceph
+
+The comparison with Ceph gave 38,000 to 62,000 flushed writes per second, where it had given 117,000 to
+155,000 before these changes. To look for a regression, the workload ran alone on small stores, twice
+alternately: 176,000 and 192,000 with three threads, and 145,000 and 153,000 with two. That points to
+the disk's throttling, but the older commit was not run again beside Ceph.
+
 ## What remains
 
 A target thread's profile under load, taken on a busy machine, is flat: kernel 28% (mostly TCP), TLS 17%, copies 15%, index
