@@ -75,11 +75,27 @@ A seed is valid only for the commit that is named with it.
 - Fix: the proof also compares the committed position of every other replica. The shard then waits for
   the operator to force that peer. If the peer is down too, nothing can expose such a copy.
 
-## Open: a lowered quota is released before the backup knows
+## A lowered quota was released before the backup knew
 
 - Symptom: seed 3049439 of the same run never became redundant again. No data was lost.
 - Cause: a primary that was cut off lowered the quota of a shard from 15 to 13 blocks, and gave the
   space to a shard of which it was the only copy. Its peer took the first shard over with the quota of
   15 and used it. The two sole copies then exceeded one store.
-- Proposed fix: `Primary::reserve_quota` keeps the store's reservation until every link that shares the
-  quota has answered the lowering, or is excluded. docs/replication.md states the limit.
+- Confirmed at 4361cb4 by logging each reservation: 15 to 13 at 16.501 s, 29 ms after the cut; the sole
+  copy grew from 476 to 478 at 16.513 s; the peer took over with 15 at 17.172 s.
+- Fix: the primary stops using the space at once, but its store reserves the highest quota that a peer
+  may still have until that peer answers or is excluded (`RetainedQuotas`). That includes a joiner that
+  is still copying, which can be promoted before the next request arrives. The cost is one round trip
+  before freed space moves to another shard, or up to `target_timeout` if the backup has failed.
+- Rejected: to keep the higher value as the quota that a later epoch inherits. A backup that has answered
+  may have given the space away, which is the same fault in the other direction.
+
+The kind of fault is a new primary that starts with more than the fully synced target has reserved.
+Reading every source of an inherited quota found two more cases, which no seed had shown:
+
+| Case | Without the fix | Fix |
+|---|---|---|
+| After a restart the quota was raised to the live block count, before the log's tail was committed. Blocks that the tail discards thus became free space, although another shard could already have it. | A quota of 256 blocks for an empty shard | An inherited quota is not raised to that count; the service asks for what is used after the reclaim. |
+| A request that the peer never received was withdrawn at an exclusion, but survived a hand-over. If the new primary then failed before its first message, the old one inherited the request. | 100 blocks that no peer had agreed to | The request ends with its primary. |
+
+The six tests that were added to `tests/unit/replication/quota_test.cpp` fail with the earlier `Primary`.

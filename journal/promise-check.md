@@ -178,7 +178,7 @@ links, and the pacing of a scrub.
 |---|---|---|
 | 2033239 | A pending hand-over made a target with an old disk the primary, which lost saved writes (P1, P2). | Fixed by 31634a9. The seed reaches the same state, and the old disk is excluded. |
 | 3057759 | An old disk passed the proof by hosts and overwrote its running peer, which lost saved writes (P1, P2). | Fixed by 2c2250e; the seed waits for `force`, and loses nothing. With the peer down, the documented limit remains. |
-| 3049439 | Two full stores never became redundant again. No data was lost. | **Open.** The seed still fails, and the manual states the limit. |
+| 3049439 | Two full stores never became redundant again. No data was lost. | Open at that commit; fixed later ([bugs-replication](bugs-replication.md#a-lowered-quota-was-released-before-the-backup-knew)). |
 
 Each failure occurred once in 300,000 seeds, and the hand-over's bug had passed an earlier range of
 100,000. One clean range therefore does not exclude further bugs of that rarity. No run of real

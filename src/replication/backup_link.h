@@ -45,6 +45,8 @@ class BackupLink {
   std::optional<ShardChange> get_change() const;
 
   bool shares_quota() const { return is_required_ || state_ == State::streaming; }
+  // The peer can be promoted without first receiving another quota request.
+  bool may_inherit_quota() const { return shares_quota() || state_ == State::copying; }
   QuotaRequest get_quota_answer() const { return quota_answer_; }
   uint64_t get_unassigned_block_count() const { return unassigned_block_count_; }
   bool are_all_quotas_restored() const { return are_all_quotas_restored_; }

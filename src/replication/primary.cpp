@@ -19,11 +19,15 @@ Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& f
     if (peer != core_.get_self()) {
       links_.push_back(std::make_unique<BackupLink>(core_, repairer_, shipping_, peer, [this] {
         advance_commit();
+        release_retained_quotas();
         deliver_quota_answer();
       }));
     }
   }
-  reserve_quota(core_.reserved_quota);
+  // I18: the inherited quota is not raised to the live block count. That count includes blocks that
+  // the log's tail discards, and their space may already belong to another shard.
+  retained_quotas_.retain_quota(store_.get_quota(), shipping_.quota.sequence + 1);
+  replace_quota(core_.reserved_quota);
   start_lsn_ = append({}, StartEpoch{}, {});
   // A full store makes StartEpoch durable only after the recovered tail is committed.
   advance_commit();
@@ -32,6 +36,11 @@ Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& f
 Primary::~Primary() {
   service_lifetime_.reset();
   service_.reset();
+  // I18: a later primary in this process must not inherit a request that no peer has agreed to.
+  if (has_unagreed_quota_request()) {
+    core_.reserved_quota = get_quota();
+    core_.set_quota_restored(false);  // The request may have been for reclaimed credit.
+  }
 }
 
 Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) {
@@ -171,12 +180,44 @@ bool Primary::may_raise_quota() const {
          });
 }
 
-// Peers are asked for what the local store granted, so that the stores divide their space alike.
+// An inherited quota is not a request: it stays, although the peer may not have answered yet.
+bool Primary::has_unagreed_quota_request() const {
+  return !awaited_quota_sequences_.empty() && get_quota() < shipping_.quota.block_count;
+}
+
 void Primary::reserve_quota(uint64_t block_count) {
-  core_.reserved_quota = store_.request_quota(block_count);
-  shipping_.quota = {shipping_.quota.sequence + 1, core_.reserved_quota};
+  replace_quota(std::max(block_count, store_.get_min_quota()));
+}
+
+// Peers are asked for what the local store granted, so that the stores divide their space alike.
+void Primary::replace_quota(uint64_t block_count) {
+  const uint64_t sequence = shipping_.quota.sequence + 1;
+  retained_quotas_.retain_quota(shipping_.quota.block_count, sequence);
+  const uint64_t store_quota =
+      store_.request_quota(std::max(block_count, retained_quotas_.get_max_block_count()));
+  core_.reserved_quota = std::min(block_count, store_quota);
+  shipping_.quota = {sequence, core_.reserved_quota};
   for (const auto& link : links_) {
     link->send_quota_request();
+  }
+  release_retained_quotas();
+}
+
+// I18: a peer that has not answered a lowering would take the shard over with the earlier quota, so
+// the local store gives that space to no other shard until then.
+void Primary::release_retained_quotas() {
+  const uint64_t retained_count = retained_quotas_.get_max_block_count();
+  uint64_t answered_sequence = shipping_.quota.sequence;
+  for (const auto& link : links_) {
+    if (link->may_inherit_quota()) {
+      answered_sequence = std::min(answered_sequence, link->get_quota_answer().sequence);
+    }
+  }
+  retained_quotas_.release_quotas(answered_sequence);
+  const uint64_t needed_count =
+      std::max(shipping_.quota.block_count, retained_quotas_.get_max_block_count());
+  if (needed_count < retained_count) {
+    store_.request_quota(needed_count);
   }
 }
 
@@ -212,9 +253,7 @@ void Primary::on_view() {
   if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
     revision_ = revision;
     // I18: the exclusion of a peer must not grant a request that only this peer could agree to.
-    // An inherited quota is not a request: it stays, although the peer may not have answered yet.
-    if (!awaited_quota_sequences_.empty() && !has_fully_synced_target() &&
-        get_quota() < shipping_.quota.block_count) {
+    if (has_unagreed_quota_request() && !has_fully_synced_target()) {
       increment_counter<"replication.quota_request_withdrawn">();
       reserve_quota(get_quota());
     }
@@ -262,6 +301,7 @@ void Primary::advance_change_floor() {
 // I14: the service starts only after the whole log is committed.
 void Primary::update_state() {
   advance_commit();
+  release_retained_quotas();
   if (!service_ && shipping_.is_log_committed) {
     start_service();
   }

@@ -5,6 +5,7 @@
 #include "replication/fail_back.h"
 #include "replication/primary_log.h"
 #include "replication/replica_comparison.h"
+#include "replication/retained_quotas.h"
 
 namespace fencevol {
 
@@ -64,7 +65,11 @@ class Primary final : public PrimaryLog {
   void acknowledge_commit();
   void start_service();
   bool has_fully_synced_target() const;
+  bool has_unagreed_quota_request() const;
+  // Like replace_quota(), but for at least ShardStore::get_min_quota().
   void reserve_quota(uint64_t block_count);
+  void replace_quota(uint64_t block_count);
+  void release_retained_quotas();
   void deliver_quota_answer();
   void advance_change_floor();
   void start_hand_over_if_due();
@@ -89,6 +94,7 @@ class Primary final : public PrimaryLog {
   uint64_t uncommitted_bytes_ = 0;
   std::optional<TimePoint> commit_stall_start_;  // Sampled at ticks.
   std::deque<uint64_t> awaited_quota_sequences_;
+  RetainedQuotas retained_quotas_;
   std::vector<std::unique_ptr<BackupLink>> links_;
 
   std::optional<HandOver> hand_over_;

@@ -202,6 +202,10 @@ uint64_t GroupShard::get_live_block_count() const {
   return contents_.get_index().get_block_count() + pending_install_block_count_;
 }
 
+uint64_t GroupShard::get_min_quota() const {
+  return context_.quotas.get_min_quota(get_shard(), get_live_block_count());
+}
+
 uint64_t GroupShard::request_quota(uint64_t block_count) {
   requested_quota_ = block_count;
   quota_ = context_.quotas.request_quota(get_shard(), block_count, get_live_block_count());

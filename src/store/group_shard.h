@@ -34,6 +34,8 @@ class GroupShard final : public ShardStore {
   uint64_t get_digest() const override { return contents_.get_index().get_digest(); }
 
   uint64_t get_live_block_count() const override;
+  uint64_t get_quota() const override { return quota_; }
+  uint64_t get_min_quota() const override;
   uint64_t request_quota(uint64_t block_count) override;
   uint64_t request_resync_quota(uint64_t block_count) override;
   uint64_t get_unassigned_block_count() const override;

@@ -19,13 +19,17 @@ class QuotaTable {
     quotas_[to_integer(metadata_shard)] = metadata_reserve_;
   }
 
+  uint64_t get_min_quota(ShardId shard, uint64_t live_count) const {
+    return std::max(live_count, shard == metadata_shard ? metadata_reserve_ : 0);
+  }
+
   // Returns the new quota, which covers `live_count` even if that exceeds the capacity.
   uint64_t request_quota(ShardId shard, uint64_t desired_count, uint64_t live_count) {
     const std::lock_guard lock(mutex_);
     uint64_t& quota = quotas_[to_integer(shard)];
     quota = 0;
-    const uint64_t minimum = std::max(live_count, shard == metadata_shard ? metadata_reserve_ : 0);
-    quota = std::max(minimum, std::min(desired_count, count_unassigned_blocks()));
+    quota = std::max(get_min_quota(shard, live_count),
+                     std::min(desired_count, count_unassigned_blocks()));
     return quota;
   }
 

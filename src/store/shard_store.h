@@ -65,6 +65,9 @@ class ShardStore {
   // it still compacts, and a shard's quota is never less than its live blocks. The metadata shard
   // has reserved space besides. The primary keeps live and uncommitted blocks within the quota.
   virtual uint64_t get_live_block_count() const = 0;
+  virtual uint64_t get_quota() const = 0;
+  // What request_quota(0) would return.
+  virtual uint64_t get_min_quota() const = 0;
   // Raises or lowers the quota toward `block_count` and returns the new quota.
   virtual uint64_t request_quota(uint64_t block_count) = 0;
   // The same for a resync, which must also fit if the metadata has outgrown its reserve.

@@ -1,52 +1,10 @@
 #include <gtest/gtest.h>
 
-#include <numeric>
-
+#include "idle_cluster.h"
 #include "replication/copy_pacer.h"
-#include "test_cluster.h"
 
 namespace fencevol {
 namespace {
-
-constexpr size_t data_shard = 1;
-
-ClusterOptions make_idle_options(uint32_t extent_count, uint64_t store_size) {
-  return {.data_shard_count = 1,
-          .store_size = store_size,
-          .workload = {.is_writing = false,
-                       .extent_count = extent_count,
-                       .blocks_per_extent = blocks_per_extent,
-                       .desired_quota = 0}};
-}
-
-OracleService& get_service(TestCluster& cluster) {
-  EXPECT_TRUE(
-      cluster.wait_until([&] { return cluster.get_oracle(data_shard).service != nullptr; }));
-  return *cluster.get_oracle(data_shard).service;
-}
-
-void wait_for_last_commit(TestCluster& cluster) {
-  PrimaryLog& log = get_service(cluster).get_log();
-  EXPECT_TRUE(
-      cluster.wait_until([&] { return log.get_committed_position() == log.get_state().position; }));
-}
-
-void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count) {
-  constexpr uint64_t record_block_count = 32;
-  for (uint64_t offset = 0; offset < block_count; offset += record_block_count) {
-    std::vector<BlockIndex> blocks(std::min(record_block_count, block_count - offset));
-    std::iota(blocks.begin(), blocks.end(), first_block + offset);
-    get_service(cluster).write_blocks(blocks);
-    wait_for_last_commit(cluster);
-  }
-}
-
-void exclude_target_0(TestCluster& cluster) {
-  cluster.run_for(1s);  // The change floor follows at the next tick.
-  cluster.kill_target(0);
-  EXPECT_TRUE(
-      cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 1; }));
-}
 
 // Starts target 0 with a disk of `latency`, and waits until it has received more than `byte_count`.
 void start_slow_joiner(TestCluster& cluster, Duration latency, uint64_t byte_count) {
@@ -286,90 +244,6 @@ TEST(Resync, EndsItsBackoffWhenAnotherShardJoins) {
   other_log.set_desired_quota(0);
   EXPECT_TRUE(
       cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 2; }, 2s));
-}
-
-TEST(Quota, IsLimitedByTheSmallerStore) {
-  TestCluster cluster(make_idle_options(1, 32 * mebibyte));
-  exclude_target_0(cluster);
-  cluster.get_machine(0).get_disk().erase_files();
-  cluster.get_simulator().get_cluster_config().targets[0].settings.target.store_size = 8 * mebibyte;
-  cluster.start_target(0);
-  ASSERT_TRUE(cluster.wait_until_healthy());
-
-  OracleService& service = get_service(cluster);
-  const uint64_t answer_count = service.get_quota_answer_count();
-  service.get_log().set_desired_quota(1'000'000);
-  EXPECT_EQ(service.get_log().get_quota(), 0U);
-  ASSERT_TRUE(cluster.wait_until([&] { return service.get_quota_answer_count() > answer_count; }));
-  EXPECT_GT(service.get_log().get_quota(), 0U);
-  EXPECT_LT(service.get_log().get_quota(), 8 * mebibyte / block_size);
-  service.get_log().set_desired_quota(10);
-  EXPECT_EQ(service.get_log().get_quota(), 10U);
-}
-
-// Target 0 resyncs data_shard for much longer than the other shards.
-void start_slow_resync(TestCluster& cluster) {
-  exclude_target_0(cluster);
-  write_blocks(cluster, 0, 16 * blocks_per_extent);
-  cluster.get_network().get_link(cluster.get_machine(1), cluster.get_machine(0)).conditions = {
-      .min_latency = 200ms, .max_latency = 200ms};
-  cluster.start_target(0);
-}
-
-// I18: target 0 does not know the quota of the shard that it is still copying.
-TEST(Quota, ARequestIsNotGrantedByExcludingTheOnlyFullySyncedTarget) {
-  ClusterOptions options = make_idle_options(16, 32 * mebibyte);
-  options.data_shard_count = 2;
-  TestCluster cluster(options);
-  start_slow_resync(cluster);
-  const size_t shard = cluster.get_entry(0).replicas.front() == TargetId{0} ? 0 : 2;
-  ASSERT_TRUE(cluster.wait_until([&] {
-    const OracleService* service = cluster.get_oracle(shard).service;
-    return service != nullptr && cluster.get_entry(shard).primary == TargetId{0} &&
-           cluster.get_oracle(shard).service->get_log().get_state().position.epoch ==
-               cluster.get_entry(shard).epoch;
-  }));
-  ASSERT_EQ(cluster.get_entry(data_shard).in_sync.size(), 1U);
-
-  PrimaryLog& log = cluster.get_oracle(shard).service->get_log();
-  const uint64_t agreed_quota = log.get_quota();
-  cluster.kill_target(1);
-  log.set_desired_quota(agreed_quota + 100);
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_entry(shard).in_sync.size() == 1; }));
-  cluster.run_for(1s);
-  EXPECT_EQ(log.get_quota(), agreed_quota);
-  EXPECT_FALSE(log.may_raise_quota());
-}
-
-// I18: the quota backs credit that the hosts have not reclaimed yet.
-TEST(Quota, SurvivesAnExclusionBeforeThePeerAnswersANewPrimary) {
-  constexpr size_t shard = 2;
-  ClusterOptions options = make_idle_options(16, 32 * mebibyte);
-  options.data_shard_count = 2;
-  options.workload.desired_quota = 128;
-  TestCluster cluster(options);
-  start_slow_resync(cluster);
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_entry(shard).primary == TargetId{0}; }));
-  ASSERT_EQ(cluster.get_entry(data_shard).in_sync.size(), 1U);
-
-  cluster.kill_target(1);
-  const ShardOracle& oracle = cluster.get_oracle(shard);
-  ASSERT_TRUE(cluster.wait_until([&] { return oracle.service != nullptr; }));
-  ASSERT_EQ(cluster.get_entry(shard).in_sync.size(), 1U);
-  EXPECT_EQ(oracle.service->get_initial_quota(), options.workload.desired_quota);
-}
-
-TEST(Quota, AJoinerThatCannotMatchItSaysSo) {
-  TestCluster cluster(make_idle_options(1, 32 * mebibyte));
-  exclude_target_0(cluster);
-  get_service(cluster).get_log().set_desired_quota(16 * mebibyte / block_size);
-  cluster.get_machine(0).get_disk().erase_files();
-  cluster.get_simulator().get_cluster_config().targets[0].settings.target.store_size = 8 * mebibyte;
-  cluster.start_target(0);
-  EXPECT_TRUE(cluster.wait_until(
-      [&] { return cluster.describe_state().find("lacks space") != std::string::npos; }, 10s));
-  get_service(cluster).get_log().set_desired_quota(0);
-  EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
 class Repair : public testing::Test {

@@ -1,0 +1,47 @@
+#include "idle_cluster.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace fencevol {
+
+ClusterOptions make_idle_options(uint32_t extent_count, uint64_t store_size) {
+  return {.data_shard_count = 1,
+          .store_size = store_size,
+          .workload = {.is_writing = false,
+                       .extent_count = extent_count,
+                       .blocks_per_extent = blocks_per_extent,
+                       .desired_quota = 0}};
+}
+
+OracleService& get_service(TestCluster& cluster) {
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_oracle(data_shard).service != nullptr; }));
+  return *cluster.get_oracle(data_shard).service;
+}
+
+void wait_for_last_commit(TestCluster& cluster) {
+  PrimaryLog& log = get_service(cluster).get_log();
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return log.get_committed_position() == log.get_state().position; }));
+}
+
+void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count) {
+  constexpr uint64_t record_block_count = 32;
+  for (uint64_t offset = 0; offset < block_count; offset += record_block_count) {
+    std::vector<BlockIndex> blocks(std::min(record_block_count, block_count - offset));
+    std::iota(blocks.begin(), blocks.end(), first_block + offset);
+    get_service(cluster).write_blocks(blocks);
+    wait_for_last_commit(cluster);
+  }
+}
+
+void exclude_target_0(TestCluster& cluster) {
+  cluster.run_for(1s);  // The change floor follows at the next tick.
+  cluster.kill_target(0);
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 1; }));
+}
+
+}  // namespace fencevol

@@ -1,0 +1,19 @@
+// Steps for tests that write every record themselves, to a TestCluster without a workload.
+#pragma once
+
+#include "test_cluster.h"
+
+namespace fencevol {
+
+// The shard that these functions use. Its preferred primary is target 1.
+inline constexpr size_t data_shard = 1;
+
+ClusterOptions make_idle_options(uint32_t extent_count, uint64_t store_size);
+// Waits until the shard is served.
+OracleService& get_service(TestCluster& cluster);
+void wait_for_last_commit(TestCluster& cluster);
+// Returns once the blocks are committed.
+void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count);
+void exclude_target_0(TestCluster& cluster);
+
+}  // namespace fencevol
