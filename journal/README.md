@@ -42,6 +42,7 @@ are history; [docs/](../docs/) describes the present.
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
 - [runtime-io](runtime-io.md): Streams and files on io_uring
 - [polling](polling.md): Polling before sleeping
+- [early-write-back](early-write-back.md): Starting a flush before it is requested
 - [scale](scale.md): Operations outside the main job, large stores and many hosts
 
 ## Tools and packaging

@@ -49,6 +49,7 @@ void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status
 }
 
 void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
+  const bool is_flush_expected = flush_predictor_.record_write();
   PinnedExtent extent = permit_.may_write() ? try_pin_range(offset, data.size()) : PinnedExtent{};
   if (extent.pin && !extent.address) {
     extent.pin.unpin();
@@ -61,10 +62,15 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
     return;
   }
   Request& request = start_request(std::move(extent.pin), std::move(done));
+  request.is_flush_expected = is_flush_expected;
   permit_.start_write();
   volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
                 [this, &request](Status status) {
                   permit_.finish_write();
+                  if (request.is_flush_expected) {
+                    increment_counter<"disk.early_write_back">();
+                    io_.flush(write_state_, [] {});
+                  }
                   finish_request(request, std::move(status));
                 });
 }
@@ -91,6 +97,7 @@ void ClientHandle::flush(Callback<Status> done) {
     done(permit_.make_superseded_error());
     return;
   }
+  flush_predictor_.record_flush();
   Request& request = start_request({}, std::move(done));
   io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
 }

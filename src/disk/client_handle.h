@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "disk/flush_predictor.h"
 #include "disk/open_disk_table.h"
 #include "disk/range_locks.h"
 #include "disk/writer_gate.h"
@@ -41,6 +42,7 @@ class ClientHandle final : public DiskHandle {
   struct Request {
     BlockPin map_pin;
     Callback<Status> done;
+    bool is_flush_expected = false;  // Of a write.
   };
 
   // Returns an empty pin unless the range lies in one extent whose map block is available.
@@ -68,6 +70,7 @@ class ClientHandle final : public DiskHandle {
   DiskWriteState& write_state_;
   WriterPermit permit_;
   RangeLocks locks_{volume_, io_, write_state_};
+  FlushPredictor flush_predictor_;
   uint64_t operation_count_ = 0;
   uint32_t large_zero_count_ = 0;
   Condition large_zero_finished_;

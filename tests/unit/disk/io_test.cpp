@@ -1,3 +1,4 @@
+#include "disk/flush_predictor.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {
@@ -153,6 +154,27 @@ TEST(DiskIoTest, CloseDrainsAndFlushesAndMayDestroyTheHandle) {
   ASSERT_TRUE(cluster.simulator.run_until([&] { return cluster.hosts[0]->handles.empty(); }));
   cluster.fence_host(0);
   EXPECT_TRUE(cluster.read_bytes(cluster.open_disk(1, "a"), 1, data.size()) == data);
+}
+
+TEST(DiskIoTest, WriteBackStartsEarlyOnlyWhileEachWriteIsFlushed) {
+  DiskCluster cluster;
+  DiskHandle& disk = cluster.create_and_open_disk(0, "a", mebibyte);
+  uint64_t written_count = 0;
+  const auto write_and_count_uncommitted_blocks = [&] {
+    EXPECT_TRUE(cluster.write_bytes(disk, written_count++ * block_size, Bytes(block_size, 7)));
+    cluster.simulator.run_for(100ms);
+    return written_count - cluster.count_data_blocks();
+  };
+  for (int round = 0; round < 2; ++round) {
+    for (uint32_t index = 0; index < FlushPredictor::required_flush_count; ++index) {
+      EXPECT_EQ(write_and_count_uncommitted_blocks(), 1);
+      cluster.flush_disk(disk);
+      cluster.flush_disk(disk);
+    }
+    EXPECT_EQ(write_and_count_uncommitted_blocks(), 0);
+    EXPECT_EQ(write_and_count_uncommitted_blocks(), 1);
+    cluster.flush_disk(disk);
+  }
 }
 
 TEST(DiskIoTest, ADiskThatShrinksAndGrowsReadsZerosBeyondItsSmallestSize) {
