@@ -27,3 +27,9 @@ second checkpoint, so its stream was never trimmed. The sweep now advances befor
 Found by reading the code. If all blocks of a victim died during its evacuation, a checkpoint could
 free it. The same block, written again with the same content to the same location, would then have
 been moved to a copy of other data. Compaction now holds a reference to the victim.
+
+For a long time no test failed without that reference, or without the one that keeps a just closed
+destination from being freed between two slices of the relocation. Through the whole store a test cannot
+time a checkpoint that exactly. `compactor_test.cpp` runs the compactor without a log and begins the
+checkpoint itself. Both references are needed: without either, the pool hands the segment out again, in the
+second case with a live block in it.

@@ -1,0 +1,129 @@
+// Runs a Compactor without a log, so that a test can start a checkpoint between two of its steps.
+#include "store/compactor.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/checksum.h"
+#include "unit/store/store_harness.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint64_t store_size = 512 * mebibyte;
+constexpr uint32_t victim_block_count = blocks_per_extent;
+
+// The log has taken every segment that it may, and the victim holds extent 0.
+class CompactorTest : public testing::Test {
+ protected:
+  CompactorTest() {
+    EXPECT_TRUE(harness_.format());
+    EventLoop& loop = harness_.process->get_context().loop;
+    context_.emplace(loop, shared_, 0, 0);
+    context_->file = StoreFile::open(harness_.process->get_context()).value();
+    contents_.emplace_back(metadata_shard, context_->segments, [](const CheckpointOperation&) {});
+    checkpoints_.emplace(*context_, contents_, [] { return WritePositions{}; });
+    compactor_.emplace(*context_, contents_, *checkpoints_);
+    shared_.pool.finish_claims(std::vector<bool>(layout_.segment_count), [] {});
+    const std::vector<SegmentIndex> segments = allocate_free_segments(SegmentUse::log);
+    victim_ = segments.at(0);
+    destination_ = segments.at(1);
+    fill_victim();
+    // The copy of the victim ends this segment, whose earlier blocks are all garbage.
+    context_->segments.set_state(destination_, SegmentState::open);
+    compactor_->set_write_location(layout_.get_start(destination_ + 1) - victim_block_count);
+  }
+
+  // Writes in flight use the buffers of the other members.
+  ~CompactorTest() override { context_->file.reset(); }
+
+  std::vector<SegmentIndex> allocate_free_segments(SegmentUse use) {
+    std::vector<SegmentIndex> segments;
+    while (shared_.pool.can_allocate_segment(use)) {
+      segments.push_back(shared_.pool.allocate_segments(use, 1).front());
+    }
+    return segments;
+  }
+
+  void fill_victim() {
+    std::vector<Version> versions(victim_block_count);
+    std::iota(versions.begin(), versions.end(), 0);
+    const Bytes data = make_block_data(versions);
+    const AlignedBuffer buffer(data.size());
+    std::ranges::copy(data, buffer.get_bytes().begin());
+    const Location start = layout_.get_start(victim_);
+    simulator_.run_task(context_->file->write_blocks(start, buffer.get_bytes()));
+    std::vector<StoredBlock> blocks(victim_block_count);
+    for (uint32_t index = 0; index < victim_block_count; ++index) {
+      blocks[index] = {start + index, compute_crc32c(get_blocks(buffer, index, 1))};
+    }
+    const BlockMask mask = BlockMask::make_full();
+    contents_.front().apply_entry(
+        InstallEntry{.blocks = {0, mask}, .mapped = mask, .source_lsn = 1}, std::move(blocks));
+    context_->segments.close_segment(victim_, shared_.pool.get_clock());
+  }
+
+  // Starts the compactor, and returns once it has issued its read of the victim.
+  void start_compaction() {
+    compactor_->start();
+    ASSERT_TRUE(
+        simulator_.run_until([&] { return context_->statistics.compaction_read_bytes > 0; }));
+  }
+
+  void discard_leading_blocks(uint32_t block_count) {
+    contents_.front().apply_entry(
+        InstallEntry{.blocks = {0, BlockMask::make_range(0, block_count)}, .source_lsn = 2}, {});
+  }
+
+  // Begins a checkpoint before any other event, and returns the segments that are free after it.
+  std::vector<SegmentIndex> run_first_checkpoint() {
+    simulator_.run_task(checkpoints_->start());
+    return allocate_free_segments(SegmentUse::checkpoint);
+  }
+
+  SegmentIndex get_segment_of(BlockIndex block) {
+    return layout_.get_segment(contents_.front().get_index().find_block(block).value().location);
+  }
+
+  StoreHarness harness_{1, store_size, {0}};
+  Simulator& simulator_ = harness_.simulator;
+  const StoreLayout layout_ = StoreLayout::make_for_size(store_size, 1);
+  SharedStoreState shared_{Superblock{.parameters = harness_.parameters, .layout = layout_}};
+  std::optional<GroupContext> context_;
+  GroupContents contents_;
+  std::optional<CheckpointWriter> checkpoints_;
+  std::optional<Compactor> compactor_;
+  SegmentIndex victim_ = 0;
+  SegmentIndex destination_ = 0;
+};
+
+// I17: a reused victim could receive the same block at the same location again, which the
+// compactor would then replace with whatever it has read in between.
+TEST_F(CompactorTest, VictimWithoutLiveBlocksIsNotFreedWhileItIsRead) {
+  harness_.get_disk().set_conditions({.min_latency = 1s, .max_latency = 1s});
+  ASSERT_NO_FATAL_FAILURE(start_compaction());
+  harness_.get_disk().set_conditions({});
+  discard_leading_blocks(victim_block_count);
+
+  EXPECT_EQ(std::ranges::count(run_first_checkpoint(), victim_), 0);
+  ASSERT_EQ(context_->statistics.compaction_bytes, 0U) << "the read has completed too early";
+  EXPECT_TRUE(
+      simulator_.run_until([&] { return context_->segments.get_reference_count(victim_) == 0; }));
+}
+
+// I17: the first slices relocate nothing, so no block refers to the closed destination yet.
+TEST_F(CompactorTest, DestinationIsNotFreedBetweenTwoSlicesOfTheRelocation) {
+  constexpr BlockIndex last_block = victim_block_count - 1;
+  ASSERT_NO_FATAL_FAILURE(start_compaction());
+  discard_leading_blocks(last_block);
+  ASSERT_TRUE(simulator_.run_until(
+      [&] { return context_->segments.get_state(destination_) == SegmentState::closed; }));
+  ASSERT_EQ(get_segment_of(last_block), victim_) << "the relocation did not yield";
+
+  EXPECT_EQ(std::ranges::count(run_first_checkpoint(), destination_), 0);
+  EXPECT_TRUE(simulator_.run_until([&] { return get_segment_of(last_block) != victim_; }));
+}
+
+}  // namespace
+}  // namespace fencevol
