@@ -154,14 +154,14 @@ std::optional<JournalPosition> ExtentAllocator::take_extent(DataShardIndex shard
 
 void ExtentAllocator::shrink_idle_pools() {
   for (Pool& pool : pools_) {
+    // One batch at a time, so that the other still serves first writes.
     if (pool.batch_size <= initial_batch_size ||
-        loop_.get_time() - pool.refill_time < idle_pool_timeout) {
+        loop_.get_time() - pool.refill_time < idle_pool_timeout ||
+        std::ranges::any_of(pool.batches, &Batch::is_busy)) {
       continue;
     }
-    // One batch at a time, so that the other still serves first writes.
-    const auto large_batch = std::find_if(
-        pool.batches.begin(), pool.batches.end(),
-        [](const Batch& batch) { return !batch.is_busy && batch.count > initial_batch_size; });
+    const auto large_batch = std::ranges::find_if(
+        pool.batches, [](const Batch& batch) { return batch.count > initial_batch_size; });
     if (large_batch == pool.batches.end()) {
       pool.batch_size = initial_batch_size;
     } else {
@@ -200,26 +200,17 @@ Task<Status> ExtentAllocator::refill_batch(Pool& pool, Batch& batch, uint32_t si
     co_return status;
   }
   batch.count = 0;
-  // The current group is tried without a search, whose shared lock would have to be upgraded.
-  for (bool needs_search = pool.is_shard_full; batch.count == 0; needs_search = true) {
-    if (needs_search) {
-      const auto group = co_await reservations_.find_free_group(pool.group);
-      if (!group) {
-        co_return forward_error(group);
-      }
-      pool.is_shard_full = !group->has_value();
-      if (pool.is_shard_full) {
-        increment_counter<"disk.shard_full">();
-        pool.batch_size = 1;
-        break;
-      }
-      pool.group = **group;
-    }
-    const Result<uint32_t> count = co_await reservations_.fill_batch(batch.index, pool.group, size);
-    if (!count) {
-      co_return forward_error(count);
-    }
-    batch.count = *count;
+  const Result<BatchFill> fill =
+      co_await reservations_.fill_batch(batch.index, pool.group, pool.is_shard_full, size);
+  if (!fill) {
+    co_return forward_error(fill);
+  }
+  batch.count = fill->count;
+  pool.group = fill->group;
+  pool.is_shard_full = fill->count == 0;
+  if (pool.is_shard_full) {
+    increment_counter<"disk.shard_full">();
+    pool.batch_size = 1;
   }
   co_return {};
 }

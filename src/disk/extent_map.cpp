@@ -176,6 +176,7 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
     bitmaps.try_emplace(geometry_.get_group(extents.back()));
   }
   co_await store_.zero_extents(extents);
+  store_.release_extent_locks(extents);
 
   for (auto& [group, bitmap] : bitmaps) {
     auto pinned =

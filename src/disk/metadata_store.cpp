@@ -123,4 +123,11 @@ Task<Status> MetadataStore::zero_blocks(ExtentAddress extent, BlockMask blocks) 
   co_return {};
 }
 
+void MetadataStore::release_extent_locks(std::span<const VolumeExtent> extents) {
+  const VolumeGeometry geometry = get_geometry();
+  for (const VolumeExtent extent : extents) {
+    volume_.release_extent_lock(geometry.get_address(extent));
+  }
+}
+
 }  // namespace fencevol

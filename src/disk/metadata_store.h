@@ -92,6 +92,8 @@ class MetadataStore {
   // Completes when the extents read as zeros and take no store space, durably.
   Task<> zero_extents(std::vector<VolumeExtent> extents);
   Task<Status> zero_blocks(ExtentAddress extent, BlockMask blocks);
+  // For extents that are being freed: the host that reserves them next must not wait for this one.
+  void release_extent_locks(std::span<const VolumeExtent> extents);
 
  private:
   Task<Status> open_superblock();

@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint32_t batch_transaction_size =
     get_transaction_size(2, sizeof(ReservationBatch) + sizeof(GroupBitmap));
+// While a refill waits for a bitmap's lock, a further search starts elsewhere at these intervals.
+constexpr Duration hedge_interval = 10ms;
+constexpr uint32_t hedge_count = 3;
 
 // Returns the first clear bit below `group_size`, searching from the word of `start`.
 std::optional<uint32_t> find_free_bit(const GroupBitmap& bitmap, uint32_t start,
@@ -34,6 +37,56 @@ std::vector<VolumeExtent> list_extents(const ReservationBatch& batch, VolumeGeom
 }
 
 }  // namespace
+
+// A silent host keeps its bitmap locks until it is fenced. The first search is never given up, so
+// the later ones cannot delay a refill when every lock is slow.
+Task<Reservations::FreeGroupResult> Reservations::pin_any_free_group(GroupIndex start,
+                                                                     bool is_start_full) {
+  std::vector<Task<FreeGroupResult>> searches;
+  searches.push_back(pin_next_free_group(start, is_start_full));
+  const uint32_t count = std::min(hedge_count, store_.get_geometry().get_groups_per_shard() - 1);
+  for (uint32_t number = 1; number <= count; ++number) {
+    searches.push_back(pin_other_free_group(start, number * hedge_interval));
+  }
+  return race_tasks(std::move(searches));
+}
+
+Task<Reservations::FreeGroupResult> Reservations::pin_other_free_group(GroupIndex start,
+                                                                       Duration delay) {
+  EventLoop& loop = store_.get_context().loop;
+  co_await sleep_for(loop, delay);
+  increment_counter<"disk.refill_hedged">();
+  const VolumeGeometry geometry = store_.get_geometry();
+  const uint32_t distance = 1 + loop.get_random() % (geometry.get_groups_per_shard() - 1);
+  co_return co_await pin_next_free_group(
+      (start + distance * geometry.shard_count) % geometry.get_group_count(), true);
+}
+
+// Unless `needs_search` is set, `start` is tried without a search, whose shared lock would have to
+// be upgraded.
+Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex start,
+                                                                      bool needs_search) {
+  for (GroupIndex group = start;; needs_search = true) {
+    if (needs_search) {
+      const auto found = co_await find_free_group(group);
+      if (!found) {
+        co_return forward_error(found);
+      }
+      if (!*found) {
+        co_return std::nullopt;
+      }
+      group = **found;
+    }
+    auto bitmap =
+        co_await store_.pin_value<GroupBitmap>(get_bitmap_block(group), LockMode::exclusive);
+    if (!bitmap) {
+      co_return forward_error(bitmap);
+    }
+    if (find_free_bit(bitmap->value, 0, store_.get_geometry().get_group_size(group))) {
+      co_return FreeGroup{group, std::move(*bitmap)};
+    }
+  }
+}
 
 Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex start) {
   const VolumeGeometry geometry = store_.get_geometry();
@@ -66,8 +119,8 @@ Task<Status> Reservations::add_group_if_free(GroupIndex group, std::vector<Group
   co_return bitmap.map([](const GroupBitmap&) {});
 }
 
-Task<Result<uint32_t>> Reservations::fill_batch(uint32_t batch_index, GroupIndex group,
-                                                uint32_t size) {
+Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupIndex group,
+                                                 bool is_group_full, uint32_t size) {
   const HostIdentity identity = store_.get_volume().get_identity();
   Transaction transaction = co_await store_.get_journal().start_transaction(batch_transaction_size);
   auto pinned = co_await store_.pin_value<ReservationBatch>(
@@ -75,35 +128,35 @@ Task<Result<uint32_t>> Reservations::fill_batch(uint32_t batch_index, GroupIndex
   if (!pinned) {
     co_return forward_error(pinned);
   }
-  auto bitmap =
-      co_await store_.pin_value<GroupBitmap>(get_bitmap_block(group), LockMode::exclusive);
-  if (!bitmap) {
-    co_return forward_error(bitmap);
+  FreeGroupResult found = co_await pin_any_free_group(group, is_group_full);
+  if (!found) {
+    co_return forward_error(found);
   }
+  if (!*found) {
+    co_return BatchFill{group, 0};
+  }
+  Pinned<GroupBitmap>& bitmap = (*found)->bitmap;
   ReservationBatch& batch = pinned->value;
-  FENCEVOL_CHECK(batch.count == 0 && size <= max_batch_size, "count {}, size {}", batch.count,
-                 size);
+  FENCEVOL_CHECK(batch.count == 0 && size > 0 && size <= max_batch_size, "count {}, size {}",
+                 batch.count, size);
+  batch.epoch = identity.epoch;
+  batch.group = (*found)->group;
   const VolumeGeometry geometry = store_.get_geometry();
   for (std::optional<uint32_t> bit = 0;
        batch.count < size &&
-       (bit = find_free_bit(bitmap->value, *bit, geometry.get_group_size(group)));) {
-    bitmap->value.set(*bit);
+       (bit = find_free_bit(bitmap.value, *bit, geometry.get_group_size(batch.group)));) {
+    bitmap.value.set(*bit);
     batch.bits[batch.count++] = *bit;
   }
-  if (batch.count == 0) {
-    co_return 0;
-  }
-  batch.epoch = identity.epoch;
-  batch.group = group;
   transaction.write_value(pinned->pin, batch);
-  transaction.write_value(bitmap->pin, bitmap->value);
+  transaction.write_value(bitmap.pin, bitmap.value);
   const JournalPosition position = transaction.finish();
-  bitmap->pin.unpin();
+  bitmap.pin.unpin();
 
   // I21: this also commits the free, if it was this host's.
   co_await store_.get_journal().commit(position);
   co_await store_.zero_extents(list_extents(batch, geometry));
-  co_return batch.count;
+  co_return BatchFill{batch.group, batch.count};
 }
 
 Task<Status> Reservations::return_batch(BatchAddress address, HostEpoch epoch_limit) {
@@ -121,11 +174,13 @@ Task<Status> Reservations::return_batch(BatchAddress address, HostEpoch epoch_li
     co_return pinned ? Status{} : forward_error(pinned);
   }
   ReservationBatch& batch = pinned->value;
+  const std::vector<VolumeExtent> extents = list_extents(batch, store_.get_geometry());
   if (HostIdentity{address.host, batch.epoch} != store_.get_volume().get_identity()) {
     // A fenced owner may have committed data whose mapping it lost; release that store space.
     increment_counter<"disk.foreign_batch_returned">();
-    co_await store_.zero_extents(list_extents(batch, store_.get_geometry()));
+    co_await store_.zero_extents(extents);
   }
+  store_.release_extent_locks(extents);
   auto bitmap =
       co_await store_.pin_value<GroupBitmap>(get_bitmap_block(batch.group), LockMode::exclusive);
   if (!bitmap) {

@@ -21,18 +21,21 @@ struct FreeSpaceScan {
   bool is_volume_full = false;
 };
 
+struct BatchFill {
+  GroupIndex group = 0;
+  uint32_t count = 0;  // Zero if the shard has no free extent.
+};
+
 class Reservations {
  public:
   using BatchVisitor = Callback<BatchAddress, const ReservationBatch&>;
 
   explicit Reservations(MetadataStore& store) : store_(store) {}
 
-  // Returns a group of the shard of `start` with a free extent. Searches cyclically from `start` in
-  // windows of doubling size, and chooses at random within one, so that hosts do not converge.
-  Task<Result<std::optional<GroupIndex>>> find_free_group(GroupIndex start);
-  // Reserves and zeroes up to `size` extents of `group` in this host's empty batch `batch_index`.
-  // Returns their number.
-  Task<Result<uint32_t>> fill_batch(uint32_t batch_index, GroupIndex group, uint32_t size);
+  // Reserves and zeroes up to `size` extents in this host's empty batch `batch_index`. They are
+  // from `group`, or from another group of its shard if that is full or its lock is slow to obtain.
+  Task<Result<BatchFill>> fill_batch(uint32_t batch_index, GroupIndex group, bool is_group_full,
+                                     uint32_t size);
   // Frees the batch's extents if they were reserved in an epoch below `epoch_limit`.
   Task<Status> return_batch(BatchAddress address, HostEpoch epoch_limit = HostEpoch{UINT64_MAX});
   Task<Status> return_host_batches(HostId host, HostEpoch epoch_limit = HostEpoch{UINT64_MAX});
@@ -46,6 +49,19 @@ class Reservations {
   }
 
  private:
+  struct FreeGroup {
+    GroupIndex group = 0;
+    Pinned<GroupBitmap> bitmap;  // Exclusive.
+  };
+  // Nullopt if the shard has no free extent.
+  using FreeGroupResult = Result<std::optional<FreeGroup>>;
+
+  Task<FreeGroupResult> pin_any_free_group(GroupIndex start, bool is_start_full);
+  Task<FreeGroupResult> pin_other_free_group(GroupIndex start, Duration delay);
+  Task<FreeGroupResult> pin_next_free_group(GroupIndex start, bool needs_search);
+  // Returns a group of the shard of `start` with a free extent. Searches cyclically from `start` in
+  // windows of doubling size, and chooses at random within one, so that hosts do not converge.
+  Task<Result<std::optional<GroupIndex>>> find_free_group(GroupIndex start);
   Task<Status> add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups);
   Task<Status> visit_batch(BatchAddress address, BatchVisitor& visit);
   // Returns the sum of the versions of all bitmap blocks.

@@ -195,6 +195,12 @@ void LockClient::evict_locks(size_t count, uint64_t mark) {
   }
 }
 
+void LockClient::release_idle_lock(ExtentIndex index) {
+  if (Extent* extent = find_extent(index); extent != nullptr && !extent->activity) {
+    add_recall(*extent, all_rights);
+  }
+}
+
 LockClient::Extent* LockClient::find_extent(ExtentIndex index) const {
   const auto found = extents_.find(index);
   return found == extents_.end() ? nullptr : found->second.get();

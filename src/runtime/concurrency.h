@@ -17,6 +17,25 @@ Task<Status> store_result(Task<Result<Value>> task, Result<Value>& result) {
   co_return {};
 }
 
+// Returns the result of the task that ends first, and cancels the others. A task is not started if
+// an earlier one has ended without suspending.
+template <class Value>
+Task<Value> race_tasks(std::vector<Task<Value>> tasks) {
+  std::optional<Value> result;
+  Condition finished;
+  TaskScope scope;
+  for (size_t index = 0; index < tasks.size() && !result; ++index) {
+    scope.spawn(std::move(tasks[index]), [&result, &finished](Value value) {
+      result = std::move(value);
+      finished.notify_all();
+    });
+  }
+  if (!result) {
+    co_await finished.wait();
+  }
+  co_return std::move(*result);
+}
+
 // A copyable callback. The last of `count` calls to any of its copies calls `done`.
 class Countdown {
  public:

@@ -157,6 +157,10 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     get_shard(extent.shard).zero({extent.extent, blocks}, std::move(done));
   }
 
+  void release_extent_lock(ExtentAddress extent) override {
+    get_shard(extent.shard).get_locks().release_idle_lock(extent.extent);
+  }
+
   void execute_atomic(ExtentAddress extent, uint32_t offset, AtomicOperation operation,
                       Callback<Result<uint64_t>> done) override {
     get_shard(extent.shard)

@@ -107,7 +107,7 @@ class Volume {
   virtual std::unique_ptr<WriteGroup> create_write_group(WriteGroup* journal) = 0;
   // Completes when everything written to `group` before the call is committed.
   virtual void flush(WriteGroup& group, Callback<> done) = 0;
-  // No data lock is given up voluntarily until `journal` has been flushed after its last use (I9).
+  // No data lock is evicted until `journal` has been flushed after its last use (I9).
   virtual void set_mapping_journal(WriteGroup* journal) = 0;
 
   // Data shards. Each operation is atomic, and covers 1 or more bytes of one extent.
@@ -119,6 +119,8 @@ class Volume {
   // Takes the exclusive lock, supersedes dirty blocks, releases the blocks' space in the store and
   // completes at commit. Needs no space credit. The lock stays cached with the zeros.
   virtual void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done) = 0;
+  // Starts to release the lock of an extent that no disk maps any more, unless it is in use.
+  virtual void release_extent_lock(ExtentAddress extent) = 0;
   // Takes effect exactly once, and completes at commit.
   virtual void execute_atomic(ExtentAddress extent, uint32_t offset, AtomicOperation operation,
                               Callback<Result<uint64_t>> done) = 0;

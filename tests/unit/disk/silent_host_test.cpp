@@ -1,0 +1,71 @@
+// First writes while another host is silent and not fenced yet, in simulated time.
+#include "unit/disk/disk_cluster.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration max_stall = 50ms;
+constexpr uint64_t disk_size = gibibyte;
+constexpr size_t silent_host = 0;
+constexpr size_t writer_host = 2;
+
+// One data shard of two groups, in the first of which both hosts start.
+class SilentHost : public testing::Test {
+ protected:
+  DiskHandle& open_written_disk(size_t host, uint64_t extent_count) {
+    DiskHandle& disk = cluster.create_and_open_disk(host, fmt::format("disk-{}", host), disk_size);
+    EXPECT_TRUE(cluster.write_extents(disk, 0, extent_count, 1));
+    cluster.flush_disk(disk);
+    cluster.simulator.run_for(100ms);  // The refills end.
+    return disk;
+  }
+
+  void expect_prompt_first_writes(DiskHandle& disk, uint64_t first_extent) {
+    for (uint64_t extent = first_extent; extent < disk_size / extent_size; ++extent) {
+      const auto status = std::make_shared<std::optional<Status>>();
+      cluster.hosts[writer_host]->tasks.spawn(write_block(disk, extent * extent_size, 2),
+                                              [status](Status result) { *status = result; });
+      ASSERT_TRUE(cluster.simulator.run_until([&] { return status->has_value(); }, max_stall))
+          << "the first write to extent " << extent << " stalls";
+      ASSERT_TRUE(**status);
+    }
+    cluster.fence_host(silent_host);
+    EXPECT_TRUE(cluster.check_metadata(writer_host).problems.empty());
+  }
+
+  DiskCluster cluster{{.volume_size = 16 * gibibyte, .data_shard_count = 1}};
+};
+
+TEST_F(SilentHost, ARefillDoesNotWaitForItsBitmap) {
+  DiskHandle& disk = open_written_disk(writer_host, 1);
+  open_written_disk(silent_host, 1);
+  cluster.crash_host(silent_host);
+  expect_prompt_first_writes(disk, 1);
+}
+
+TEST_F(SilentHost, ARefillDoesNotWaitForExtentsThatItHasTrimmed) {
+  DiskHandle& trimmed_disk = open_written_disk(silent_host, 200);
+  ASSERT_TRUE(cluster.zero_range(trimmed_disk, 100 * extent_size, 100 * extent_size, true));
+  DiskHandle& disk = open_written_disk(writer_host, 1);
+  cluster.crash_host(silent_host);
+  expect_prompt_first_writes(disk, 1);
+}
+
+TEST_F(SilentHost, ARefillDoesNotWaitForReservationsThatItHasReturned) {
+  open_written_disk(silent_host, 600);
+  cluster.simulator.run_for(40s);  // Its idle pool shrinks.
+  DiskHandle& disk = open_written_disk(writer_host, 1);
+  cluster.crash_host(silent_host);
+  expect_prompt_first_writes(disk, 1);
+}
+
+TEST_F(SilentHost, AnIdlePoolKeepsOneBatchWhileTheOtherWaitsForItsBitmap) {
+  DiskHandle& disk = open_written_disk(writer_host, 520);
+  open_written_disk(silent_host, 1);
+  cluster.crash_host(silent_host);
+  cluster.simulator.run_for(40s);
+  expect_prompt_first_writes(disk, 520);
+}
+
+}  // namespace
+}  // namespace fencevol
