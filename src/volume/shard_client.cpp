@@ -242,7 +242,10 @@ void ShardClient::on_message(const PrimaryMessage& message) {
                    locks_.handle_commit(notice.sequence);
                  },
                  [&](const CreditGrant& grant) { credit_.handle_grant(grant); },
-                 [&](const CreditRecall&) { credit_.return_all(); },
+                 [&](const CreditRecall&) {
+                   credit_.return_all();
+                   pipeline_.expire_dirty_blocks();
+                 },
                  [&](const MetadataSpaceReply& reply) {
                    if (const auto request = space_requests_.extract(reply.block)) {
                      if (reply.is_granted) {

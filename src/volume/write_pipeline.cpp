@@ -150,8 +150,14 @@ void WritePipeline::write_back_in_background() {
   }
   const TimePoint due_time =
       budget_.is_under_pressure() ? TimePoint::max() : loop_.get_time() - options_.dirty_timeout;
-  send_prefix(dirty_blocks_, &background_window_,
-              [due_time](const CachedBlock& block) { return block.dirty_time <= due_time; });
+  send_prefix(dirty_blocks_, &background_window_, [this, due_time](const CachedBlock& block) {
+    return block.dirty_time <= due_time || block.dirty_serial <= expired_serial_;
+  });
+}
+
+void WritePipeline::expire_dirty_blocks() {
+  expired_serial_ = dirty_serial_;
+  write_back_in_background();
 }
 
 void WritePipeline::handle_commit(const CommitNotice& notice) {

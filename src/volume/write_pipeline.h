@@ -81,6 +81,9 @@ class WritePipeline {
   void flush(GroupWrites& group, Callback<> done);
   LockClient::WritebackState write_back(const BlockSet& blocks);
   void write_back_in_background();
+  // Makes the blocks that are dirty now due for the background write-back. An overwrite holds space
+  // credit until it commits, which a write of new blocks may need (I18).
+  void expire_dirty_blocks();
 
   void handle_commit(const CommitNotice& notice);
   void resend_writes();
@@ -123,6 +126,7 @@ class WritePipeline {
   CreditBalance* credit_;
   WritebackOptions options_;
   uint64_t dirty_serial_ = 0;
+  uint64_t expired_serial_ = 0;  // Blocks up to this dirty_serial are due at any age.
   uint64_t sent_sequence_ = 0;
   uint64_t committed_sequence_ = 0;
   CachedBlockList<&CachedBlock::age_hook> dirty_blocks_;  // Oldest first.

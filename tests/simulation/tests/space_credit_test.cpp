@@ -134,5 +134,47 @@ TEST_F(SpaceCredit, SoleCopiesOnBothTargetsDoNotOutgrowOneStore) {
   EXPECT_LE(count_data_blocks(), get_data_capacity());
 }
 
+// I18. An overwrite holds credit until it commits, but takes no space afterwards.
+TEST_F(SpaceCredit, DirtyOverwritesDoNotMakeAWriteFail) {
+  constexpr uint64_t overwritten_block_count = 3 * blocks_per_extent;
+  disk = simulator.run_task(cluster.create_disk(0, 2 * region_block_count * block_size, 10s));
+  Client& overwriter = open_client(0);
+  for (uint64_t block = 0; block < overwritten_block_count; block += request_block_count) {
+    save_blocks(overwriter, block, request_block_count);
+  }
+  for (uint64_t block = 0; block < overwritten_block_count; block += request_block_count) {
+    simulator.run_for(200ms);  // A host asks for credit rarely while the grants are small.
+    write_blocks(overwriter, block, request_block_count);
+  }
+  simulator.run_for(500ms);
+  ASSERT_EQ(fetch_status().hosts.at(get_host_id(0)).report.dirty_bytes / extent_size, 3U);
+
+  EXPECT_EQ(wait_for_answer(start_fill(open_client(1), region_block_count)), Outcome::no_space);
+  simulator.run_for(1s);
+  EXPECT_GT(count_data_blocks() + request_block_count, get_data_capacity());
+}
+
+TEST_F(SpaceCredit, CreditOfAPausedHostDelaysNoWriteThatFits) {
+  Client& writer = open_client(1);
+  save_blocks(writer, 0);
+  disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
+  save_blocks(open_client(0), 0);
+  get_host(0).process->pause_process();
+
+  Outcome outcome = Outcome::success;
+  for (uint64_t block = 0; outcome == Outcome::success; block += request_block_count) {
+    const Duration start_time = simulator.get_time();
+    outcome = run_request(writer, OperationKind::write,
+                          CellRange::make_blocks(block, request_block_count));
+    const Duration overwrite_time = simulator.get_time();
+    save_blocks(writer, 0);
+    ASSERT_LT(simulator.get_time() - (outcome == Outcome::success ? start_time : overwrite_time),
+              50ms)
+        << "at block " << block;
+  }
+  EXPECT_EQ(outcome, Outcome::no_space);
+  get_host(0).process->resume_process();
+}
+
 }  // namespace
 }  // namespace fencevol
