@@ -128,8 +128,12 @@ void run_host_loss(ScenarioRun& run, bool is_killed) {
   acquire_locks(run);
   const Phase baseline = run.measure_baseline();
   const Json host = fill_journal(run);
+  // Filling the journal can take longer than the baseline, and an overload can begin meanwhile.
+  const Phase preparation = run.recorder.end_phase();
   run.session.add_finding(
-      {"baseline_stall_ms", to_milliseconds(baseline.statistics.find_longest_private_stall())});
+      {"baseline_stall_ms",
+       to_milliseconds(std::max(baseline.statistics.find_longest_private_stall(),
+                                preparation.statistics.find_longest_private_stall()))});
   run.session.add_finding({"lock_count", host.at("lock_count")});
 
   run.recorder.begin_phase("fault", true);
