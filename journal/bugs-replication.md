@@ -75,6 +75,27 @@ A seed is valid only for the commit that is named with it.
 - Fix: the proof also compares the committed position of every other replica. The shard then waits for
   the operator to force that peer. If the peer is down too, nothing can expose such a copy.
 
+## The monitors forgot the evidence against an old disk
+
+- Symptom: seeds 5707578 and 6822822 at 4361cb4, two of 1.1 million, lost saved writes.
+- Cause: the fix above was incomplete. In both seeds the only in-sync target had an old disk and was
+  correctly refused for 15 s or more. The evidence lay only in heartbeats. When the witness restarted,
+  its first heartbeat had no shard reports, and the old disk passed. The documented limit covered
+  this, but the monitors had known better.
+- Fix: while no running in-sync target is proven, the committed floor follows every witness at once.
+  That also covers the time before the target returns. It does not apply while a proven backup exists,
+  because a floor ahead of that backup's last report would delay its promotion.
+- Not saved: a marker that exposes its own disk. Its position was durable but need not have been
+  committed, so as a floor it could refuse a current peer.
+
+## Two targets waited for each other
+
+- Symptom: seeds 7800232, 8301816 and 8418250 at 4361cb4 never served a shard again. No data was lost.
+- Cause: a rebooted primary with a slow disk was behind its backup by uncommitted records. The backup
+  had an old disk, which was still ahead. The primary waited to catch up from a copy that may not serve.
+- Fix: a target does not wait for a peer that is known to be stale. It is proven by the hosts, as it
+  already was when that peer was behind.
+
 ## A lowered quota was released before the backup knew
 
 - Symptom: seed 3049439 of the same run never became redundant again. No data was lost.

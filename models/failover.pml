@@ -276,8 +276,7 @@ inline take_step() {
   :: is_recovering(self) && own.disk == proven && view_of(self).primary == self ->
      send_request(restart_primary, own.incarnation)
   :: is_recovering(self) && own.disk == unproven &&
-     (!view_of(self).in_sync[peer] ||
-      (shares_revision && targets[peer].disk == stale && is_not_behind(self, peer))) ->
+     (!view_of(self).in_sync[peer] || (shares_revision && targets[peer].disk == stale)) ->
      send_request(restart_unproven, own.incarnation)
 
   // Faults.

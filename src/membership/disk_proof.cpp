@@ -5,33 +5,18 @@
 namespace fencevol {
 namespace {
 
-std::string describe_stale_log(const ShardReport& report, LogPosition committed,
-                               std::string_view witness) {
-  return fmt::format("its disk is stale: shard {} ends at {}:{}, and {} saw {}:{} committed",
-                     report.shard, report.last_position.epoch, report.last_position.lsn, witness,
-                     committed.epoch, committed.lsn);
-}
-
 std::optional<std::string> find_shard_wait_reason(const View& view, const Evidence& evidence,
                                                   const ShardReport& report) {
+  const KnownCommit commit = find_newest_commit(view, evidence, report.shard);
+  if (report.last_position < commit.position) {
+    return fmt::format("its disk is stale: shard {} ends at {}:{}, and {} saw {}:{} committed",
+                       report.shard, report.last_position.epoch, report.last_position.lsn,
+                       commit.witness, commit.position.epoch, commit.position.lsn);
+  }
   const ShardEntry& entry = view.get_shard(report.shard);
-  if (report.last_position < entry.committed_floor) {
-    return describe_stale_log(report, entry.committed_floor, "the monitors");
-  }
-  // I16: a replica that is no longer in sync still knows what was committed while it was.
-  for (const TargetId replica : entry.replicas) {
-    const ShardReport* replica_report = evidence.get_target(replica).find_report(report.shard);
-    if (replica_report != nullptr && replica_report->committed_position > report.last_position) {
-      return describe_stale_log(report, replica_report->committed_position,
-                                view.get_target(replica).name);
-    }
-  }
   for (size_t index = 0; index < view.hosts.size(); ++index) {
     const HostEntry& host = view.hosts[index];
     const HostShardReport* host_report = evidence.hosts[index].find_report(report.shard);
-    if (host_report != nullptr && host_report->committed_position > report.last_position) {
-      return describe_stale_log(report, host_report->committed_position, host.name);
-    }
     // A host that has adopted the new epoch learns of no further commit of an older one.
     if (host.state == HostState::active &&
         (host_report == nullptr || host_report->adopted_epoch < entry.epoch)) {
@@ -42,6 +27,25 @@ std::optional<std::string> find_shard_wait_reason(const View& view, const Eviden
 }
 
 }  // namespace
+
+KnownCommit find_newest_commit(const View& view, const Evidence& evidence, ShardId shard) {
+  const ShardEntry& entry = view.get_shard(shard);
+  KnownCommit newest{entry.committed_floor, "the monitors"};
+  const auto add_report = [&](const auto* report, std::string_view witness) {
+    if (report != nullptr && report->committed_position > newest.position &&
+        report->committed_position.epoch >= entry.override_epoch) {
+      newest = {report->committed_position, witness};
+    }
+  };
+  // I16: a replica that is no longer in sync still knows what was committed while it was.
+  for (const TargetId replica : entry.replicas) {
+    add_report(evidence.get_target(replica).find_report(shard), view.get_target(replica).name);
+  }
+  for (size_t index = 0; index < view.hosts.size(); ++index) {
+    add_report(evidence.hosts[index].find_report(shard), view.hosts[index].name);
+  }
+  return newest;
+}
 
 std::optional<std::string> find_proof_wait_reason(const View& view, const Evidence& evidence,
                                                   TargetId target) {

@@ -9,6 +9,15 @@
 
 namespace fencevol {
 
+struct KnownCommit {
+  LogPosition position;
+  std::string_view witness;  // Valid as long as the view.
+};
+
+// Returns the newest position that the monitors, a replica or a host know to be committed. Commits
+// from before an operator's override do not count, because it may have discarded them.
+KnownCommit find_newest_commit(const View& view, const Evidence& evidence, ShardId shard);
+
 // Returns why the disk of `target` is not proven current, or nothing if it is. All of its in-sync
 // shards that do not serve must pass: if the unchanged shards of an old copy served, neither that
 // copy nor the current disk would be complete afterwards.

@@ -35,6 +35,32 @@ void register_target_machines(PolicyRound& round) {
   }
 }
 
+bool has_proven_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard) {
+  return std::ranges::any_of(entry.in_sync, [&](TargetId holder) {
+    const TargetEvidence& target = evidence.get_target(holder);
+    const ShardReport* report = target.find_report(shard);
+    return target.is_recent && report != nullptr &&
+           (report->role == ReplicaRole::primary || report->role == ReplicaRole::backup);
+  });
+}
+
+// I16: a shard without a proven copy may next be offered an old disk. What the hosts and the other
+// replicas know is saved at once, because they forget it when they restart.
+void save_known_commits(PolicyRound& round) {
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const ShardEntry& entry = round.view.get_shard(shard);
+    if (has_proven_copy(entry, round.evidence, shard)) {
+      continue;
+    }
+    const LogPosition position = find_newest_commit(round.view, round.evidence, shard).position;
+    if (position > entry.committed_floor) {
+      increment_counter<"membership.known_commit_saved">();
+      round.draft.edit_view().shards[index].committed_floor = position;
+    }
+  }
+}
+
 // Runs last, so that every new view covers the positions that its changes relied on. The last
 // report of a primary that has gone is saved at once, before its successor's report replaces it.
 void raise_committed_floors(PolicyRound& round) {
@@ -55,8 +81,8 @@ void raise_committed_floors(PolicyRound& round) {
     return;
   }
   for (const ShardReport* report : advanced) {
-    round.draft.edit_view().shards[to_integer(report->shard)].committed_floor =
-        report->committed_position;
+    LogPosition& floor = round.draft.edit_view().shards[to_integer(report->shard)].committed_floor;
+    floor = std::max(floor, report->committed_position);
     round.timers.floor_update_time = round.evidence.now;
   }
 }
@@ -109,6 +135,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
       apply_shard_rules(round, ShardId{index});
     }
   }
+  save_known_commits(round);
   raise_committed_floors(round);
   return round.draft.take_decision();
 }

@@ -41,7 +41,8 @@ RecoveryDecision decide_without_proof(const RecoveryInput& input, const ShardEnt
     if (!peer.status) {
       return {.waiting_reason = fmt::format("{}; waiting for {} to compare logs", state, name)};
     }
-    if (peer.status->position > input.position) {
+    // An old copy can be ahead by uncommitted records, and would never become the primary.
+    if (peer.status->position > input.position && peer.status->disk != DiskState::stale) {
       return {.waiting_reason = fmt::format("{}; waiting to catch up from {}, which is at {}",
                                             state, name, format_position(peer.status->position))};
     }

@@ -222,21 +222,40 @@ TEST_F(PolicyTest, UnprovenPrimaryWaitsForEveryActiveHost) {
   EXPECT_FALSE(run_policy(5s));
   EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("host-2"), std::string::npos);
 
-  get_host(2).report.shards[0] = {ShardEpoch{2}, {log_end.epoch, 101}};
-  EXPECT_FALSE(run_policy(5s));
-  get_host(2).report.shards[0].committed_position = log_end;
-
-  get_host(2).report.shards[1].committed_position.lsn = 101;
-  EXPECT_FALSE(run_policy(5s)) << "another shard of the same disk is stale";
-  get_host(2).report.shards[1].committed_position = log_end;
-
-  get_report(backup).committed_position.lsn = 101;
-  EXPECT_FALSE(run_policy(5s)) << "the excluded replica has committed more";
-  EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("target-1 saw"),
-            std::string::npos);
-  get_report(backup).committed_position = log_end;
+  get_host(2).report.shards[0].adopted_epoch = ShardEpoch{2};
+  const View waiting_view = view;
+  for (LogPosition* witness :
+       {&get_host(2).report.shards[0].committed_position,
+        &get_host(2).report.shards[1].committed_position, &get_report(backup).committed_position}) {
+    get_reports(primary)[1].role = ReplicaRole::waiting;
+    witness->lsn = 101;
+    ASSERT_TRUE(run_policy());
+    *witness = log_end;  // The witness restarts.
+    EXPECT_FALSE(run_policy(5s));
+    EXPECT_EQ(get_entry().primary_incarnation, Incarnation{});
+    EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("saw 1:101"), std::string::npos);
+    view = waiting_view;
+  }
   ASSERT_TRUE(run_policy());
   expect_only_replica(primary, 2);
+}
+
+TEST_F(PolicyTest, HostsRaiseTheFloorOnlyWhileNoCopyIsProven) {
+  get_host(1).report.shards[0].committed_position.lsn = 200;
+  evidence.targets[0].is_recent = false;
+  EXPECT_FALSE(run_policy());
+  evidence.targets[1].is_recent = false;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().committed_floor.lsn, 200U);
+}
+
+TEST_F(PolicyTest, CommitsThatAnOverrideDiscardedDoNotRaiseTheFloor) {
+  view.shards[0].in_sync = {primary};
+  get_report(primary).role = get_report(backup).role = ReplicaRole::waiting;
+  get_report(backup).last_position.lsn = get_report(backup).committed_position.lsn = 50;
+  view = decide_forced_primary(view, evidence, backup).value().view;
+  EXPECT_FALSE(run_policy(1s));
+  EXPECT_EQ(get_entry().committed_floor.lsn, 50U);
 }
 
 TEST_F(PolicyTest, BackupWaitsOneArbitrationWindowForAPrimaryThatIsHeard) {

@@ -152,6 +152,31 @@ TEST_F(StaleDisk, OldCopyDoesNotContinueAloneHoweverOftenItRestarts) {
   }
 }
 
+TEST_F(StaleDisk, RebootedTargetDoesNotWaitForAnOldCopyThatIsAhead) {
+  cluster_.set_writing(false);
+  cluster_.run_for(1s);
+  size_t shard = 0;
+  while (cluster_.get_entry(shard).primary != TargetId{1}) {
+    ++shard;
+  }
+  // The backup acknowledges two records that the primary's disk never receives.
+  const DiskSnapshot disk_without_records = get_disk(1).take_snapshot();
+  get_disk(1).set_conditions({.is_stalled = true});
+  cluster_.get_oracle(shard).service->write_blocks({0});
+  cluster_.run_for(50ms);
+  const DiskSnapshot disk_with_first_record = get_disk(0).take_snapshot();
+  cluster_.get_oracle(shard).service->write_blocks({1});
+  cluster_.run_for(50ms);
+  cluster_.kill_target(0);
+  get_disk(0).restore_snapshot(disk_with_first_record);
+  cluster_.get_machine(1).cut_power();
+  get_disk(1).set_conditions({});
+  get_disk(1).restore_snapshot(disk_without_records);
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
 TEST_F(StaleDisk, OnlyInSyncTargetRestartsAfterAReboot) {
   leave_only_target_0_in_sync();
   cluster_.get_machine(0).cut_power();
