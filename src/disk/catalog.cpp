@@ -327,17 +327,16 @@ Task<Result<WriterRecord>> Catalog::record_writer(uint64_t disk_id, uint64_t ope
   const HostId host = store_.get_volume().get_identity().host;
   const auto updated = co_await update_header(disk_id, [=](DiskHeader& header) {
     WriterRecord& writer = header.writer;
-    if (writer.policy == DiskPolicy::shared || writer.supersedes(host, open_number) ||
-        writer.has_passed_barrier(host, barrier_revision)) {
+    if (writer.policy == DiskPolicy::shared || writer.supersedes(open_number) ||
+        writer.has_passed_barrier(open_number, barrier_revision)) {
       return;
     }
     ++writer.revision;
-    if (std::exchange(writer.host, host) != host) {
-      writer.foreign_open_number = writer.open_number;
-      writer.foreign_grant_revision = writer.grant_revision;
+    if (std::exchange(writer.open_number, open_number) != open_number) {
+      writer.older_grant_revision = writer.grant_revision;
     }
     writer.grant_revision = writer.revision;
-    writer.open_number = std::max(writer.open_number, open_number);
+    writer.host = host;
   });
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }

@@ -36,8 +36,8 @@ class Catalog {
   Task<Result<DiskHeader>> read_header(uint64_t disk_id);
   // These four complete at commit.
   Task<Result<DiskHeader>> record_open(uint64_t disk_id);
-  // Changes nothing if the policy is `shared`, if this host's client is superseded, or if another
-  // host has passed its read barrier.
+  // Changes nothing if the policy is `shared`, if the client is superseded, or if another
+  // client has passed its read barrier.
   Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number,
                                            uint64_t barrier_revision);
   Task<Result<WriterRecord>> record_read_barrier(uint64_t disk_id);

@@ -20,7 +20,7 @@ struct DiskInfo {
   uint64_t size = 0;
 };
 
-// `single_writer`: a client's first write makes the older writers on other hosts stale.
+// `single_writer`: a client's first write makes the older writers stale, on every host.
 enum class DiskPolicy : uint8_t { shared, single_writer };
 
 struct DiskDescription {
@@ -35,9 +35,8 @@ struct DiskDescription {
 struct WriterState {
   // Requires `is_superseded`.
   std::string_view get_stale_reason() const {
-    return reads.is_outdated != 0
-               ? "the writer on another host has changed the disk since this client read it"
-               : "a newer client on another host has written to it";
+    return reads.is_outdated != 0 ? "another client has changed the disk since this client read it"
+                                  : "a newer client has written to it";
   }
 
   uint64_t open_number = 0;  // OpenHistory::open_count after the client's first open.

@@ -94,29 +94,25 @@ struct CatalogPage {
 // The policy of a disk and, under DiskPolicy::single_writer, its writers. Clients are ordered by
 // WriterState::open_number.
 struct WriterRecord {
-  // Returns whether a newer client has written from a host other than `client_host`.
-  bool supersedes(HostId client_host, uint64_t client_open_number) const {
-    return (client_host == host ? foreign_open_number : open_number) > client_open_number;
+  // Returns whether a newer client has written.
+  bool supersedes(uint64_t client_open_number) const { return open_number > client_open_number; }
+  // Returns the last revision that let another client write; zero if none did.
+  uint64_t get_foreign_revision(uint64_t client_open_number) const {
+    return client_open_number == open_number ? older_grant_revision : grant_revision;
   }
-  // Returns the last revision that let a host other than `client_host` write; zero if none did.
-  uint64_t get_foreign_revision(HostId client_host) const {
-    return client_host == host ? foreign_grant_revision : grant_revision;
-  }
-  // Returns whether a host other than `client_host` may have written since that host's read
-  // barrier.
-  bool has_passed_barrier(HostId client_host, uint64_t barrier_revision) const {
-    return barrier_revision != 0 && get_foreign_revision(client_host) > barrier_revision;
+  // Returns whether another client may have written since the client's read barrier.
+  bool has_passed_barrier(uint64_t client_open_number, uint64_t barrier_revision) const {
+    return barrier_revision != 0 && get_foreign_revision(client_open_number) > barrier_revision;
   }
 
   uint64_t revision = 0;  // Incremented by every change.
   // Of the last change of `policy` or read barrier. Both revoke all permissions to write.
   uint64_t revocation_revision = 0;
   DiskPolicy policy{};
-  HostId host{};                        // Of the newest writer.
-  uint64_t open_number = 0;             // Of the newest writer; zero if there is none.
-  uint64_t foreign_open_number = 0;     // Of the newest writer on another host than `host`.
-  uint64_t grant_revision = 0;          // The last revision that let a client of `host` write.
-  uint64_t foreign_grant_revision = 0;  // The same for the other hosts.
+  HostId host{};                      // Of the newest writer.
+  uint64_t open_number = 0;           // Of the newest writer; zero if there is none.
+  uint64_t grant_revision = 0;        // The last revision that let the newest writer write.
+  uint64_t older_grant_revision = 0;  // The same for the older clients.
 };
 
 struct DiskHeader {

@@ -44,7 +44,7 @@ Task<Status> WriterPermit::commit_read_barrier() {
     co_return forward_error(record);
   }
   gate_->apply_record(*record);
-  co_await table.probe_other_hosts(gate_->disk_id_);
+  co_await table.announce_change(gate_->disk_id_);
   // A barrier of the client's other connection may already cover reads.
   if (state_->reads.barrier_revision == 0) {
     state_->reads.barrier_revision = record->revision;
@@ -72,8 +72,7 @@ Task<Status> WriterPermit::validate_reads() {
 }
 
 Task<Result<bool>> WriterPermit::are_reads_current(const ReadSet& reads) {
-  const HostId host = gate_->table_.get_host();
-  if (gate_->record_.get_foreign_revision(host) == 0) {
+  if (gate_->record_.get_foreign_revision(state_->open_number) == 0) {
     co_return true;
   }
   for (const ReadSet::Entry& entry : reads.get_entries()) {
@@ -86,7 +85,7 @@ Task<Result<bool>> WriterPermit::are_reads_current(const ReadSet& reads) {
       co_return false;
     }
   }
-  co_return !gate_->record_.has_passed_barrier(host, reads.barrier_revision);
+  co_return !gate_->record_.has_passed_barrier(state_->open_number, reads.barrier_revision);
 }
 
 }  // namespace fencevol

@@ -18,7 +18,9 @@ std::shared_ptr<WriterGate> WriterTable::get_gate(uint64_t disk_id) {
 
 Task<> WriterTable::announce_change(uint64_t disk_id) {
   co_await enforce_header(disk_id);
-  co_await probe_other_hosts(disk_id);
+  co_await await_callback([&](auto done) {
+    volume_.probe_holders({AdvisoryNamespace::disk_writer, disk_id}, std::move(done));
+  });
 }
 
 void WriterTable::handle_probe(uint64_t disk_id, Callback<> answer) {
@@ -43,12 +45,6 @@ Task<std::monostate> WriterTable::enforce_header(uint64_t disk_id) {
     co_await gate->revoked_writes_finished_.wait();
   }
   co_return {};
-}
-
-Task<> WriterTable::probe_other_hosts(uint64_t disk_id) {
-  co_await await_callback([&](auto done) {
-    volume_.probe_holders({AdvisoryNamespace::disk_writer, disk_id}, std::move(done));
-  });
 }
 
 WriterPermit::WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Reference& reference,
@@ -105,9 +101,10 @@ Task<Status> WriterPermit::wait_for_permission() {
   co_return {};
 }
 
-// The probe is sent even if the header already names this host, because the client that committed
-// that record may still be waiting for its own probe. The first validation keeps the earlier writer
-// running if the takeover is refused; the second one decides, because that writer has stopped.
+// The probe is sent even if the header already names this client, because the connection that
+// committed that record may still be waiting for its own probe. The first validation keeps the
+// earlier writer running if the takeover is refused; the second one decides, because that writer
+// has stopped.
 Task<Status> WriterPermit::take_over_disk() {
   if (Status status = co_await validate_reads(); !status) {
     co_return status;
@@ -121,11 +118,11 @@ Task<Status> WriterPermit::take_over_disk() {
   }
   gate_->apply_record(*record);
   if (gate_->is_superseded(*state_) ||
-      record->has_passed_barrier(table.get_host(), barrier_revision)) {
+      record->has_passed_barrier(state_->open_number, barrier_revision)) {
     co_return {};  // The next attempt refuses the write.
   }
   increment_counter<"disk.writer_takeover">();
-  co_await table.probe_other_hosts(gate_->disk_id_);
+  co_await table.announce_change(gate_->disk_id_);
   Status status = co_await validate_reads();
   if (status && !is_stale() && !gate_->is_superseded(*state_)) {
     state_->has_written = 1;
@@ -155,8 +152,7 @@ Task<Status> WriterPermit::run_header_update(Task<Status> update) {
 void WriterPermit::update_staleness() {
   if (state_->has_written != 0 && !is_stale() && gate_->is_superseded(*state_)) {
     increment_counter<"disk.writer_superseded">();
-    log_warning("a writer of disk {} is stale: a newer client on another host has written",
-                gate_->disk_id_);
+    log_warning("a writer of disk {} is stale: a newer client has written", gate_->disk_id_);
     state_->is_superseded = 1;
   }
   may_write_ = may_write_ && !is_stale() && !gate_->is_superseded(*state_);
@@ -202,7 +198,7 @@ void WriterGate::apply_record(const WriterRecord& record) {
 }
 
 bool WriterGate::is_superseded(const WriterState& state) const {
-  return record_.supersedes(table_.get_host(), state.open_number);
+  return record_.supersedes(state.open_number);
 }
 
 bool WriterGate::has_revoked_writes() const {

@@ -1,13 +1,13 @@
-// The single-writer policy (I6): a client's first write makes the older writers on other hosts
-// stale.
+// The single-writer policy (I6): a client's first write makes the older writers stale, on its own
+// host too.
 //
 // The first write commits the client's open number in the disk's header, and then probes the hosts
-// that have the disk open. Each of them reads the header, marks its superseded writers stale, waits
-// for their requests, flushes and answers. Later writes test one flag.
+// that have the disk open. Each of them, and the client's own, reads the header, marks its
+// superseded writers stale, waits for their requests and flushes. Later writes test one flag.
 //
 // The takeover is refused if the client's earlier reads are out of date. Its first reads are
 // compared by content. For the others it commits a read barrier, which revokes every permission to
-// write, so that any later write of another host shows in the header.
+// write, so that any later write of another client shows in the header.
 #pragma once
 
 #include <list>
@@ -36,9 +36,7 @@ class WriterTable {
   friend class WriterGate;
   friend class WriterPermit;
 
-  HostId get_host() const { return volume_.get_identity().host; }
   Task<std::monostate> enforce_header(uint64_t disk_id);
-  Task<> probe_other_hosts(uint64_t disk_id);
 
   Volume& volume_;
   Catalog& catalog_;

@@ -56,6 +56,42 @@ def test_policy_survives_a_failover_and_a_clean_restart(cluster):
             assert newer.run_request("read -P 3 0 4k")
 
 
+def test_newer_process_supersedes_an_older_one_of_its_host(cluster):
+    disk, host = create_single_writer_disk(cluster, "vm"), cluster.hosts[0]
+    with QemuClient(host, disk, 100) as older:
+        assert older.run_request("write -P 1 0 4k")
+        with QemuClient(host, disk, 100) as newer:
+            host.restart_process()
+            # The order of the reconnects does not change the order of the clients.
+            assert newer.run_request("read -P 0 1M 4k")
+            assert older.run_request("write -P 2 0 4k")
+            assert newer.run_request("write -P 3 4k 4k")
+            assert not older.run_request("write -P 4 0 4k")
+            assert newer.run_request("read -P 2 0 4k")
+
+
+def test_newer_process_with_an_outdated_read_cannot_write_on_the_writers_host(shared_cluster, host):
+    disk = create_single_writer_disk(shared_cluster, "same host")
+    with QemuClient(host, disk, 1) as older, QemuClient(host, disk, 1) as newer:
+        assert newer.run_request("read -P 0 4k 4k")
+        assert older.run_request("write -P 1 4k 4k")
+        assert not newer.run_request("write -P 2 0 4k")
+        assert older.run_request("write -P 3 4k 4k")
+
+
+def test_connections_of_one_process_are_one_client(shared_cluster, host):
+    disk = create_single_writer_disk(shared_cluster, "multi-conn")
+    run_qemu_io(host, disk, "write -P 0 0 8k")
+    with open_disk(host, disk) as first, open_disk(host, disk) as second:
+        assert first.pread(1, BLOCK_SIZE) == bytes(1)
+        second.pwrite(b"a", BLOCK_SIZE)
+        first.pwrite(b"b", BLOCK_SIZE + 1)
+        with open_disk(host, disk) as third:
+            third.pwrite(b"c", BLOCK_SIZE + 2)
+        second.pwrite(b"d", BLOCK_SIZE + 3)
+        assert first.pread(4, BLOCK_SIZE) == b"abcd"
+
+
 def test_no_write_of_a_busy_writer_lands_after_the_takeover(shared_cluster):
     disk = create_single_writer_disk(shared_cluster, "started twice")
     completed_sequences = [0]

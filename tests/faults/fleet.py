@@ -10,7 +10,7 @@ from load import DiskLayout, Load
 
 SHARED_DISK = DiskLayout("shared", 8, 32)
 APPLICATION_DISK = DiskLayout("application", 2, 8)
-SINGLE_WRITER_DISKS = [DiskLayout(f"{SINGLE_WRITER_PREFIX}-{index}", 4, 32) for index in range(2)]
+SINGLE_WRITER_DISKS = [DiskLayout(f"{SINGLE_WRITER_PREFIX}-{index}", 4, 32) for index in range(3)]
 TEMPORARY_DISK = DiskLayout("temporary", 4, 96)
 # The caches are smaller than the data that they see, and no thread occupies a core by polling.
 SETTINGS = ["host.cache_size=4M", "target.cache_size=1M", "target.poll_time=0s"]
@@ -58,9 +58,12 @@ def plan_clients(hosts: Sequence[Node], config_path: Path, machine_count: int) -
         options = ["--mode", "application", "--interval", "0.03"]
         plans.append(ClientPlan(APPLICATION_DISK, [host], options))
     for disk in SINGLE_WRITER_DISKS:
-        # Each successor takes the disk from a client on another host, about every 2 s.
+        # Each successor takes the disk from another client, about every 2 s.
         options = ["--interval", "0.01", "--restart-delay", str(2 * machine_count)]
         groups = [hosts[::2], hosts[1::2]] if machine_count == 1 else [hosts]
+        if disk == SINGLE_WRITER_DISKS[-1]:
+            # Two clients share their hosts, so takeovers also happen within one host.
+            groups = [hosts[:2], hosts[:2]]
         plans += [ClientPlan(disk, group, options) for group in groups]
     options = ["--mode", "temporary", "--interval", "0.5", "--config", str(config_path)]
     return [*plans, ClientPlan(TEMPORARY_DISK, hosts, options)]

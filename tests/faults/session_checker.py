@@ -90,7 +90,8 @@ def check_outdated_reads(all_facts: list[SessionFacts]) -> Iterator[Violation]:
         for read in (request for request in facts.session.requests[:index] if any(request.values)):
             cells = {cell for cell, value in enumerate(read.values, read.first_cell) if value}
             interval = HostInterval(facts.session.host, read.end, facts.write_start)
-            for write in find_saved_foreign_writes(all_facts, interval):
+            others = (other for other in all_facts if other is not facts)
+            for write in find_saved_writes(others, interval):
                 first_cell = write.request.first_cell
                 if not cells.isdisjoint(range(first_cell, first_cell + len(write.request.values))):
                     takeover = Access(facts, first_write[0])
@@ -98,11 +99,11 @@ def check_outdated_reads(all_facts: list[SessionFacts]) -> Iterator[Violation]:
                     break
 
 
-def find_saved_foreign_writes(
-    all_facts: list[SessionFacts], interval: HostInterval
+def find_saved_writes(
+    all_facts: Iterable[SessionFacts], interval: HostInterval
 ) -> Iterator[Access]:
     for facts in all_facts:
-        if facts.session.host != interval.host and facts.open_start < interval.end:
+        if facts.open_start < interval.end:
             for request in list_successes(facts, interval):
                 if request.kind in WRITE_KINDS and request.end <= facts.save_time:
                     yield Access(facts, request)

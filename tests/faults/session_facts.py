@@ -42,7 +42,7 @@ class SessionFacts:
     save_time: float
     # When the first open after the exit of the process returned.
     reopen_time: float = math.inf
-    # When a newer client of a single-writer disk had completed a write on another host.
+    # When a newer client of a single-writer disk had completed a write.
     takeover_time: float = math.inf
     # From this time on the session may be stale without a fence.
     earliest_stale_time: float = math.inf
@@ -96,9 +96,9 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
             add_clean_stops(facts, foreign)
             add_foreign_opens(facts, foreign, history)
             if disk.startswith(SINGLE_WRITER_PREFIX):
-                add_takeovers(facts, foreign)
-                if any(other.write_start < math.inf for other in foreign):
-                    add_outdated_reads(facts, all_facts)
+                others = [other for other in all_facts if other is not facts]
+                add_takeovers(facts, others)
+                add_outdated_reads(facts, others)
     return facts_by_disk
 
 
@@ -167,8 +167,8 @@ def add_foreign_opens(facts: SessionFacts, foreign: list[SessionFacts], history:
                     facts.foreign_open_time = min(facts.foreign_open_time, other.open_end)
 
 
-def add_takeovers(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
-    for other in foreign:
+def add_takeovers(facts: SessionFacts, others: list[SessionFacts]) -> None:
+    for other in others:
         if other.open_end > facts.open_start:
             facts.earliest_stale_time = min(facts.earliest_stale_time, other.write_start)
         if other.open_start > facts.open_end:
@@ -176,14 +176,13 @@ def add_takeovers(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
     facts.add_commit(facts.takeover_time, facts.takeover_time)
 
 
-def add_outdated_reads(facts: SessionFacts, all_facts: list[SessionFacts]) -> None:
+def add_outdated_reads(facts: SessionFacts, others: list[SessionFacts]) -> None:
     """The first write may be refused if another client has written since the first read."""
     read_start = next((r.start for r in facts.session.requests if r.kind == "read"), math.inf)
     if read_start > facts.write_start or facts.write_end < math.inf:
         return
-    for other in all_facts:
-        if other is not facts:
-            writes = (r for r in other.session.requests if r.kind in WRITE_KINDS)
-            start = next((write.start for write in writes if write.end > read_start), math.inf)
-            stale_time = max(start, facts.write_start)
-            facts.earliest_stale_time = min(facts.earliest_stale_time, stale_time)
+    for other in others:
+        writes = (r for r in other.session.requests if r.kind in WRITE_KINDS)
+        start = next((write.start for write in writes if write.end > read_start), math.inf)
+        stale_time = max(start, facts.write_start)
+        facts.earliest_stale_time = min(facts.earliest_stale_time, stale_time)

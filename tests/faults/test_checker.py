@@ -205,16 +205,18 @@ def test_zeros_replace_a_write_and_are_replaced(kind):
 
 def find_takeover_promises(old_requests, new_requests=(), new_host="b"):
     old = make_session("a", *old_requests, disk="single-writer")
-    new = make_session(new_host, make_write(10, 2), *new_requests, disk="single-writer")
+    new = make_session("b", make_write(10, 2), *new_requests, disk="single-writer")
+    new.host = new_host
     return find_promises(old, new)
 
 
-def test_single_writer_supersedes_only_writers_on_other_hosts():
+def test_single_writer_supersedes_only_writers():
     assert find_takeover_promises([make_write(1, 1), make_flush(11)]) == {"single-writer"}
     assert find_takeover_promises([make_flush(1), make_write(11, 1)]) == {"single-writer"}
     assert not find_takeover_promises([make_write(1, 1), make_flush(11, result="EIO")])
     assert not find_takeover_promises([make_flush(1), make_read(11, 2)])
-    assert not find_takeover_promises([make_write(1, 1), make_flush(11)], new_host="a")
+    same_host_promises = find_takeover_promises([make_write(1, 1), make_flush(11)], new_host="a")
+    assert same_host_promises == {"single-writer"}
     assert find_takeover_promises([make_flush(1), make_flush(5, result="EIO")]) == {"availability"}
 
 

@@ -34,6 +34,12 @@ def disk(cluster, directory):
     return "vm"
 
 
+@pytest.fixture(params=[0, 1], ids=["same_host", "other_host"])
+def second_host(request, cluster):
+    """The host of a VM's second start. Its first start is on cluster.hosts[0]."""
+    return cluster.hosts[request.param]
+
+
 def start_load(guest):
     guest.run_command(MOUNT_COMMAND)
     load = FileLoad(guest, "/mnt/load")
@@ -56,7 +62,8 @@ def assert_cannot_write(guest):
 
 
 def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, initramfs, disk):
-    hosts = itertools.cycle(cluster.hosts[:2])
+    # Every third migration stays on its host.
+    hosts = itertools.cycle([*cluster.hosts[:2], cluster.hosts[1]])
     host = next(hosts)
     load = start_load(guests.boot_guest(initramfs, get_disk_options(host, disk)))
 
@@ -140,11 +147,11 @@ def verify_files_after_restart(cluster, guests, initramfs, disk, load):
     check_file_system(cluster, disk)
 
 
-def test_guest_that_is_started_twice_loses_no_file(cluster, guests, initramfs, disk):
-    old_host, new_host, _ = cluster.hosts
+def test_guest_that_is_started_twice_loses_no_file(cluster, guests, initramfs, disk, second_host):
+    old_host = cluster.hosts[0]
     old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk))
     load = start_load(old_guest)
-    new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
+    new_guest = guests.boot_guest(initramfs, get_disk_options(second_host, disk))
     load.wait_for_progress()
 
     # Which guest continues depends on whether the old one writes during the journal's scan.
@@ -160,10 +167,11 @@ def test_guest_that_is_started_twice_loses_no_file(cluster, guests, initramfs, d
     verify_files_after_restart(cluster, guests, initramfs, disk, load)
 
 
-def test_second_guest_with_outdated_metadata_cannot_write(cluster, guests, initramfs, disk):
-    old_host, new_host, _ = cluster.hosts
-    load = start_load(guests.boot_guest(initramfs, get_disk_options(old_host, disk)))
-    new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
+def test_second_guest_with_outdated_metadata_cannot_write(
+    cluster, guests, initramfs, disk, second_host
+):
+    load = start_load(guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk)))
+    new_guest = guests.boot_guest(initramfs, get_disk_options(second_host, disk))
     # The open descriptor keeps the superblock, the bitmaps and the inodes in the page cache.
     new_guest.run_command("(sleep 3600 </dev/vda &); dd if=/dev/vda of=/dev/null bs=1M count=8")
     load.wait_for_progress()
@@ -175,12 +183,11 @@ def test_second_guest_with_outdated_metadata_cannot_write(cluster, guests, initr
     verify_files_after_restart(cluster, guests, initramfs, disk, load)
 
 
-def test_second_guest_takes_over_from_a_paused_one(cluster, guests, initramfs, disk):
-    old_host, new_host, _ = cluster.hosts
-    old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk))
+def test_second_guest_takes_over_from_a_paused_one(cluster, guests, initramfs, disk, second_host):
+    old_guest = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk))
     load = start_load(old_guest)
     old_guest.run_monitor_command("stop")
-    new_guest = guests.boot_guest(initramfs, get_disk_options(new_host, disk))
+    new_guest = guests.boot_guest(initramfs, get_disk_options(second_host, disk))
     new_guest.run_command(MOUNT_COMMAND)
 
     old_guest.run_monitor_command("cont")

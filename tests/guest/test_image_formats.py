@@ -15,8 +15,9 @@ DESTINATION_COMMAND = (
 
 # LUKS moves the guest's first sector, which must then stay unchanged (docs/disks.md).
 @pytest.mark.parametrize(("image_format", "first_sector"), [("raw", 0), ("qcow2", 0), ("luks", 1)])
+@pytest.mark.parametrize("destination_index", [0, 1], ids=["same_host", "other_host"])
 def test_source_writes_after_the_destination_has_started(
-    cluster, guests, directory, image_format, first_sector
+    cluster, guests, directory, image_format, first_sector, destination_index
 ):
     key_option = ",key-secret=secret" if image_format == "luks" else ""
     image = directory / "image"
@@ -37,7 +38,7 @@ def test_source_writes_after_the_destination_has_started(
     initramfs = build_initramfs(directory / "initramfs", [])
     source = guests.boot_guest(initramfs, get_options(cluster.hosts[0]))
     destination = guests.start_guest(
-        initramfs, [*get_options(cluster.hosts[1]), "-incoming", "defer"]
+        initramfs, [*get_options(cluster.hosts[destination_index]), "-incoming", "defer"]
     )
     source.run_command(
         f"dd if=/dev/urandom of=/dev/vda seek={first_sector} count=1024 conv=fsync"

@@ -54,7 +54,7 @@ MUTATIONS = (
     Mutation(
         "I6-takeover-without-probe",
         "src/disk/writer_gate.cpp",
-        "co_await table.probe_other_hosts(gate_->disk_id_);",
+        "co_await table.announce_change(gate_->disk_id_);",
         "",
         ("single-writer",),
     ),

@@ -39,13 +39,13 @@ bool is_overwritten(const History& history, const OperationRecord& read,
          !history.get_epoch(write).is_fenced;
 }
 
-// Returns the index of a write by which an older client on another host outdated `read`.
+// Returns the index of a write by which an older client outdated `read`.
 std::optional<size_t> find_outdating_write(const History& history, const OperationRecord& read) {
   const ClientRecord& reader = history.get_client(read);
   for (size_t index = 0; index < history.operations.size(); ++index) {
     const OperationRecord& write = history.operations[index];
     const ClientRecord& writer = history.get_client(write);
-    if (writer.disk == reader.disk && writer.host != reader.host &&
+    if (writer.disk == reader.disk && &writer != &reader &&
         history.connections[write.connection].answer_time < reader.start_time &&
         is_overwritten(history, read, write)) {
       return index;
@@ -72,8 +72,7 @@ std::vector<Duration> compute_takeover_times(const History& history) {
     for (size_t index = 0; index < open_times.size() && first_write_ends[writer] != never;
          ++index) {
       const ClientRecord& older = history.clients[history.connections[index].client];
-      if (older.disk == newer.disk && older.host != newer.host &&
-          open_times[index] < newer.start_time) {
+      if (older.disk == newer.disk && &older != &newer && open_times[index] < newer.start_time) {
         takeover_times[index] = std::min(takeover_times[index], first_write_ends[writer]);
       }
     }
@@ -90,8 +89,8 @@ bool may_be_superseded(const History& history, const ClientRecord& client, Durat
          std::ranges::any_of(history.operations, is_own_write) &&
          std::ranges::any_of(history.operations, [&](const OperationRecord& operation) {
            const ClientRecord& other = history.get_client(operation);
-           return other.disk == client.disk && other.host != client.host &&
-                  modifies_disk(operation) && operation.start_time <= time &&
+           return other.disk == client.disk && &other != &client && modifies_disk(operation) &&
+                  operation.start_time <= time &&
                   history.connections[operation.connection].answer_time >= client.start_time;
          });
 }
@@ -100,7 +99,6 @@ bool may_have_outdated_reads(const History& history, const ClientRecord& client,
   Duration first_read_time = never;
   Duration last_other_write_time{};
   bool has_own_write = false;
-  bool has_foreign_write = false;
   for (const OperationRecord& operation : history.operations) {
     const ClientRecord& other = history.get_client(operation);
     if (other.disk != client.disk || operation.start_time > time) {
@@ -112,12 +110,11 @@ bool may_have_outdated_reads(const History& history, const ClientRecord& client,
         first_read_time = std::min(first_read_time, operation.start_time);
       }
     } else if (modifies_disk(operation)) {
-      has_foreign_write = has_foreign_write || other.host != client.host;
       last_other_write_time = std::max(last_other_write_time, operation.end_time);
     }
   }
   return history.disks[client.disk].policy_request_time <= time && has_own_write &&
-         has_foreign_write && first_read_time != never && last_other_write_time >= first_read_time;
+         first_read_time != never && last_other_write_time >= first_read_time;
 }
 
 std::optional<Violation> check_single_writer(const History& history) {

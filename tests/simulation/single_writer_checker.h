@@ -7,23 +7,23 @@
 
 namespace fencevol {
 
-// Returns, for each connection, when a client on another host that is certainly newer first
+// Returns, for each connection, when another client that is certainly newer first
 // completed a write under the policy; `never` if none did.
 std::vector<Duration> compute_takeover_times(const History& history);
 
-// Returns whether both `client` and a client on another host that may be newer have sent a write by
+// Returns whether both `client` and another client that may be newer have sent a write by
 // `time`.
 bool may_be_superseded(const History& history, const ClientRecord& client, Duration time);
 
-// Returns whether, by `time`, `client` has sent a write, the disk has had a writer on another host,
-// and another client may have written since `client` first read.
+// Returns whether, by `time`, `client` has sent a write and another client may have written since
+// `client` first read.
 bool may_have_outdated_reads(const History& history, const ClientRecord& client, Duration time);
 
 // After the takeover, no write of the older client succeeds or is read, and no request of an older
 // writer succeeds. check_cell_linearizability() covers the writes that were sent before it.
 std::optional<Violation> check_single_writer(const History& history);
 
-// A client's first write does not succeed if an older client on another host has overwritten
+// A client's first write does not succeed if an older client has overwritten
 // something that it has read.
 std::optional<Violation> check_takeover_reads(const History& history);
 

@@ -109,8 +109,8 @@ class DiskGroup final : public CommandGroup {
 
   CLI::Option& add_single_writer_flag(CLI::App& command) {
     return *command.add_flag("--single-writer,!--shared", is_single_writer_,
-                             "With --single-writer, a client's first write makes older writers on "
-                             "other hosts stale; with --shared, any number of hosts can write");
+                             "With --single-writer, a client's first write makes older writing "
+                             "processes stale; with --shared, any number of processes can write");
   }
 
   DiskPolicy get_policy() const {

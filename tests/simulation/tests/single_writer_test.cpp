@@ -40,6 +40,11 @@ class SingleWriterScenario : public Scenario {
   }
 };
 
+// The older client is on host 0. The parameter is the host of the newer one.
+class TakeoverScenario : public SingleWriterScenario, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Hosts, TakeoverScenario, testing::Values(0, 1));
+
 TEST_F(SingleWriterScenario, MigrationMovesTheWriterAndCommitsItsUnflushedWrites) {
   Client& source = open_client(0);
   Client& destination = open_client(1);
@@ -58,20 +63,20 @@ TEST_F(SingleWriterScenario, MigrationMovesTheWriterAndCommitsItsUnflushedWrites
   start_host(0);
 }
 
-TEST_F(SingleWriterScenario, FailedMigrationResumesOnTheSource) {
+TEST_P(TakeoverScenario, FailedMigrationResumesOnTheSource) {
   Client& source = open_client(0);
   const CellValue value = write_blocks(source, 0);
-  Client& destination = open_client(1);
+  Client& destination = open_client(GetParam());
   EXPECT_EQ(read_block(destination, 0), value);
   EXPECT_EQ(run_request(destination, OperationKind::flush), Outcome::success);
   destination.get_process().kill_process();
   save_blocks(source, 0);
 }
 
-TEST_F(SingleWriterScenario, ClientWithAnOverwrittenReadBecomesStaleInsteadOfTheWriter) {
+TEST_P(TakeoverScenario, ClientWithAnOverwrittenReadBecomesStaleInsteadOfTheWriter) {
   Client& writer = open_client(0);
   write_blocks(writer, 5);
-  Client& duplicate = open_client(1);
+  Client& duplicate = open_client(GetParam());
   read_block(duplicate, 5);
   const CellValue value = write_blocks(writer, 5);
   // The client may still use the first value.
@@ -83,19 +88,19 @@ TEST_F(SingleWriterScenario, ClientWithAnOverwrittenReadBecomesStaleInsteadOfThe
   save_blocks(writer, 5);
 }
 
-TEST_F(SingleWriterScenario, WriteAfterTheReadBarrierRefusesTheTakeover) {
+TEST_P(TakeoverScenario, WriteAfterTheReadBarrierRefusesTheTakeover) {
   Client& writer = open_client(0);
   write_blocks(writer, 100);
-  Client& duplicate = open_client(1);
+  Client& duplicate = open_client(GetParam());
   read_past_barrier(duplicate, 100);
   write_blocks(writer, 100);
   EXPECT_EQ(try_write(duplicate, 9), Outcome::failure);
   save_blocks(writer, 100);
 }
 
-TEST_F(SingleWriterScenario, DestinationMayReadMuchAfterTheSourcesLastWrite) {
+TEST_P(TakeoverScenario, DestinationMayReadMuchAfterTheSourcesLastWrite) {
   Client& source = open_client(0);
-  Client& destination = open_client(1);
+  Client& destination = open_client(GetParam());
   read_block(destination, 1);
   save_blocks(source, 100);
   read_past_barrier(destination, 100);
@@ -107,12 +112,12 @@ TEST_F(SingleWriterScenario, DestinationMayReadMuchAfterTheSourcesLastWrite) {
 
 // The write starts at each step of the barrier's creation. A running write must either be visible
 // to the read that needed the barrier, or refuse the takeover.
-TEST_F(SingleWriterScenario, ReadBarrierCoversRunningWrites) {
+TEST_P(TakeoverScenario, ReadBarrierCoversRunningWrites) {
   for (Duration delay{}; delay < 4ms; delay += 100us) {
     Client& writer = open_client(0);
     const uint64_t block = (1 + delay / 100us) * 100 * blocks_per_extent;
     write_blocks(writer, 0);
-    Client& duplicate = open_client(1);
+    Client& duplicate = open_client(GetParam());
     for (size_t count = ReadSet{}.entries.size(); count > 0; --count) {
       read_block(duplicate, 1);
     }
@@ -141,11 +146,11 @@ TEST_F(SingleWriterScenario, ReadsAreRememberedAcrossACleanRestart) {
 }
 
 // The overwrite falls before, into and after each step of the takeover.
-TEST_F(SingleWriterScenario, OverwriteDuringTheTakeoverExcludesIt) {
+TEST_P(TakeoverScenario, OverwriteDuringTheTakeoverExcludesIt) {
   for (Duration delay{}; delay < 10ms; delay += 250us) {
     Client& writer = open_client(0);
     write_blocks(writer, 5);
-    Client& duplicate = open_client(1);
+    Client& duplicate = open_client(GetParam());
     read_block(duplicate, 5);
     const PendingRequest takeover =
         send_request(duplicate, OperationKind::write, CellRange::make_blocks(9));
@@ -155,21 +160,33 @@ TEST_F(SingleWriterScenario, OverwriteDuringTheTakeoverExcludesIt) {
   }
 }
 
-TEST_F(SingleWriterScenario, OlderReaderContinuesUntilItWrites) {
+TEST_P(TakeoverScenario, OlderReaderContinuesUntilItWrites) {
   Client& reader = open_client(0);
-  Client& writer = open_client(1);
+  Client& writer = open_client(GetParam());
   const CellValue value = write_blocks(writer, 0);
   EXPECT_EQ(read_block(reader, 0), value);
   EXPECT_EQ(try_write(reader, 0), Outcome::failure);
   save_blocks(writer, 0);
 }
 
-TEST_F(SingleWriterScenario, ClientsOfOneHostDoNotSupersedeEachOther) {
-  Client& older = open_client(0);
-  Client& newer = open_client(0);
-  write_blocks(newer, 0);
-  write_blocks(older, 0);
-  save_blocks(newer, 0);
+// The older client's write needs a new map block, so it is slower than the takeover.
+TEST_P(TakeoverScenario, RunningWriteOfTheOlderClientEndsFirst) {
+  for (Duration delay{}; delay < 4ms; delay += 100us) {
+    Client& older = open_client(0);
+    write_blocks(older, 0);
+    Client& newer = open_client(GetParam());
+    const uint64_t block = (1 + delay / 100us) * 100 * blocks_per_extent;
+    const PendingRequest takeover =
+        send_request(newer, OperationKind::write, CellRange::make_blocks(0));
+    simulator.run_task(cluster.sleep(delay));
+    const PendingRequest running =
+        send_request(older, OperationKind::write, CellRange::make_blocks(block));
+    ASSERT_EQ(wait_for_answer(takeover), Outcome::success);
+    const CellValue value_at_takeover = read_block(newer, block);
+    wait_for_answer(running);
+    EXPECT_EQ(read_block(newer, block), value_at_takeover);
+    EXPECT_EQ(try_write(older, 0), Outcome::failure);
+  }
 }
 
 TEST_F(SingleWriterScenario, NewestOfConcurrentFirstWritersWins) {
