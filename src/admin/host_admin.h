@@ -97,14 +97,22 @@ struct HostStatisticsRequest {
   using Response = HostStatistics;
 };
 
+// Closes the disk for the clients that have not reconnected since a clean restart. Answered at
+// once, in every state.
+struct ReleaseDiskRequest {
+  using Response = std::vector<uint32_t>;  // Their pids.
+  std::string name;
+};
+
 using HostAdminRequest =
     std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest, ListDisksRequest,
                  CheckMetadataRequest, HostReadinessRequest, HostEventsRequest,
                  LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
-                 HostStatisticsRequest>;
+                 HostStatisticsRequest, ReleaseDiskRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
-                 std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics>;
+                 std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
+                 ReleaseDiskRequest::Response>;
 
 // Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
 template <class Request>

@@ -23,10 +23,12 @@ Result<HostAdminResponse> make_response(Result<Value> result) {
 
 HostAdminService::HostAdminService(const NodeContext& context,
                                    Function<HostReadiness()> get_readiness,
-                                   Function<HostStatistics()> get_statistics)
+                                   Function<HostStatistics()> get_statistics,
+                                   DiskReleaser release_disk)
     : context_(context),
       get_readiness_(std::move(get_readiness)),
       get_statistics_(std::move(get_statistics)),
+      release_disk_(std::move(release_disk)),
       server_([this](HostAdminRequest request) { return handle_request(std::move(request)); }) {}
 
 Status HostAdminService::listen() {
@@ -61,6 +63,9 @@ Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminReques
   }
   if (std::holds_alternative<HostEventsRequest>(request)) {
     co_return context_.events.get_events();
+  }
+  if (const auto* release = std::get_if<ReleaseDiskRequest>(&request)) {
+    co_return release_disk_(release->name);
   }
   if (const Status status = co_await wait_for_epoch(); !status) {
     co_return forward_error(status);
@@ -113,6 +118,7 @@ void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCall
           [](HostReadinessRequest&) {},
           [](HostEventsRequest&) {},
           [](HostStatisticsRequest&) {},
+          [](ReleaseDiskRequest&) {},
       },
       request);
 }

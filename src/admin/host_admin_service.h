@@ -10,8 +10,10 @@ namespace fencevol {
 
 class HostAdminService {
  public:
+  using DiskReleaser = Function<ReleaseDiskRequest::Response(const std::string& name)>;
+
   HostAdminService(const NodeContext& context, Function<HostReadiness()> get_readiness,
-                   Function<HostStatistics()> get_statistics);
+                   Function<HostStatistics()> get_statistics, DiskReleaser release_disk);
 
   Status listen();
   void on_epoch_start(DiskManager& disks) { disks_ = &disks; }
@@ -31,6 +33,7 @@ class HostAdminService {
   NodeContext context_;
   Function<HostReadiness()> get_readiness_;
   Function<HostStatistics()> get_statistics_;
+  DiskReleaser release_disk_;
   DiskManager* disks_ = nullptr;
   bool is_stopping_ = false;
   std::map<uint64_t, ResponseCallback> disk_requests_;

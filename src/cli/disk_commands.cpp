@@ -76,6 +76,33 @@ Task<Status> set_disk_policy(AdminContext context, std::string name, DiskPolicy 
   return send_change(context, SetDiskPolicyRequest{std::move(name), policy}, timeout);
 }
 
+Task<Status> release_disk(AdminContext context, std::string name, Duration timeout) {
+  if (const auto disk = co_await query_host(context, DescribeDiskRequest{name}, timeout); !disk) {
+    co_return forward_error(disk);
+  }
+  const std::vector<NodeConfig>& hosts = context.cluster.hosts;
+  const auto call = [&](const NodeConfig& host) {
+    return call_host(context.loop, host.address, ReleaseDiskRequest{name}, query_timeout);
+  };
+  const auto answers = co_await call_each_node<ReleaseDiskRequest::Response>(hosts, call);
+  size_t released_count = 0;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    if (!answers[index]) {
+      print_note(fmt::format("warning: {} may keep disk '{}' open: {}", hosts[index].name, name,
+                             answers[index].error().message));
+      continue;
+    }
+    for (const uint32_t pid : *answers[index]) {
+      fmt::print("{} has closed disk '{}' for process {}\n", hosts[index].name, name, pid);
+      ++released_count;
+    }
+  }
+  if (released_count == 0) {
+    fmt::print("no host that answered keeps disk '{}' open for a disconnected client\n", name);
+  }
+  co_return {};
+}
+
 Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout) {
   return query_host(context, ListDisksRequest{}, timeout);
 }

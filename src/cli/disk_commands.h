@@ -17,6 +17,8 @@ Task<Status> rename_disk(AdminContext context, std::string name, std::string new
                          Duration timeout);
 Task<Status> set_disk_policy(AdminContext context, std::string name, DiskPolicy policy,
                              Duration timeout);
+// Sends a ReleaseDiskRequest to every host. An unreachable host causes only a warning.
+Task<Status> release_disk(AdminContext context, std::string name, Duration timeout);
 
 Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout);
 Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout);

@@ -162,7 +162,8 @@ void ClientConnection::continue_close() {
 
 Task<> ClientConnection::close_disk() {
   co_await wait_for_promise_end();
-  co_await session_.close_disk(state_ == State::closing_for_clean_stop);
+  co_await session_.close_disk(state_ == State::closing_for_clean_stop ? CloseReason::clean_stop
+                                                                       : CloseReason::disconnect);
   schedule_progress();
 }
 

@@ -107,6 +107,11 @@ bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_i
   return record != records_.end() && record->second.slot->state == SlotState::suspended;
 }
 
+size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const {
+  const auto record = records_.find({client, disk_id});
+  return record == records_.end() ? 0 : record->second.handle_count;
+}
+
 bool ClientRegistry::has_suspended_clients() const {
   return std::ranges::any_of(records_, [](const auto& record) {
     return record.second.slot->state == SlotState::suspended;

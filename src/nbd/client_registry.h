@@ -5,6 +5,7 @@
 //
 //   (none) --add_handle--> open --remove_handle--> (none)
 //                          open --remove_handle, at a clean stop--> suspended --add_handle--> open
+//                          open --remove_handle, at `disk release`--> suspended
 //                          open --fencing or crash--> stale
 //                     suspended --an open by another host--> stale
 //                          open --remove_handle, once superseded by a newer writer--> stale
@@ -44,6 +45,7 @@ class ClientRegistry {
   // Null if there is no record. It is valid until the record's last handle is removed.
   WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
+  size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
   bool has_suspended_clients() const;
   // Returns those whose disk is among `disks`, under the name that they would reconnect to.
   std::vector<SuspendedClient> list_suspended_clients(const std::vector<DiskInfo>& disks) const;
@@ -53,8 +55,8 @@ class ClientRegistry {
 
   // Call it before the handle's first request. Fails like check_client(), or if no slot is free.
   Status add_handle(const ProcessIdentity& client, const DiskInfo& disk);
-  // Call it after the handle's close has completed. `open_count` is given if a clean stop closed
-  // the handle, and was read from the disk's OpenHistory while the handle was open.
+  // Call it after the handle's close has completed. `open_count` is given if the client is to be
+  // suspended, and was read from the disk's OpenHistory while the handle was open.
   void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
                      std::optional<uint64_t> open_count);
 

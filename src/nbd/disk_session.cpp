@@ -74,19 +74,23 @@ Task<Status> DiskSession::restore_writer_state(std::optional<WriterState> earlie
     recorder_.attach_disk(disk);
   } else {
     increment_counter<"nbd.superseded_while_disconnected">();
-    co_await close_disk(false);
+    co_await close_disk(CloseReason::disconnect);
   }
   co_return status;
 }
 
-Task<> DiskSession::close_disk(bool is_clean_stop) {
+Task<> DiskSession::close_disk(CloseReason reason) {
   const uint64_t disk_id = handle_->get_info().id;
   std::optional<uint64_t> open_count;
-  if (is_clean_stop) {
+  if (reason != CloseReason::disconnect) {
     // Without a history, the count 0 makes the client stale if another host ever opened the disk.
     open_count = (co_await read_open_history(disk_id)).value_or(OpenHistory{}).open_count;
   }
   co_await close_handle();
+  if (reason == CloseReason::release && registry_.get_handle_count(*client_, disk_id) > 1) {
+    increment_counter<"nbd.reconnect_during_release">();
+    open_count.reset();
+  }
   registry_.remove_handle(*client_, disk_id, open_count);
 }
 

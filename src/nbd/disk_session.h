@@ -12,6 +12,12 @@
 
 namespace fencevol::nbd {
 
+enum class CloseReason : uint8_t {
+  disconnect,  // The client's record is removed with its last handle.
+  clean_stop,  // The record is suspended with its last handle.
+  release,     // The record is suspended, unless the client has connected meanwhile.
+};
+
 class DiskSession {
  public:
   // `is_client_closed` is that of DiskManager::open_disk().
@@ -25,9 +31,9 @@ class DiskSession {
   // Requires that a disk is open.
   const ProcessIdentity& get_client() const { return *client_; }
 
-  // Flushes and closes the disk, then removes the client's record or, if `is_clean_stop`, suspends
-  // it. Cancel it only when the epoch ends.
-  Task<> close_disk(bool is_clean_stop);
+  // Flushes and closes the disk, then updates the client's record. Cancel it only when the epoch
+  // ends.
+  Task<> close_disk(CloseReason reason);
   // Destroys the handle of an epoch that has ended. The record stays.
   void drop_handle() {
     handle_.reset();

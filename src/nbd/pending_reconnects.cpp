@@ -11,19 +11,24 @@ constexpr Duration exit_check_interval = 1s;
 
 }  // namespace
 
-PendingReconnects::Entry::Entry(PendingReconnects& owner, ProcessIdentity client_process)
+PendingReconnects::Entry::Entry(PendingReconnects& owner, const SuspendedClient& suspended)
     : runtime(owner.context_.runtime),
-      client(client_process),
+      client(suspended.process),
+      disk_name(suspended.disk.name),
       check_timer(owner.context_.loop.create_timer([this] { check_due.notify_all(); })),
       recorder(owner.context_.loop, owner.traffic_),
-      session(owner.registry_, recorder, client, [this] { return check_released(); }) {}
+      session(owner.registry_, recorder, client, [this] { return check_closing(); }) {}
 
-bool PendingReconnects::Entry::check_released() {
-  is_released = is_released || !runtime.is_process_alive(client);
-  if (is_released) {
-    check_timer->start(0s);
+bool PendingReconnects::Entry::check_closing() {
+  if (!close_reason && !runtime.is_process_alive(client)) {
+    start_closing(CloseReason::disconnect);
   }
-  return is_released;
+  return close_reason.has_value();
+}
+
+void PendingReconnects::Entry::start_closing(CloseReason reason) {
+  close_reason = reason;
+  check_timer->start(0s);
 }
 
 PendingReconnects::PendingReconnects(const NodeContext& context, ClientRegistry& registry,
@@ -49,9 +54,20 @@ void PendingReconnects::on_epoch_end() {
 
 void PendingReconnects::on_disk_opened(const ProcessIdentity& client, uint64_t disk_id) {
   if (const auto found = entries_.find({client, disk_id}); found != entries_.end()) {
-    found->second.is_released = true;
-    found->second.check_timer->start(0s);
+    found->second.start_closing(CloseReason::disconnect);
   }
+}
+
+std::vector<uint32_t> PendingReconnects::release_disk(const std::string& name) {
+  std::vector<uint32_t> pids;
+  for (auto& [key, entry] : entries_) {
+    if (entry.disk_name == name && !entry.check_closing()) {
+      increment_counter<"nbd.disk_released_before_reconnect">();
+      entry.start_closing(CloseReason::release);
+      pids.push_back(entry.client.pid);
+    }
+  }
+  return pids;
 }
 
 void PendingReconnects::shut_down() {
@@ -70,9 +86,9 @@ Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
   }
   for (const SuspendedClient& client : registry_.list_suspended_clients(*listed_disks)) {
     const Key key{client.process, client.disk.id};
-    Entry& entry = entries_.try_emplace(key, *this, client.process).first->second;
+    Entry& entry = entries_.try_emplace(key, *this, client).first->second;
     // After a failure the client is stale, or else still suspended; its reconnect reports which.
-    tasks_.spawn(keep_disk_open(entry, disks, client.disk.name), [this, key](const Status&) {
+    tasks_.spawn(keep_disk_open(entry, disks), [this, key](const Status&) {
       entries_.erase(key);
       on_idle_();
     });
@@ -81,16 +97,16 @@ Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
 }
 
 // I6: the open compares the disk's history with that of the clean stop, as a reconnect does.
-Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks, std::string name) {
-  if (Status status = co_await entry.session.open_disk(disks, std::move(name)); !status) {
+Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks) {
+  if (Status status = co_await entry.session.open_disk(disks, entry.disk_name); !status) {
     co_return status;
   }
   increment_counter<"nbd.disk_reopened_before_reconnect">();
-  while (!entry.check_released() && !is_stopping_) {
+  while (!entry.check_closing() && !is_stopping_) {
     entry.check_timer->start(exit_check_interval);
     co_await entry.check_due.wait();
   }
-  co_await entry.session.close_disk(/*is_clean_stop=*/!entry.is_released);
+  co_await entry.session.close_disk(entry.close_reason.value_or(CloseReason::clean_stop));
   co_return Status{};
 }
 

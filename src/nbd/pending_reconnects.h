@@ -25,6 +25,9 @@ class PendingReconnects {
   void on_epoch_end();
   // A connection of `client` now has the disk open.
   void on_disk_opened(const ProcessIdentity& client, uint64_t disk_id);
+  // Closes the disk `name` and suspends its clients again, because a client that has detached it
+  // while disconnected never reconnects. Returns their pids. A later probe waits for the close.
+  std::vector<uint32_t> release_disk(const std::string& name);
   // Closes every disk, and suspends its client again.
   void shut_down();
   // No disk is open, and none is being opened.
@@ -32,14 +35,16 @@ class PendingReconnects {
 
  private:
   struct Entry {
-    Entry(PendingReconnects& owner, ProcessIdentity client_process);
+    Entry(PendingReconnects& owner, const SuspendedClient& suspended);
 
-    // Returns whether the client has reconnected or exited. The entry then goes on to close.
-    bool check_released();
+    // Once it returns true, the entry goes on to close.
+    bool check_closing();
+    void start_closing(CloseReason reason);
 
     Runtime& runtime;
     const ProcessIdentity client;
-    bool is_released = false;
+    const std::string disk_name;
+    std::optional<CloseReason> close_reason;
     Condition check_due;
     const std::unique_ptr<Timer> check_timer;
     TrafficRecorder recorder;
@@ -49,7 +54,7 @@ class PendingReconnects {
   using Key = std::pair<ProcessIdentity, uint64_t /*disk_id*/>;
 
   Task<Status> reopen_disks(DiskManager& disks);
-  Task<Status> keep_disk_open(Entry& entry, DiskManager& disks, std::string name);
+  Task<Status> keep_disk_open(Entry& entry, DiskManager& disks);
 
   NodeContext context_;
   ClientRegistry& registry_;

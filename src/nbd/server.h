@@ -24,6 +24,11 @@ class Server {
   // requests are answered and every connection and DiskHandle is closed.
   void shut_down(Callback<> done);
 
+  // As PendingReconnects::release_disk().
+  std::vector<uint32_t> release_disk(const std::string& name) {
+    return state_.pending_reconnects->release_disk(name);
+  }
+
   size_t get_connection_count() const { return connections_.size(); }
   size_t get_memory_usage() const { return state_.memory_usage; }
   size_t count_stale_clients();

@@ -18,7 +18,8 @@ class HostNode final : public Node, private HostMemberObserver {
   explicit HostNode(const NodeContext& context)
       : context_(context),
         admin_(
-            context, [this] { return get_readiness(); }, [this] { return get_statistics(); }),
+            context, [this] { return get_readiness(); }, [this] { return get_statistics(); },
+            [this](const std::string& name) { return nbd_server_->release_disk(name); }),
         report_timer_(context.loop.create_timer([this] { publish_report(); })) {
     context_.loop.set_poll_time(context_.node.settings.host.poll_time);
     if (const Status status = start_services(); !status) {

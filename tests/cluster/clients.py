@@ -118,13 +118,16 @@ class QemuClient(contextlib.AbstractContextManager["QemuClient"]):
 
     PROMPT = b"qemu-io> "
 
-    def __init__(self, host: Node, disk: str, reconnect_delay: float) -> None:
+    def __init__(
+        self, host: Node, disk: str, reconnect_delay: float, is_read_only: bool = False
+    ) -> None:
         options = (
             f"driver=nbd,server.type=unix,server.path={host.socket_path},export={disk},"
             f"reconnect-delay={reconnect_delay:.0f}"
         )
+        flags = ["--read-only"] if is_read_only else []
         self.process = subprocess.Popen(
-            ["qemu-io", "--cache", "writeback", "--image-opts", options],
+            ["qemu-io", *flags, "--cache", "writeback", "--image-opts", options],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -146,6 +149,12 @@ class QemuClient(contextlib.AbstractContextManager["QemuClient"]):
             return False
         assert "bytes at offset" in output, f"{command}: {output}"
         return True
+
+    def detach_disk(self) -> None:
+        """Closes the disk, as a hot-unplug does. The process keeps running."""
+        assert self.process.stdin is not None
+        self.process.stdin.write(b"close\n")
+        self._read_until_prompt()
 
     def _read_until_prompt(self) -> str:
         assert self.process.stdout is not None

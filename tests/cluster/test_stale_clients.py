@@ -141,6 +141,34 @@ def test_idle_qemu_keeps_its_disk_and_can_migrate_after_a_clean_restart(cluster)
     cluster.run_cli("disk", "delete", disk)
 
 
+def test_disk_that_an_idle_qemu_has_detached_can_be_released_and_deleted(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    # QEMU reconnects for a last flush unless the disk is read-only or has no reconnect delay.
+    with QemuClient(host, disk, reconnect_delay=1, is_read_only=True) as client:
+        restart_host_of_idle_qemu(cluster, host, disk)
+        client.detach_disk()
+        assert "disk release" in cluster.run_failing_cli("disk", "delete", disk)
+        assert f"process {client.process.pid}" in cluster.run_cli("disk", "release", disk)
+        cluster.run_cli("disk", "delete", disk)
+        assert "does not exist" in cluster.run_failing_cli("disk", "release", disk)
+
+
+@pytest.mark.parametrize("has_foreign_open", [False, True])
+def test_released_client_is_treated_as_during_a_clean_stop(cluster, has_foreign_open):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    with QemuClient(host, disk, reconnect_delay=1 if has_foreign_open else 100) as client:
+        assert client.run_request("write -P 1 0 4k")
+        restart_host_of_idle_qemu(cluster, host, disk)
+        cluster.run_cli("disk", "release", disk)
+        if has_foreign_open:
+            run_qemu_io(other_host, disk, "write -P 2 0 4k")
+            assert_refused_after_reconnect(client, host)
+        else:
+            assert client.run_request("read -P 1 0 4k")
+            assert "no host" in cluster.run_cli("disk", "release", disk)
+            assert "is open" in cluster.run_failing_cli("disk", "delete", disk)
+
+
 @pytest.mark.parametrize("is_single_writer", [False, True])
 def test_idle_qemu_is_stale_after_its_vm_restarted_elsewhere(cluster, is_single_writer):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()

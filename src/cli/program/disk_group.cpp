@@ -66,7 +66,12 @@ class DiskGroup final : public CommandGroup {
     set.add_option("NAME", name_)->required();
     add_single_writer_flag(set).required();
 
-    for (CLI::App* command : {&create, &list, &resize, &remove, &info, &rename, &set}) {
+    CLI::App& release = line_.add_admin_command(
+        disk, "release", "Close a disk for the clients that have not reconnected since a restart",
+        [this](AdminContext context) { return release_disk(context, name_, line_.get_timeout()); });
+    release.add_option("NAME", name_)->required();
+
+    for (CLI::App* command : {&create, &list, &resize, &remove, &info, &rename, &set, &release}) {
       line_.add_timeout_option(*command, 2min);
     }
     add_image_commands(disk);

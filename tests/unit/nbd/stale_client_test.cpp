@@ -221,6 +221,36 @@ TEST_F(StaleClientTest, ClientMayReconnectAndCloseAtAnyStepOfTheReopen) {
   }
 }
 
+TEST_F(StaleClientTest, ReleaseClosesOnlyTheNamedDiskAndAProbeWaitsForIt) {
+  open_client();
+  restart_host_with_idle_client();
+  EXPECT_TRUE(get_server().release_disk("other").empty());
+  EXPECT_EQ(get_manager().probe_handles(), 0);
+  EXPECT_EQ(get_server().release_disk("disk").size(), 1);
+  EXPECT_EQ(get_manager().probe_handles(), 1);
+  wait_for_handle_count(0);
+  get_disk().record_foreign_open();
+  EXPECT_TRUE(is_refused());
+}
+
+// After its disconnect the client must be forgotten, so that a foreign open does not make it stale.
+TEST_F(StaleClientTest, ReleaseMayInterruptAnyStepOfAReconnect) {
+  for (Duration delay{}; delay < 1ms; delay += 5us) {
+    open_client();
+    restart_host_with_idle_client();
+    TestClient& client = connect_client();
+    client.exchange_greeting();
+    client.send_option(option_go, make_export_query("disk"));
+    simulator.run_for(delay);
+    get_server().release_disk("disk");
+    ASSERT_EQ(client.receive_option_replies().back().type, reply_ack);
+    wait_for_handle_count(1);
+    client.close_stream();
+    wait_for_handle_count(0);
+    get_disk().record_foreign_open();
+  }
+}
+
 TEST_F(StaleClientTest, CleanStopMayInterruptAnyStepOfTheReopen) {
   open_client();
   for (Duration delay{}; delay < 3ms; delay += 20us) {
