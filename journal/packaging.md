@@ -71,3 +71,9 @@ corosync cluster of two nodes of which only `hv1` existed. Neither the XML nor t
 
 The libvirt part is kept as a test, with the driver embedded in `virsh`. The Pacemaker part is not: it
 needs root and system services. A migration through libvirt was not run.
+
+## A chroot without /proc
+
+In a fresh debootstrap root, `apt-get install` failed: `systemd-tmpfiles` refuses to run without `/proc`,
+also with `--root=/`. debhelper's scripts ignore its status, which would also hide a real failure on a
+running machine. `postinst` instead skips it only when `/proc` is missing; every boot runs it anyway.

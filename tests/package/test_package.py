@@ -1,6 +1,7 @@
 """The content of the Debian package, and of `cmake --install`."""
 
 import gzip
+import os
 import re
 import shutil
 import tempfile
@@ -84,6 +85,22 @@ def test_systemd_accepts_the_units(prefix, tmp_path):
     options = [f"--root={root}", "--man=no", "--recursive-errors=no"]
     result = run_command("systemd-analyze", *options, "verify", *units)
     assert "fencevol" not in result.stdout + result.stderr
+
+
+def test_postinst_succeeds_in_a_chroot_without_proc(package_path, prefix, tmp_path):
+    root = tmp_path / "root"
+    for name in ["sysusers.d", "tmpfiles.d"]:
+        shutil.copytree(prefix / "lib" / name, root / "usr/lib" / name)
+    (root / "etc").mkdir()
+    run_command("dpkg-deb", "--control", package_path, root / "control")
+    programs = ["/bin/sh", "/bin/systemd-sysusers", "/bin/systemd-tmpfiles"]
+    for path in programs + re.findall(r"(/\S+) \(0x", run_command("ldd", *programs).stdout):
+        destination = root / path.lstrip("/")
+        destination.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(path, destination)
+    user_options = [] if os.getuid() == 0 else ["--map-root-user"]
+    run_command("unshare", *user_options, f"--root={root}", "/control/postinst", "configure")
+    assert "fencevol-clients:" in (root / "etc/group").read_text()
 
 
 def test_example_configuration_fits_the_units(prefix):
