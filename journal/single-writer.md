@@ -22,8 +22,8 @@ Only the last was built. The others were rejected by reasoning.
 
 - **Order by open, not by first write.** Otherwise a paused duplicate that was started first could
   take the disk back. The open number is in the client registry, so it outlives a clean restart.
-- **Two numbers in the header.** Clients of one host do not supersede each other, so the header keeps
-  the newest writer and the newest one on another host, as the open history does.
+- **Two numbers in the header.** At first, clients of one host did not supersede each other, so the
+  header kept the newest writer and the newest one on another host. The last section changes that.
 - **The old host flushes before it answers.** Its client can no longer flush, so a crash of that host
   would otherwise lose completed writes after the new client had started to rely on them.
 - **A write that waits for its own takeover is not a running request.** Two superseded clients that
@@ -118,3 +118,30 @@ the writer's host. A write still tests one flag, and now also counts itself.
 | 3,000 simulator seeds | 30,206 takeovers, 12,573 refusals and 8,630 barriers; no failure |
 
 The cost of the write counter was not measured.
+
+## Clients of one host
+
+The first version let two processes of one host both write, and left that case to "the hypervisor's own
+locking". QEMU's image locks are `fcntl` locks on a file, so an NBD disk has none. Two `qemu-io` processes
+both wrote, and all three tests that start a guest twice failed when both starts used one host.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse a second process's open on the same host | Ends live migration within a host, which is how QEMU is upgraded, and a backup that reads |
+| A table of writers in the host, beside the header | A second mechanism, and its state would have to outlive a clean restart |
+| Compare open numbers instead of hosts in the header | Removes code: one field and the host's id leave every comparison |
+
+Only the last was built. The open number already identified a process with all of its connections. What
+was missing is that a probe skips its own host, so a takeover and a read barrier now run the probe's
+handler locally first. It costs a read of the cached header.
+
+The price: a program that writes from several processes needs a `shared` disk, and a client that follows
+another one on its host now has its first 16 reads compared.
+
+The checkers of the simulator and of the fault suite had the same exemption, and lost it. The long run
+has a third single-writer disk whose clients share two hosts.
+
+| Check | Result |
+|---|---|
+| Guests started twice on one host; migrations within a host with raw, qcow2 and luks | Passed |
+| 2,000 simulator seeds | 22,760 takeovers, 8,920 refusals and 6,300 barriers; no failure |

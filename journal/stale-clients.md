@@ -40,3 +40,23 @@ These were decided by reasoning about failure cases; none has a measurable cost 
 Clients that share a disk across hosts make each other stale if two of those hosts are stopped at
 the same time, because the first reconnect is a foreign open for the second. A reconnect therefore no
 longer counts as an open; see review.md.
+
+## A disk that is unplugged before the reconnect
+
+After a clean restart the host keeps a disk open until its client reconnects or exits. A reading of the
+code suggested that a hot-unplug does neither. The first attempt to reproduce it failed: `blockdev-del`
+sends a flush, and with `reconnect-delay=60` QEMU 7.2 reconnects for it and then disconnects properly.
+With `reconnect-delay=0`, which is all that libvirt 9.0 can set, the disk stayed open in 3 of 3 tries, and
+so did a read-only one. It could not be deleted until the VM stopped.
+
+| Option | Why not, or why |
+|---|---|
+| Close after a timeout | An idle VM would lose its protection against deletion, and be made stale by its own migration |
+| Look for the dead socket in `/proc/PID/fd` | Needs a capability that the host lacks, and QEMU also closes that socket when a request fails |
+| Let `delete` override a disconnected client | Deletes the disk of a running, idle VM |
+| A command, `disk release` | Only the operator knows. Chosen |
+
+The command suspends the client again, as the clean stop did, instead of forgetting it or making it stale.
+A wrong release therefore costs nothing unless another host opens the disk, and I6 needs no new case. A
+client that reconnects during the release must not be suspended at its later disconnect; that race has a
+test of its own.
