@@ -65,6 +65,28 @@ def test_small_fleet_is_verified_before_and_after_a_restart(unstarted_cluster):
     run_command(FENCEVOL_BENCH, "verify", "--dir", cluster.directory)
 
 
+def test_no_hole_reserves_space_if_the_stores_hold_the_whole_volume(unstarted_cluster):
+    """The volume is half of the store, so it is full first: for the other disk, and only for it."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(volume_size="64M", store_size="128M")
+    with (
+        open_disk(cluster.hosts[0], cluster.create_disk(48 * MIB)) as preallocated,
+        open_disk(cluster.hosts[1], cluster.create_disk(64 * MIB)) as thin,
+    ):
+        preallocated.zero(48 * MIB, 0, nbd.CMD_FLAG_NO_HOLE)
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for offset in range(0, 64 * MIB, MIB):
+                thin.pwrite(bytes([1]) * MIB, offset)
+        for pattern, offset in itertools.product(range(2, 6), range(0, 48 * MIB, MIB)):
+            preallocated.pwrite(bytes([pattern]) * MIB, offset, nbd.CMD_FLAG_FUA)
+
+
+def test_no_hole_takes_no_store_space(cluster):
+    with open_disk(cluster.hosts[0], cluster.create_disk(GIB)) as handle:
+        handle.zero(GIB, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+        handle.pwrite(bytes([1]) * 16 * MIB, 0, nbd.CMD_FLAG_FUA)
+
+
 def test_metadata_cannot_take_the_space_that_empties_a_full_store(cluster):
     """Each GiB of a disk has a map block of its own, and 8,192 of them are half of the store."""
     disk = cluster.create_disk(8192 * GIB)

@@ -1,0 +1,38 @@
+# Write-zeroes with `NO_HOLE`
+
+## Problem
+
+The NBD specification says that after `NO_HOLE`, writes to the range do not fail for lack of space. Here
+the flag maps extents of the volume, but a store holds only written blocks. On a 64 MiB store, `NO_HOLE`
+over 128 MiB succeeded, and the 42nd MiB of writes failed.
+
+## Who sends it
+
+Measured on an empty disk, as the allocated size afterwards. The guest ran Linux 6.1 on virtio-blk, in
+QEMU 7.2.
+
+| Client | Disk | Mapped by `NO_HOLE` |
+|---|---|---|
+| `qemu-img convert -n` or `nbdcopy` of an empty image | 1 GiB | Nothing |
+| `qemu-img convert -n -S 0` | 1 GiB | Nothing: it writes zeros as data, and filled the store |
+| `nbdcopy --allocated`; `write -z` in `qemu-io` | 1 GiB | All |
+| `blkdiscard -z` in a guest, with `discard=unmap` or `ignore` | 20 GiB | All |
+| `mke2fs -t ext4` without lazy initialization in a guest, likewise | 20 GiB | 474 MiB, with at most 6 MiB of data |
+
+The guess that `qemu-img convert` sends it by default was wrong. Guests do, and they mean "zero this".
+The host cannot tell them from a client that wants a reservation.
+
+## Options
+
+None but the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Write real zeros | Conforms. But one `blkdiscard -z` of a 20 GiB disk would write 20 GiB to each target instead of 1 MiB, and could fill the stores for every other VM |
+| A stored reservation for each extent, counted in the quota | Avoids those writes but fills the stores just the same, and adds state to the log, the checkpoints and the resync |
+| Refuse `NO_HOLE` | The specification requires the flag wherever write-zeroes is offered. Without write-zeroes, clients write real zeros |
+| Reserve in the volume, and let the operator choose the overcommitment | A volume that fits in the stores gives the full guarantee. A larger one is the operator's statement that space is promised twice. Chosen |
+
+The audit had only asserted that stores which hold the volume conform.
+`test_no_hole_reserves_space_if_the_stores_hold_the_whole_volume` now shows it: another disk fills the
+volume, and the preallocated one is still overwritten four times.
