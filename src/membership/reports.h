@@ -32,7 +32,8 @@ enum class ShardChangeKind : uint8_t {
 
 enum class ExclusionReason : uint8_t {
   peer_unreachable,  // Refused or reset connection.
-  peer_silent,       // No message or no progress for target_timeout.
+  peer_silent,       // No message for target_timeout.
+  peer_stalled,      // It answers, but its disk or its log completes no write.
   peer_behind,       // Its log is shorter than the requester's, so the requester must be kept.
   peer_drained,      // View::is_out_of_service(). Void if that no longer holds.
 };

@@ -14,6 +14,8 @@ std::string_view describe_reason(ExclusionReason reason) {
       return "is unreachable for its peer";
     case ExclusionReason::peer_silent:
       return "is silent to its peer";
+    case ExclusionReason::peer_stalled:
+      return "has a stalled disk or log";
     case ExclusionReason::peer_behind:
       return "is behind its peer";
     case ExclusionReason::peer_drained:

@@ -48,6 +48,16 @@ Lsn BackupLink::get_commit_limit() const {
   return resync_ && resync_->is_backlog_full() ? 0 : UINT64_MAX;
 }
 
+// The peer's disk has completed no write for the timeout, or commits wait for the peer and its log
+// has completed no write for busy_timeout_count timeouts.
+bool BackupLink::is_peer_stalled() const {
+  const PeerTimeouts& timeouts = core_.timeouts;
+  return (peer_disk_stall_ >= timeouts.get_timeout() &&
+          timeouts.is_peer_stalled(last_contact_ - peer_disk_stall_)) ||
+         timeouts.is_peer_stalled(last_progress_ +
+                                  (busy_timeout_count - 1) * timeouts.get_timeout());
+}
+
 std::optional<ExclusionReason> BackupLink::get_failure() const {
   if (is_log_incompatible_) {
     return ExclusionReason::peer_behind;
@@ -55,12 +65,11 @@ std::optional<ExclusionReason> BackupLink::get_failure() const {
   if (failure_count_ >= unreachable_failure_count) {
     return ExclusionReason::peer_unreachable;
   }
-  const Duration timeout = core_.timeouts.get_timeout();
-  const Duration extension =
-      peer_disk_stall_ >= timeout / 2 ? Duration::zero() : (busy_timeout_count - 1) * timeout;
-  if (core_.timeouts.is_peer_silent(last_contact_) ||
-      core_.timeouts.is_peer_stalled(last_progress_ + extension)) {
+  if (core_.timeouts.is_peer_silent(last_contact_)) {
     return ExclusionReason::peer_silent;
+  }
+  if (is_peer_stalled()) {
+    return ExclusionReason::peer_stalled;
   }
   return std::nullopt;
 }
@@ -99,7 +108,7 @@ void BackupLink::open_connection() {
   std::unique_ptr<Stream> stream =
       core_.context.loop.connect(get_peer_endpoint(*core_.view, core_.shard, peer_));
   // A turn behind hundreds of hosts that write would take so long that the peer seemed silent.
-  stream->prioritize_input();
+  stream->prioritize_traffic();
   connection_ = std::make_unique<Connection<Result<PeerReply>, PeerRequest>>(
       std::move(stream),
       [this](Result<PeerReply>& reply) {
@@ -126,6 +135,7 @@ void BackupLink::close_connection(const Error& error) {
   state_ = State::disconnected;
   connection_.reset();
   resync_.reset();
+  peer_disk_stall_ = {};
   core_.schedule_update();
   fail_digest_requests(error);
 }
@@ -250,6 +260,7 @@ void BackupLink::start_streaming(Lsn peer_lsn) {
 
 void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   if (failure_count_ != 0 || acknowledgement.is_stopping != is_peer_stopping_ ||
+      acknowledgement.disk_stall >= core_.timeouts.get_timeout() ||
       !is_in_sync(core_.get_entry(), peer_)) {
     core_.schedule_update();
   }
@@ -261,6 +272,11 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   quota_answer_.sequence = std::max(quota_answer_.sequence, acknowledgement.quota.sequence);
   if (acknowledgement.quota.sequence >= lowering_sequence_) {
     quota_answer_.block_count = acknowledgement.quota.block_count;
+  }
+  // This shard's records may be behind another shard's backlog in the peer's log.
+  if (is_required_ && acknowledgement.log_sequence != peer_log_sequence_) {
+    peer_log_sequence_ = acknowledgement.log_sequence;
+    last_progress_ = last_contact_;
   }
   if (resync_ && acknowledgement.progress != acknowledged_progress_) {
     acknowledged_progress_ = acknowledgement.progress;
@@ -314,7 +330,6 @@ void BackupLink::send_keepalive() {
                   .change_floor = shipping_.change_floor,
                   .quota = shipping_.quota,
                   .is_quota_restored = core_.is_quota_restored,
-                  .disk_stall = core_.store.get_write_stall(),
                   .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0});
   }
 }

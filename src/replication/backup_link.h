@@ -78,6 +78,7 @@ class BackupLink {
   void begin_resync(const ReplicaStatus& status);
   void start_streaming(Lsn peer_lsn);
   void send_keepalive();
+  bool is_peer_stalled() const;
   std::optional<ExclusionReason> get_failure() const;
   Lsn get_committed_lsn() const { return core_.store.get_committed_state().position.lsn; }
 
@@ -103,6 +104,7 @@ class BackupLink {
   uint64_t requested_quota_ = 0;
   uint64_t lowering_sequence_ = 0;  // Answers to earlier requests overstate the peer's quota.
   Duration peer_disk_stall_{};
+  uint64_t peer_log_sequence_ = 0;
   bool is_peer_stopping_ = false;
 
   int failure_count_ = 0;  // Connections lost since the last acknowledgement.

@@ -41,10 +41,6 @@ BackupSession::~BackupSession() {
   server_.close_connection(connection_id_);
 }
 
-bool BackupSession::is_primary_stalled() const {
-  return primary_stall_start_ && core_.timeouts.is_peer_stalled(*primary_stall_start_);
-}
-
 void BackupSession::on_request(const PeerRequest& request) {
   if (error_) {
     return;
@@ -55,6 +51,14 @@ void BackupSession::on_request(const PeerRequest& request) {
     queued_requests_.push_back(encode(request));
   } else {
     apply_request(request);
+  }
+  // The next Keepalive can be behind seconds of data, and so can the next durable record.
+  const bool has_data =
+      std::holds_alternative<AppendRecord>(request) || std::holds_alternative<CopyBlocks>(request);
+  if (has_data && !error_ &&
+      core_.get_time() - acknowledgement_time_ > core_.timeouts.get_tick_interval()) {
+    increment_counter<"replication.acknowledged_during_backlog">();
+    send_acknowledgement();
   }
 }
 
@@ -258,10 +262,6 @@ void BackupSession::on_keepalive(const Keepalive& keepalive) {
   quota_answer_ = {quota_request_.sequence, std::min(quota_request_.block_count, quota)};
   core_.set_quota_restored(keepalive.is_quota_restored);
   resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
-  primary_stall_start_.reset();
-  if (keepalive.disk_stall >= core_.timeouts.get_timeout()) {
-    primary_stall_start_ = core_.get_time() - keepalive.disk_stall;
-  }
   send_acknowledgement();
 }
 
@@ -289,6 +289,7 @@ void BackupSession::send_acknowledgement() {
     durable_lsn = store_.get_durable_lsn();
     core_.proof.record_durable_lsn(durable_lsn);
   }
+  acknowledgement_time_ = core_.get_time();
   server_.send_reply(
       connection_id_,
       Acknowledgement{.durable_lsn = durable_lsn,
@@ -297,6 +298,7 @@ void BackupSession::send_acknowledgement() {
                       .unassigned_block_count = store_.get_unassigned_block_count(),
                       .are_all_quotas_restored = core_.conditions.unrestored.is_empty(),
                       .disk_stall = store_.get_write_stall(),
+                      .log_sequence = store_.get_log_sequence(),
                       .is_stopping = core_.is_stopping});
 }
 

@@ -20,8 +20,6 @@ class BackupSession {
   bool is_streaming() const { return state_ == State::streaming; }
   // The replica destroys a failed session.
   const std::optional<Error>& get_error() const { return error_; }
-  // The primary's disk has stalled for target_timeout while this target's has not.
-  bool is_primary_stalled() const;
   uint64_t get_resync_remaining_bytes() const { return resync_remaining_bytes_; }
   // The part of the primary's quota, in blocks, that this store cannot set aside.
   uint64_t get_quota_shortfall() const {
@@ -65,7 +63,7 @@ class BackupSession {
   Lsn commit_mark_ = 0;
   QuotaRequest quota_request_;
   QuotaRequest quota_answer_;
-  std::optional<TimePoint> primary_stall_start_;
+  TimePoint acknowledgement_time_ = core_.get_time();
 
   CopyProgress installed_progress_;
   CopyProgress durable_progress_;

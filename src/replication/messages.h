@@ -86,7 +86,6 @@ struct Keepalive {
   Lsn change_floor = 0;
   QuotaRequest quota;
   bool is_quota_restored = false;  // See ReplicaCore.
-  Duration disk_stall{};
   uint64_t resync_remaining_bytes = 0;
 };
 
@@ -113,6 +112,7 @@ struct Acknowledgement {
   uint64_t unassigned_block_count = 0;
   bool are_all_quotas_restored = false;  // On the sender.
   Duration disk_stall{};
+  uint64_t log_sequence = 0;  // See ShardStore.
   bool is_stopping = false;
 };
 

@@ -41,7 +41,7 @@ void PeerServer::accept_stream(std::unique_ptr<Stream> stream) {
     const auto oldest = connections_.begin();
     connections_.erase(oldest->first == retained_id_ ? std::next(oldest) : oldest);
   }
-  stream->prioritize_input();
+  stream->prioritize_traffic();
   const PeerConnectionId id = ++last_id_;
   connections_[id] = std::make_unique<PeerConnection>(
       std::move(stream), [this, id](PeerRequest& request) { on_request_(id, request); },

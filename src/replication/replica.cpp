@@ -252,7 +252,7 @@ void Replica::fill_backup_report(ShardReport& report) {
   } else if (session_) {
     report.role = ReplicaRole::backup;
     last_session_error_.clear();
-    if (session_->is_primary_stalled() || core_.timeouts.is_peer_silent(last_primary_contact_)) {
+    if (core_.timeouts.is_peer_silent(last_primary_contact_)) {
       report.change = core_.make_exclusion(primary, ExclusionReason::peer_silent);
     }
   } else {

@@ -10,8 +10,11 @@
 namespace fencevol {
 namespace {
 
-// Also bounds what one stream encrypts and sends in one loop iteration.
+// Also bounds what an ordinary stream encrypts and sends in one loop iteration.
 constexpr size_t output_chunk_size = 256 * kibibyte;
+// Twice the input of an iteration, because whole messages do not fill a chunk.
+constexpr size_t max_prioritized_chunk_count =
+    2 * ReceiveBuffers::buffer_count * ReceiveBuffers::buffer_size / output_chunk_size;
 // A paused stream keeps receiving up to this amount, so that a short pause costs no system call.
 constexpr size_t paused_input_limit = 64 * kibibyte;
 // Replies fit. Log records mostly do not, and so never queue behind the replies of a commit.
@@ -227,7 +230,7 @@ void SocketStream::end_input(Error error) {
   delivery_timer_.start_unless_pending(0s);
 }
 
-void SocketStream::prioritize_input() {
+void SocketStream::prioritize_traffic() {
   if (Status status = reactor_.get_ring().enable_input_class(InputClass::prioritized); !status) {
     end_input(std::move(status.error()));
     return;
@@ -273,7 +276,10 @@ size_t SocketStream::get_queued_bytes() const {
 }
 
 void SocketStream::run_output_phase() {
-  send_output();
+  size_t chunk_count = input_class_ == InputClass::prioritized ? max_prioritized_chunk_count : 1;
+  do {
+    send_output();
+  } while (--chunk_count != 0 && get_queued_bytes() != 0);
   start_receiving();
   if (is_drain_due_ && get_queued_bytes() == 0 && !is_close_reported_) {
     is_drain_due_ = false;

@@ -30,7 +30,7 @@ class SocketStream final : public Stream {
   bool is_established() const override { return state_ == State::open; }
   MutableByteView append_output(size_t size) override;
   size_t get_queued_bytes() const override;
-  void prioritize_input() override;
+  void prioritize_traffic() override;
   void pause_input() override;
   void resume_input() override;
   bool is_peer_closed() const override;

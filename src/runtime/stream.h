@@ -63,8 +63,9 @@ class Stream {
   virtual void pause_input() = 0;
   virtual void resume_input() = 0;
 
-  // From now on the stream's input does not wait for a turn behind that of ordinary streams.
-  virtual void prioritize_input() {}
+  // From now on the stream's input does not wait for a turn behind that of ordinary streams,
+  // and one loop iteration may send as much on it as it can receive from all of them.
+  virtual void prioritize_traffic() {}
 
   // Local streams only. Asks the operating system, so it is true even if input remains unread.
   // A peer that has shut down only its sending side is not closed: it waits for replies.

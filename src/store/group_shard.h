@@ -21,6 +21,7 @@ class GroupShard final : public ShardStore {
   const ShardState& get_appended_state() const override { return appended_state_; }
   Lsn get_durable_lsn() const override { return durable_lsn_; }
   Duration get_write_stall() const override { return log_.get_write_stall(); }
+  uint64_t get_log_sequence() const override { return log_.get_cursor().sequence; }
   void set_durable_handler(Callback<> on_durable) override;
 
   void append(const RecordHeader& header, ByteView data) override;

@@ -213,7 +213,9 @@ TEST(MonitorReplacement, MonitorThatMissedTheChangeFollowsTheMovedLeader) {
       const Status health = simulator.run_task(cluster.wait_until_healthy(30s));
       ASSERT_TRUE(health) << health.error().message;
       // The monitor counts as a follower from its first message, which precedes its first view.
-      simulator.run_for(cluster.get_config().monitors[0].settings.heartbeat_interval * 2);
+      // The leader announces its address once a second, and each connection tries a random one of
+      // the two addresses.
+      simulator.run_for(2s);
       const ClusterStatus last = simulator.run_task(cluster.fetch_status()).value();
       EXPECT_GE(last.monitors[absent].view_version, last.view.monitors[moved].address_version);
     }

@@ -11,14 +11,6 @@ void expect_only_in_sync(TestCluster& cluster, uint32_t target) {
   }
 }
 
-std::vector<uint64_t> get_revisions(TestCluster& cluster) {
-  std::vector<uint64_t> revisions;
-  for (const ShardEntry& entry : cluster.get_view().shards) {
-    revisions.push_back(entry.revision);
-  }
-  return revisions;
-}
-
 // Returns the simulated time until every shard has committed a record that follows the fault.
 Duration measure_stall(TestCluster& cluster) {
   const Duration start = cluster.get_simulator().get_time();
@@ -72,7 +64,7 @@ TEST(Failover, TargetsThatLoseOnlyEachOtherLeaveOnePrimary) {
 
 TEST(Failover, CommonStallsAndShortFaultsExcludeNobody) {
   TestCluster cluster;
-  const std::vector<uint64_t> revisions = get_revisions(cluster);
+  const std::vector<uint64_t> revisions = cluster.get_revisions();
   const auto apply_to_both = [&](const auto& action, Duration duration) {
     action(0);
     action(1);
@@ -99,7 +91,7 @@ TEST(Failover, CommonStallsAndShortFaultsExcludeNobody) {
   cluster.get_network().reset_connections(cluster.get_machine(0), cluster.get_machine(1));
   EXPECT_TRUE(cluster.wait_for_commits());
   cluster.verify_replicas();
-  EXPECT_EQ(get_revisions(cluster), revisions);
+  EXPECT_EQ(cluster.get_revisions(), revisions);
 }
 
 TEST(Failover, NothingCommitsWithoutThePeerUntilTheMonitorsExcludeIt) {

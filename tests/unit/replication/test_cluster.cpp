@@ -110,6 +110,14 @@ const View& TestCluster::get_view() const {
       ->get_view();
 }
 
+std::vector<uint64_t> TestCluster::get_revisions() const {
+  std::vector<uint64_t> revisions;
+  for (const ShardEntry& entry : get_view().shards) {
+    revisions.push_back(entry.revision);
+  }
+  return revisions;
+}
+
 std::vector<ReplicaStatistics> TestCluster::collect_statistics(size_t target) {
   if (!get_process(target).is_alive()) {
     return {};

@@ -46,6 +46,7 @@ class TestCluster {
   // The newest view that a monitor holds.
   const View& get_view() const;
   const ShardEntry& get_entry(size_t shard) const { return get_view().shards[shard]; }
+  std::vector<uint64_t> get_revisions() const;  // Of each shard's entry.
   std::vector<ReplicaStatistics> collect_statistics(size_t target);
   std::string describe_state();
 

@@ -59,7 +59,7 @@ TEST_P(StreamTest, PrioritizingInputDuringATransferKeepsItsOrder) {
   const Bytes data = make_random_bytes(20 * mebibyte);
   client.send(data);
   wait_until([&] { return !server.received.empty(); });
-  server.stream->prioritize_input();
+  server.stream->prioritize_traffic();
   wait_until([&] { return server.received.size() == data.size(); });
   EXPECT_TRUE(server.received == data);
 }
@@ -76,7 +76,7 @@ TEST_P(StreamTest, PrioritizedInputDoesNotWaitForATurnBehindOtherStreams) {
       return input.size();
     };
   }
-  server.stream->prioritize_input();
+  server.stream->prioritize_traffic();
   const Bytes data(mebibyte);
   for (RecordingHandler& sender : senders) {
     sender.send(data);
@@ -206,6 +206,35 @@ TEST_P(StreamTest, ManyStreamsProgressBesideOneThatNeverStops) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, StreamTest, testing::Values(Transport::local, Transport::tls));
+
+// The buffer of a Unix socket is smaller than the input of one iteration.
+class TlsStreamTest : public StreamTest {};
+
+TEST_P(TlsStreamTest, PrioritizedOutputKeepsUpWithTheInputOfOtherStreams) {
+  constexpr size_t stream_count = 64;
+  const Bytes data(2 * mebibyte);
+  std::deque<RecordingHandler> senders(stream_count);
+  std::deque<RecordingHandler> receivers(stream_count);
+  size_t max_queued_bytes = 0;
+  for (size_t index = 0; index < stream_count; ++index) {
+    connect_pair(senders[index], receivers[index]);
+    receivers[index].on_data_hook = [&](ByteView input) {
+      client.send(input);
+      max_queued_bytes = std::max(max_queued_bytes, client.stream->get_queued_bytes());
+      return input.size();
+    };
+  }
+  client.stream->prioritize_traffic();
+  server.stream->prioritize_traffic();
+  for (RecordingHandler& sender : senders) {
+    sender.send(data);
+  }
+  wait_until([&] { return server.received.size() == stream_count * data.size(); });
+  // With one chunk for each iteration, seven eighths of the data would be queued.
+  EXPECT_LT(max_queued_bytes, stream_count * data.size() / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, TlsStreamTest, testing::Values(Transport::tls));
 
 }  // namespace
 }  // namespace fencevol

@@ -1,0 +1,98 @@
+// A backlog on a link or in a log delays commits, but excludes no target that works.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+// Shards 1 and 2 share a log on each target. Target 1 is the primary of shard 1.
+class Overload : public testing::Test {
+ protected:
+  void append_backlog(size_t shard, uint64_t size) {
+    std::vector<BlockIndex> blocks(WorkloadOptions{}.blocks_per_extent);
+    std::iota(blocks.begin(), blocks.end(), 0);
+    for (uint64_t offset = 0; offset < size; offset += blocks.size() * block_size) {
+      cluster.get_oracle(shard).service->write_blocks(blocks);
+    }
+  }
+
+  void set_disk_conditions(size_t target, const DiskConditions& conditions) {
+    cluster.get_machine(target).get_disk().set_conditions(conditions);
+  }
+
+  void set_both_disks_stalled(bool is_stalled) {
+    set_disk_conditions(0, {.is_stalled = is_stalled});
+    set_disk_conditions(1, {.is_stalled = is_stalled});
+  }
+
+  void limit_link_from_target_1(uint64_t bytes_per_second) {
+    SimulatedNetwork& network = cluster.get_network();
+    network.get_link(cluster.get_machine(1), cluster.get_machine(0)).conditions.bytes_per_second =
+        bytes_per_second;
+  }
+
+  void expect_no_exclusion() {
+    EXPECT_TRUE(cluster.wait_for_commits()) << cluster.describe_state();
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.get_revisions(), revisions);
+    cluster.verify_replicas();
+  }
+
+  TestCluster cluster{{.store_size = 256 * mebibyte}};
+  const std::vector<uint64_t> revisions = cluster.get_revisions();
+};
+
+TEST_F(Overload, BackupIsNotSilentWhileKeepalivesWaitBehindRecords) {
+  limit_link_from_target_1(8 * mebibyte);
+  append_backlog(1, 24 * mebibyte);
+  set_both_disks_stalled(true);
+  cluster.run_for(2s);
+  set_both_disks_stalled(false);
+  expect_no_exclusion();
+}
+
+TEST_F(Overload, PrimaryIsNotExcludedForACommonStallThatHasEnded) {
+  limit_link_from_target_1(8 * mebibyte);
+  set_both_disks_stalled(true);
+  cluster.run_for(1s);
+  append_backlog(1, 24 * mebibyte);
+  set_both_disks_stalled(false);
+  expect_no_exclusion();
+}
+
+TEST_F(Overload, BackupMayWriteTheBacklogOfAnotherShardFirst) {
+  set_disk_conditions(1, {.min_latency = 250ms, .max_latency = 250ms});
+  append_backlog(1, 48 * mebibyte);
+  cluster.run_for(15 * Settings{}.target_timeout);
+  set_disk_conditions(1, {});
+  expect_no_exclusion();
+}
+
+TEST_F(Overload, BacklogDoesNotShortenTheTimeoutOfADiskStall) {
+  set_disk_conditions(1, {.min_latency = 500ms, .max_latency = 650ms});
+  append_backlog(1, 16 * mebibyte);
+  cluster.run_for(5s);
+  set_disk_conditions(1, {});
+  expect_no_exclusion();
+}
+
+TEST_F(Overload, DiskThatStallsDuringABacklogIsExcludedAfterTheTimeout) {
+  for (const size_t target : {0, 1}) {
+    set_disk_conditions(target, {.min_latency = 20ms, .max_latency = 20ms});
+  }
+  append_backlog(1, 24 * mebibyte);
+  cluster.run_for(100ms);
+  set_disk_conditions(1, {.is_stalled = true});
+  EXPECT_TRUE(cluster.wait_until(
+      [this] {
+        return cluster.get_entry(1).in_sync == std::vector{TargetId{0}} &&
+               cluster.get_entry(2).in_sync == std::vector{TargetId{0}};
+      },
+      Settings{}.target_timeout + 400ms));
+}
+
+}  // namespace
+}  // namespace fencevol
