@@ -85,11 +85,18 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
   const size_t index = to_integer(target->target);
   const std::string& name = context_.cluster.targets[index].name;
   const std::vector<TargetEntry>& entries = observer_.get_accepted_view().targets;
+  registry_.advance_time(now);
+  const TargetHeartbeat* other =
+      registry_.find_other_process(target->target, heartbeat.incarnation, now);
+  // A monitor that has just started may have heard the second machine first.
+  const auto is_named = [&](const TargetHeartbeat& process) {
+    return index < entries.size() && entries[index].boot_id == process.boot_id;
+  };
   std::string conflict;
   if (index < entries.size() && entries[index].address != target->address) {
     increment_counter<"membership.target_address_rejected">();
     conflict = describe_address_conflict(name, target->address, entries[index].address);
-  } else if (registry_.has_other_process(target->target, heartbeat.incarnation, now)) {
+  } else if (other != nullptr && (is_named(*other) || !is_named(*target))) {
     increment_counter<"membership.second_target_rejected">();
     conflict = describe_process_conflict(name);
   } else {

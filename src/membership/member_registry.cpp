@@ -11,11 +11,17 @@ namespace {
 constexpr Duration pause_threshold = 300ms;
 constexpr Duration record_lifetime = 30s;
 
+// A member that has closed its connection counts again once it is heard through another monitor.
+bool has_exited(const MemberRecord& record) {
+  return record.is_disconnected && record.report_time <= record.direct_time;
+}
+
 }  // namespace
 
 MemberRegistry::MemberRegistry(const Settings& settings, size_t target_count, TimePoint now)
     : heartbeat_interval_(settings.heartbeat_interval),
       lease_timeout_(settings.lease_timeout),
+      displacement_timeout_(std::max(settings.lease_timeout, settings.target_timeout)),
       target_incarnations_(target_count),
       last_run_time_(now),
       listening_since_(now) {}
@@ -47,12 +53,7 @@ bool MemberRegistry::record_heartbeat(const Heartbeat& heartbeat, bool is_direct
     record.report_time = now;
   }
   if (const TargetHeartbeat* target = heartbeat.find_target()) {
-    // Neither a second process nor a delayed heartbeat displaces a running process.
-    Incarnation& incarnation = target_incarnations_.at(to_integer(target->target));
-    const MemberRecord* current = find_record(incarnation);
-    if (current == nullptr || !is_recent(*current, now)) {
-      incarnation = heartbeat.incarnation;
-    }
+    target_incarnations_.at(to_integer(target->target)) = heartbeat.incarnation;
   }
   return true;
 }
@@ -90,17 +91,19 @@ Incarnation MemberRegistry::get_incarnation(TargetId target) const {
                                                           : Incarnation{};
 }
 
-bool MemberRegistry::has_other_process(TargetId target, Incarnation incarnation,
-                                       TimePoint now) const {
+// A displaced process stays refused, so a pause that causes no failover must not displace it.
+const TargetHeartbeat* MemberRegistry::find_other_process(TargetId target, Incarnation incarnation,
+                                                          TimePoint now) const {
   const MemberRecord* current = find_record(get_incarnation(target));
-  return current != nullptr && current->heartbeat.incarnation != incarnation &&
-         is_recent(*current, now);
+  const bool is_running =
+      current != nullptr && current->heartbeat.incarnation != incarnation &&
+      !has_exited(*current) &&
+      now - std::max(current->report_time, listening_since_) < displacement_timeout_;
+  return is_running ? current->heartbeat.find_target() : nullptr;
 }
 
 bool MemberRegistry::is_recent(const MemberRecord& record, TimePoint now) const {
-  // A member that has closed its connection counts again once it is heard through another monitor.
-  const bool has_exited = record.is_disconnected && record.report_time <= record.direct_time;
-  return !has_exited && now - record.report_time < 4 * heartbeat_interval_;
+  return !has_exited(record) && now - record.report_time < 4 * heartbeat_interval_;
 }
 
 Presence MemberRegistry::get_presence(Incarnation incarnation, TimePoint now) const {

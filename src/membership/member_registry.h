@@ -45,7 +45,8 @@ class MemberRegistry {
   // paused, and silence is counted anew.
   void advance_time(TimePoint now);
 
-  // Returns false if the registry is full.
+  // Returns false if the registry is full. A target's heartbeat displaces any other process of that
+  // target.
   bool record_heartbeat(const Heartbeat& heartbeat, bool is_direct, TimePoint now);
   // Both require a record of `incarnation`.
   void add_connection(Incarnation incarnation);
@@ -57,8 +58,9 @@ class MemberRegistry {
   const MemberRecord* find_record(Incarnation incarnation) const;
   // Returns the running, or the last, process of `target`; zero if none has been heard.
   Incarnation get_incarnation(TargetId target) const;
-  // Whether a process other than `incarnation` is running as `target`.
-  bool has_other_process(TargetId target, Incarnation incarnation, TimePoint now) const;
+  // Returns the last heartbeat of a process other than `incarnation` that is running as `target`.
+  const TargetHeartbeat* find_other_process(TargetId target, Incarnation incarnation,
+                                            TimePoint now) const;
   bool is_recent(const MemberRecord& record, TimePoint now) const;
   // Returns the addresses of the hosts and targets in `view` that send this monitor no heartbeats.
   std::vector<std::string> list_unheard_addresses(const View& view, TimePoint now) const;
@@ -70,6 +72,7 @@ class MemberRegistry {
 
   const Duration heartbeat_interval_;
   const Duration lease_timeout_;
+  const Duration displacement_timeout_;
   std::map<Incarnation, MemberRecord> records_;
   std::vector<Incarnation> target_incarnations_;
   TimePoint last_run_time_;

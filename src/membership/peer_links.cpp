@@ -127,9 +127,8 @@ bool PeerLinks::is_sender_unique(const Link& link, const Message& message) {
   if (link.peer || !current_id) {
     return true;
   }
-  const Link& current = links_.at(*current_id);
-  if (current.peer_incarnation != message.sender_incarnation &&
-      now - current.receive_time < peer_timeout) {
+  // run_tick() closes the link of a process that has stopped.
+  if (links_.at(*current_id).peer_incarnation != message.sender_incarnation) {
     increment_counter<"membership.second_monitor_rejected">();
     conflicts_.record_conflict(name, describe_process_conflict(name), now);
     return false;

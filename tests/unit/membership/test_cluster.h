@@ -121,9 +121,9 @@ class StubHost final : public HostMemberObserver {
 // Has an empty log that is always in sync, and writes fence records at once.
 class StubTarget {
  public:
-  StubTarget(SimulatedProcess& process, ViewChecker& checker)
-      : member_(create_target_member(process.get_context())) {
-    member_->subscribe(process.get_main_loop(), [this, &checker](ViewPointer view) {
+  StubTarget(const NodeContext& context, ViewChecker& checker)
+      : member_(create_target_member(context)) {
+    member_->subscribe(context.loop, [this, &checker](ViewPointer view) {
       checker.check_view(view);
       view_ = std::move(view);
       send_reports();
@@ -225,7 +225,7 @@ class TestCluster {
     if (name.starts_with("host")) {
       instance.host = &process.create_object<StubHost>(process, checker);
     } else if (name.starts_with("target")) {
-      instance.target = &process.create_object<StubTarget>(process, checker);
+      instance.target = &process.create_object<StubTarget>(process.get_context(), checker);
     } else if (start_monitor) {
       start_monitor(process);
     } else {
