@@ -43,6 +43,19 @@ def wait_for_warning(cluster, text):
     wait_until(has_warning, f"status warns that {text}")
 
 
+def find_settled_epochs(cluster):
+    """Returns the shards' epochs if each shard is on its preferred target, and otherwise None.
+
+    A slow start can exclude a target. `wait` returns before that target takes its shards back.
+    """
+    shards = cluster.get_status()["shards"]
+    is_settled = all(
+        shard["primary"] == f"target-{shard['shard'] % 2}" and len(shard["in_sync"]) == 2
+        for shard in shards
+    )
+    return [shard["epoch"] for shard in shards] if is_settled else None
+
+
 def create_other_key(cluster):
     path = cluster.scratch_directory / "other.key"
     run_command(FENCEVOL, "key", "generate", path)
@@ -104,7 +117,7 @@ def test_second_process_with_a_nodes_identity_has_no_effect(cluster, key):
     """With listen_address it has the same `address` too, as a cloned machine does."""
     with run_load(cluster) as load:
         cluster.run_cli("wait")
-        epochs = [shard["epoch"] for shard in cluster.get_status()["shards"]]
+        epochs = wait_until(lambda: find_settled_epochs(cluster), "no fail-back is pending")
         for node in (cluster.hosts[0], cluster.targets[0], *cluster.monitors[:2]):
             setting = f"{node.name}:{key}={cluster.make_unused_address(node)}"
             with run_second_process(cluster, node.name, setting) as process:
