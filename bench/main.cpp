@@ -5,6 +5,7 @@
 #include "bench/metadata/metadata_load.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/tool/disk_roofline.h"
+#include "bench/tool/flood.h"
 #include "bench/tool/session.h"
 
 namespace fencevol::bench {
@@ -148,6 +149,7 @@ struct Arguments {
   SessionOptions session;
   Workload workload;
   ScenarioOptions scenario;
+  FloodOptions flood;
   uint32_t share_count = 1;
   uint32_t share_index = 0;
 };
@@ -220,6 +222,36 @@ void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition
   });
 }
 
+void add_flood_command(CLI::App& parent) {
+  auto arguments = std::make_shared<Arguments>(Arguments{
+      .session = {.name = "flood", .host_count = 1, .disk_prefix = "flood", .duration = 10s},
+      .workload = make_neighbour_workload()});
+  FloodOptions& options = arguments->flood;
+  CLI::App& app = *parent.add_subcommand(
+      "flood", "Measure a host's disks while another of its disks writes as fast as it can");
+  add_connection_options(app, arguments->session);
+  app.get_option("--dir")->required();
+  add_measurement_options(app, arguments->session);
+  app.get_option("--duration")->description("Load before the flood, and during it");
+  add_size_option(app, "--flood-disk-size", options.disk_size, "The flood overwrites all of it");
+  add_size_option(app, "--flood-request-size", options.request_size, "A multiple of 4K");
+  app.add_option("--flood-depth", options.depth, "The flood's queue depth")
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--flood-writes-per-flush", options.writes_per_flush, "0: no flush");
+  add_workload_options(app, arguments->workload);
+  app.callback([arguments, &options] {
+    if (options.request_size == 0 || options.request_size % bytes_per_block != 0 ||
+        options.request_size > std::min(options.disk_size, 32 * mebibyte)) {
+      throw SetupError(
+          "--flood-request-size {} must be a positive multiple of 4096, and at most 32M and "
+          "--flood-disk-size {}",
+          options.request_size, options.disk_size);
+    }
+    run_flood(arguments->session, check_workload(arguments->workload),
+              make_flood_workload(options));
+  });
+}
+
 void add_metadata_command(CLI::App& parent) {
   auto options = std::make_shared<MetadataOptions>();
   CLI::App& app = *parent.add_subcommand(
@@ -260,6 +292,7 @@ int run_command_line(int argument_count, char** argument_values) {
     add_run_command(run, name, preset);
   }
   add_verify_command(app);
+  add_flood_command(app);
   add_metadata_command(app);
   add_disk_command(app);
   CLI::App& scenario =
