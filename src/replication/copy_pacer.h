@@ -7,8 +7,8 @@
 
 #include <algorithm>
 
-#include "base/time.h"
 #include "protocol/geometry.h"
+#include "runtime/pacing.h"
 
 namespace fencevol {
 
@@ -21,8 +21,7 @@ class CopyPacer {
   };
 
   void record_foreground_bytes(uint64_t byte_count, TimePoint now) {
-    const Duration work = busy_time_per_block * static_cast<int64_t>(byte_count / block_size);
-    drain_time_ = std::min(std::max(drain_time_, now) + work, now + 2 * busy_threshold);
+    foreground_rate_.record_blocks(byte_count / block_size, now);
     entitled_bytes_ =
         std::min(entitled_bytes_ + byte_count / share_divisor, entitled_limits.window_bytes);
   }
@@ -35,11 +34,11 @@ class CopyPacer {
     if (entitled_bytes_ >= busy_limits.window_bytes) {
       return entitled_limits;
     }
-    return drain_time_ - now > busy_threshold ? busy_limits : idle_limits;
+    return foreground_rate_.is_rate_exceeded(now) ? busy_limits : idle_limits;
   }
 
  private:
-  // A leaky bucket: the shard is busy while it commits more than 2,000 blocks per second.
+  // The shard is busy while it commits more than 2,000 blocks per second.
   static constexpr Duration busy_time_per_block = 500us;
   static constexpr Duration busy_threshold = 10ms;
   static constexpr uint64_t share_divisor = 2;
@@ -47,7 +46,7 @@ class CopyPacer {
   static constexpr Limits busy_limits{64 * kibibyte, 16, 16};
   static constexpr Limits entitled_limits{32 * mebibyte, 256, 16};
 
-  TimePoint drain_time_;
+  RateDetector foreground_rate_{busy_time_per_block, busy_threshold};
   uint64_t entitled_bytes_ = 0;
 };
 

@@ -17,7 +17,8 @@ constexpr int max_repair_attempt_count = 8;
 
 }  // namespace
 
-Scrubber::Scrubber(ReplicaCore& core, BlockRepairer& repairer) : core_(core), repairer_(repairer) {
+Scrubber::Scrubber(ReplicaCore& core, BlockRepairer& repairer)
+    : core_(core), repairer_(repairer), log_activity_(idle_time) {
   tasks_.spawn(run_background_passes());
 }
 
@@ -92,7 +93,7 @@ Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& 
   const BlockMask corrupt = co_await find_corrupt_blocks({extent, mapped});
   const Duration read_time = core_.get_time() - start_time;
   if (core_.store.get_write_stall() > Duration::zero()) {
-    busy_until_ = core_.get_time() + idle_time;
+    log_activity_.record_activity(core_.get_time());
   }
   report.verified_block_count += mapped.count_blocks();
   if (!corrupt.is_empty()) {
@@ -104,9 +105,9 @@ Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& 
   if (pace == Pace::background) {
     co_await sleep_for(core_.context.loop,
                        pause_per_extent + pause_per_block * mapped.count_blocks());
-  } else if (core_.get_time() < busy_until_) {
+  } else if (!log_activity_.is_idle(core_.get_time())) {
     increment_counter<"replication.scrub_paused_for_writes">();
-    co_await sleep_for(core_.context.loop, std::min(read_time * busy_pause_factor, max_busy_pause));
+    co_await sleep_after_io(core_.context.loop, read_time, busy_pause_factor, max_busy_pause);
   }
   co_return {};
 }

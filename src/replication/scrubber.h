@@ -2,6 +2,7 @@
 #pragma once
 
 #include "replication/block_repairer.h"
+#include "runtime/pacing.h"
 
 namespace fencevol {
 
@@ -24,7 +25,7 @@ class Scrubber {
 
   ReplicaCore& core_;
   BlockRepairer& repairer_;
-  TimePoint busy_until_;  // The log has been in use shortly before this time.
+  IdleDetector log_activity_;
   TaskScope tasks_;
 };
 

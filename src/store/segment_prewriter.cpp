@@ -1,6 +1,7 @@
 #include "store/segment_prewriter.h"
 
 #include "base/counters.h"
+#include "runtime/pacing.h"
 
 namespace fencevol {
 namespace {
@@ -27,12 +28,13 @@ Task<> prewrite_segments(EventLoop& loop, StoreFile& file, StoreLayout layout, S
   const auto zeros =
       std::make_shared<AlignedBuffer>(AlignedBuffer::make_contiguous(block_count * block_size));
   uint64_t log_write_count = 0;
-  TimePoint busy_time = loop.get_time();
+  IdleDetector log_activity(idle_time);
+  log_activity.record_activity(loop.get_time());
   const auto is_idle = [&] {
     if (const uint64_t count = count_log_writes(); count != std::exchange(log_write_count, count)) {
-      busy_time = loop.get_time();
+      log_activity.record_activity(loop.get_time());
     }
-    return loop.get_time() - busy_time >= idle_time;
+    return log_activity.is_idle(loop.get_time());
   };
   while (pool.get_unwritten_count() > 0) {
     const bool is_due =
@@ -52,7 +54,7 @@ Task<> prewrite_segments(EventLoop& loop, StoreFile& file, StoreLayout layout, S
                    [zeros, done] { done(); });
       });
       const int factor = is_idle() ? idle_pause_factor : busy_pause_factor;
-      co_await sleep_for(loop, std::min(max_pause, (loop.get_time() - start_time) * factor));
+      co_await sleep_after_io(loop, loop.get_time() - start_time, factor, max_pause);
     }
     increment_counter<"store.segment_prewritten">();
     pool.release_segments({&*segment, 1}, SegmentUse::log);
