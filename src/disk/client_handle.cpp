@@ -29,6 +29,7 @@ ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo 
 }
 
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
+  volume_.record_read(*write_state_.group);
   if (permit_.is_read_tracked(offset, output.size())) {
     run_task(permit_.read_tracked(offset, output), std::move(done));
     return;

@@ -26,7 +26,7 @@ CachedBlock* BlockCache::find_block(ShardId shard, BlockIndex block) const {
 
 CachedBlock& BlockCache::insert_pinned_block(ShardId shard, BlockIndex block) {
   std::unique_ptr<CachedBlock> entry;
-  while (blocks_.size() >= capacity_ && !(probation_.empty() && protected_.empty())) {
+  while (is_full() && !(probation_.empty() && protected_.empty())) {
     entry = extract_block(probation_.empty() ? protected_.front() : probation_.front());
   }
   if (!entry) {
@@ -35,6 +35,7 @@ CachedBlock& BlockCache::insert_pinned_block(ShardId shard, BlockIndex block) {
   entry->shard = shard;
   entry->block = block;
   entry->pin_count = 1;
+  entry->is_evicted_first = false;
   ExtentContents& contents = extents_[make_key(shard, block / blocks_per_extent)];
   contents.cached.set(block % blocks_per_extent);
   contents.zero.reset(block % blocks_per_extent);
@@ -77,6 +78,7 @@ void BlockCache::unpin_block(CachedBlock& block) {
 }
 
 void BlockCache::touch_block(CachedBlock& block) {
+  block.is_evicted_first = false;
   protected_count_ += std::exchange(block.is_protected, true) ? 0 : 1;
   if (block.pin_count == 0) {
     block.eviction_hook.unlink();
@@ -101,6 +103,10 @@ std::unique_ptr<CachedBlock> BlockCache::extract_block(CachedBlock& block) {
 }
 
 void BlockCache::link_block(CachedBlock& block) {
+  if (block.is_evicted_first) {
+    probation_.push_front(block);
+    return;
+  }
   (block.is_protected ? protected_ : probation_).push_back(block);
   if (protected_count_ * 100 > capacity_ * protected_percent && !protected_.empty()) {
     CachedBlock& demoted = protected_.front();

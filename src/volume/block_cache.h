@@ -2,7 +2,8 @@
 // up the lock (I8).
 //
 // Eviction is segmented LRU: a block enters the probation list and moves to the protected list when
-// it is used again, so a scan evicts only other blocks that were used once.
+// it is used again, so a scan evicts only other blocks that were used once. The blocks of
+// a flood enter at the eviction end of the probation list, so they replace each other.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -27,6 +28,7 @@ struct CachedBlock {
   uint32_t pin_count = 0;  // Pinned blocks are not evicted. Dirty and uncommitted ones are pinned.
   BlockIndex block = 0;
   bool is_protected = false;
+  bool is_evicted_first = false;  // Set while the block is pinned; cleared by its next use.
   Hook eviction_hook;
 
   // Owned by WritePipeline.
@@ -69,6 +71,7 @@ class BlockCache {
   // Records a use of a block that was already cached.
   void touch_block(CachedBlock& block);
 
+  bool is_full() const { return blocks_.size() >= capacity_; }
   uint64_t get_cached_bytes() const { return blocks_.size() * block_size; }
 
  private:

@@ -4,9 +4,11 @@
 
 namespace fencevol {
 
-DirtyBudget::DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_pressure)
+DirtyBudget::DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_pressure,
+                         Function<bool()> is_cache_contended)
     : limit_(limit_blocks),
       on_pressure_(std::move(on_pressure)),
+      is_cache_contended_(std::move(is_cache_contended)),
       timer_(loop.create_timer([this] { serve_waiters(); })) {}
 
 bool DirtyBudget::try_reserve(uint64_t block_count, uint64_t own_count) {
@@ -42,9 +44,17 @@ void DirtyBudget::release(uint64_t block_count) {
   }
 }
 
+bool DirtyBudget::is_under_pressure() {
+  return used_ > limit_ / 2 || has_waiters() || (used_ > limit_ / 8 && is_cache_contended_());
+}
+
 // A write that is larger than the limit proceeds alone.
-bool DirtyBudget::has_space(uint64_t block_count, bool is_heavy_writer) const {
-  return used_ == 0 || used_ + block_count <= (is_heavy_writer ? limit_ - limit_ / 8 : limit_);
+bool DirtyBudget::has_space(uint64_t block_count, bool is_heavy_writer) {
+  uint64_t limit = limit_;
+  if (is_heavy_writer) {
+    limit = is_cache_contended_() ? limit_ / 4 : limit_ - limit_ / 8;
+  }
+  return used_ == 0 || used_ + block_count <= limit;
 }
 
 void DirtyBudget::serve_waiters() {

@@ -13,7 +13,10 @@ namespace fencevol {
 class DirtyBudget {
  public:
   // `on_pressure` runs at the loop's batching point when background write-back is needed.
-  DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_pressure);
+  // While `is_cache_contended` holds, heavy writers get only a quarter of the limit, because each
+  // dirty block evicts a neighbour's block.
+  DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_pressure,
+              Function<bool()> is_cache_contended);
 
   // `own_count` is the writer's dirty block count.
   bool try_reserve(uint64_t block_count, uint64_t own_count);
@@ -25,7 +28,7 @@ class DirtyBudget {
   // Runs no callback.
   void release(uint64_t block_count);
 
-  bool is_under_pressure() const { return used_ > limit_ / 2 || has_waiters(); }
+  bool is_under_pressure();
   uint64_t get_used_blocks() const { return used_; }
 
  private:
@@ -36,13 +39,14 @@ class DirtyBudget {
   };
 
   bool is_heavy(uint64_t own_count) const { return own_count > limit_ / 32; }
-  bool has_space(uint64_t block_count, bool is_heavy_writer) const;
+  bool has_space(uint64_t block_count, bool is_heavy_writer);
   bool has_waiters() const { return !waiters_[0].empty() || !waiters_[1].empty(); }
   void serve_waiters();
 
   uint64_t limit_;
   uint64_t used_ = 0;
   Callback<> on_pressure_;
+  Function<bool()> is_cache_contended_;
   std::array<std::deque<Waiter>, 2> waiters_;  // Indexed by is_heavy().
   std::unique_ptr<Timer> timer_;
 };

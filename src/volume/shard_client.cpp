@@ -16,7 +16,8 @@ ShardClient::ShardClient(const NodeContext& context, HostIdentity identity, Shar
       pipeline_(context.loop, shard, session_, cache, budget,
                 shard == metadata_shard ? nullptr : &credit_,
                 {divide_round_up(context.node.settings.host.writeback_window, block_size),
-                 context.node.settings.host.dirty_timeout}),
+                 context.node.settings.host.dirty_timeout,
+                 divide_round_up(context.node.settings.host.flood_window, block_size)}),
       locks_(context.loop, session_, *this,
              {context.node.settings.host.max_hold_time, shard != metadata_shard}),
       advisory_locks_(session_),
@@ -96,6 +97,7 @@ void ShardClient::write_pinned(WriteOperation write, const CarriedRead& carried)
 
 // The partly written blocks are cached and pinned.
 void ShardClient::copy_to_cache(const WriteOperation& write) {
+  const bool is_flood = write.group->is_flooding();
   uint64_t unused_count = 0;
   write.blocks.mask.for_each_block([&](uint32_t offset) {
     const BlockIndex index = write.blocks.get_block(offset);
@@ -103,7 +105,8 @@ void ShardClient::copy_to_cache(const WriteOperation& write) {
     const bool is_new = block == nullptr;
     if (is_new) {
       block = &cache_.insert_pinned_block(shard_, index);
-    } else {
+      block->is_evicted_first = is_flood;
+    } else if (!is_flood) {
       cache_.touch_block(*block);
     }
     unused_count += pipeline_.mark_dirty(*block, *write.group) ? 0 : 1;

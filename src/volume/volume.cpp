@@ -16,6 +16,9 @@ class ShardedWriteGroup final : public WriteGroup,
                                 public boost::intrusive::list_base_hook<
                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
+  explicit ShardedWriteGroup(FloodDetector& flood_detector) : disk(flood_detector) {}
+
+  FloodDetector::Disk disk;
   std::vector<std::unique_ptr<GroupWrites>> shards;  // Created on first use.
   WriteGroup* journal = nullptr;
 };
@@ -28,8 +31,11 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
         identity_(identity),
         lease_(std::move(lease)),
         cache_(context.node.settings.host.cache_size),
-        budget_(std::in_place, context.loop, context.node.settings.host.dirty_limit / block_size,
-                [this] { run_maintenance(); }),
+        flood_detector_(context.loop),
+        budget_(
+            std::in_place, context.loop, context.node.settings.host.dirty_limit / block_size,
+            [this] { run_maintenance(); },
+            [this] { return cache_.is_full() && flood_detector_.is_contended(); }),
         maintenance_timer_(context.loop.create_timer([this] {
           run_maintenance();
           maintenance_timer_->start(maintenance_interval);
@@ -104,7 +110,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
   TimePoint promise_lease_expiry() override { return lease_->promise_expiry(); }
 
   std::unique_ptr<WriteGroup> create_write_group(WriteGroup* journal) override {
-    auto group = std::make_unique<ShardedWriteGroup>();
+    auto group = std::make_unique<ShardedWriteGroup>(flood_detector_);
     group->shards.resize(shards_.size());
     group->journal = journal;
     groups_.push_back(*group);
@@ -142,6 +148,10 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   void set_mapping_journal(WriteGroup* journal) override { mapping_journal_ = journal; }
 
+  void record_read(WriteGroup& group) override {
+    static_cast<ShardedWriteGroup&>(group).disk.record_request(0);
+  }
+
   void read(ExtentAddress extent, uint32_t offset, MutableByteView output,
             Callback<Status> done) override {
     get_shard(extent.shard).read(extent.extent, offset, output, std::move(done));
@@ -149,6 +159,8 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   void write(WriteGroup& group, ExtentAddress extent, uint32_t offset, ByteView data,
              Callback<Status> done) override {
+    static_cast<ShardedWriteGroup&>(group).disk.record_request(
+        divide_round_up(data.size(), block_size));
     get_shard(extent.shard)
         .write(get_group_writes(group, extent.shard), extent.extent, offset, data, std::move(done));
   }
@@ -218,7 +230,8 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     if (!writes) {
       writes = std::make_unique<GroupWrites>(
           get_shard(shard).get_pipeline(),
-          sharded.journal == nullptr ? nullptr : &get_group_writes(*sharded.journal, shard));
+          sharded.journal == nullptr ? nullptr : &get_group_writes(*sharded.journal, shard),
+          shard == metadata_shard ? nullptr : &sharded.disk);
     }
     return *writes;
   }
@@ -340,6 +353,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
   bool is_evicting_locks_ = false;
   size_t unanswered_probe_count_ = 0;
   BlockCache cache_;
+  FloodDetector flood_detector_;
   std::optional<DirtyBudget> budget_;
   std::vector<std::unique_ptr<ShardClient>> shards_;
   boost::intrusive::list<ShardedWriteGroup, boost::intrusive::constant_time_size<false>> groups_;

@@ -110,6 +110,9 @@ class Volume {
   // No data lock is evicted until `journal` has been flushed after its last use (I9).
   virtual void set_mapping_journal(WriteGroup* journal) = 0;
 
+  // Notes that the disk of `group` is in use, so that another disk's flood yields to it.
+  virtual void record_read(WriteGroup& group) = 0;
+
   // Data shards. Each operation is atomic, and covers 1 or more bytes of one extent.
   virtual void read(ExtentAddress extent, uint32_t offset, MutableByteView output,
                     Callback<Status> done) = 0;

@@ -13,6 +13,8 @@ namespace {
 // A flush of another disk waits behind at most this much in the connection and in the store.
 constexpr size_t max_write_block_count = 64;
 constexpr Duration slow_commit_time = 20ms;
+// The write-back of this many dirty blocks is a flood, even if the disk has stopped writing.
+constexpr uint64_t flood_backlog_block_count = 1024;
 
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
@@ -52,13 +54,27 @@ bool WritePipeline::has_space(SendWindow& window) const {
           loop_.get_time() - uncommitted_.front().send_time < slow_commit_time);
 }
 
+// Returns how many blocks the next write may carry if its first block belongs to `group`.
+size_t WritePipeline::get_batch_limit(const GroupWrites& group, SendWindow* window) const {
+  const bool is_flood = group.dirty_count_ > flood_backlog_block_count || group.is_flooding();
+  if (window == nullptr || !is_flood || group.disk_ == nullptr ||
+      !group.disk_->has_active_neighbour()) {
+    return max_write_block_count;
+  }
+  increment_counter<"volume.flood_window">();
+  const uint64_t limit = options_.flood_window_blocks;
+  return std::min(max_write_block_count,
+                  limit - std::min(limit, window->count_blocks(committed_sequence_)));
+}
+
 // Sends the blocks at the front of `list` for which `is_due` holds, as far as `window` allows.
 template <class List, class Predicate>
 void WritePipeline::send_prefix(List& list, SendWindow* window, Predicate is_due) {
-  while (window == nullptr || has_space(*window)) {
+  while (!list.empty() && (window == nullptr || has_space(*window))) {
+    const size_t batch_limit = get_batch_limit(*list.front().group, window);
     BlockBatch batch;
     for (CachedBlock& block : list) {
-      if (batch.size() == max_write_block_count || !is_due(block)) {
+      if (batch.size() == batch_limit || !is_due(block)) {
         break;
       }
       batch.push_back(&block);

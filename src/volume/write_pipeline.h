@@ -4,6 +4,8 @@
 // resending until they have (I13). Each flush and the background write-back have a window of their
 // own, so none of them queues behind another's backlog. While commits are slow they share one
 // window, so an overload stays in the hosts' caches, where rewrites of a block coalesce.
+// A disk that floods has a small window while its neighbours are in use, because their requests
+// follow its writes through the connection, the event loops and the logs.
 #pragma once
 
 #include <deque>
@@ -14,6 +16,7 @@
 #include "volume/block_cache.h"
 #include "volume/credit_balance.h"
 #include "volume/dirty_budget.h"
+#include "volume/flood_detector.h"
 
 namespace fencevol {
 
@@ -33,13 +36,15 @@ class SendWindow {
 // One WriteGroup's part of one shard.
 class GroupWrites {
  public:
-  GroupWrites(WritePipeline& pipeline, GroupWrites* journal)
-      : pipeline_(pipeline), journal_(journal) {}
+  // `disk` is null on the metadata shard.
+  GroupWrites(WritePipeline& pipeline, GroupWrites* journal, const FloodDetector::Disk* disk)
+      : pipeline_(pipeline), journal_(journal), disk_(disk) {}
   GroupWrites(const GroupWrites&) = delete;
   GroupWrites& operator=(const GroupWrites&) = delete;
   ~GroupWrites();
 
   const uint64_t& get_dirty_count() const { return dirty_count_; }
+  bool is_flooding() const { return disk_ != nullptr && disk_->is_flooding(); }
 
  private:
   friend class WritePipeline;
@@ -52,6 +57,7 @@ class GroupWrites {
 
   WritePipeline& pipeline_;
   GroupWrites* journal_;
+  const FloodDetector::Disk* disk_;
   CachedBlockList<&CachedBlock::group_hook> dirty_blocks_;  // Ascending dirty_serial.
   uint64_t dirty_count_ = 0;
   uint64_t last_sequence_ = 0;  // Of the last write that carried or superseded one of its blocks.
@@ -62,6 +68,7 @@ class GroupWrites {
 struct WritebackOptions {
   uint64_t window_blocks = 0;
   Duration dirty_timeout{};
+  uint64_t flood_window_blocks = 0;
 };
 
 class WritePipeline {
@@ -108,6 +115,7 @@ class WritePipeline {
   };
 
   bool has_space(SendWindow& window) const;
+  size_t get_batch_limit(const GroupWrites& group, SendWindow* window) const;
   template <class List, class Predicate>
   void send_prefix(List& list, SendWindow* window, Predicate is_due);
   void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window);
