@@ -120,3 +120,19 @@ Reading every source of an inherited quota found two more cases, which no seed h
 | A request that the peer never received was withdrawn at an exclusion, but survived a hand-over. If the new primary then failed before its first message, the old one inherited the request. | 100 blocks that no peer had agreed to | The request ends with its primary. |
 
 The six tests that were added to `tests/unit/replication/quota_test.cpp` fail with the earlier `Primary`.
+
+## A thread with an older view raised a quota
+
+- Symptom: five of 1.1 million seeds at 4361cb4 ended with two full sole copies. The logs of 6914545,
+  8117001, 8603588 and 5724858 show the lowering during a cut that is described above. 7707055 does not.
+- Cause: a restarted target had not restored the quota of one shard, which froze all others. It was paused,
+  and excluded from that shard. When it resumed, that shard's thread adopted the new view first and
+  stopped freezing the others. Another thread still had the view in which the target was in sync for
+  every shard, and took all unassigned space, including the excluded shard's.
+- Fix: a thread that learns of an exclusion records it in `ShardConditions::out_of_sync` before it lifts
+  the freeze. With only this change the seed runs identically until that request, and passes.
+- Rejected: to freeze a thread whenever another has a newer view. Every view change would then briefly
+  refuse credit.
+- Not covered: a primary that is itself out of sync for some shard relies on its view of the peer. If
+  that peer restarts and is excluded from another shard while this view is outdated, it can grant
+  requests until the view arrives. This widens the gap that review-space.md names. No seed has shown it.

@@ -169,12 +169,13 @@ void Primary::mark_quota_restored() {
 // sole copies on two targets could together outgrow one store, and neither resync would fit.
 bool Primary::has_fully_synced_target() const {
   return std::ranges::any_of(core_.get_entry().in_sync, [this](TargetId target) {
-    return core_.view->is_fully_in_sync(target);
+    return core_.view->is_fully_in_sync(target) &&
+           (target != core_.get_self() || core_.conditions.out_of_sync.is_empty());
   });
 }
 
 bool Primary::may_raise_quota() const {
-  return has_fully_synced_target() && core_.conditions.unrestored.is_empty() &&
+  return core_.conditions.unrestored.is_empty() && has_fully_synced_target() &&
          std::ranges::all_of(links_, [](const auto& link) {
            return !link->shares_quota() || link->are_all_quotas_restored();
          });

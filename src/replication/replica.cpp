@@ -58,6 +58,8 @@ void Replica::adopt_view(ViewPointer view) {
     return;
   }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
+  core_.conditions.out_of_sync.set_membership(
+      core_.shard, is_replica(entry, core_.get_self()) && !core_.is_self_in_sync());
   core_.set_quota_restored(core_.is_quota_restored);  // The view says whether that matters here.
   const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
   if (previous_view && previous_view->get_preferred_primary(core_.shard) !=

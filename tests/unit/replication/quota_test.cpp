@@ -124,6 +124,34 @@ TEST(Quota, AnUnansweredRequestIsNotInheritedByALaterEpoch) {
   EXPECT_EQ(oracle.service->get_initial_quota(), agreed_quota);
 }
 
+// I18: the threads of a target adopt a view one after another. An excluded shard no longer guards
+// its space, so a thread with an older view must not raise a quota.
+TEST(Quota, IsFrozenOnceAnotherThreadKnowsOfAnExclusion) {
+  constexpr size_t other_thread_shard = 3;
+  ClusterOptions options = make_idle_options(16, 32 * mebibyte);
+  options.data_shard_count = 4;  // In two groups.
+  TestCluster cluster(options);
+  start_slow_resync(cluster);
+  for (size_t shard = 0; shard < cluster.get_shard_count(); ++shard) {
+    cluster.get_oracle(shard).service->get_log().mark_quota_restored();
+  }
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_entry(other_thread_shard).in_sync.size() == 2; }));
+  const PrimaryLog& log = get_service(cluster).get_log();
+  ASSERT_TRUE(log.may_raise_quota());
+
+  for (const auto& loop : cluster.get_process(1).get_loops()) {
+    if (loop->get_name().ends_with("shard-group-0")) {
+      loop->pause_loop();
+    }
+  }
+  cluster.get_network().isolate_machine(cluster.get_machine(1));
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_entry(other_thread_shard).primary == TargetId{0}; }));
+  cluster.get_network().heal_all_links();
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return !log.may_raise_quota(); }));
+}
+
 // Target 1 is the primary of data_shard, which target 0 is still copying, and of in_sync_shard. The
 // quotas cover target 1's whole store.
 class LoweredQuota : public testing::Test {

@@ -177,6 +177,36 @@ TEST_F(StaleDisk, RebootedTargetDoesNotWaitForAnOldCopyThatIsAhead) {
   cluster_.verify_replicas();
 }
 
+// Both disks are old, and no host reports. The monitors' floor is older than either.
+TEST_F(StaleDisk, CommittedRecordsOfAnOldCopyBlockItsRebootedPeer) {
+  cluster_.set_writing(false);
+  cluster_.run_for(1s);
+  const auto commit_record = [&] {
+    cluster_.get_oracle(1).service->write_blocks({0});
+    cluster_.run_for(10ms);
+  };
+  const DiskSnapshot older_disk = get_disk(1).take_snapshot();
+  commit_record();
+  commit_record();
+  const DiskSnapshot newer_disk = get_disk(0).take_snapshot();
+  commit_record();
+  cluster_.kill_target(0);
+  cluster_.get_machine(1).cut_power();
+  const DiskSnapshot current_disk = get_disk(0).take_snapshot();
+  get_disk(0).restore_snapshot(newer_disk);
+  get_disk(1).restore_snapshot(older_disk);
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.get_oracle(1).service, nullptr);
+  EXPECT_EQ(cluster_.get_entry(1).in_sync.size(), 2U);
+
+  cluster_.kill_target(0);
+  get_disk(0).restore_snapshot(current_disk);
+  cluster_.start_target(0);
+  cluster_.verify_replicas();
+}
+
 TEST_F(StaleDisk, OnlyInSyncTargetRestartsAfterAReboot) {
   leave_only_target_0_in_sync();
   cluster_.get_machine(0).cut_power();
