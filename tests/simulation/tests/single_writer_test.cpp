@@ -41,7 +41,34 @@ class SingleWriterScenario : public Scenario {
 };
 
 // The older client is on host 0. The parameter is the host of the newer one.
-class TakeoverScenario : public SingleWriterScenario, public testing::WithParamInterface<size_t> {};
+class TakeoverScenario : public SingleWriterScenario, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr uint64_t stalled_block = blocks_per_extent;
+
+  // Host 2 has the lock of `stalled_block`, and has closed the disk so that no probe waits for it.
+  void SetUp() override {
+    SingleWriterScenario::SetUp();
+    Client& lock_holder = open_client(2);
+    save_blocks(lock_holder, stalled_block);
+    lock_holder.get_process().kill_process();
+  }
+
+  PendingRequest start_stalled_write(Client& client) {
+    save_blocks(client, 0);
+    get_host(2).process->pause_process();
+    PendingRequest request =
+        send_request(client, OperationKind::write, CellRange::make_blocks(stalled_block));
+    simulator.run_task(cluster.sleep(10ms));
+    return request;
+  }
+
+  void expect_wait_for_stalled_write(const PendingRequest& request) {
+    simulator.run_task(cluster.sleep(200ms));
+    EXPECT_FALSE(request->has_value());
+    get_host(2).process->resume_process();
+    EXPECT_EQ(wait_for_answer(request), Outcome::success);
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Hosts, TakeoverScenario, testing::Values(0, 1));
 
@@ -169,24 +196,28 @@ TEST_P(TakeoverScenario, OlderReaderContinuesUntilItWrites) {
   save_blocks(writer, 0);
 }
 
-// The older client's write needs a new map block, so it is slower than the takeover.
-TEST_P(TakeoverScenario, RunningWriteOfTheOlderClientEndsFirst) {
-  for (Duration delay{}; delay < 4ms; delay += 100us) {
-    Client& older = open_client(0);
-    write_blocks(older, 0);
-    Client& newer = open_client(GetParam());
-    const uint64_t block = (1 + delay / 100us) * 100 * blocks_per_extent;
-    const PendingRequest takeover =
-        send_request(newer, OperationKind::write, CellRange::make_blocks(0));
-    simulator.run_task(cluster.sleep(delay));
-    const PendingRequest running =
-        send_request(older, OperationKind::write, CellRange::make_blocks(block));
-    ASSERT_EQ(wait_for_answer(takeover), Outcome::success);
-    const CellValue value_at_takeover = read_block(newer, block);
-    wait_for_answer(running);
-    EXPECT_EQ(read_block(newer, block), value_at_takeover);
-    EXPECT_EQ(try_write(older, 0), Outcome::failure);
+TEST_P(TakeoverScenario, TakeoverWaitsForARunningWrite) {
+  Client& older = open_client(0);
+  Client& newer = open_client(GetParam());
+  const PendingRequest running = start_stalled_write(older);
+  const CellValue value = get_last_value();
+  const PendingRequest takeover =
+      send_request(newer, OperationKind::write, CellRange::make_blocks(0));
+  expect_wait_for_stalled_write(takeover);
+  EXPECT_EQ(wait_for_answer(running), Outcome::failure);
+  EXPECT_EQ(read_block(newer, stalled_block), value);
+}
+
+TEST_P(TakeoverScenario, ReadBarrierWaitsForARunningWrite) {
+  Client& older = open_client(0);
+  Client& newer = open_client(GetParam());
+  const PendingRequest running = start_stalled_write(older);
+  for (size_t count = ReadSet{}.entries.size(); count > 0; --count) {
+    read_block(newer, 1);
   }
+  expect_wait_for_stalled_write(
+      send_request(newer, OperationKind::read, CellRange::make_blocks(1)));
+  EXPECT_EQ(wait_for_answer(running), Outcome::success);
 }
 
 TEST_F(SingleWriterScenario, NewestOfConcurrentFirstWritersWins) {
