@@ -105,7 +105,11 @@ Json convert_shard(const ClusterStatus& status, size_t index) {
 
 std::vector<std::string> list_warnings(const ClusterConfig& cluster, const ClusterStatus& status) {
   std::vector<std::string> warnings = status.warnings;
-  if (status.has_quorum) {
+  if (status.has_quorum && status.view.cluster_id != cluster.cluster_id) {
+    warnings.push_back(fmt::format("cluster_id is {}, not {} as in the configuration file",
+                                   format_cluster_id(status.view.cluster_id),
+                                   format_cluster_id(cluster.cluster_id)));
+  } else if (status.has_quorum) {
     for (const std::string& difference :
          list_config_differences(status.view, DesiredConfig::make_from_config(cluster))) {
       warnings.push_back(

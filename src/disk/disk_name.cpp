@@ -3,6 +3,20 @@
 #include <boost/locale/utf.hpp>
 
 namespace fencevol {
+namespace {
+
+// C0 and C1, and the characters that hide or reorder text: the zero-width space, the direction
+// marks, the line separators and the byte order mark. Some scripts need the joiners.
+bool is_control_character(uint32_t character) {
+  const auto is_between = [=](uint32_t first, uint32_t last) {
+    return character >= first && character <= last;
+  };
+  return character < 0x20 || is_between(0x7f, 0x9f) || character == 0x200b ||
+         is_between(0x200e, 0x200f) || is_between(0x2028, 0x202e) || is_between(0x2066, 0x2069) ||
+         character == 0xfeff;
+}
+
+}  // namespace
 
 Status validate_disk_name(std::string_view name) {
   namespace utf = boost::locale::utf;
@@ -17,7 +31,7 @@ Status validate_disk_name(std::string_view name) {
       return make_error(ErrorCode::invalid_argument, "disk name has invalid UTF-8 at byte {}",
                         offset);
     }
-    if (character < 0x20 || (character >= 0x7f && character <= 0x9f)) {
+    if (is_control_character(character)) {
       return make_error(ErrorCode::invalid_argument,
                         "disk name has the control character U+{:04X} at byte {}", character,
                         offset);
@@ -26,6 +40,10 @@ Status validate_disk_name(std::string_view name) {
   if (name.front() == '-' || name.front() == '/') {
     return make_error(ErrorCode::invalid_argument, "disk name '{}' starts with '{}'", name,
                       name.front());
+  }
+  if (name.front() == ' ' || name.back() == ' ') {
+    return make_error(ErrorCode::invalid_argument, "disk name '{}' starts or ends with a space",
+                      name);
   }
   return {};
 }

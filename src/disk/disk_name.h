@@ -9,7 +9,8 @@ namespace fencevol {
 inline constexpr size_t max_disk_name_size = 255;
 
 // Accepts 1 to max_disk_name_size bytes of UTF-8 without control characters. Refuses a leading '-',
-// which command lines take for an option, and a leading '/', which NBD URIs drop.
+// which command lines take for an option, a leading '/', which NBD URIs drop, and a space at
+// either end, which a listing does not show.
 Status validate_disk_name(std::string_view name);
 
 }  // namespace fencevol

@@ -1,6 +1,7 @@
 #include "runtime/tls.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/rand.h>
@@ -122,7 +123,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const std::string& key_file
   if ((attributes.st_mode & S_IRWXO) != 0) {
     return make_error(
         ErrorCode::invalid_argument,
-        "key file {} has mode {:o} and is accessible to all users; run chmod 600 on it", key_file,
+        "key file {} has mode {:o} and is accessible to all users; run chmod o= on it", key_file,
         attributes.st_mode & 0777);
   }
   const Result<std::string> text = read_text_file(key_file);
@@ -130,7 +131,8 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const std::string& key_file
     return forward_error(text);
   }
   std::unique_ptr<TlsContext> tls(new TlsContext);
-  const std::string digits(absl::StripAsciiWhitespace(*text));
+  constexpr const char* byte_order_mark = "\xef\xbb\xbf";
+  const std::string digits(absl::StripAsciiWhitespace(absl::StripPrefix(*text, byte_order_mark)));
   size_t key_size = 0;
   if (OPENSSL_hexstr2buf_ex(tls->key_.data(), tls->key_.size(), &key_size, digits.c_str(), 0) !=
           1 ||

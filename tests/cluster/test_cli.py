@@ -6,7 +6,7 @@ import stat
 import pytest
 
 from clients import open_disk, run_qemu_io
-from harness import FENCEVOL, MIB, create_cluster, run_failing_command, wait_until
+from harness import FENCEVOL, MIB, create_cluster, run_command, run_failing_command, wait_until
 
 
 def list_disk_names(cluster):
@@ -85,7 +85,7 @@ def test_unusual_disk_name_works_everywhere(shared_cluster, host, name):
     shared_cluster.run_cli("disk", "delete", name)
 
 
-@pytest.mark.parametrize("name", ["", "/ab", "a\nbc", "\udcff", "x" * 256], ids=len)
+@pytest.mark.parametrize("name", ["", "/ab", "a\nbc", "\udcff", "\ufeffvm-1", "x" * 256], ids=len)
 def test_bad_disk_name_is_refused(shared_cluster, name):
     assert "name" in shared_cluster.run_failing_cli("disk", "create", name, "--size", "1M")
 
@@ -144,6 +144,42 @@ def test_bad_configuration_file_is_refused(shared_cluster, tmp_path):
     assert str(path) in run_failing_command(FENCEVOL, "--config", path, "status")
     path.write_text("no_such_key = 1\n" + shared_cluster.config_path.read_text())
     assert "no_such_key" in run_failing_command(FENCEVOL, "--config", path, "status")
+
+
+def test_contradictory_policies_are_refused(shared_cluster, disk):
+    for command in (["create", "contradiction", "--size", "1M"], ["set", disk]):
+        message = shared_cluster.run_failing_cli("disk", *command, "--single-writer", "--shared")
+        assert "excludes" in message
+    assert "--single-writer or --shared" in shared_cluster.run_failing_cli("disk", "set", disk)
+
+
+def test_files_from_a_windows_editor_are_accepted(shared_cluster, tmp_path):
+    for name in ["cluster.toml", "cluster.key"]:
+        text = (shared_cluster.directory / name).read_text()
+        (tmp_path / name).write_text(text, encoding="utf-8-sig", newline="\r\n")
+        (tmp_path / name).chmod(0o600)
+    run_command(FENCEVOL, "--config", tmp_path / "cluster.toml", "disk", "list")
+
+
+def test_config_check_warns_about_an_unusable_key(shared_cluster, tmp_path):
+    command = [FENCEVOL, "--config", shared_cluster.config_path, "config", "check"]
+    assert run_command(*command).stderr == ""
+    key_path = tmp_path / "other.key"
+    command += ["--set", f"key_file={key_path}"]
+    assert "No such file" in run_command(*command).stderr
+    run_command(FENCEVOL, "key", "generate", key_path)
+    key_path.chmod(0o644)
+    # Mode 600 would lock out the nodes, which read a packaged key through its group.
+    assert "chmod o=" in run_command(*command).stderr
+
+
+def test_status_warns_about_another_cluster_id(shared_cluster):
+    cluster_id = shared_cluster.read_config()["cluster_id"]
+    path = shared_cluster.directory / "other-id.toml"
+    path.write_text(shared_cluster.config_path.read_text().replace(cluster_id, "1" * 16))
+    status = json.loads(run_command(FENCEVOL, "--config", path, "status", "--json").stdout)
+    path.unlink()
+    assert f"cluster_id is {cluster_id}, not {'1' * 16}" in str(status["warnings"])
 
 
 def test_wrong_key_can_neither_create_nor_fence(cluster):

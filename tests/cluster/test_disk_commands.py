@@ -121,6 +121,7 @@ def test_unsuitable_files_are_refused(shared_cluster, disk, tmp_path):
 
     export = ["disk", "export", "--overwrite"]
     assert "regular" in shared_cluster.run_failing_cli(*export, disk, tmp_path / "fifo")
+    assert "standard input" in shared_cluster.run_failing_cli(*export, disk, "-")
     assert "'missing'" in shared_cluster.run_failing_cli(*export, "missing", tmp_path / "new")
     assert sorted(os.listdir(tmp_path)) == ["empty", "fifo", "qcow2"]
 

@@ -21,7 +21,7 @@ class DiskGroup final : public CommandGroup {
         });
     create.add_option("NAME", names_, "The NBD export names")->required();
     add_size_option(create);
-    add_single_writer_flag(create);
+    add_policy_flags(create);
 
     CLI::App& list =
         line_.add_admin_command(disk, "list", "List the disks", [this](AdminContext context) {
@@ -64,7 +64,12 @@ class DiskGroup final : public CommandGroup {
           return set_disk_policy(context, name_, get_policy(), line_.get_timeout());
         });
     set.add_option("NAME", name_)->required();
-    add_single_writer_flag(set).required();
+    add_policy_flags(set);
+    set.parse_complete_callback([this] {
+      if (!is_single_writer_ && !is_shared_) {
+        throw CLI::RequiredError("--single-writer or --shared");
+      }
+    });
 
     CLI::App& release = line_.add_admin_command(
         disk, "release", "Close a disk for the clients that have not reconnected since a restart",
@@ -90,7 +95,11 @@ class DiskGroup final : public CommandGroup {
         });
     for (CLI::App* command : {&importer, &exporter}) {
       command->add_option("NAME", image_options_.disk_name, "The disk")->required();
-      command->add_option("FILE", image_options_.path, "A file or a block device")->required();
+      command->add_option("FILE", image_options_.path, "A file or a block device")
+          ->required()
+          ->check([](const std::string& path) {
+            return path == "-" ? "standard input and output are not supported" : "";
+          });
       command
           ->add_option("--host", image_options_.host_name,
                        "The host that carries the data; default the first ready one")
@@ -98,7 +107,7 @@ class DiskGroup final : public CommandGroup {
       command->add_flag("--quiet", image_options_.is_quiet, "Print no progress");
       line_.add_timeout_option(*command, 2min);
     }
-    add_single_writer_flag(importer);
+    add_policy_flags(importer);
     importer.add_flag("--raw", image_options_.is_raw,
                       "Copy the bytes even if FILE has another format, such as qcow2");
     exporter.add_flag("--overwrite", image_options_.may_overwrite,
@@ -112,10 +121,11 @@ class DiskGroup final : public CommandGroup {
         ->transform(make_unit_transformer(parse_size));
   }
 
-  CLI::Option& add_single_writer_flag(CLI::App& command) {
-    return *command.add_flag("--single-writer,!--shared", is_single_writer_,
-                             "With --single-writer, a client's first write makes older writing "
-                             "processes stale; with --shared, any number of processes can write");
+  void add_policy_flags(CLI::App& command) {
+    CLI::Option* single_writer = command.add_flag(
+        "--single-writer", is_single_writer_, "A process's first write makes older writers stale");
+    command.add_flag("--shared", is_shared_, "Any number of processes can write")
+        ->excludes(single_writer);
   }
 
   DiskPolicy get_policy() const {
@@ -129,6 +139,7 @@ class DiskGroup final : public CommandGroup {
   uint64_t size_ = 0;
   bool may_shrink_ = false;
   bool is_single_writer_ = false;
+  bool is_shared_ = false;
   ImageOptions image_options_;
 };
 

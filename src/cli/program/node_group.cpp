@@ -76,7 +76,11 @@ class NodeGroup final : public CommandGroup {
     line_.add_set_option(line_.add_command(
         config, "check", "Validate the configuration and print what it sets", [this] {
           return line_.load_cluster_config()
-              .and_then([this](const ClusterConfig&) {
+              .and_then([this](const ClusterConfig& cluster) {
+                // Only a warning, because a file may be checked on a machine without the key.
+                if (const auto tls = TlsContext::load(cluster.key_file); !tls) {
+                  print_note("warning: " + tls.error().message);
+                }
                 return read_config_document(line_.get_config_path(), line_.get_assignments());
               })
               .map([](const ConfigDocument& document) {

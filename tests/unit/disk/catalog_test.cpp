@@ -37,7 +37,7 @@ TEST(DiskNameTest, AcceptsPrintableUtf8) {
 
 TEST(DiskNameTest, RefusesEverythingElse) {
   for (const char* name : {"", "a\n", "\x7f", "\xc2\x85", "\xff", "a\xe6\x97", "\xc0\xaf",
-                           "\xed\xa0\x80", "-a", "/a"}) {
+                           "\xed\xa0\x80", "-a", "/a", " a", "a ", "\ufeffa", "a\u200b"}) {
     EXPECT_EQ(get_error_code(validate_disk_name(name)), ErrorCode::invalid_argument) << name;
   }
   EXPECT_FALSE(validate_disk_name(std::string("a\0b", 3)));
