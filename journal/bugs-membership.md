@@ -97,3 +97,25 @@ Seven rules were removed from the code, one at a time.
 - Causes: `config apply` with a new address for the running leader could not reach it to be refused.
   And `status` asks the leader, which never sees a second process with its own name.
 - Fixes: the command also uses the addresses in the view; monitors pass their refusals to each other.
+
+## The leader missed an outage while its proposal was uncommitted
+
+- Symptom: four seeds in 1.1 million at 4361cb4 (5807900, 5911494, 7713744, 8312456). A healthy host
+  was fenced for "no progress", within 140 ms of the end of a stall of the monitors' commits.
+- Cause, the same in all four: one follower's disk was stalled and the other follower was down, so
+  leases were renewed but nothing was committed for 3 to 6 s. A primary had stopped serving for a
+  hand-over, and waited for that commit. A host that owed an answer on another shard had a request
+  pending at that primary, and so correctly reported no progress. Such an outage excuses the host,
+  but the outage timers were updated by the policy, which does not run while a proposal is
+  uncommitted. The leader saw only the last milliseconds of the outage, and then acted on a report
+  that the host's next ping would have cleared.
+- Wrong guess: that `make_ping` overlooked some kind of wait. A log of its terms showed that the
+  hosts and the primaries had reported the truth.
+- Options: counting every gap between two evaluations as an outage is one line, but then a host that
+  is really stuck is never fenced while commits take 375 ms and the committed floors move every second.
+- Fix: the leader updates the outage timers at every tick, whether or not it can propose
+  (`outage_timers.cpp`). Only a gap in which it did not run at all counts as an outage. This also covers
+  the silence timers, which had the same fault. With the fix on 4361cb4, the log of each seed is
+  unchanged up to the false fence, and the seed passes.
+- Tests: `UncommittedProposalTest` (two cases fail without the fix, the third with the one-line
+  option) and `PolicyTest.UnresponsiveHostIsExcusedAfterAPauseOfTheLeader`.

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/counters.h"
-#include "membership/target_health.h"
+#include "membership/policy_round.h"
 
 namespace fencevol {
 namespace {
@@ -19,7 +19,7 @@ class HostRules {
         mentions_(view_.hosts.size()) {}
 
   void apply() {
-    update_outage_timers();
+    is_service_up_ = update_outage_timers(round_);
     collect_mentions();
     for (size_t index = 0; index < view_.hosts.size(); ++index) {
       if (view_.hosts[index].state == HostState::active) {
@@ -43,30 +43,6 @@ class HostRules {
     std::optional<ShardId> unresponsive_shard;
     std::optional<ShardId> diverged_shard;
   };
-
-  // A shard that waits for a host's reclaim has the role `primary`, so that is no outage.
-  bool is_shard_healthy(ShardId shard) const {
-    return is_shard_serving(view_, evidence_, shard) && view_.has_min_copies(shard) &&
-           find_serving_report(view_, evidence_, shard)->commit_stall < get_short_outage() &&
-           !is_unreachable_for_most_hosts(round_, shard);
-  }
-
-  Duration get_short_outage() const { return settings_.fence_timeout / 4; }
-
-  // An ordinary failover is shorter than fence_timeout. It excuses a host that made no progress,
-  // but not one that is silent: the new primary waits for that host's reclaim.
-  void update_outage_timers() {
-    for (uint32_t index = 0; index < view_.shards.size(); ++index) {
-      is_service_up_ = is_service_up_ && is_shard_healthy(ShardId{index});
-    }
-    const Duration outage = round_.timers.outage.update(!is_service_up_, evidence_.now);
-    if (outage >= get_short_outage()) {
-      round_.timers.short_outage_time = evidence_.now;
-    }
-    if (outage >= settings_.fence_timeout) {
-      round_.timers.long_outage_time = evidence_.now;
-    }
-  }
 
   void collect_mentions() {
     for (uint32_t index = 0; index < view_.shards.size(); ++index) {

@@ -19,6 +19,10 @@ class Leadership {
   bool add_fence_request(HostIdentity host) { return fence_requests_.insert(host).second; }
   // Returns nothing if the committed `view` needs no change.
   std::optional<Decision> run_policy(const View& view, Evidence evidence);
+  // Replaces run_policy() while a proposal is uncommitted.
+  void record_outages(const View& view, const Evidence& evidence) {
+    fencevol::record_outages(view, evidence, context_.node.settings, timers_);
+  }
   // Returns the view to propose, which includes the decision's events.
   View make_proposal(Decision decision);
   // Call when the last proposal is committed.

@@ -8,7 +8,6 @@
 namespace fencevol {
 namespace {
 
-constexpr Duration pause_threshold = 300ms;
 constexpr Duration record_lifetime = 30s;
 
 // A member that has closed its connection counts again once it is heard through another monitor.
@@ -27,7 +26,7 @@ MemberRegistry::MemberRegistry(const Settings& settings, size_t target_count, Ti
       listening_since_(now) {}
 
 void MemberRegistry::advance_time(TimePoint now) {
-  if (now - std::exchange(last_run_time_, now) > pause_threshold) {
+  if (now - std::exchange(last_run_time_, now) > monitor_pause_threshold) {
     increment_counter<"membership.monitor_paused">();
     listening_since_ = now;
   }

@@ -8,6 +8,9 @@
 
 namespace fencevol {
 
+// A monitor that has not run for longer was paused, and has observed nothing in that time.
+constexpr Duration monitor_pause_threshold = 300ms;
+
 struct Presence {
   Duration silence{};            // Time without a heartbeat while the monitor was listening.
   bool is_disconnected = false;  // The process closed its connection and has opened no other.

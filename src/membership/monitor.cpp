@@ -246,6 +246,9 @@ void Monitor::run_tick() {
     server_.close_idle_sessions();
     registry_.remove_old_records(get_view(), now);
   }
+  if (leadership_ && !consensus_.can_propose()) {
+    leadership_->record_outages(get_view(), collect_current_evidence());
+  }
   announcer_.run_tick(now);
   resend_peer_states();
   schedule_step(true);

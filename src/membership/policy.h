@@ -58,9 +58,13 @@ struct TargetBackoff {
 // What the policy carries between evaluations. A new leader starts with a new one.
 struct PolicyTimers {
   explicit PolicyTimers(TimePoint now)
-      : long_outage_time(now), short_outage_time(now), floor_update_time(now) {}
+      : outage_update_time(now),
+        long_outage_time(now),
+        short_outage_time(now),
+        floor_update_time(now) {}
 
   ConditionTimer outage;
+  TimePoint outage_update_time;
   TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
   TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.
   TimePoint floor_update_time;
@@ -72,6 +76,11 @@ struct PolicyTimers {
 // Returns nothing if `view` needs no change.
 std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
                                          const Settings& settings, PolicyTimers& timers);
+
+// The part of decide_next_view() that must also run while no view can be proposed. Otherwise the
+// hosts that an outage has delayed in that time would be fenced for it.
+void record_outages(const View& view, const Evidence& evidence, const Settings& settings,
+                    PolicyTimers& timers);
 
 // The operator override of I12 and I16: makes `target` the only in-sync replica of each shard that
 // has no serving primary.

@@ -44,6 +44,8 @@ struct PolicyRound {
   ViewDraft draft{view};
 };
 
+// Returns whether every shard serves and commits.
+bool update_outage_timers(PolicyRound& round);
 void apply_host_rules(PolicyRound& round);
 void apply_shard_rules(PolicyRound& round, ShardId shard);
 

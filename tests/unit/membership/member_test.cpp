@@ -235,6 +235,71 @@ TEST_F(MemberTest, OutageOfBothTargetsFencesNobody) {
   expect_nobody_fenced();
 }
 
+// The leader's proposal stays uncommitted, and every lease is still renewed.
+class UncommittedProposalTest : public MemberTest {
+ protected:
+  void SetUp() override {
+    MemberTest::SetUp();
+    leader_ = find_leader();
+    set_follower_disks({.is_stalled = true});
+    get_host("host-2").get_member().leave([](const Status&) {});
+    ASSERT_TRUE(wait_until([this] { return find_leader().empty(); }));
+  }
+
+  void commit_proposal() {
+    set_follower_disks({});
+    ASSERT_TRUE(wait_until([this] { return find_leader() == leader_; }, 100ms));
+  }
+
+  void set_follower_disks(const DiskConditions& conditions) {
+    for (const NodeConfig& monitor : config.monitors) {
+      if (monitor.name != leader_) {
+        get_machine(monitor.name).get_disk().set_conditions(conditions);
+      }
+    }
+  }
+
+  void report_unresponsive_host(Duration commit_stall) {
+    StubTarget& target = get_target("target-0");
+    target.unresponsive_hosts = {*get_host("host-1").identity};
+    target.commit_stall = commit_stall;
+    target.send_reports();
+  }
+
+ private:
+  std::string leader_;
+};
+
+TEST_F(UncommittedProposalTest, OutageExcusesAnUnresponsiveHost) {
+  report_unresponsive_host(1s);
+  simulator.run_for(5s);
+  report_unresponsive_host(0s);
+  simulator.run_for(200ms);
+  commit_proposal();
+  EXPECT_FALSE(wait_for_epoch("host-1", 2, 1s));
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 1s));
+}
+
+TEST_F(UncommittedProposalTest, OutageRestartsTheSilenceTimer) {
+  set_awaited_host("host-1");
+  get_process("target-1").pause_process();
+  get_process("host-1").pause_process();
+  simulator.run_for(5s);
+  get_process("target-1").resume_process();
+  simulator.run_for(200ms);
+  commit_proposal();
+  EXPECT_FALSE(wait_for_epoch("host-1", 2, 1s));
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 1s));
+}
+
+// Otherwise slow monitor disks would keep such a host for ever.
+TEST_F(UncommittedProposalTest, DoesNotItselfExcuseAnUnresponsiveHost) {
+  report_unresponsive_host(0s);
+  simulator.run_for(5s);
+  commit_proposal();
+  EXPECT_TRUE(wait_for_epoch("host-1", 2, 500ms));
+}
+
 TEST_F(MemberTest, HostThatOnlyTheLeaderCannotHearJoinsAndIsNotFenced) {
   set_awaited_host("host-1");
   simulator.get_network().cut_both_links(get_machine(find_leader()), get_machine("host-1"));

@@ -166,6 +166,14 @@ TEST_F(PolicyTest, UnresponsiveHostIsExcusedWhileAnyShardStalls) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
+TEST_F(PolicyTest, UnresponsiveHostIsExcusedAfterAPauseOfTheLeader) {
+  evidence.now += 900ms;
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  EXPECT_FALSE(run_policy(1400ms));
+  ASSERT_TRUE(run_policy(200ms));
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
 TEST_F(PolicyTest, ShortFailoverDoesNotRestartTheSilenceTimer) {
   evidence.hosts[0].presence.silence = 5s;
   get_report(primary).role = ReplicaRole::waiting;

@@ -137,6 +137,8 @@ class StubTarget {
   }
 
   std::vector<HostIdentity> awaited_hosts;
+  std::vector<HostIdentity> unresponsive_hosts;
+  Duration commit_stall{};
   bool is_peer_lost = false;  // Requests the exclusion of the peer.
 
  private:
@@ -152,7 +154,8 @@ class StubTarget {
       report.change = {ShardChangeKind::restart_primary, entry.revision};
     } else {
       report.role = ReplicaRole::primary;
-      report.fencing = {.fenced_hosts = list_fencing_hosts(), .awaited_hosts = awaited_hosts};
+      report.commit_stall = commit_stall;
+      report.fencing = {list_fencing_hosts(), awaited_hosts, unresponsive_hosts};
     }
     if (is_peer_lost && is_redundant) {
       report.change = {ShardChangeKind::exclude_peer, entry.revision, peer};
