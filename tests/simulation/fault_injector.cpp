@@ -9,6 +9,11 @@ constexpr size_t max_concurrent_fault_count = 4;
 
 // Each run uses a random subset, so that some runs repeat a few kinds of fault many times.
 std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
+  if (profile == FaultProfile::old_disks) {
+    return {replace_disk,   replace_disk,   replace_disk,   replace_disk,
+            kill_node,      cut_node_power, cut_node_power, crash_many_nodes,
+            slow_down_disk, drain_target,   isolate_node,   pause_node};
+  }
   std::vector<Fault> faults{kill_node,          kill_node,         cut_node_power,
                             cut_node_power,     crash_many_nodes,  restart_node_cleanly,
                             pause_node,         pause_node,        starve_node,
@@ -81,8 +86,8 @@ Task<> run_counted_fault(Task<> fault, size_t& active_count) {
   --active_count;
 }
 
-Task<> inject_concurrent_faults(FaultContext& context, Duration deadline) {
-  const std::vector<Fault> faults = choose_faults(context.random, FaultProfile::concurrent);
+Task<> inject_concurrent_faults(FaultContext& context, FaultProfile profile, Duration deadline) {
+  const std::vector<Fault> faults = choose_faults(context.random, profile);
   Random& random = context.random;
   const auto max_interval = random.draw_one_of<Duration>({2s, 4s, 6s});
   size_t active_count = 0;
@@ -113,8 +118,8 @@ Task<> inject_faults(FaultContext& context, FaultProfile profile, Duration durat
   }
   if (profile == FaultProfile::sequential) {
     co_await inject_sequential_faults(context, deadline);
-  } else if (profile == FaultProfile::concurrent) {
-    co_await inject_concurrent_faults(context, deadline);
+  } else if (profile != FaultProfile::none) {
+    co_await inject_concurrent_faults(context, profile, deadline);
   }
   while (context.cluster.get_time() < deadline) {
     co_await context.sleep_until_burst(context.random.draw_duration(0ms, 2s));

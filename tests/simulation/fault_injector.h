@@ -13,6 +13,8 @@ enum class FaultProfile : uint8_t {
   sequential,
   // Overlapping faults, some of them timed to hit the recovery from another.
   concurrent,
+  // As `concurrent`, but only old disks and the faults that can hide one. No seed chooses it.
+  old_disks,
 };
 
 // Injects faults for `duration`, and returns when the last one has been undone.

@@ -60,7 +60,7 @@ RunPlan draw_plan(uint64_t seed, const RunOptions& options) {
 }
 
 std::string describe_plan(const RunPlan& plan) {
-  static constexpr std::array profile_names{"none", "sequential", "concurrent"};
+  static constexpr std::array profile_names{"none", "sequential", "concurrent", "old-disks"};
   const ClusterConfig& config = plan.config;
   const Settings& settings = config.hosts[0].settings;
   return fmt::format(

@@ -91,7 +91,8 @@ int run_program(int argument_count, char** argument_values) {
   unsigned fault_seconds = 30;
   const std::map<std::string, FaultProfile> profiles{{"none", FaultProfile::none},
                                                      {"sequential", FaultProfile::sequential},
-                                                     {"concurrent", FaultProfile::concurrent}};
+                                                     {"concurrent", FaultProfile::concurrent},
+                                                     {"old-disks", FaultProfile::old_disks}};
   std::string profile;
   CLI::App app("Runs fencevol clusters with random faults in the simulator.");
   app.option_defaults()->always_capture_default();
