@@ -8,6 +8,9 @@
 namespace fencevol {
 namespace {
 
+// TCP's retransmission backoff can silence one connection for several times target_timeout.
+constexpr int single_link_timeout_count = 9;
+
 std::string_view describe_reason(ExclusionReason reason) {
   switch (reason) {
     case ExclusionReason::peer_unreachable:
@@ -182,17 +185,29 @@ class ShardRules {
 
   bool apply_exclusion_requests() {
     std::optional<TargetId> contender;
+    bool is_single_link_silent = true;
     for (const TargetId requester : entry_.in_sync) {
       if (const ShardChange* request = find_exclusion_request(requester)) {
         if (apply_uncontested_exclusion(requester, *request)) {
           return true;
         }
         contender = requester;
+        is_single_link_silent = is_single_link_silent &&
+                                request->reason == ExclusionReason::peer_silent &&
+                                health_.has_working_link(requester, request->peer);
       }
     }
     const Duration conflict_duration =
         timers_.arbitration.update(contender.has_value(), evidence_.now);
-    return contender && apply_arbitration(*contender, conflict_duration);
+    if (!contender) {
+      return false;
+    }
+    if (is_single_link_silent &&
+        conflict_duration < single_link_timeout_count * settings_.target_timeout) {
+      increment_counter<"membership.arbitration_waits_for_link">();
+      return false;
+    }
+    return apply_arbitration(*contender, conflict_duration);
   }
 
   bool apply_uncontested_exclusion(TargetId requester, const ShardChange& request) {

@@ -51,6 +51,19 @@ bool TargetHealth::is_silent_to_hosts(TargetId target) const {
   return has_served_shard(target, is_silent_to_most_hosts);
 }
 
+bool TargetHealth::has_working_link(TargetId target, TargetId peer) const {
+  return std::ranges::any_of(
+      round_.evidence.get_target(target).get_reports(), [&](const ShardReport& report) {
+        if (to_integer(report.shard) >= round_.view.shards.size()) {
+          return false;
+        }
+        const ShardEntry& entry = round_.view.get_shard(report.shard);
+        return entry.is_in_sync(target) && entry.is_in_sync(peer) &&
+               report.revision == entry.revision && !report.change &&
+               (report.role == ReplicaRole::primary || report.role == ReplicaRole::backup);
+      });
+}
+
 bool TargetHealth::has_served_shard(TargetId target,
                                     bool (*predicate)(const PolicyRound&, ShardId)) const {
   for (uint32_t index = 0; index < round_.view.shards.size(); ++index) {

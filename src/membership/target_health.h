@@ -18,6 +18,9 @@ class TargetHealth {
   // The early sign of that. It is too weak for a failover, but decides between two targets.
   bool is_silent_to_hosts(TargetId target) const;
 
+  // Whether both are in sync for a shard on which `target` has a role and requests no change.
+  bool has_working_link(TargetId target, TargetId peer) const;
+
   // Keeps shards from returning to `target` for a time that doubles on repetition.
   void start_backoff(TargetId target);
   bool is_in_backoff(TargetId target) const;

@@ -67,6 +67,9 @@ class PolicyTest : public testing::Test {
     get_report(target).revision = get_entry().revision;
     get_report(target).change = {kind, get_entry().revision, peer,
                                  evidence.get_target(peer).get_incarnation(), reason};
+    if (kind == ShardChangeKind::exclude_peer && reason == ExclusionReason::peer_silent) {
+      get_reports(target)[1].change = get_report(target).change;
+    }
   }
 
   void restart_target(TargetId target) {
@@ -271,6 +274,25 @@ TEST_F(PolicyTest, BackupWaitsOneArbitrationWindowForAPrimaryThatIsHeard) {
   EXPECT_FALSE(run_policy(200ms));
   ASSERT_TRUE(run_policy(50ms));
   expect_only_replica(backup, 2);
+}
+
+TEST_F(PolicyTest, OneSilentLinkBetweenTargetsThatHearEachOtherHasALongerTimeout) {
+  for (const TargetId target : {primary, backup}) {
+    request_change(target, ShardChangeKind::exclude_peer);
+    get_reports(target)[1].change.reset();
+  }
+  EXPECT_FALSE(run_policy(6s));
+  ASSERT_TRUE(run_policy(1s));
+  expect_only_replica(primary, 1);
+  EXPECT_EQ(view.shards[1].in_sync.size(), 2U);
+}
+
+TEST_F(PolicyTest, LinksThatAreAllSilentInOneDirectionHaveTheNormalTimeout) {
+  request_change(primary, ShardChangeKind::exclude_peer);
+  request_change(backup, ShardChangeKind::exclude_peer);
+  get_reports(backup)[1].change.reset();
+  ASSERT_TRUE(run_policy(250ms));
+  expect_only_replica(primary, 1);
 }
 
 TEST_F(PolicyTest, RequesterWithAStalledDiskLosesTheArbitration) {
