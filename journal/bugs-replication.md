@@ -136,3 +136,5 @@ The six tests that were added to `tests/unit/replication/quota_test.cpp` fail wi
 - Not covered: a primary that is itself out of sync for some shard relies on its view of the peer. If
   that peer restarts and is excluded from another shard while this view is outdated, it can grant
   requests until the view arrives. This widens the gap that review-space.md names. No seed has shown it.
+  Reverting such a grant after the answer was considered and not built: the service may have used the
+  quota by then, and lowering it would leave credit without space. docs/replication.md states the limit.

@@ -41,3 +41,12 @@ on a machine with a load average of about 44 on 32 cores: 42.6 MB changed, 47.0 
 0.83 s. The saved-write p99 was 19.9 ms during the resync and 12.3 ms after it; on that machine
 neither says anything about the target of 5 ms. The copy window of 512 KiB is an estimate from the
 disk's bandwidth and has not been tuned.
+
+## Not built: continuing a copy after its link breaks
+
+The rewind after a stall keeps its progress because the same session delivers everything that was sent.
+A new session cannot assume that. It would need the cursor and the LSN as of the joiner's last durable
+progress, a `BeginResync` that does not clear a copy from base 0, proof that the joiner is the same process
+and has not cleared its store since, and the discards for extents beyond that cursor that were partly sent.
+An error in any of these makes a replica with wrong blocks in sync, while the present behaviour only costs
+time. It needs an extension of `models/resync.pml` first.
