@@ -179,8 +179,7 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
   store_.release_extent_locks(extents);
 
   for (auto& [group, bitmap] : bitmaps) {
-    auto pinned =
-        co_await store_.pin_value<GroupBitmap>(get_bitmap_block(group), LockMode::exclusive);
+    auto pinned = co_await store_.pin_bitmap(group, LockMode::exclusive);
     if (!pinned) {
       co_return forward_error(pinned);
     }

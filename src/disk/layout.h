@@ -135,6 +135,9 @@ struct GroupBitmap {
     words[bit / 64] &= ~(uint64_t{1} << bit % 64);
     ++free_count;
   }
+  bool is_full() const {
+    return std::ranges::all_of(words, [](uint64_t word) { return word == UINT64_MAX; });
+  }
 
   uint64_t free_count = 0;  // Of all time. Tells a check whether its scan overlapped a free.
   std::array<uint64_t, extents_per_group / 64> words{};

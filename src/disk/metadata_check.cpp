@@ -131,8 +131,8 @@ class MetadataScan {
   }
 
   Task<Status> read_bitmap(GroupIndex group, GroupBitmap& output) {
-    const auto bitmap = co_await store_.read_value<GroupBitmap>(get_bitmap_block(group));
-    co_return bitmap.map([&output](const GroupBitmap& value) { output = value; });
+    const auto bitmap = co_await store_.pin_bitmap(group, LockMode::shared);
+    co_return bitmap.map([&output](const Pinned<GroupBitmap>& pinned) { output = pinned.value; });
   }
 
   Task<Status> read_batches(ExtentSet GroupState::*member) {

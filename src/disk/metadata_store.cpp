@@ -98,6 +98,18 @@ Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) co
   return {};
 }
 
+Task<Result<Pinned<GroupBitmap>>> MetadataStore::pin_bitmap(GroupIndex group, LockMode mode) {
+  // Before the wait too, because the lock is also granted if this task is cancelled.
+  const bool is_first_use = bitmap_locks_.schedule_release(group);
+  auto bitmap = co_await pin_value<GroupBitmap>(get_bitmap_block(group), mode);
+  if (is_first_use && mode == LockMode::shared && bitmap && bitmap->value.is_full()) {
+    bitmap_locks_.cancel_release(group);
+  } else {
+    bitmap_locks_.schedule_release(group);
+  }
+  co_return bitmap;
+}
+
 Task<Status> MetadataStore::ensure_block_space(const BlockPin& pin) {
   if (get_block_version(pin.get_bytes()) != 0 || co_await await_callback<bool>([&](auto done) {
         volume_.request_block_space(pin, std::move(done));
@@ -126,7 +138,7 @@ Task<Status> MetadataStore::zero_blocks(ExtentAddress extent, BlockMask blocks) 
 void MetadataStore::release_extent_locks(std::span<const VolumeExtent> extents) {
   const VolumeGeometry geometry = get_geometry();
   for (const VolumeExtent extent : extents) {
-    volume_.release_extent_lock(geometry.get_address(extent));
+    volume_.try_release_lock(geometry.get_address(extent), BlockMask::make_full());
   }
 }
 

@@ -4,6 +4,7 @@
 // slot pool, catalog page, header, map, reservation batch, bitmaps ascending; then data locks.
 #pragma once
 
+#include "disk/bitmap_locks.h"
 #include "disk/layout.h"
 #include "transaction/journal.h"
 
@@ -41,7 +42,10 @@ class AdvisoryLockGuard {
 class MetadataStore {
  public:
   MetadataStore(const NodeContext& context, Volume& volume)
-      : context_(context), volume_(volume), journal_(context, volume) {}
+      : context_(context),
+        volume_(volume),
+        journal_(context, volume),
+        bitmap_locks_(context.loop, volume) {}
 
   // Opens the journal, verifies or initializes the superblock, and registers this host in it.
   Task<Status> open();
@@ -85,6 +89,10 @@ class MetadataStore {
     co_return std::move(pinned->value);
   }
 
+  // The lock is released soon after the last use. A shared lock on a full bitmap stays cached,
+  // because each search of a nearly full volume would otherwise fetch all of them.
+  Task<Result<Pinned<GroupBitmap>>> pin_bitmap(GroupIndex group, LockMode mode);
+
   // I18: fails with ErrorCode::no_space if the exclusively pinned block was never written and the
   // stores have no space for it.
   Task<Status> ensure_block_space(const BlockPin& pin);
@@ -102,6 +110,7 @@ class MetadataStore {
   NodeContext context_;
   Volume& volume_;
   Journal journal_;
+  BitmapLocks bitmap_locks_;
 };
 
 }  // namespace fencevol

@@ -77,8 +77,7 @@ Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex
       }
       group = **found;
     }
-    auto bitmap =
-        co_await store_.pin_value<GroupBitmap>(get_bitmap_block(group), LockMode::exclusive);
+    auto bitmap = co_await store_.pin_bitmap(group, LockMode::exclusive);
     if (!bitmap) {
       co_return forward_error(bitmap);
     }
@@ -112,11 +111,11 @@ Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex
 }
 
 Task<Status> Reservations::add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups) {
-  const auto bitmap = co_await store_.read_value<GroupBitmap>(get_bitmap_block(group));
-  if (bitmap && find_free_bit(*bitmap, 0, store_.get_geometry().get_group_size(group))) {
+  const auto bitmap = co_await store_.pin_bitmap(group, LockMode::shared);
+  if (bitmap && find_free_bit(bitmap->value, 0, store_.get_geometry().get_group_size(group))) {
     groups.push_back(group);
   }
-  co_return bitmap.map([](const GroupBitmap&) {});
+  co_return bitmap ? Status{} : forward_error(bitmap);
 }
 
 Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupIndex group,
@@ -181,8 +180,7 @@ Task<Status> Reservations::return_batch(BatchAddress address, HostEpoch epoch_li
     co_await store_.zero_extents(extents);
   }
   store_.release_extent_locks(extents);
-  auto bitmap =
-      co_await store_.pin_value<GroupBitmap>(get_bitmap_block(batch.group), LockMode::exclusive);
+  auto bitmap = co_await store_.pin_bitmap(batch.group, LockMode::exclusive);
   if (!bitmap) {
     co_return forward_error(bitmap);
   }
@@ -268,8 +266,7 @@ Task<Result<uint64_t>> Reservations::scan_bitmaps(FreeSpaceScan& scan) {
 
 Task<Status> Reservations::scan_bitmap(GroupIndex group, FreeSpaceScan& scan,
                                        uint64_t& version_sum) {
-  const auto bitmap =
-      co_await store_.pin_value<GroupBitmap>(get_bitmap_block(group), LockMode::shared);
+  const auto bitmap = co_await store_.pin_bitmap(group, LockMode::shared);
   if (!bitmap) {
     co_return forward_error(bitmap);
   }

@@ -195,10 +195,22 @@ void LockClient::evict_locks(size_t count, uint64_t mark) {
   }
 }
 
-void LockClient::release_idle_lock(ExtentIndex index) {
-  if (Extent* extent = find_extent(index); extent != nullptr && !extent->activity) {
-    add_recall(*extent, all_rights);
+// The master does not expect this release, so a grant that is on its way could build on the rights.
+bool LockClient::try_release_lock(const BlockSet& blocks) {
+  Extent* extent = find_extent(blocks.extent);
+  if (extent == nullptr) {
+    return true;
   }
+  const auto is_overlapping = [&](const LockRequest& request) {
+    return request.blocks.mask.intersects(blocks.mask);
+  };
+  if (extent->activity && std::ranges::any_of(extent->activity->requests, is_overlapping)) {
+    return false;
+  }
+  if (extent->rights.get_readable().intersects(blocks.mask)) {
+    add_recall(*extent, {blocks.mask, blocks.mask});
+  }
+  return true;
 }
 
 LockClient::Extent* LockClient::find_extent(ExtentIndex index) const {

@@ -83,8 +83,8 @@ class LockClient {
   uint64_t get_use_mark() const { return use_count_; }
   // Starts to release up to `count` least recently used locks that were last used before `mark`.
   void evict_locks(size_t count, uint64_t mark);
-  // Starts to release the extent's lock, unless it is pinned, awaited or recalled.
-  void release_idle_lock(ExtentIndex index);
+  // As Volume::try_release_lock().
+  bool try_release_lock(const BlockSet& blocks);
   // Excludes the locks that are being evicted.
   size_t get_lock_count() const { return recency_.size(); }
   bool has_pending_requests() const { return request_count_ > 0; }

@@ -169,10 +169,6 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     get_shard(extent.shard).zero({extent.extent, blocks}, std::move(done));
   }
 
-  void release_extent_lock(ExtentAddress extent) override {
-    get_shard(extent.shard).get_locks().release_idle_lock(extent.extent);
-  }
-
   void execute_atomic(ExtentAddress extent, uint32_t offset, AtomicOperation operation,
                       Callback<Result<uint64_t>> done) override {
     get_shard(extent.shard)
@@ -195,6 +191,10 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   void request_block_space(const BlockPin& pin, Callback<bool> done) override {
     get_shard(metadata_shard).request_block_space(pin.get_block(), std::move(done));
+  }
+
+  bool try_release_lock(ExtentAddress extent, const BlockMask& blocks) override {
+    return get_shard(extent.shard).get_locks().try_release_lock({extent.extent, blocks});
   }
 
   AdvisoryLockId acquire_advisory_lock(const AdvisoryLock& lock, bool wait,

@@ -122,8 +122,6 @@ class Volume {
   // Takes the exclusive lock, supersedes dirty blocks, releases the blocks' space in the store and
   // completes at commit. Needs no space credit. The lock stays cached with the zeros.
   virtual void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done) = 0;
-  // Starts to release the lock of an extent that no disk maps any more, unless it is in use.
-  virtual void release_extent_lock(ExtentAddress extent) = 0;
   // Takes effect exactly once, and completes at commit.
   virtual void execute_atomic(ExtentAddress extent, uint32_t offset, AtomicOperation operation,
                               Callback<Result<uint64_t>> done) = 0;
@@ -135,6 +133,10 @@ class Volume {
   // I18: asks whether the stores have space for a block that was never written. The caller keeps
   // the exclusive `pin` until `done`.
   virtual void request_block_space(const BlockPin& pin, Callback<bool> done) = 0;
+
+  // Any shard. Starts to release the lock on `blocks` as after a callback. Returns false, and does
+  // nothing, while a request for one of them awaits its grant.
+  virtual bool try_release_lock(ExtentAddress extent, const BlockMask& blocks) = 0;
 
   // Advisory locks, granted in FIFO order. `done` receives false only if `wait` is false and the
   // lock is taken; it never runs inside the call. Otherwise the caller must release the identifier,

@@ -140,8 +140,9 @@ TEST_F(SpaceCredit, DirtyOverwritesDoNotMakeAWriteFail) {
   disk = simulator.run_task(cluster.create_disk(0, 2 * region_block_count * block_size, 10s));
   Client& overwriter = open_client(0);
   for (uint64_t block = 0; block < overwritten_block_count; block += request_block_count) {
-    save_blocks(overwriter, block, request_block_count);
+    write_blocks(overwriter, block, request_block_count);
   }
+  ASSERT_EQ(run_request(overwriter, OperationKind::flush), Outcome::success);
   for (uint64_t block = 0; block < overwritten_block_count; block += request_block_count) {
     simulator.run_for(200ms);  // A host asks for credit rarely while the grants are small.
     write_blocks(overwriter, block, request_block_count);

@@ -1,4 +1,4 @@
-// First writes while another host is silent and not fenced yet, in simulated time.
+// First writes and trims while another host is silent and not fenced yet, in simulated time.
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {
@@ -16,8 +16,14 @@ class SilentHost : public testing::Test {
     DiskHandle& disk = cluster.create_and_open_disk(host, fmt::format("disk-{}", host), disk_size);
     EXPECT_TRUE(cluster.write_extents(disk, 0, extent_count, 1));
     cluster.flush_disk(disk);
-    cluster.simulator.run_for(100ms);  // The refills end.
+    cluster.simulator.run_for(100ms);  // The refills end, and the bitmap's lock is released.
     return disk;
+  }
+
+  // Its trim leaves the host with the lock of the first group's bitmap.
+  void crash_bitmap_holder(DiskHandle& disk) {
+    ASSERT_TRUE(cluster.zero_range(disk, 0, extent_size, true));
+    cluster.crash_host(silent_host);
   }
 
   void expect_prompt_first_writes(DiskHandle& disk, uint64_t first_extent) {
@@ -38,9 +44,17 @@ class SilentHost : public testing::Test {
 
 TEST_F(SilentHost, ARefillDoesNotWaitForItsBitmap) {
   DiskHandle& disk = open_written_disk(writer_host, 1);
+  crash_bitmap_holder(open_written_disk(silent_host, 1));
+  expect_prompt_first_writes(disk, 1);
+}
+
+TEST_F(SilentHost, ATrimDoesNotWaitForABitmapThatItUsedEarlier) {
+  DiskHandle& disk = open_written_disk(writer_host, 1);
   open_written_disk(silent_host, 1);
   cluster.crash_host(silent_host);
-  expect_prompt_first_writes(disk, 1);
+  const Duration start_time = cluster.simulator.get_time();
+  EXPECT_TRUE(cluster.zero_range(disk, 0, extent_size, true));
+  EXPECT_LT(cluster.simulator.get_time() - start_time, max_stall);
 }
 
 TEST_F(SilentHost, ARefillDoesNotWaitForExtentsThatItHasTrimmed) {
@@ -61,8 +75,7 @@ TEST_F(SilentHost, ARefillDoesNotWaitForReservationsThatItHasReturned) {
 
 TEST_F(SilentHost, AnIdlePoolKeepsOneBatchWhileTheOtherWaitsForItsBitmap) {
   DiskHandle& disk = open_written_disk(writer_host, 520);
-  open_written_disk(silent_host, 1);
-  cluster.crash_host(silent_host);
+  crash_bitmap_holder(open_written_disk(silent_host, 1));
   cluster.simulator.run_for(40s);
   expect_prompt_first_writes(disk, 520);
 }
