@@ -155,7 +155,9 @@ TEST_F(SpaceCredit, DirtyOverwritesDoNotMakeAWriteFail) {
   EXPECT_GT(count_data_blocks() + request_block_count, get_data_capacity());
 }
 
-TEST_F(SpaceCredit, CreditOfAPausedHostDelaysNoWriteThatFits) {
+// With or without a paused host, a write of the last free blocks can wait for other shards to lower
+// their quotas.
+TEST_F(SpaceCredit, CreditOfAPausedHostDelaysNoWriteBeforeTheLastExtent) {
   Client& writer = open_client(1);
   save_blocks(writer, 0);
   disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
@@ -163,17 +165,20 @@ TEST_F(SpaceCredit, CreditOfAPausedHostDelaysNoWriteThatFits) {
   get_host(0).process->pause_process();
 
   Outcome outcome = Outcome::success;
+  uint64_t blocks_since_first_delay = 0;
   for (uint64_t block = 0; outcome == Outcome::success; block += request_block_count) {
     const Duration start_time = simulator.get_time();
     outcome = run_request(writer, OperationKind::write,
                           CellRange::make_blocks(block, request_block_count));
     const Duration overwrite_time = simulator.get_time();
+    if (blocks_since_first_delay > 0 || overwrite_time - start_time >= 50ms) {
+      blocks_since_first_delay += request_block_count;
+    }
     save_blocks(writer, 0);
-    ASSERT_LT(simulator.get_time() - (outcome == Outcome::success ? start_time : overwrite_time),
-              50ms)
-        << "at block " << block;
+    ASSERT_LT(simulator.get_time() - overwrite_time, 50ms) << "at block " << block;
   }
   EXPECT_EQ(outcome, Outcome::no_space);
+  EXPECT_LE(blocks_since_first_delay, blocks_per_extent);
   get_host(0).process->resume_process();
 }
 
