@@ -36,3 +36,7 @@ None but the last was built.
 The audit had only asserted that stores which hold the volume conform.
 `test_no_hole_reserves_space_if_the_stores_hold_the_whole_volume` now shows it: another disk fills the
 volume, and the preallocated one is still overwritten four times.
+A volume of exactly the data capacity (159 MiB on a 256 MiB store) could also be written in full, four times.
+
+That choice needs the capacity, and `status` did not show it: while writes failed with `ENOSPC`, it said
+only "redundant". It now has a `CAPACITY` column, and warns from 90% on.

@@ -77,3 +77,22 @@ needs root and system services. A migration through libvirt was not run.
 In a fresh debootstrap root, `apt-get install` failed: `systemd-tmpfiles` refuses to run without `/proc`,
 also with `--root=/`. debhelper's scripts ignore its status, which would also hide a real failure on a
 running machine. `postinst` instead skips it only when `/proc` is missing; every boot runs it anyway.
+
+## The manual with bad input
+
+The README, commands.md, configuration.md and operations.md were followed on a local cluster with about 200
+malformed or borderline inputs. No node crashed, and CRLF, a byte order mark and any letter case in the
+configuration already worked.
+
+| Input | Result before | Now |
+|---|---|---|
+| `--single-writer --shared` | The last flag won, so a VM's disk could be unprotected | A usage error |
+| `disk export NAME -` | A file named `-` | A usage error |
+| A disk name with a byte order mark, a direction override or a space at an end | Accepted, and listed like another name | Refused |
+| A key file with a byte order mark | Refused, with the advice to generate a new key | Accepted |
+| A key with mode 644 | The advice `chmod 600`, which locks out the units: they read the key through its group | `chmod o=` |
+| A missing key, in the guide's `config check` | Passed silently | A warning |
+| A wrong `cluster_id` with the right key | `status` printed it as the cluster's | A warning |
+
+Left as it is: every TOML syntax error suggests quotes, and `disk info` takes 13 s for a disk of 1,023 TiB
+(one run, on a busy machine), because it reads every map block.

@@ -12,6 +12,8 @@
 namespace fencevol {
 namespace {
 
+constexpr uint64_t min_warning_percentage = 90;  // Of a store's data capacity.
+
 Json convert_position(const LogPosition& position) {
   return {{"epoch", position.epoch}, {"lsn", position.lsn}};
 }
@@ -42,6 +44,20 @@ Json convert_shard_report(const View& view, const ShardReport& report) {
           {"unresponsive_hosts", list_host_names(view, report.fencing.unresponsive_hosts)}};
 }
 
+struct StoreUsage {
+  uint64_t data_bytes = 0;      // Without the metadata shard, which has a reserve of its own.
+  uint64_t capacity_bytes = 0;  // Zero if the target has reported none.
+};
+
+StoreUsage get_store_usage(const TargetStatus& target) {
+  StoreUsage usage;
+  for (const ShardReport& report : target.shards) {
+    usage.data_bytes += report.shard == metadata_shard ? 0 : report.live_bytes;
+    usage.capacity_bytes = std::max(usage.capacity_bytes, report.data_capacity_bytes);
+  }
+  return usage;
+}
+
 Json convert_target(const View& view, const TargetStatus& target) {
   Json shards = Json::array();
   for (const ShardReport& report : target.shards) {
@@ -62,6 +78,7 @@ Json convert_target(const View& view, const TargetStatus& target) {
     }
     entry[key] = total;
   }
+  entry["data_capacity_bytes"] = get_store_usage(target).capacity_bytes;
   const std::optional<Duration> remaining_time =
       get_resync_progress(target).value_or(ResyncProgress{}).remaining_time;
   entry["resync_remaining_ms"] = remaining_time ? Json(*remaining_time / 1ms) : Json();
@@ -105,6 +122,16 @@ Json convert_shard(const ClusterStatus& status, size_t index) {
 
 std::vector<std::string> list_warnings(const ClusterConfig& cluster, const ClusterStatus& status) {
   std::vector<std::string> warnings = status.warnings;
+  for (const TargetStatus& target : status.targets) {
+    const StoreUsage usage = get_store_usage(target);
+    const uint64_t percentage =
+        usage.capacity_bytes == 0 ? 0 : 100 * usage.data_bytes / usage.capacity_bytes;
+    if (percentage >= min_warning_percentage) {
+      warnings.push_back(
+          fmt::format("the store of {} is {}% full; at 100%, writes of new blocks fail with ENOSPC",
+                      target.name, percentage));
+    }
+  }
   if (status.has_quorum && status.view.cluster_id != cluster.cluster_id) {
     warnings.push_back(fmt::format("cluster_id is {}, not {} as in the configuration file",
                                    format_cluster_id(status.view.cluster_id),
@@ -196,6 +223,7 @@ void print_status_text(const Json& status) {
                                     state,
                                     lease,
                                     {"DATA", "live_bytes"},
+                                    {"CAPACITY", "data_capacity_bytes"},
                                     {"UNCOMMITTED", "uncommitted_bytes"},
                                     {"RESYNCED", "resync_copied_bytes"},
                                     {"TO RESYNC", "resync_remaining_bytes"},

@@ -82,6 +82,7 @@ struct ShardReport {
   std::string waiting_reason;
   uint64_t uncommitted_bytes = 0;
   uint64_t live_bytes = 0;
+  uint64_t data_capacity_bytes = 0;  // Of the whole store.
   uint64_t resync_copied_bytes = 0;
   uint64_t resync_remaining_bytes = 0;
   Duration resync_duration{};  // Since the start of the running resync.

@@ -274,6 +274,7 @@ void Replica::publish_report() {
                      .committed_position = core_.store.get_committed_state().position,
                      .disk_stall = core_.store.get_write_stall(),
                      .live_bytes = core_.store.get_live_block_count() * block_size,
+                     .data_capacity_bytes = core_.store.get_data_capacity() * block_size,
                      .resync_copied_bytes = core_.resync_copied_bytes};
   if (primary_) {
     primary_->fill_report(report);

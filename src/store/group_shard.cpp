@@ -222,6 +222,10 @@ uint64_t GroupShard::get_unassigned_block_count() const {
   return context_.quotas.get_unassigned_count();
 }
 
+uint64_t GroupShard::get_data_capacity() const {
+  return context_.quotas.get_data_capacity();
+}
+
 // Quotas are not stored, so after a restart a replica can receive blocks beyond its quota.
 void GroupShard::cover_live_blocks() {
   if (get_live_block_count() > quota_) {

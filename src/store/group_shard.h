@@ -40,6 +40,7 @@ class GroupShard final : public ShardStore {
   uint64_t request_quota(uint64_t block_count) override;
   uint64_t request_resync_quota(uint64_t block_count) override;
   uint64_t get_unassigned_block_count() const override;
+  uint64_t get_data_capacity() const override;
 
   void set_change_floor(Lsn lsn) override { contents_.set_change_floor(lsn); }
   Lsn get_oldest_tracked_lsn() const override { return contents_.get_oldest_tracked_lsn(); }

@@ -57,6 +57,8 @@ class QuotaTable {
     return count_unassigned_blocks();
   }
 
+  uint64_t get_data_capacity() const { return capacity_ - metadata_reserve_; }
+
  private:
   uint64_t count_unassigned_blocks() const {
     return capacity_ - std::min(capacity_, std::reduce(quotas_.begin(), quotas_.end()));

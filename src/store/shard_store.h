@@ -76,6 +76,8 @@ class ShardStore {
   virtual uint64_t request_resync_quota(uint64_t block_count) = 0;
   // The blocks that no shard's quota covers.
   virtual uint64_t get_unassigned_block_count() const = 0;
+  // The most blocks that the data shards of the whole store can hold together.
+  virtual uint64_t get_data_capacity() const = 0;
 
   // Resync source (I15). Change tracking survives restarts.
   //

@@ -3,6 +3,7 @@
 import json
 import stat
 
+import nbd
 import pytest
 
 from clients import open_disk, run_qemu_io
@@ -48,6 +49,19 @@ def test_status_shows_a_hosts_locks_and_dirty_bytes(unstarted_cluster):
     with open_disk(host, cluster.create_disk()) as handle:
         wait_until(has_dirty_data, "status shows the dirty bytes")
         assert cluster.get_node_status(host)["lock_count"] > 0
+
+
+def test_status_shows_the_capacity_and_warns_about_a_full_store(cluster):
+    status = cluster.get_status()
+    assert status["warnings"] == []
+    disk = cluster.create_disk(128 * MIB)
+    with open_disk(cluster.hosts[0], disk) as handle, pytest.raises(nbd.Error, match="ENOSPC"):
+        for offset in range(0, 128 * MIB, MIB):
+            handle.pwrite(bytes([1]) * MIB, offset)
+    assert 0.9 <= offset / status["targets"][0]["data_capacity_bytes"] <= 1
+    wait_until(lambda: "% full" in cluster.run_cli("status"), "status warns")
+    cluster.run_cli("disk", "delete", disk)
+    wait_until(lambda: cluster.get_status()["warnings"] == [], "the warning ends")
 
 
 def test_creates_lists_and_deletes_many_disks(cluster):
