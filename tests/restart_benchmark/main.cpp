@@ -1,14 +1,19 @@
 // Measures the index memory and the restart time of a store that is larger than the disk. The store
-// is a sparse file with a real checkpoint stream and no data blocks. See docs/performance-scale.md.
+// is a sparse file with a real checkpoint stream and log, but without the data that the checkpoint
+// refers to. See docs/performance-scale.md.
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <fstream>
+#include <numeric>
 #include <random>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/posix.h"
 #include "runtime/system_runtime.h"
 #include "store/checkpoint_writer.h"
 #include "store/store.h"
@@ -16,8 +21,11 @@
 namespace fencevol {
 namespace {
 
-constexpr uint32_t group_count = 2;
+const uint32_t group_count = ClusterConfig().shard_group_count;
 constexpr uint64_t writes_per_checkpoint = 131072;  // As in a store of 16 GiB or more.
+// With their headers, these are slightly less than the 512 MiB of log that start a checkpoint.
+constexpr uint32_t log_record_count = 1900;
+constexpr uint32_t blocks_per_record = 64;
 
 struct Options {
   std::string path;
@@ -37,8 +45,7 @@ class GroupFiller {
     contents_.emplace_back(ShardId{group}, context_.segments, nullptr);
   }
 
-  Task<> fill_group(uint64_t extent_count, uint64_t write_count,
-                    std::atomic<uint32_t>& running_count) {
+  Task<Status> fill_group(uint64_t extent_count, uint64_t write_count) {
     for (ExtentIndex extent = 0; extent < extent_count; ++extent) {
       add_full_extent(extent);
     }
@@ -55,7 +62,7 @@ class GroupFiller {
         co_await sleep_for(context_.loop, 1ms);
       }
     }
-    --running_count;
+    co_return Status{};
   }
 
  private:
@@ -86,13 +93,47 @@ class GroupFiller {
   Lsn lsn_ = 1;
 };
 
+// Recovery reads the first two blocks of every segment, which costs nothing if they are a hole.
+void write_segment_starts(const std::string& path, const StoreLayout& layout) {
+  constexpr off_t size = off_t{2} * block_size;
+  const AlignedBuffer data(size);
+  std::ranges::fill(data.get_bytes(), 'x');
+  const FileDescriptor file = open_descriptor(path, O_RDWR | O_DIRECT).value();
+  for (SegmentIndex segment = layout.get_first_segment(); segment < layout.segment_count;
+       ++segment) {
+    const off_t offset = off_t{layout.get_start(segment)} * block_size;
+    // Without the allocation, ext4 can reserve megabytes for each write.
+    FENCEVOL_CHECK(::fallocate(file.get(), 0, offset, size) == 0 &&
+                       ::pwrite(file.get(), data.get_bytes().data(), size, offset) == size,
+                   "path={} offset={} errno={}", path, offset, errno);
+  }
+}
+
+// Runs the task that `make_task` returns for each group on that group's loop, and ends the process
+// like a crash: that is faster than freeing the index, and the store writes no zeros to the file.
+Task<> run_on_groups_and_exit(EventLoop& main_loop, std::vector<EventLoop*> loops,
+                              Function<Task<Status>(uint32_t group) const> make_task) {
+  std::vector<TaskScope> tasks(group_count);
+  std::atomic<uint32_t> running_count = group_count;
+  for (uint32_t group = 0; group < group_count; ++group) {
+    loops[group]->post([&, group] {
+      tasks[group].spawn(make_task(group), [&](const Status&) { --running_count; });
+    });
+  }
+  while (running_count > 0) {
+    co_await sleep_for(main_loop, 10ms);
+  }
+  std::_Exit(0);
+}
+
 Task<Status> fill_store(NodeContext context, std::vector<EventLoop*> loops, Options options) {
   std::ofstream(options.path, std::ios::app).close();
   if (std::filesystem::file_size(options.path) != 0) {
     co_return make_error(ErrorCode::already_exists, "{} is not empty", options.path);
   }
   std::filesystem::resize_file(options.path, options.fill_size / 4 * 5);
-  const StoreParameters parameters{.shard_groups = {0, 1}};
+  StoreParameters parameters{.shard_groups = std::vector<uint32_t>(group_count)};
+  std::iota(parameters.shard_groups.begin(), parameters.shard_groups.end(), 0);
   if (Status status = co_await format_store(context, parameters, FormatMode::preserve_data);
       !status) {
     co_return status;
@@ -100,8 +141,9 @@ Task<Status> fill_store(NodeContext context, std::vector<EventLoop*> loops, Opti
   const auto file = StoreFile::open(context).value();
   SharedStoreState shared((co_await read_superblock(*file, options.path)).value());
   const StoreLayout& layout = shared.superblock.layout;
+  write_segment_starts(options.path, layout);
   // The last 80% of the segments stand for the data.
-  const SegmentIndex group_size = layout.segment_count * 2 / 5;
+  const SegmentIndex group_size = layout.segment_count * 4 / 5 / group_count;
   const SegmentIndex first_data_segment = layout.segment_count - group_count * group_size;
   for (SegmentIndex segment = first_data_segment; segment < layout.segment_count; ++segment) {
     FENCEVOL_CHECK(shared.pool.claim_segment(segment, SegmentUse::log));
@@ -111,27 +153,40 @@ Task<Status> fill_store(NodeContext context, std::vector<EventLoop*> loops, Opti
   const uint64_t extent_count = options.fill_size / extent_size / group_count;
   const auto write_count = static_cast<uint64_t>(
       options.overwrite_fraction * static_cast<double>(extent_count * blocks_per_extent));
-  std::array<std::optional<GroupFiller>, group_count> fillers;
-  std::array<TaskScope, group_count> tasks;
-  std::atomic<uint32_t> running_count = group_count;
-  for (uint32_t group = 0; group < group_count; ++group) {
-    loops[group]->post([&, group] {
-      const SegmentIndex first = first_data_segment + group * group_size;
-      fillers[group].emplace(
-          context.with_loop(*loops[group]), shared, group,
-          std::pair(layout.get_start(first), layout.get_start(first + group_size)));
-      tasks[group].spawn(fillers[group]->fill_group(extent_count, write_count, running_count));
-    });
+  std::vector<std::optional<GroupFiller>> fillers(group_count);
+  const auto fill_group = [&](uint32_t group) {
+    const SegmentIndex first = first_data_segment + group * group_size;
+    fillers[group].emplace(
+        context.with_loop(*loops[group]), shared, group,
+        std::pair(layout.get_start(first), layout.get_start(first + group_size)));
+    return fillers[group]->fill_group(extent_count, write_count);
+  };
+  co_await run_on_groups_and_exit(context.loop, loops, fill_group);
+  co_return Status{};
+}
+
+// Overwrites uniformly chosen blocks, so that the next recovery replays the longest possible log.
+Task<Status> fill_log(ShardStore& shard) {
+  std::mt19937_64 random{std::random_device()()};
+  FENCEVOL_CHECK(shard.get_live_block_count() > 0, "the store's --fill did not finish");
+  const Bytes data(size_t{blocks_per_record} * block_size, 'x');
+  const uint64_t stride = shard.get_live_block_count() / blocks_per_record;
+  for (uint32_t record = 0; record < log_record_count; ++record) {
+    WriteBlocks write;
+    for (uint32_t index = 0; index < blocks_per_record; ++index) {
+      write.blocks.push_back(index * stride + random() % stride);
+    }
+    const Lsn lsn = shard.get_appended_state().position.lsn + 1;
+    shard.append({.position = {.lsn = lsn}, .body = std::move(write)}, data);
+    co_await await_callback([&](auto done) { shard.wait_until_durable(std::move(done)); });
+    shard.commit(lsn);
   }
-  while (running_count > 0) {
-    co_await sleep_for(context.loop, 10ms);
-  }
-  std::_Exit(0);  // Like a crash, and faster than freeing the index.
+  co_return Status{};
 }
 
 Task<Status> time_restart(NodeContext context, std::vector<EventLoop*> loops) {
   const TimePoint start_time = context.loop.get_time();
-  const auto store = co_await open_store(context, TargetId{}, std::move(loops));
+  const auto store = co_await open_store(context, TargetId{}, loops);
   if (!store) {
     co_return forward_error(store);
   }
@@ -147,7 +202,11 @@ Task<Status> time_restart(NodeContext context, std::vector<EventLoop*> loops) {
       block_count * block_size / gibibyte, seconds.count(), usage.ru_utime.tv_sec,
       usage.ru_stime.tv_sec, usage.ru_inblock / 2048, usage.ru_maxrss / 1024);
   std::fflush(stdout);
-  std::_Exit(0);  // Before the store fills the sparse file with zeros.
+  const auto fill_group_log = [&](uint32_t group) {
+    return fill_log((*store)->get_shard(ShardId{group}));
+  };
+  co_await run_on_groups_and_exit(context.loop, loops, fill_group_log);
+  co_return Status{};
 }
 
 int run_benchmark(int argument_count, char** argument_values) {
@@ -165,10 +224,13 @@ int run_benchmark(int argument_count, char** argument_values) {
   const auto runtime = create_system_runtime().value();
   EventLog events(runtime->get_main_loop());
   const ClusterConfig cluster;
-  const NodeConfig node{.store_path = options.path};
+  const NodeConfig node{.store_path = options.path, .settings = {.target = {.cache_size = 0}}};
   const NodeContext context{*runtime, runtime->get_main_loop(), cluster, node, events};
-  const std::vector<EventLoop*> loops{&runtime->create_loop("group-0"),
-                                      &runtime->create_loop("group-1")};
+  std::vector<EventLoop*> loops;
+  loops.reserve(group_count);
+  for (uint32_t group = 0; group < group_count; ++group) {
+    loops.push_back(&runtime->create_loop(fmt::format("group-{}", group)));
+  }
   const Status status = runtime->run_task(
       options.fill_size == 0 ? time_restart(context, loops) : fill_store(context, loops, options));
   fmt::print(stderr, "{}\n", status.error().message);
