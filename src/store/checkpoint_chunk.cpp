@@ -1,7 +1,6 @@
 #include "store/checkpoint_chunk.h"
 
 #include "base/codec.h"
-#include "base/overloaded.h"
 #include "store/recovery_validation.h"
 
 namespace fencevol {
@@ -12,22 +11,14 @@ using SweepKey = std::pair<size_t, ExtentIndex>;
 
 constexpr SweepKey sweep_end{SIZE_MAX, 0};
 
+// Of a dense index, with a margin: a snapshot of 2 KiB for each 17 changes.
+constexpr size_t typical_bytes_per_operation = 100;
+
 struct DecodedOperation {
   CheckpointOperation operation;
   size_t shard_index = 0;
   bool is_superseded = false;
 };
-
-std::optional<ExtentIndex> find_extent(const CheckpointOperation& operation) {
-  using Found = std::optional<ExtentIndex>;
-  return std::visit(
-      Overloaded{[](const MapBlock& map) -> Found { return map.block / blocks_per_extent; },
-                 [](const MoveBlock& move) -> Found { return move.block / blocks_per_extent; },
-                 [](const UnmapBlocks& unmap) -> Found { return unmap.blocks.extent; },
-                 [](const ExtentSnapshot& snapshot) -> Found { return snapshot.extent; },
-                 [](const auto&) -> Found { return std::nullopt; }},
-      operation.body);
-}
 
 // A change leaves its extent in the index, so each sweep that visits the extent afterwards writes a
 // snapshot of it. In a uniformly written store that supersedes half of the changes.
@@ -55,26 +46,12 @@ void mark_superseded(std::span<DecodedOperation> operations, bool is_in_last_swe
   }
 }
 
-void prefetch_changed_blocks(std::span<const DecodedOperation> operations,
-                             const GroupContents& contents) {
-  std::vector<std::vector<BlockIndex>> blocks(contents.size());
-  for (const auto& [operation, shard_index, is_superseded] : operations) {
-    const auto* map = std::get_if<MapBlock>(&operation.body);
-    const auto* move = std::get_if<MoveBlock>(&operation.body);
-    if (!is_superseded && (map != nullptr || move != nullptr)) {
-      blocks[shard_index].push_back(map != nullptr ? map->block : move->block);
-    }
-  }
-  for (size_t index = 0; index < contents.size(); ++index) {
-    contents[index].get_index().prefetch_blocks(blocks[index]);
-  }
-}
-
 }  // namespace
 
 bool apply_chunk(ByteView chunk, StreamPosition position, const CheckpointRoot& root,
                  const StoreLayout& layout, GroupContents& contents) {
   std::vector<DecodedOperation> operations;
+  operations.reserve(chunk.size() / typical_bytes_per_operation);
   for (Decoder decoder(chunk); !decoder.get_remaining().empty();) {
     DecodedOperation& decoded = operations.emplace_back();
     if (!decoder.read(decoded.operation)) {
@@ -88,21 +65,14 @@ bool apply_chunk(ByteView chunk, StreamPosition position, const CheckpointRoot& 
     }
   }
   mark_superseded(operations, position >= root.sweep.start, root.sweep);
-  // Few enough that the prefetched addresses are still in the TLB when they are used.
-  constexpr size_t batch_size = 256;
-  for (size_t first = 0; first < operations.size(); first += batch_size) {
-    const auto batch =
-        std::span(operations).subspan(first, std::min(batch_size, operations.size() - first));
-    prefetch_changed_blocks(batch, contents);
-    for (const auto& [operation, shard_index, is_superseded] : batch) {
-      if (is_superseded) {
-        continue;
-      }
-      if (!is_valid_operation(operation, contents[shard_index], layout)) {
-        return false;
-      }
-      contents[shard_index].apply_operation(operation);
+  for (const auto& [operation, shard_index, is_superseded] : operations) {
+    if (is_superseded) {
+      continue;
     }
+    if (!is_valid_operation(operation, contents[shard_index], layout)) {
+      return false;
+    }
+    contents[shard_index].load_operation(operation);
   }
   return true;
 }

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/overloaded.h"
 
 namespace fencevol {
 namespace {
@@ -42,6 +43,17 @@ BlockMask decode_mask(ByteView bytes) {
 }
 
 }  // namespace
+
+std::optional<ExtentIndex> find_extent(const CheckpointOperation& operation) {
+  using Found = std::optional<ExtentIndex>;
+  return std::visit(
+      Overloaded{[](const MapBlock& map) -> Found { return map.block / blocks_per_extent; },
+                 [](const MoveBlock& move) -> Found { return move.block / blocks_per_extent; },
+                 [](const UnmapBlocks& unmap) -> Found { return unmap.blocks.extent; },
+                 [](const ExtentSnapshot& snapshot) -> Found { return snapshot.extent; },
+                 [](const auto&) -> Found { return std::nullopt; }},
+      operation.body);
+}
 
 ExtentSnapshot make_extent_snapshot(ExtentIndex extent, const ExtentEntry& entry,
                                     EncodedMasks& masks) {

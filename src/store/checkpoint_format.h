@@ -63,6 +63,9 @@ struct CheckpointOperation {
       body;
 };
 
+// Returns the extent that `operation` changes, if it concerns only one.
+std::optional<ExtentIndex> find_extent(const CheckpointOperation& operation);
+
 // The storage that the masks of an ExtentSnapshot point to.
 using EncodedMasks = std::array<std::array<uint8_t, sizeof(BlockMask)>, 2>;
 

@@ -145,6 +145,7 @@ Task<Result<CheckpointRoot>> load_checkpoint(GroupContext& context, GroupContent
       }
     }
   }
+  std::ranges::for_each(contents, &ShardContents::finish_loading);
   co_return root;
 }
 

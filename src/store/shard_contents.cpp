@@ -175,6 +175,22 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
   std::visit(visitor, operation.body);
 }
 
+void ShardContents::load_operation(const CheckpointOperation& operation) {
+  if (const auto* map = std::get_if<MapBlock>(&operation.body)) {
+    deferred_changes_.add_change({map->block, map->stored, map->lsn, change_floor_});
+  } else if (const auto* move = std::get_if<MoveBlock>(&operation.body)) {
+    deferred_changes_.add_change(
+        {.block = move->block, .stored = {move->location}, .is_move = true});
+  } else {
+    if (const std::optional<ExtentIndex> extent = find_extent(operation)) {
+      deferred_changes_.apply_extent_changes(*extent);
+    } else if (std::holds_alternative<ClearShard>(operation.body)) {
+      deferred_changes_.apply_all_changes();
+    }
+    apply_operation(operation);
+  }
+}
+
 void ShardContents::perform_operation(decltype(CheckpointOperation::body) body) {
   const CheckpointOperation operation{shard_, std::move(body)};
   apply_operation(operation);

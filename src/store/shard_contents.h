@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "store/checkpoint_format.h"
+#include "store/deferred_changes.h"
 #include "store/shard_index.h"
 
 namespace fencevol {
@@ -25,7 +26,8 @@ class ShardContents {
       : shard_(shard),
         segments_(segments),
         on_operation_(std::move(on_operation)),
-        index_(segments) {}
+        index_(segments),
+        deferred_changes_(index_) {}
 
   ShardId get_shard() const { return shard_; }
   const ShardState& get_committed_state() const { return state_; }
@@ -51,6 +53,9 @@ class ShardContents {
   void drop_tombstone(ExtentIndex extent);
   // Applies an operation of the checkpoint stream without calling `on_operation`.
   void apply_operation(const CheckpointOperation& operation);
+  // The same, except that the index may reflect the operation only after finish_loading().
+  void load_operation(const CheckpointOperation& operation);
+  void finish_loading() { deferred_changes_.apply_all_changes(); }
 
  private:
   void perform_operation(decltype(CheckpointOperation::body) body);
@@ -69,6 +74,7 @@ class ShardContents {
   SegmentTable& segments_;
   OperationHandler on_operation_;
   ShardIndex index_;
+  DeferredChanges deferred_changes_;  // Empty except while a checkpoint is loaded.
   ShardState state_;
   std::deque<TailRecord> tail_;
   Lsn change_floor_ = 0;
