@@ -67,7 +67,8 @@ bool ClientSocket::can_charge(size_t size) {
 }
 
 bool ClientSocket::is_within_limits(size_t size) const {
-  return usage_ == 0 || usage_ + size <= limits_.guaranteed_memory ||
+  return usage_ == 0 ||
+         (usage_ + size <= limits_.guaranteed_memory && !exceeds_reserve_memory(size)) ||
          (usage_ + size <= limits_.connection_memory && !exceeds_host_memory(size));
 }
 

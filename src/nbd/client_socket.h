@@ -36,6 +36,9 @@ class ClientSocket {
   bool can_charge(size_t size);
   // Whether `size` more bytes would exceed Limits::host_memory.
   bool exceeds_host_memory(size_t size) const { return host_usage_ + size > limits_.host_memory; }
+  bool exceeds_reserve_memory(size_t size) const {
+    return host_usage_ + size > limits_.host_memory + limits_.reserve_memory;
+  }
 
   void charge_memory(size_t size) {
     usage_ += size;

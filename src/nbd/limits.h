@@ -12,11 +12,13 @@ struct Limits {
   size_t max_requests_per_connection = 512;
   size_t max_locks_per_connection = 256;  // Held or waiting.
 
-  // Request buffers and unsent replies. A connection may always use `guaranteed_memory`. Beyond
-  // that it is bounded by `connection_memory`, and all connections together by `host_memory`.
+  // Request buffers and unsent replies. A connection is bounded by `connection_memory`, and all
+  // connections together by `host_memory`. Beyond that each may use `guaranteed_memory` until
+  // `reserve_memory` is taken too, and then one operation of one block.
   size_t guaranteed_memory = 32 * kibibyte;
-  size_t connection_memory = 8 * mebibyte;
-  size_t host_memory = 32 * mebibyte;
+  size_t connection_memory = 4 * mebibyte;
+  size_t host_memory = 16 * mebibyte;
+  size_t reserve_memory = 4 * mebibyte;
   // No read starts while this much output is unsent. More would only lengthen the queue, and its
   // buffers would cost page faults (journal/nbd-memory.md).
   size_t output_backlog = mebibyte;

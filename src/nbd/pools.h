@@ -1,11 +1,8 @@
-// Free lists that keep allocation and page faults off the request path.
+// A free list that keeps allocation off the request path.
 #pragma once
 
-#include <array>
+#include <cstddef>
 #include <list>
-#include <vector>
-
-#include "runtime/file.h"
 
 namespace fencevol::nbd {
 
@@ -38,30 +35,6 @@ class NodePool {
   static constexpr size_t max_free_node_count = 4096;
 
   List free_nodes_;
-};
-
-// Uninitialized buffers whose sizes are powers of two.
-class PayloadPool {
- public:
-  static constexpr size_t min_buffer_size = 4 * kibibyte;
-  static constexpr size_t max_buffer_size = mebibyte;
-
-  // Returns the size of the buffer that acquire_buffer(length) returns.
-  static size_t get_buffer_size(size_t length);
-
-  AlignedBuffer acquire_buffer(size_t length);
-  void release_buffer(AlignedBuffer buffer);
-
- private:
-  static constexpr size_t size_class_count = 9;
-  static constexpr size_t max_free_bytes_per_class = 8 * mebibyte;
-  static constexpr size_t max_free_bytes = 16 * mebibyte;
-  static_assert(min_buffer_size << (size_class_count - 1) == max_buffer_size);
-
-  std::vector<AlignedBuffer>& get_free_list(size_t buffer_size);
-
-  std::array<std::vector<AlignedBuffer>, size_class_count> free_lists_;
-  size_t free_bytes_ = 0;
 };
 
 }  // namespace fencevol::nbd

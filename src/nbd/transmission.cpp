@@ -9,13 +9,21 @@ namespace fencevol::nbd {
 namespace {
 
 // Multiples of block_size, so that a split never divides a block.
-constexpr uint32_t max_operation_length = PayloadPool::max_buffer_size;
+constexpr uint32_t max_operation_length = extent_size;
 constexpr uint32_t low_memory_operation_length = 16 * kibibyte;
 
 // The memory charged for an operation besides its buffer: its state here and in the lower layers.
 constexpr size_t operation_overhead = 512;
 // Operations without a buffer have state, or a reply, for each extent that they cover.
 constexpr size_t extent_overhead = 256;
+
+uint32_t get_operation_length_limit(const ClientSocket& socket) {
+  if (!socket.exceeds_host_memory(max_operation_length)) {
+    return max_operation_length;
+  }
+  return socket.exceeds_reserve_memory(low_memory_operation_length) ? block_size
+                                                                    : low_memory_operation_length;
+}
 
 bool has_buffer(uint16_t command) {
   return command == command_read || command == command_write;
@@ -190,12 +198,11 @@ bool Transmission::start_operation() {
   uint32_t length = request->length;
   size_t memory = operation_overhead + length / extent_size * extent_overhead;
   if (has_buffer(request->command)) {
-    const bool is_memory_low = socket_.exceeds_host_memory(max_operation_length);
-    const uint32_t limit = is_memory_low ? low_memory_operation_length : max_operation_length;
+    const uint32_t limit = get_operation_length_limit(socket_);
     if (length > limit) {
       length = limit - request->offset % limit;
     }
-    memory = operation_overhead + PayloadPool::get_buffer_size(length);
+    memory = operation_overhead + BufferPool::get_capacity(length);
   }
   const bool is_exclusive = request->command == command_read && !features_.has_structured_replies &&
                             (length < request->length || exclusive_read_ != ExclusiveRead::none);
@@ -348,7 +355,9 @@ void Transmission::finish_operation(OperationIterator operation, Status status) 
   }
   --request->operation_count;
   socket_.release_memory(operation->charged_memory);
-  pools_.buffers.release_buffer(std::move(operation->buffer));
+  if (operation->buffer.data) {
+    pools_.buffers.release_buffer(std::move(operation->buffer));
+  }
   pools_.operations.release_node(operations_, operation);
   if (is_blocked_ || is_stopped_) {
     control_.schedule_progress();

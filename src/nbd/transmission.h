@@ -14,6 +14,7 @@
 #include "nbd/connection_control.h"
 #include "nbd/pools.h"
 #include "nbd/request.h"
+#include "runtime/byte_queue.h"
 
 namespace fencevol::nbd {
 
@@ -39,7 +40,7 @@ struct DiskOperation {
   uint64_t offset = 0;
   uint32_t length = 0;
   size_t charged_memory = 0;
-  AlignedBuffer buffer;
+  BufferPool::Buffer buffer;
 };
 
 using OperationIterator = std::list<DiskOperation>::iterator;
@@ -48,7 +49,7 @@ using OperationIterator = std::list<DiskOperation>::iterator;
 struct RequestPools {
   NodePool<Request> requests;
   NodePool<DiskOperation> operations;
-  PayloadPool buffers;
+  BufferPool buffers;
 };
 
 class Transmission {

@@ -12,8 +12,12 @@ size_t BufferPool::get_size_class(size_t capacity) {
   return std::countr_zero(capacity / smallest_capacity);
 }
 
+size_t BufferPool::get_capacity(size_t min_capacity) {
+  return std::bit_ceil(std::max(min_capacity, smallest_capacity));
+}
+
 BufferPool::Buffer BufferPool::acquire_buffer(size_t min_capacity) {
-  const size_t capacity = std::bit_ceil(std::max(min_capacity, smallest_capacity));
+  const size_t capacity = get_capacity(min_capacity);
   const size_t size_class = get_size_class(capacity);
   if (size_class >= size_class_count || free_buffers_[size_class].empty()) {
     return {std::make_unique_for_overwrite<uint8_t[]>(capacity), capacity};

@@ -14,17 +14,23 @@ namespace fencevol {
 class BufferPool {
  public:
   struct Buffer {
+    MutableByteView get_bytes() const { return {data.get(), capacity}; }
+
     std::unique_ptr<uint8_t[]> data;
     size_t capacity = 0;
   };
+
+  // Returns the capacity of the buffer that acquire_buffer(min_capacity) returns.
+  static size_t get_capacity(size_t min_capacity);
 
   Buffer acquire_buffer(size_t min_capacity);
   void release_buffer(Buffer buffer);
 
  private:
-  static constexpr size_t smallest_capacity = 32 * kibibyte;
-  static constexpr size_t size_class_count = 7;
-  static constexpr size_t retained_bytes_per_class = 4 * mebibyte;
+  static constexpr size_t smallest_capacity = 4 * kibibyte;
+  static constexpr size_t size_class_count = 10;
+  // The allocator keeps further buffers mapped, and can reuse them for any size.
+  static constexpr size_t retained_bytes_per_class = 512 * kibibyte;
 
   static size_t get_size_class(size_t capacity);
 

@@ -14,6 +14,7 @@
 #include "base/posix.h"
 #include "runtime/byte_queue.h"
 #include "runtime/event_loop.h"
+#include "runtime/local_input_budget.h"
 #include "runtime/ring.h"
 
 namespace fencevol {
@@ -97,6 +98,7 @@ class Reactor {
 
   Ring& get_ring() { return *ring_; }
   BufferPool& get_buffer_pool() { return buffer_pool_; }
+  LocalInputBudget& get_local_input_budget() { return local_input_budget_; }
   bool has_failed() const { return has_failed_.load(std::memory_order_relaxed); }
 
   void set_poll_time(Duration poll_time) { poll_time_ = poll_time; }
@@ -131,6 +133,7 @@ class Reactor {
   const std::atomic<bool>& has_failed_;
   std::unique_ptr<Ring> ring_;
   BufferPool buffer_pool_;
+  LocalInputBudget local_input_budget_;
   uint64_t iteration_ = 0;
   int inline_send_count_ = 0;
   bool is_early_submission_requested_ = false;

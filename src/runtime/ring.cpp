@@ -54,12 +54,12 @@ void Operation::start_poll(int descriptor, unsigned events) {
   io_uring_prep_poll_add(start(), descriptor, events);
 }
 
-void Operation::start_receive(int socket, bool is_multishot, InputClass input_class) {
+void Operation::start_receive(int socket, std::optional<size_t> size, InputClass input_class) {
   io_uring_sqe* entry = start();
-  if (is_multishot) {
-    io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
+  if (size) {
+    io_uring_prep_recv(entry, socket, nullptr, *size, 0);
   } else {
-    io_uring_prep_recv(entry, socket, nullptr, ReceiveBuffers::buffer_size, 0);
+    io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
   }
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = to_integer(input_class);

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/callback.h"
@@ -40,7 +41,8 @@ class Operation : public UnlinkingListHook {
   // Returns the entry that the caller prepares at once.
   io_uring_sqe* start();
   void start_poll(int descriptor, unsigned events);
-  void start_receive(int socket, bool is_multishot, InputClass input_class);
+  // Receives at most `size` bytes once. Without `size`, the receive is multishot.
+  void start_receive(int socket, std::optional<size_t> size, InputClass input_class);
   // A non-blocking send on a kernel worker thread. `data` stays valid until the completion.
   void start_offloaded_send(int socket, ByteView data);
   // Asks for the final completion, which follows those that are already on their way.

@@ -62,6 +62,7 @@ void SocketStream::connect_local() {
 void SocketStream::accept_local(FileDescriptor socket) {
   socket_ = std::move(socket);
   state_ = State::open;
+  input_account_.emplace(reactor_.get_local_input_budget(), receive_);
   output_timer_.start_in_output_phase();
 }
 
@@ -90,13 +91,27 @@ void SocketStream::accept_remote(FileDescriptor socket, const TlsContext& tls,
 }
 
 void SocketStream::start_receiving() {
-  if (!receive_.is_pending() && state_ != State::connecting && !close_error_ &&
-      !(is_paused_ && input_.get_size() >= paused_input_limit)) {
+  if (!receive_.is_pending() && state_ != State::connecting && !close_error_ && !is_input_full()) {
     has_received_since_start_ = false;
-    receive_.start_receive(socket_.get(), !has_peer_hung_up_, input_class_);
+    std::optional<size_t> size = input_account_ ? input_account_->plan_receive() : std::nullopt;
+    if (!size && has_peer_hung_up_) {
+      size = ReceiveBuffers::buffer_size;
+    }
+    receive_.start_receive(socket_.get(), size, input_class_);
     if (!has_peer_hung_up_ && !hangup_poll_.is_pending()) {
       hangup_poll_.start_poll(socket_.get(), POLLRDHUP);
     }
+  }
+}
+
+bool SocketStream::is_input_full() const {
+  return is_paused_ && (input_.get_size() >= paused_input_limit ||
+                        (input_account_ && input_account_->is_budget_exhausted()));
+}
+
+void SocketStream::update_input_account() {
+  if (input_account_) {
+    input_account_->set_held_bytes(input_.get_size());
   }
 }
 
@@ -125,6 +140,7 @@ void SocketStream::handle_receive(int result, ByteView data) {
     const size_t consumed_size = handler_->on_data(data);
     if (observer.is_alive() && consumed_size < data.size()) {
       input_.append(data.subspan(consumed_size));
+      update_input_account();
     }
     return;
   }
@@ -159,6 +175,7 @@ void SocketStream::handle_receive_end(int result) {
 Status SocketStream::decode_input(ByteView data) {
   if (!tls_) {
     input_.append(data);
+    update_input_account();
     return {};
   }
   Status status =
@@ -205,6 +222,7 @@ void SocketStream::deliver_input() {
     }
     input.consume(consumed_size);
     input_ = std::move(input);
+    update_input_account();
   }
   input_.consume(0);  // Releases a buffer that was reserved for an incomplete TLS record.
   if (is_close_due()) {

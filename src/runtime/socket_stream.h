@@ -40,6 +40,8 @@ class SocketStream final : public Stream {
   enum class State : uint8_t { connecting, awaiting_reply, handshaking, open };
 
   void start_receiving();
+  bool is_input_full() const;
+  void update_input_account();
   void handle_hangup();
   void handle_receive(int result, ByteView data);
   void handle_receive_end(int result);
@@ -85,6 +87,7 @@ class SocketStream final : public Stream {
   std::unique_ptr<TlsSession> tls_;
   Operation offloaded_send_;
   Operation receive_;
+  std::optional<LocalInputBudget::Account> input_account_;  // Of a local stream.
   Operation hangup_poll_;
   Operation writability_poll_;
   ReactorTimer connect_timer_;

@@ -62,6 +62,22 @@ TEST_F(LimitsTest, StalledClientsDoNotBlockAnother) {
   EXPECT_EQ(get_server().get_memory_usage(), 0);
 }
 
+TEST_F(LimitsTest, ConnectionsGetOneBlockEachOnceTheReserveIsTaken) {
+  constexpr size_t stalled_count = 200;
+  limits.host_memory = 2 * mebibyte;
+  limits.reserve_memory = 256 * kibibyte;
+  kill_and_restart_host();
+  for (size_t index = 0; index < stalled_count; ++index) {
+    open_client().send_request({.command = command_write, .length = max_payload_size}, Bytes(100));
+  }
+  EXPECT_LE(measure_peak_memory(),
+            limits.host_memory + limits.reserve_memory + stalled_count * 5 * kibibyte);
+  TestClient& client = open_client();
+  const Bytes data = make_random_bytes(mebibyte);
+  EXPECT_EQ(client.run_write(777, data).error, 0);
+  EXPECT_TRUE(client.run_read(777, data.size()).data == data);
+}
+
 TEST_F(LimitsTest, RequestsInProgressAreBounded) {
   TestClient& client = open_client();
   get_manager().hold_operations();

@@ -1,6 +1,7 @@
 // The Stream contract, on both transports.
 #include <deque>
 
+#include "runtime/local_input_budget.h"
 #include "unit/runtime/system_fixture.h"
 
 namespace fencevol {
@@ -205,6 +206,46 @@ TEST_P(StreamTest, ManyStreamsProgressBesideOneThatNeverStops) {
   });
 }
 
+using LocalStreamTest = StreamTest;
+
+TEST_P(LocalStreamTest, ManyPausedStreamsLeaveTheirInputInTheKernel) {
+  constexpr size_t stream_count = 256;
+  const Bytes data = make_random_bytes(128 * kibibyte);
+  std::deque<RecordingHandler> senders(stream_count);
+  std::deque<RecordingHandler> receivers(stream_count);
+  size_t presented_count = 0;
+  size_t presented_size = 0;
+  for (size_t index = 0; index < stream_count; ++index) {
+    connect_pair(senders[index], receivers[index]);
+    receivers[index].on_data_hook = [&, index](ByteView input) {
+      receivers[index].stream->pause_input();
+      ++presented_count;
+      presented_size += input.size();
+      return 0;
+    };
+  }
+  for (size_t index = 0; index < stream_count; ++index) {
+    senders[index].send(data);
+    wait_until([&] { return presented_count > index; });
+  }
+
+  // A resumed stream first presents all that it holds.
+  presented_size = 0;
+  for (size_t index = 0; index < stream_count; ++index) {
+    receivers[index].stream->resume_input();
+    wait_until([&] { return presented_count > stream_count + index; });
+  }
+  EXPECT_LE(presented_size, 3 * LocalInputBudget::limit);
+
+  for (RecordingHandler& receiver : receivers) {
+    receiver.on_data_hook = nullptr;
+    receiver.stream->resume_input();
+    wait_until([&] { return receiver.received.size() == data.size(); });
+    EXPECT_TRUE(receiver.received == data);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, LocalStreamTest, testing::Values(Transport::local));
 INSTANTIATE_TEST_SUITE_P(Transports, StreamTest, testing::Values(Transport::local, Transport::tls));
 
 // The buffer of a Unix socket is smaller than the input of one iteration.
