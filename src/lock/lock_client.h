@@ -38,13 +38,13 @@ class LockClient {
  public:
   struct WritebackState {
     BlockMask uncommitted;
-    uint64_t sequence = 0;  // They are committed with this sequence.
+    uint64_t sequence = 0;  // When to ask again: at the commit of this sequence.
   };
 
   // Must not call the client.
   class Delegate {
    public:
-    // Sends the dirty ones of `blocks` to the primary.
+    // Sends the dirty ones of `blocks` to the primary, or queues them for sending.
     virtual WritebackState write_back(const BlockSet& blocks) = 0;
     // I8: the host is losing its last right on `blocks`, which are clean.
     virtual void drop_blocks(const BlockSet& blocks) = 0;
@@ -87,6 +87,8 @@ class LockClient {
   bool try_release_lock(const BlockSet& blocks);
   // Excludes the locks that are being evicted.
   size_t get_lock_count() const { return recency_.size(); }
+  // Includes the allocator's header and each lock's share of the hash table.
+  uint64_t get_lock_memory() const { return extents_.size() * (sizeof(Extent) + 48); }
   bool has_pending_requests() const { return request_count_ > 0; }
   bool has_pending_recalls() const { return recalled_extent_count_ > 0; }
   TimePoint get_last_release_time() const { return last_release_time_; }

@@ -58,6 +58,9 @@ class BlockCache {
   // Pinned blocks can exceed `size`, which includes the cache's own bookkeeping.
   explicit BlockCache(uint64_t size);
 
+  // Counts the memory of the locks that cover the blocks as bookkeeping, and evicts to make room.
+  void set_lock_memory(uint64_t byte_count);
+
   ExtentContents get_contents(ShardId shard, ExtentIndex extent) const;
   CachedBlock* find_block(ShardId shard, BlockIndex block) const;
   // Adds a block that is not cached, with one pin and unspecified data.
@@ -71,7 +74,7 @@ class BlockCache {
   // Records a use of a block that was already cached.
   void touch_block(CachedBlock& block);
 
-  bool is_full() const { return blocks_.size() >= capacity_; }
+  bool is_full() const { return blocks_.size() >= get_capacity(); }
   uint64_t get_cached_bytes() const { return blocks_.size() * block_size; }
 
  private:
@@ -79,15 +82,21 @@ class BlockCache {
     return to_integer(shard) * max_block_count + index;
   }
 
+  size_t get_capacity() const;
+  ExtentContents& get_or_create_contents(ShardId shard, ExtentIndex extent);
+  // Evicts until `free_count` more blocks fit. Returns the last evicted block, if any, for reuse.
+  std::unique_ptr<CachedBlock> evict_blocks(size_t free_count);
   std::unique_ptr<CachedBlock> extract_block(CachedBlock& block);
   void link_block(CachedBlock& block);
 
-  size_t capacity_;
+  uint64_t size_;
+  uint64_t lock_memory_ = 0;
   size_t protected_count_ = 0;
   CachedBlockList<&CachedBlock::eviction_hook> probation_;  // Least recently used first.
   CachedBlockList<&CachedBlock::eviction_hook> protected_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<CachedBlock>> blocks_;
-  boost::unordered_flat_map<uint64_t, ExtentContents> extents_;
+  // The values are separate allocations, so that they can use the memory of evicted blocks.
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<ExtentContents>> extents_;
 };
 
 }  // namespace fencevol

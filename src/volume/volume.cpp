@@ -274,6 +274,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
   }
 
   void on_grant() override {
+    update_lock_memory();
     if (!is_evicting_locks_ && count_locks() > context_.node.settings.host.max_locks) {
       is_evicting_locks_ = true;
       eviction_timer_->start(0ns);
@@ -299,6 +300,14 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     } else {
       answer();
     }
+  }
+
+  void update_lock_memory() {
+    uint64_t byte_count = 0;
+    for (const auto& shard : shards_) {
+      byte_count += shard->get_locks().get_lock_memory();
+    }
+    cache_.set_lock_memory(byte_count);
   }
 
   uint64_t count_locks() const {
@@ -329,6 +338,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
   }
 
   void run_maintenance() {
+    update_lock_memory();
     for (const auto& shard : shards_) {
       shard->run_maintenance();
     }

@@ -16,6 +16,15 @@ constexpr Duration slow_commit_time = 20ms;
 // The write-back of this many dirty blocks is a flood, even if the disk has stopped writing.
 constexpr uint64_t flood_backlog_block_count = 1024;
 
+// How many windows all senders together may have in flight. The steps keep room for a sender that
+// has nothing in flight, and beyond that for the blocks that another host waits for.
+constexpr uint64_t busy_sender_window_count = 2;
+constexpr uint64_t idle_sender_window_count = 3;
+constexpr uint64_t recall_window_count = 4;
+
+// The dirty_time of the blocks in recalled_blocks_.
+constexpr TimePoint recalled_mark = TimePoint::min();
+
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
 }  // namespace
@@ -49,7 +58,13 @@ WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& send
       options_(options) {}
 
 bool WritePipeline::has_space(SendWindow& window) const {
-  return window.count_blocks(committed_sequence_) < options_.window_blocks &&
+  const uint64_t own_count = window.count_blocks(committed_sequence_);
+  // The write-back is served after the flushes, which would otherwise starve it.
+  const uint64_t idle_count =
+      &window == &background_window_ ? recall_window_count : idle_sender_window_count;
+  const uint64_t window_count = own_count == 0 ? idle_count : busy_sender_window_count;
+  return own_count < options_.window_blocks &&
+         uncommitted_block_count_ < window_count * options_.window_blocks &&
          (uncommitted_block_count_ < options_.window_blocks ||
           loop_.get_time() - uncommitted_.front().send_time < slow_commit_time);
 }
@@ -65,6 +80,10 @@ size_t WritePipeline::get_batch_limit(const GroupWrites& group, SendWindow* wind
   const uint64_t limit = options_.flood_window_blocks;
   return std::min(max_write_block_count,
                   limit - std::min(limit, window->count_blocks(committed_sequence_)));
+}
+
+bool WritePipeline::has_space_for_recall() const {
+  return uncommitted_block_count_ < recall_window_count * options_.window_blocks;
 }
 
 // Sends the blocks at the front of `list` for which `is_due` holds, as far as `window` allows.
@@ -154,10 +173,30 @@ LockClient::WritebackState WritePipeline::write_back(const BlockSet& blocks) {
         }
       });
   if (!dirty_blocks.empty()) {
-    send_blocks({dirty_blocks.data(), dirty_blocks.size()}, nullptr);
+    if (recalled_blocks_.empty() && has_space_for_recall()) {
+      send_blocks({dirty_blocks.data(), dirty_blocks.size()}, nullptr);
+    } else {
+      queue_recalled_blocks({dirty_blocks.data(), dirty_blocks.size()});
+    }
     state.sequence = sent_sequence_;
   }
   return state;
+}
+
+void WritePipeline::queue_recalled_blocks(std::span<CachedBlock* const> blocks) {
+  increment_counter<"volume.recall_queued">();
+  for (CachedBlock* block : blocks) {
+    if (std::exchange(block->dirty_time, recalled_mark) != recalled_mark) {
+      block->age_hook.unlink();
+      recalled_blocks_.push_back(*block);
+    }
+  }
+}
+
+// A block stays queued only while a write is in flight, whose commit calls this again.
+void WritePipeline::send_recalled_blocks() {
+  send_prefix(recalled_blocks_, nullptr,
+              [this](const CachedBlock&) { return has_space_for_recall(); });
 }
 
 void WritePipeline::write_back_in_background() {
@@ -197,6 +236,7 @@ void WritePipeline::handle_commit(const CommitNotice& notice) {
   if (credit_ != nullptr) {
     credit_->settle(block_count, notice.credit);
   }
+  send_recalled_blocks();
   advance_flushing_groups();
   write_back_in_background();
   while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= committed_sequence_) {
@@ -213,6 +253,7 @@ void WritePipeline::resend_writes() {
 }
 
 void WritePipeline::discard_dirty_blocks() {
+  dirty_blocks_.splice(dirty_blocks_.end(), recalled_blocks_);
   while (!dirty_blocks_.empty()) {
     mark_clean(dirty_blocks_.front(), 0);
   }

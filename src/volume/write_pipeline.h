@@ -6,6 +6,7 @@
 // window, so an overload stays in the hosts' caches, where rewrites of a block coalesce.
 // A disk that floods has a small window while its neighbours are in use, because their requests
 // follow its writes through the connection, the event loops and the logs.
+// A write in flight is a copy outside the cache, so all senders together have a limit too.
 #pragma once
 
 #include <deque>
@@ -86,6 +87,8 @@ class WritePipeline {
   bool is_committed(const GroupWrites& group) const;
   // Requires that is_committed() is false. `done` never runs inside the call.
   void flush(GroupWrites& group, Callback<> done);
+  // Beyond the limit of writes in flight it only queues the blocks, and must be called again at the
+  // commit of the sequence that it returns.
   LockClient::WritebackState write_back(const BlockSet& blocks);
   void write_back_in_background();
   // Makes the blocks that are dirty now due for the background write-back. An overwrite holds space
@@ -116,9 +119,12 @@ class WritePipeline {
 
   bool has_space(SendWindow& window) const;
   size_t get_batch_limit(const GroupWrites& group, SendWindow* window) const;
+  bool has_space_for_recall() const;
   template <class List, class Predicate>
   void send_prefix(List& list, SendWindow* window, Predicate is_due);
   void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window);
+  void queue_recalled_blocks(std::span<CachedBlock* const> blocks);
+  void send_recalled_blocks();
   void send_group(GroupWrites& group);
   void start_write(UncommittedWrite write);
   void send_write(const UncommittedWrite& write);
@@ -138,6 +144,8 @@ class WritePipeline {
   uint64_t sent_sequence_ = 0;
   uint64_t committed_sequence_ = 0;
   CachedBlockList<&CachedBlock::age_hook> dirty_blocks_;  // Oldest first.
+  // Moved here from dirty_blocks_, in the order of their recalls.
+  CachedBlockList<&CachedBlock::age_hook> recalled_blocks_;
   SendWindow background_window_;
   std::deque<UncommittedWrite> uncommitted_;
   uint64_t uncommitted_block_count_ = 0;

@@ -45,6 +45,45 @@ TEST_F(Overload, ASmallFlushDoesNotWaitForTheBacklogOfAnotherDisk) {
   EXPECT_TRUE(small_flush->has_value());
 }
 
+TEST_F(Overload, SimultaneousFlushesShareALimitOfWritesInFlight) {
+  constexpr uint32_t group_count = 64;
+  constexpr uint32_t window_blocks = 4;
+  start_cluster({.writeback_window = window_blocks * block_size});
+  std::vector<std::unique_ptr<WriteGroup>> groups;
+  for (uint32_t index = 0; index < group_count; ++index) {
+    groups.push_back(hosts[0].volume->create_write_group(nullptr));
+    ASSERT_TRUE(wait_for_result(start_group_write(*groups.back(), 0, index)));
+  }
+  get_data_log().hold_commits(true);
+  uint32_t flushed_count = 0;
+  for (const auto& group : groups) {
+    hosts[0].volume->flush(*group, [&] { ++flushed_count; });
+  }
+  simulator.run_for(50ms);
+  EXPECT_EQ(get_data_log().count_uncommitted_bytes(), 3 * window_blocks * block_size);
+  get_data_log().hold_commits(false);
+  EXPECT_TRUE(simulator.run_until([&] { return flushed_count == group_count; }));
+}
+
+TEST_F(Overload, RecalledBlocksAreSentWithinTheLimitOfWritesInFlight) {
+  constexpr ExtentIndex extent_count = 8;
+  start_cluster({.writeback_window = extent_size / 4});
+  write_extents(extent_count);
+  get_data_log().hold_commits(true);
+  std::vector<Bytes> outputs(extent_count, Bytes(extent_size));
+  uint32_t read_count = 0;
+  for (ExtentIndex index = 0; index < extent_count; ++index) {
+    hosts[1].volume->read({data_shard, index}, 0, outputs[index],
+                          [&](const Status& status) { read_count += status ? 1 : 0; });
+  }
+  simulator.run_for(50ms);
+  EXPECT_EQ(get_data_log().count_uncommitted_bytes(), extent_size);
+  get_data_log().hold_commits(false);
+  // Sooner than host.dirty_timeout, after which the background write-back would send them.
+  EXPECT_TRUE(simulator.run_until([&] { return read_count == extent_count; }, 1s));
+  EXPECT_TRUE(outputs == std::vector(extent_count, Bytes(extent_size, 1)));
+}
+
 TEST_F(Overload, AHeavyWriterResumesWhileLightWritersKeepTheBudgetFull) {
   constexpr uint32_t limit_blocks = 256;
   start_cluster({.dirty_limit = limit_blocks * block_size, .writeback_window = block_size});

@@ -113,6 +113,14 @@ class MemoryLog final : public PrimaryLog {
     service = create_service(*this, lease, std::make_shared<View>(view));
   }
 
+  size_t count_uncommitted_bytes() const {
+    size_t byte_count = 0;
+    for (const auto& [header, data] : tail_) {
+      byte_count += data.size();
+    }
+    return byte_count;
+  }
+
   // The committed blocks.
   std::map<BlockIndex, Bytes>& get_blocks() { return blocks_; }
 

@@ -22,6 +22,20 @@ TEST(BlockCache, StaysWithinItsSize) {
   EXPECT_TRUE(cache.get_contents(shard, 0).cached.is_empty());
 }
 
+TEST(BlockCache, MakesRoomForLocksAndExtentsInUpToHalfOfItsSize) {
+  BlockCache cache(cache_size);
+  scan_blocks(cache, 0, 1000);
+  cache.set_lock_memory(cache_size / 4);
+  EXPECT_LE(cache.get_cached_bytes(), cache_size * 3 / 4);
+  EXPECT_GT(cache.get_cached_bytes(), cache_size * 2 / 3);
+  for (ExtentIndex extent = 100; extent < 10000; ++extent) {
+    cache.add_zero_blocks(shard, {extent, BlockMask::make_full()});
+  }
+  scan_blocks(cache, 1000, 2000);
+  EXPECT_LE(cache.get_cached_bytes(), cache_size / 2);
+  EXPECT_GT(cache.get_cached_bytes(), cache_size * 4 / 10);
+}
+
 TEST(BlockCache, KeepsReusedAndPinnedBlocksDuringAScan) {
   BlockCache cache(cache_size);
   scan_blocks(cache, 0, 2);
