@@ -9,7 +9,6 @@ the cache by more than 128 MiB.
 
 import argparse
 import contextlib
-import re
 import resource
 import shutil
 import sys
@@ -60,7 +59,7 @@ class MemoryReport:
         self.cache_mib = cache_mib
 
     def get_overhead_mib(self, field: str) -> int:
-        kibibytes = re.search(rf"{field}:\s*(\d+)", self.status_path.read_text())[1]
+        kibibytes = self.status_path.read_text().split(f"{field}:")[1].split()[0]
         return int(kibibytes) // 1024 - self.cache_mib
 
     def print_row(self, label: str) -> None:

@@ -67,15 +67,21 @@ TEST_F(LimitsTest, ConnectionsGetOneBlockEachOnceTheReserveIsTaken) {
   limits.host_memory = 2 * mebibyte;
   limits.reserve_memory = 256 * kibibyte;
   kill_and_restart_host();
-  for (size_t index = 0; index < stalled_count; ++index) {
-    open_client().send_request({.command = command_write, .length = max_payload_size}, Bytes(100));
+  std::vector<TestClient*> stalled_clients(stalled_count);
+  std::ranges::generate(stalled_clients, [this] { return &open_client(); });
+  get_manager().hold_operations();
+  for (TestClient* stalled : stalled_clients) {
+    stalled->send_request({.command = command_write, .length = max_payload_size},
+                          Bytes(64 * kibibyte));
   }
   EXPECT_LE(measure_peak_memory(),
             limits.host_memory + limits.reserve_memory + stalled_count * 5 * kibibyte);
+  get_manager().release_operations();
   TestClient& client = open_client();
+  constexpr uint64_t offset = mebibyte + 777;  // Beyond what the stalled clients write.
   const Bytes data = make_random_bytes(mebibyte);
-  EXPECT_EQ(client.run_write(777, data).error, 0);
-  EXPECT_TRUE(client.run_read(777, data.size()).data == data);
+  EXPECT_EQ(client.run_write(offset, data).error, 0);
+  EXPECT_TRUE(client.run_read(offset, data.size()).data == data);
 }
 
 TEST_F(LimitsTest, RequestsInProgressAreBounded) {
