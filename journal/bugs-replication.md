@@ -138,3 +138,13 @@ The six tests that were added to `tests/unit/replication/quota_test.cpp` fail wi
   requests until the view arrives. This widens the gap that review-space.md names. No seed has shown it.
   Reverting such a grant after the answer was considered and not built: the service may have used the
   quota by then, and lowering it would leave credit without space. docs/replication.md states the limit.
+
+## A link that delivered only keepalives blocked its shard
+
+- Found by reading a8bc348, and then shown in the simulator: a shard committed nothing for 120 s, and
+  nobody was excluded.
+- Cause: the link needed more than `target_timeout` for one record, so the primary reconnected 157 times.
+  Each new connection delivered a keepalive, which ended the silence. Its answer showed that the backup's
+  log had advanced, by the writes of another shard, and that counted as progress.
+- Fix: a backup reports the progress of its log only while records of this shard wait in it. Such a link
+  thus ends in an exclusion after 10 times `target_timeout`.

@@ -48,8 +48,8 @@ Lsn BackupLink::get_commit_limit() const {
   return resync_ && resync_->is_backlog_full() ? 0 : UINT64_MAX;
 }
 
-// The peer's disk has completed no write for the timeout, or commits wait for the peer and its log
-// has completed no write for busy_timeout_count timeouts.
+// The peer's disk has completed no write for the timeout, or commits wait for the peer and for
+// busy_timeout_count timeouts it has received no record or its log has completed no write.
 bool BackupLink::is_peer_stalled() const {
   const PeerTimeouts& timeouts = core_.timeouts;
   return (peer_disk_stall_ >= timeouts.get_timeout() &&
@@ -274,8 +274,9 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
     quota_answer_.block_count = acknowledgement.quota.block_count;
   }
   // This shard's records may be behind another shard's backlog in the peer's log.
-  if (is_required_ && acknowledgement.log_sequence != peer_log_sequence_) {
-    peer_log_sequence_ = acknowledgement.log_sequence;
+  if (is_required_ && acknowledgement.log_sequence &&
+      acknowledgement.log_sequence != peer_log_sequence_) {
+    peer_log_sequence_ = *acknowledgement.log_sequence;
     last_progress_ = last_contact_;
   }
   if (resync_ && acknowledgement.progress != acknowledged_progress_) {

@@ -285,9 +285,13 @@ void BackupSession::advance_commit(Lsn committed_lsn) {
 
 void BackupSession::send_acknowledgement() {
   Lsn durable_lsn = 0;
+  std::optional<uint64_t> log_sequence;
   if (state_ == State::streaming) {
     durable_lsn = store_.get_durable_lsn();
     core_.proof.record_durable_lsn(durable_lsn);
+    if (durable_lsn < store_.get_appended_state().position.lsn) {
+      log_sequence = store_.get_log_sequence();
+    }
   }
   acknowledgement_time_ = core_.get_time();
   server_.send_reply(
@@ -298,7 +302,7 @@ void BackupSession::send_acknowledgement() {
                       .unassigned_block_count = store_.get_unassigned_block_count(),
                       .are_all_quotas_restored = core_.conditions.unrestored.is_empty(),
                       .disk_stall = store_.get_write_stall(),
-                      .log_sequence = store_.get_log_sequence(),
+                      .log_sequence = log_sequence,
                       .is_stopping = core_.is_stopping});
 }
 

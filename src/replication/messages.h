@@ -112,7 +112,8 @@ struct Acknowledgement {
   uint64_t unassigned_block_count = 0;
   bool are_all_quotas_restored = false;  // On the sender.
   Duration disk_stall{};
-  uint64_t log_sequence = 0;  // See ShardStore.
+  // See ShardStore. Set only while records of this shard wait in that log.
+  std::optional<uint64_t> log_sequence;
   bool is_stopping = false;
 };
 

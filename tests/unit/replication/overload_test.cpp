@@ -94,5 +94,17 @@ TEST_F(Overload, DiskThatStallsDuringABacklogIsExcludedAfterTheTimeout) {
       Settings{}.target_timeout + 400ms));
 }
 
+// Each reconnect delivers a keepalive, and shard 2 keeps the backup's log in use.
+TEST_F(Overload, LinkThatDeliversNoRecordWithinTheTimeoutEndsInAnExclusion) {
+  SimulatedNetwork& network = cluster.get_network();
+  network.get_options().min_buffer_size = network.get_options().max_buffer_size = kibibyte;
+  network.get_link(cluster.get_machine(1), cluster.get_machine(0)).conditions = {20ms, 20ms};
+  network.reset_connections(cluster.get_machine(0), cluster.get_machine(1));
+  append_backlog(1, 1);
+  EXPECT_TRUE(cluster.wait_until([this] { return cluster.get_entry(1).in_sync.size() == 1; },
+                                 12 * Settings{}.target_timeout))
+      << cluster.describe_state();
+}
+
 }  // namespace
 }  // namespace fencevol
