@@ -5,7 +5,7 @@
 namespace fencevol {
 namespace {
 
-constexpr uint32_t huge_page_block_count = 2 * mebibyte / block_size;
+constexpr uint32_t huge_page_block_count = HugePageSupply::page_size / block_size;
 
 // A cached block is read much later, if at all, so it should not evict the index from the
 // processor's cache. Both addresses are aligned to a block.
@@ -23,7 +23,11 @@ LogCache::LogCache(const StoreLayout& layout, uint64_t size)
     : layout_(layout),
       chunk_block_count_(std::min(huge_page_block_count, layout.segment_block_count)),
       max_chunk_count_(size / block_size / chunk_block_count_),
-      segments_(layout.segment_count) {}
+      segments_(layout.segment_count) {
+  if (chunk_block_count_ == huge_page_block_count) {
+    huge_pages_ = std::make_unique<HugePageSupply>(max_chunk_count_);
+  }
+}
 
 void LogCache::insert_block(Location location, ByteView data) {
   if (!make_room()) {
@@ -64,6 +68,13 @@ void LogCache::drop_segment(SegmentIndex segment) {
   }
 }
 
+MutableByteView LogCache::allocate_chunk() {
+  ++chunk_count_;
+  return huge_pages_
+             ? huge_pages_->take_page()
+             : small_chunks_.emplace_back(size_t{chunk_block_count_} * block_size).get_bytes();
+}
+
 bool LogCache::make_room() {
   // The segments' tables cost memory even when their blocks are dead, so their number is bounded.
   constexpr uint64_t max_span_factor = 16;
@@ -71,13 +82,10 @@ bool LogCache::make_room() {
   if (segments_by_age_.size() * layout_.segment_block_count > max_span) {
     drop_segment(segments_by_age_.begin()->second);
   }
-  if (free_blocks_.empty() && chunks_.size() < max_chunk_count_) {
-    const size_t size = size_t{chunk_block_count_} * block_size;
-    const AlignedBuffer& chunk = chunks_.emplace_back(chunk_block_count_ == huge_page_block_count
-                                                          ? AlignedBuffer::make_contiguous(size)
-                                                          : AlignedBuffer(size));
-    for (size_t offset = 0; offset < size; offset += block_size) {
-      free_blocks_.push_back(&chunk.get_bytes()[offset]);
+  if (free_blocks_.empty() && chunk_count_ < max_chunk_count_) {
+    const MutableByteView chunk = allocate_chunk();
+    for (size_t offset = 0; offset < chunk.size(); offset += block_size) {
+      free_blocks_.push_back(&chunk[offset]);
     }
   }
   while (free_blocks_.empty() && !segments_by_age_.empty()) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/file.h"
+#include "runtime/huge_page_supply.h"
 #include "store/store_layout.h"
 
 namespace fencevol {
@@ -34,11 +35,14 @@ class LogCache {
   };
 
   bool make_room();
+  MutableByteView allocate_chunk();
 
   const StoreLayout layout_;
   const uint32_t chunk_block_count_;
   const uint64_t max_chunk_count_;
-  std::vector<AlignedBuffer> chunks_;
+  uint64_t chunk_count_ = 0;
+  std::unique_ptr<HugePageSupply> huge_pages_;  // Null if a segment is smaller than a huge page.
+  std::vector<AlignedBuffer> small_chunks_;
   std::vector<uint8_t*> free_blocks_;
   std::vector<CachedSegment> segments_;
   absl::btree_map<uint64_t, SegmentIndex> segments_by_age_;
