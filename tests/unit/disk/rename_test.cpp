@@ -9,7 +9,7 @@ namespace {
 std::vector<std::string> make_colliding_names(size_t count) {
   std::vector<std::string> names;
   for (uint64_t number = 0; names.size() < count; ++number) {
-    std::string name = fmt::format("{:{}}", number, max_disk_name_size);
+    std::string name = fmt::format("{:0{}}", number, max_disk_name_size);
     if (Catalog::get_bucket(name) == 0) {
       names.push_back(std::move(name));
     }
