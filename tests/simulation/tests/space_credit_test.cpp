@@ -155,8 +155,8 @@ TEST_F(SpaceCredit, DirtyOverwritesDoNotMakeAWriteFail) {
   EXPECT_GT(count_data_blocks() + request_block_count, get_data_capacity());
 }
 
-// With or without a paused host, a write of the last free blocks can wait for other shards to lower
-// their quotas.
+// With or without a paused host, a write of the last free blocks can wait for two ticks of 50 ms,
+// until other shards have lowered their quotas.
 TEST_F(SpaceCredit, CreditOfAPausedHostDelaysNoWriteBeforeTheLastExtent) {
   Client& writer = open_client(1);
   save_blocks(writer, 0);
@@ -173,6 +173,9 @@ TEST_F(SpaceCredit, CreditOfAPausedHostDelaysNoWriteBeforeTheLastExtent) {
     const Duration overwrite_time = simulator.get_time();
     if (blocks_since_first_delay > 0 || overwrite_time - start_time >= 50ms) {
       blocks_since_first_delay += request_block_count;
+    }
+    if (outcome == Outcome::success) {
+      ASSERT_LT(overwrite_time - start_time, 150ms) << "at block " << block;
     }
     save_blocks(writer, 0);
     ASSERT_LT(simulator.get_time() - overwrite_time, 50ms) << "at block " << block;
