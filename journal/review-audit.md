@@ -59,3 +59,61 @@ A temporary build rewound at one acknowledgement in eight, used slices of one or
 | Fences after a move | Too lenient: every fence until the next recovery was excused. Now only from a partition or a cut of all hosts on. |
 | A reopen after a lost lock is a new session; a fence before a reconnect is ignored | As strict as P7: in both cases all earlier writes must be saved. |
 | Stalls of a proxy | Too lenient: one of 0.25 s excused any fence. They must now exceed 0.5 s in total. That is still below `fence_timeout`, since shorter stalls are not recorded, so a run that prints such fences says nothing about false ones. |
+
+## Changes after 4361cb4: replication, membership, store, locks and runtime
+
+These verdicts are model-labelled too, by another reader who wrote none of the changes. No lost write,
+wrong answer or false fence was found. One change had made a shard wait for ever.
+
+### Finding
+
+**A link that delivered only keepalives was never excluded** (a8bc348). The writes of another shard in the
+backup's log counted as progress, although the backup had received no record.
+`Overload.LinkThatDeliversNoRecordWithinTheTimeoutEndsInAnExclusion` saw no commit and no exclusion in
+120 s. [bugs-replication.md](bugs-replication.md) has the fix.
+
+### Is a failed target still excluded?
+
+The times follow from the code and the default settings. They were not measured for this reading.
+
+| Failure | Detected by | After |
+|---|---|---|
+| The process exits | A refused reconnect, and the monitors' connections | At once; unchanged |
+| It is paused or cut off | The peer and the monitors; this rule precedes the wait for a single link | 0.7 s; unchanged |
+| The targets lose only each other, in one direction or both | Every shard requests a change, so no link counts as working | 0.7 to 1 s; unchanged |
+| A backup's disk stalls | Its acknowledgements, also during a backlog | 1 s |
+| A primary's disk stalls | Now only the monitors, from its heartbeats | 0.7 s; unchanged |
+| One data thread is stuck | The other threads' links work, so only the end of its heartbeats | **1.8 s instead of 1 s** |
+| One connection is silent | The monitors' longer timeout | 7 s, by design |
+| A connection answers but delivers no record | The primary | 7 s; never before the fix |
+
+### Changes without a finding
+
+| Change | Suspicion, and why it was wrong |
+|---|---|
+| Retained quotas, da07dbc | A reservation is never released: an exclusion ends `may_inherit_quota()`, and the next update releases it. A new session's empty answer releases one early: its sequence is zero. The destructor uses freed links: members outlive its body. |
+| An inherited quota below the live blocks, da07dbc | Free space underflows: `get_free_blocks()` saturates, and both services request what is used after the reclaim. |
+| `out_of_sync`, b2d53be | A reader sees neither set: both are sequentially consistent, and are written and read in opposite orders. A write waits for ever after the set empties: each tick serves the waiters. A backup's acknowledgement still reports `unrestored` alone, which is the limit in docs/replication.md. |
+| The saved floor, a4e59cd | It exceeds a current disk: every witness reports only what was durable on all in-sync targets. It delays a failover: it moves only while no backup can be promoted, and a report that is behind it is replaced within a heartbeat. It defeats an override: positions before `override_epoch` are ignored, and the override lowers it. |
+| No wait for a stale peer, a4e59cd | The requester is an old copy too: it must still reach the floor and every witness, the stale peer among them, as when that peer was behind. |
+| A second process, b7034a3 | A relayed or delayed heartbeat displaces a running target: relayed ones pass the same check, and only the machine that the view names can displace another. A restart waits for 1 s: not after a closed connection. |
+| Outage timers, c5d30c7 | Every tick counts as a pause, so nobody is fenced: the tick does not depend on the settings, and is far below 300 ms. |
+| Release without a callback, ff36657 | It crosses a widened grant, and the host keeps a right that the master has dropped: a grant names only the added rights and a release only the removed ones, so the order does not matter. |
+| Deferred checkpoint changes, 277e7a3 | A change is applied with a later change floor, or after a snapshot or a clear: it carries its floor, and both apply the pending changes first. The reference to the index dangles: the contents are in a deque. |
+| Input budget, dc7c2f2 | Incomplete requests exhaust it and stop all input: only paused streams stop, and they receive again when they resume. |
+| `race_tasks`, `SliceAwaiter`, `HugePageSupply` | A callback uses a destroyed scope, timer or page: the callback runs outside its task, the pacer outlives the task, and a page is handed out only after the thread has left it. |
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| `CreditOfAPausedHostDelaysNoWriteBeforeTheLastExtent`, 40fdf10 | Too lenient: a write in the last extent could take any time, also until the paused host was fenced. It is now limited to 150 ms, the two ticks that it may wait plus the earlier 50 ms. |
+| The setup of `DirtyOverwritesDoNotMakeAWriteFail` | As strict. Its precondition and assertions are the same, and it fails without the write-back on a recall. |
+| `MonitorThatMissedTheChangeFollowsTheMovedLeader` waits 2 s instead of 0.2 s | A longer limit, but the old one was shorter than the interval of the announcements. It fails without them. |
+| Epochs are read after the fail-backs, 11a6ae0 | As strict: the same equality spans every second process. |
+| The preparation counts toward `baseline_stall_ms`, 257bf07 | As strict: no check reads that figure, and `unrelated_stall_ms` and its target are unchanged. |
+| `UnprovenPrimaryWaitsForEveryActiveHost` | Stricter: the same three witnesses, and the refusal must outlast their restart. It no longer checks the witness's name in the message. |
+| `request_change()` reports silence on both shards | As strict for a silent peer. A single silent link is a changed rule, and has its own two tests. |
+| The single-writer checkers include clients of one host | They follow the changed promise: they demand the takeover there, and excuse only the errors that it causes. |
+| Scenario `primary-ahead` sets `host.flood_window`; a third of the guest's migrations stay on their host | As strict: the scenario still asserts its precondition, and the guest still changes hosts. |
+| The four quota tests have moved; the mutation of the takeover's probe | Unchanged; the mutation removes the call that replaced the probe. |
