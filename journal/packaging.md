@@ -93,6 +93,7 @@ configuration already worked.
 | A key with mode 644 | The advice `chmod 600`, which locks out the units: they read the key through its group | `chmod o=` |
 | A missing key, in the guide's `config check` | Passed silently | A warning |
 | A wrong `cluster_id` with the right key | `status` printed it as the cluster's | A warning |
+| `fencevol-bench --dir` after the removal of a host | Counted the host's remaining directory, and failed with I/O errors | Reads the configuration |
 
 Left as it is: every TOML syntax error suggests quotes, and `disk info` takes 13 s for a disk of 1,023 TiB
 (one run, on a busy machine), because it reads every map block.

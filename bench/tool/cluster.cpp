@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/config_document.h"
 #include "base/posix.h"
 #include "bench/load/failure_log.h"
 
@@ -85,8 +86,13 @@ void ClusterCommands::check_consistency() const {
 
 std::vector<std::string> LocalCluster::list_nodes(const std::string& role) const {
   std::vector<std::string> names;
-  while (std::filesystem::is_directory(directory_ / fmt::format("{}-{}", role, names.size()))) {
-    names.push_back(fmt::format("{}-{}", role, names.size()));
+  // The directory of a removed host remains, so only the configuration shows the nodes.
+  const ConfigDocument document =
+      read_config_document(directory_ / "cluster.toml").value_or(ConfigDocument{});
+  for (const ConfigDocument::Node& node : document.nodes) {
+    if (get_node_role_name(node.role) == role) {
+      names.push_back(node.get_name());
+    }
   }
   return names;
 }

@@ -9,7 +9,7 @@ import nbd
 import pytest
 
 from clients import QemuClient, open_disk, run_qemu_io
-from harness import FENCEVOL, GIB, MIB, run_command, run_failing_command, wait_until
+from harness import FENCEVOL, FENCEVOL_BENCH, GIB, MIB, run_command, run_failing_command, wait_until
 from loop_device import attach_loop_device, resize_loop_device
 from verifying_load import run_load
 
@@ -68,6 +68,8 @@ def test_adds_and_removes_a_host(cluster):
         cluster.reopen_cluster("--hosts", 2)
         assert {host["name"] for host in cluster.get_status()["hosts"]} == {"host-0", "host-1"}
         run_qemu_io(cluster.hosts[0], disk, "read -P 3 0 1M")
+        command = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, "--hosts", 4]
+        assert "the 2 available hosts" in run_failing_command(*command)
         cluster.reopen_cluster("--hosts", 3)
         assert cluster.get_node_status(cluster.hosts[2])["epoch"] == 2
 
