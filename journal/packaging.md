@@ -80,8 +80,8 @@ running machine. `postinst` instead skips it only when `/proc` is missing; every
 
 ## The manual with bad input
 
-The README, commands.md, configuration.md and operations.md were followed on a local cluster with about 200
-malformed or borderline inputs. No node crashed, and CRLF, a byte order mark and any letter case in the
+The README, commands.md, configuration.md and operations.md were followed on a local cluster in about 200
+commands, most with bad input. No node crashed, and CRLF, a byte order mark and any letter case in the
 configuration already worked.
 
 | Input | Result before | Now |

@@ -145,5 +145,5 @@ has a third single-writer disk whose clients share two hosts.
 |---|---|
 | Guests started twice on one host; migrations within a host with raw, qcow2 and luks | Passed |
 | 2,000 simulator seeds | 22,760 takeovers, 8,920 refusals and 6,300 barriers; no failure |
-| Without the local drain | A first scenario, which swept the delay of a racing write, still passed: the racing write reached its locks first. With that write stalled by a paused lock holder, two scenarios fail |
+| Without the local drain | A first scenario, which swept the delay of a racing write, still passed. With that write stalled by a paused lock holder, two scenarios fail |
 | The long run with 4 hosts, for 120 s | No violation |
