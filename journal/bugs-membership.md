@@ -119,3 +119,9 @@ Seven rules were removed from the code, one at a time.
   unchanged up to the false fence, and the seed passes.
 - Tests: `UncommittedProposalTest` (two cases fail without the fix, the third with the one-line
   option) and `PolicyTest.UnresponsiveHostIsExcusedAfterAPauseOfTheLeader`.
+- The random runs needed two faults at once for this state, so it is now a fault of its own,
+  `follower_disks_stalled`. As an experiment it got three times its weight, and the checker accepted
+  a fence for "no progress" only within 1 s of a fault of that host. Without the fix 3 of 4,000
+  concurrent seeds failed; with it, none of those and none of 9,000 more. That rule was not kept,
+  because a justified proposal can be committed seconds late. The checker therefore still accepts any
+  fault of the host since it joined.

@@ -101,6 +101,36 @@ Task<> slow_down_disk(FaultContext& context) {
   context.release_node(*node);
 }
 
+// The leader keeps its term and leases are renewed, but no view is committed.
+Task<> stall_follower_disks(FaultContext& context) {
+  const Result<ClusterStatus> status = co_await context.cluster.fetch_status();
+  if (!status) {
+    co_return;
+  }
+  std::vector<ClusterNode*> followers;
+  ClusterNode* leader = nullptr;
+  while (ClusterNode* node = context.claim_node(Role::monitor)) {
+    if (leader == nullptr && status->monitors.at(node->index).state == MonitorState::leader) {
+      leader = node;
+    } else {
+      followers.push_back(node);
+      node->machine.get_disk().set_conditions({.is_stalled = true});
+    }
+  }
+  if (leader != nullptr) {
+    context.release_node(*leader);
+  }
+  const Duration duration = context.draw_fault_duration();
+  context.record_fault(
+      "follower_disks_stalled",
+      fmt::format("{} monitors for {} s", followers.size(), format_time(duration)));
+  co_await context.sleep_until_burst(duration);
+  for (ClusterNode* node : followers) {
+    node->machine.get_disk().set_conditions({});
+    context.release_node(*node);
+  }
+}
+
 Task<> stall_both_targets(FaultContext& context) {
   const Duration duration = context.random.draw_duration(1s, 20s);
   const bool is_paused = context.random.draw_chance(0.5);

@@ -22,7 +22,7 @@ std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
                             partition_randomly, cut_links_by_role, cut_links_by_role,
                             isolate_node,       isolate_node,      slow_down_links,
                             reset_connections,  drain_target,      require_two_copies,
-                            grow_volume,        move_node};
+                            grow_volume,        move_node,         stall_follower_disks};
   if (profile == FaultProfile::sequential) {
     faults.insert(faults.end(), {pause_node_briefly, pause_node_briefly, remove_monitor_majority,
                                  isolate_all_hosts, stall_both_targets, corrupt_disk, corrupt_disk,

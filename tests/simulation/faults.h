@@ -66,6 +66,7 @@ Task<> fence_host_by_command(FaultContext& context);
 
 // Faults of disks.
 Task<> slow_down_disk(FaultContext& context);
+Task<> stall_follower_disks(FaultContext& context);
 Task<> fail_disk_writes(FaultContext& context);
 Task<> replace_disk(FaultContext& context);
 // No other fault may be active, since the second replica must stay readable.
