@@ -45,6 +45,7 @@ are history; [docs/](../docs/) describes the present.
 - [polling](polling.md): Polling before sleeping
 - [early-write-back](early-write-back.md): Starting a flush before it is requested
 - [scale](scale.md): Operations outside the main job, large stores and many hosts
+- [separate-machines](separate-machines.md): The fleet job over a slow network, and a false exclusion there
 
 ## Tools and packaging
 

@@ -1,0 +1,95 @@
+# The fleet job on separate machines
+
+The current figures and the method are in docs/performance-machines.md. Pairs are the median and the
+worst of 16 machines, in ms.
+
+## Telling the product from the network
+
+The first two series (last section) disagreed by a factor of three in the median, and had nothing that
+could say why. Every run now also records TCP echoes between the targets and from each host machine,
+the bytes on each interface, retransmissions and steal time.
+
+| guess about the tail at low load | test | verdict |
+|---|---|---|
+| Bursts of our own, as the journal checkpoints were ([scale](scale.md#checkpoints-in-step)) | A target's send rate in the 120 ms before nine echoes above 40 ms | Wrong: within 15% of the run's mean each time |
+| The disk or compaction | Mean time of a log write | Wrong: 0.2 to 1.0 ms, and up to 1.9 ms under heavy steal |
+| The network | `iperf3` paced to the same bytes, with fencevol idle | Right: echo p99 58 ms, at most 617 ms |
+
+One echo connection was not enough. In one overload, two of a target's three replication connections
+had a round trip of 120 ms and the third one of 7 ms, so the tunnel does not treat connections alike.
+Later runs used four in each direction. The two overloads at 20,000 ops/s both had about two cores of
+steal on one target's machine, which also runs its end of the tunnel.
+
+The first read-back took 1.5 s for 10 GB: it came from the hosts' caches. After a restart of the hosts
+it takes 25 s and tests the targets.
+
+## The series at da07dbc
+
+It ran on the same machines, just before the published one, which was repeated in full because of the
+fix below.
+
+| added round trip | offered ops/s | saved write p50 | p99 |
+|---|---|---|---|
+| 0 | 5,000 | 7.3; 8.7 | 22; 26 |
+| 0 | 20,000, four runs | 8.1, 7.2, 149, 11 (medians) | 46, 110, 13,400, 38 |
+| 0.5 ms | 20,000, three runs between the last three above | 9.1, 11, 10 | 1,120, 40, 48 |
+| 0 | 30,000, two runs | 5.9, 9.2 | 41, 63 |
+| 0 | 40,000, two runs | 78, 16 | 3,970, 786 |
+
+| fault, for 10 s | result |
+|---|---|
+| A target is killed at 30,000 ops/s | Stall of 112 ms. In sync 51 s after its return, with stalls of up to 27 s. |
+| A target is cut off at 15,000 ops/s | Stall of 0.77 s. In sync after 6 s, with stalls of up to 0.12 s. |
+
+## A running target was excluded
+
+During the prefill the link between the targets was saturated, and one connection retransmitted 12% of
+its bytes. The link of the metadata shard carries little, so it recovers a lost packet by timeout, and
+two timeouts in a row take about `target_timeout`. It was declared silent, and the monitors excluded
+the peer from that shard while its six other links delivered. Plain echoes took up to 0.98 s in that
+minute. In the kill run above, one silent link restarted a shard's resync from its base, and a
+fail-back was reverted after 0.7 s.
+
+Since 9959c16 the monitors give a silent link ten timeouts while the targets hear each other on
+another shard. The published series had six silent links under saturation, and no exclusion.
+
+## A resync on a link that is too slow
+
+I expected the pacer to protect the foreground. It cannot: the copy's entitlement exists so that a
+resync ends under overload ([failover-stalls](failover-stalls.md)). At 40,000 ops/s, stalls stayed under
+0.5 s for the first 14 s. They grew once the first data shards had joined the in-sync set, so that their
+commits waited for the saturated link, and reached 23 s.
+
+The writes alone need 120 MB/s while one target is the primary of every shard, which is more than the
+link carried, so no pacing of the copy removes the overload. Two changes could shorten it. Neither
+was built or measured:
+
+- Copy the shards that prefer the joiner first. Each fail-back moves a sixth of the writes to the idle
+  direction of the link.
+- Forward no writes for a shard that waits for its turn.
+
+## The first two series
+
+These are from the version with four data shards, with the same numbers of machines. The tunnel had a
+round trip of 2.4 ms, and carried 47 MB/s on one connection and 96 MB/s on four. Runs lasted 20 s.
+
+| Session | Added round trip | Offered ops/s | Achieved | Saved write p50 | p99 |
+|---|---|---|---|---|---|
+| 1 | 0 | 20,000 | 19,900 | 6.0; 7.9 | 108; 131 |
+| 1 | 0 | 40,000 | 39,800 | 9.0; 12.8 | 262; 304 |
+| 1 | 0 | 60,000 | 58,600 | 308; 348 (overload) | 6,963; 7,281 |
+| 1 | 0 | 150,000, for 10 s | 107,600, mostly into the caches | 4,547; 4,832 | 18,052; 18,522 |
+| 2 | 0 | 20,000 | 19,700 | 17; 671 | 617; 1,309 |
+| 2 | 0.5 ms | 20,000 | 19,800 | 35; 340 | 425; 965 |
+| 2 | 0 | 40,000 | 38,900 | 91; 327 (overload) | 1,653; 1,887 |
+| 2 | 0.5 ms | 40,000 | 38,600 | 192; 671 (overload) | 3,683; 7,147 |
+
+The effect of the added 0.5 ms is smaller than the network's variation. The tail of session 1 is due
+to journal checkpoints in step, which hosts now avoid. No run had a wrong answer, and no overload
+fenced a host.
+
+| Fault at 40,000 ops/s, session 2 | Result |
+|---|---|
+| A target is killed | Its shards serve again after 50 to 90 ms. The longest stall is 0.19 s on 10 machines. The other 6 already had a backlog of up to 7 s, which cleared within about 2 s. |
+| It returns | The resync shares the saturated link and is unfinished after 2 min; saved writes stall for up to 12 s. That period includes a 10 s partition of the resyncing target. |
+| A machine with 4 hosts is cut off | They are fenced 1.7 s after their last heartbeat, and its 150 disks open elsewhere 0.5 s later. The other machines then read all their data back correctly. |
