@@ -82,7 +82,7 @@ def run_loads(cluster: Cluster, options: argparse.Namespace, report: MemoryRepor
     report.print_row(f"{BUSY_DISK_COUNT} disks write to {options.lock_count} extents")
 
     dense = range(options.cache_mib // BUSY_DISK_COUNT + 1)
-    for data in (b"b" * MEBIBYTE, b"c" * MEBIBYTE, b"d" * MEBIBYTE):
+    for data in (b"b" * MEBIBYTE, b"c" * MEBIBYTE):
         write_extents(handles, dense, data)
         flush_disks(handles)
     report.print_row("they overwrite the cache's size, and flush at once")
@@ -94,6 +94,12 @@ def run_loads(cluster: Cluster, options: argparse.Namespace, report: MemoryRepor
 
     verify_extents(handles, dense, b"e" * MEBIBYTE)
     report.print_row("they read the cache's size")
+
+    with cluster.open_disk(0, names[-1]) as handle:
+        write_extents([handle], range(options.cache_mib // 3), b"g" * MEBIBYTE)
+    with cluster.open_disk(1, names[-1]) as handle:
+        verify_extents([handle], range(options.cache_mib // 3), b"g" * MEBIBYTE)
+    report.print_row("a disk is closed with dirty blocks")
 
     handles += open_disks(0, names[BUSY_DISK_COUNT:])
     write_extents(handles, range(8), b"f" * 4 * BLOCK_SIZE)
@@ -112,7 +118,7 @@ def main() -> int:
         parser.error(f"directory {options.directory} exists")
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     cluster = Cluster(options.directory.resolve())
-    data_mib = options.cache_mib + options.lock_count * BLOCK_SIZE // MEBIBYTE
+    data_mib = options.cache_mib * 4 // 3 + options.lock_count * BLOCK_SIZE // MEBIBYTE
     run_command(FENCEVOL, "cluster", "up", "--dir", cluster.directory, "--hosts", 2,
                 "--store-size", f"{data_mib * 5 // 4 + 1024}M", "--set=target.cache_size=64M",
                 f"--set=host.cache_size={options.cache_mib}M")
