@@ -18,7 +18,7 @@ struct Limits {
   size_t guaranteed_memory = 32 * kibibyte;
   size_t connection_memory = 4 * mebibyte;
   size_t host_memory = 16 * mebibyte;
-  size_t reserve_memory = 4 * mebibyte;
+  size_t reserve_memory = 2 * mebibyte;
   // No read starts while this much output is unsent. More would only lengthen the queue, and its
   // buffers would cost page faults (journal/nbd-memory.md).
   size_t output_backlog = mebibyte;

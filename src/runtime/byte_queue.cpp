@@ -9,11 +9,14 @@
 namespace fencevol {
 
 size_t BufferPool::get_size_class(size_t capacity) {
-  return std::countr_zero(capacity / smallest_capacity);
+  return std::countr_zero(std::bit_floor(capacity) / smallest_capacity);
 }
 
+// Payloads are mostly powers of two, so each class has room for their headers.
 size_t BufferPool::get_capacity(size_t min_capacity) {
-  return std::bit_ceil(std::max(min_capacity, smallest_capacity));
+  const size_t payload_size = std::bit_floor(std::max(min_capacity, smallest_capacity));
+  const size_t capacity = payload_size + payload_size / 32;
+  return capacity >= min_capacity ? capacity : 2 * capacity;
 }
 
 BufferPool::Buffer BufferPool::acquire_buffer(size_t min_capacity) {

@@ -27,10 +27,10 @@ class BufferPool {
   void release_buffer(Buffer buffer);
 
  private:
-  static constexpr size_t smallest_capacity = 4 * kibibyte;
-  static constexpr size_t size_class_count = 10;
+  static constexpr size_t smallest_capacity = 256;
+  static constexpr size_t size_class_count = 14;
   // The allocator keeps further buffers mapped, and can reuse them for any size.
-  static constexpr size_t retained_bytes_per_class = 512 * kibibyte;
+  static constexpr size_t retained_bytes_per_class = 256 * kibibyte;
 
   static size_t get_size_class(size_t capacity);
 

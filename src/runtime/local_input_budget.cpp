@@ -8,7 +8,7 @@ namespace fencevol {
 namespace {
 
 // The size of a receive while the streams hold twice the limit.
-constexpr size_t min_receive_size = 4 * kibibyte;
+constexpr size_t min_receive_size = kibibyte;
 
 }  // namespace
 
