@@ -18,9 +18,6 @@ constexpr int max_batching_round_count = 4;
 constexpr int min_short_wait_count = 24;
 // Further small sends to nodes go to worker threads (journal/hot-blocks.md).
 constexpr int max_inline_send_count = 8;
-// Further input of hosts waits for the next iteration, so that hundreds of them do not make a
-// target or its disk seem silent (journal/false-exclusions.md).
-constexpr Duration max_deferrable_time = 5ms;
 
 }  // namespace
 
@@ -89,7 +86,9 @@ void Reactor::run_iteration() {
   inline_send_count_ = 0;
   batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
   poll_ring();
-  dispatch_completions();
+  for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
+    ring_->dispatch_completion();
+  }
   run_posted_callbacks();
   run_expired_timers();
   run_batching_timers();
@@ -98,22 +97,6 @@ void Reactor::run_iteration() {
     ring_->submit();
   }
   run_timers(output_timers_);
-}
-
-void Reactor::dispatch_completions() {
-  size_t deferrable_count = ring_->get_completion_count(Urgency::deferrable);
-  for (size_t count = ring_->get_completion_count(Urgency::immediate); count != 0 && !has_failed();
-       --count) {
-    ring_->dispatch_completion(Urgency::immediate);
-  }
-  const TimePoint deadline =
-      deferrable_count > 1 ? read_boot_clock() + max_deferrable_time : TimePoint();
-  while (deferrable_count != 0 && !has_failed()) {
-    ring_->dispatch_completion(Urgency::deferrable);
-    if (--deferrable_count != 0 && read_boot_clock() >= deadline) {
-      return;
-    }
-  }
 }
 
 bool Reactor::try_count_inline_send() {
@@ -150,7 +133,7 @@ bool Reactor::poll_until(TimePoint deadline) {
     // Read first, so that input that arrived during a pause precedes the timeouts that expired.
     const TimePoint now = read_boot_clock();
     ring_->poll(false);
-    if (ring_->has_completions() || has_posted_callbacks_ || is_timer_due(now)) {
+    if (ring_->get_completion_count() != 0 || has_posted_callbacks_ || is_timer_due(now)) {
       return true;
     }
     if (now >= deadline) {

@@ -120,7 +120,6 @@ class Reactor {
           const std::atomic<bool>& has_failed);
 
   void poll_ring();
-  void dispatch_completions();
   void wait_for_event();
   bool poll_until(TimePoint deadline);
   bool is_timer_due(TimePoint now) const;

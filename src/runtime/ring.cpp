@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/identifiers.h"
 #include "base/posix.h"
 #include "runtime/mapping_mutex.h"
 
@@ -15,8 +16,6 @@ constexpr unsigned submission_entry_count = 64;
 constexpr unsigned completion_entry_count = 256;
 // Waking a worker costs as much as the send, so the workers must be few enough to stay busy.
 constexpr unsigned send_worker_count = 2;
-// Recent kernels post the completions of only 20 requests in one call.
-constexpr int max_collection_round_count = 256;
 
 tl::unexpected<Error> make_setup_error(int error_number) {
   tl::unexpected<Error> error = make_system_error("cannot set up", "io_uring", error_number);
@@ -88,8 +87,7 @@ Status Ring::initialize() {
   const std::lock_guard lock(mapping_mutex);
   io_uring_params parameters{.cq_entries = completion_entry_count,
                              .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL |
-                                      IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
-                                      IORING_SETUP_TASKRUN_FLAG};
+                                      IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN};
   if (const int result = io_uring_queue_init_params(submission_entry_count, &ring_, &parameters);
       result < 0) {
     ring_.ring_fd = -1;
@@ -137,26 +135,16 @@ void Ring::submit() {
 }
 
 void Ring::poll(bool may_block) {
-  const bool blocks = may_block && !has_completions();
+  const bool blocks = may_block && completions_.empty();
   check_enter_result(blocks ? io_uring_submit_and_wait(&ring_, 1)
                             : io_uring_submit_and_get_events(&ring_));
   collect_completions();
   // A signal, such as SIGSTOP, ends the wait before deferred completions are posted. Input that
   // arrived during the pause must be seen before the timeouts that expired during it.
-  bool is_incomplete = (blocks && !has_completions()) || must_collect_more();
-  for (int round = 0; is_incomplete && round < max_collection_round_count; ++round) {
+  if (blocks && completions_.empty()) {
     check_enter_result(io_uring_get_events(&ring_));
     collect_completions();
-    is_incomplete = must_collect_more();
   }
-}
-
-// Prioritized input may be among the completions that the kernel holds back. Other loops leave them
-// there: with thousands of streams, most of the completions would only report a lack of buffers
-// (journal/false-exclusions.md).
-bool Ring::must_collect_more() const {
-  return has_prioritized_input() &&
-         (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
 }
 
 void Ring::collect_completions() {
@@ -166,12 +154,7 @@ void Ring::collect_completions() {
   io_uring_for_each_cqe(&ring_, head, entry) {
     ++count;
     if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry))) {
-      const bool is_deferrable =
-          operation->input_class_ == InputClass::normal && has_prioritized_input();
-      deferred_buffer_count_ += is_deferrable && (entry->flags & IORING_CQE_F_BUFFER) != 0 ? 1 : 0;
-      completions_[to_integer(is_deferrable ? Urgency::deferrable : Urgency::immediate)].push_back(
-          {operation, entry->res, entry->flags,
-           operation->input_class_.value_or(InputClass::normal)});
+      completions_.push_back({operation, entry->res, entry->flags, operation->input_class_});
       if ((entry->flags & IORING_CQE_F_MORE) == 0) {
         operation->unlink();
       }
@@ -180,10 +163,9 @@ void Ring::collect_completions() {
   io_uring_cq_advance(&ring_, count);
 }
 
-void Ring::dispatch_completion(Urgency urgency) {
-  std::deque<Completion>& queue = completions_[to_integer(urgency)];
-  const Completion completion = queue.front();
-  queue.pop_front();
+void Ring::dispatch_completion() {
+  const Completion completion = completions_.front();
+  completions_.pop_front();
   const bool has_buffer = (completion.flags & IORING_CQE_F_BUFFER) != 0;
   const auto buffer_index = static_cast<uint16_t>(completion.flags >> IORING_CQE_BUFFER_SHIFT);
   ReceiveBuffers& buffers = get_buffers(completion.input_class);
@@ -192,22 +174,8 @@ void Ring::dispatch_completion(Urgency urgency) {
     const size_t size = has_buffer ? std::max(completion.result, 0) : 0;
     operation->handler_(completion.result, buffers.get_buffer(buffer_index).first(size));
   }
-  if (has_buffer && urgency == Urgency::deferrable) {
-    release_deferred_buffer(buffer_index);
-  } else if (has_buffer) {
+  if (has_buffer) {
     buffers.provide_buffer(buffer_index);
-  }
-}
-
-// The buffers return together. If they returned one by one, streams that found none would restart
-// at random moments, and some would never get their turn.
-void Ring::release_deferred_buffer(uint16_t index) {
-  released_buffers_.push_back(index);
-  if (--deferred_buffer_count_ == 0) {
-    for (const uint16_t released : released_buffers_) {
-      get_buffers(InputClass::normal).provide_buffer(released);
-    }
-    released_buffers_.clear();
   }
 }
 
@@ -222,11 +190,9 @@ void Ring::wait_for_release(Operation& operation) {
 
 void Ring::abandon_operation(Operation& operation) {
   wait_for_release(operation);
-  for (std::deque<Completion>& queue : completions_) {
-    for (Completion& completion : queue) {
-      if (completion.operation == &operation) {
-        completion.operation = nullptr;
-      }
+  for (Completion& completion : completions_) {
+    if (completion.operation == &operation) {
+      completion.operation = nullptr;
     }
   }
 }

@@ -7,12 +7,10 @@
 #include <deque>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/callback.h"
 #include "base/error.h"
-#include "base/identifiers.h"
 #include "runtime/receive_buffers.h"
 
 namespace fencevol {
@@ -26,9 +24,6 @@ class Ring;
 
 // The streams of one class share its receive buffers, and take turns when those run out.
 enum class InputClass : uint8_t { normal, prioritized };
-
-// Once InputClass::prioritized is enabled, the completions of normal receives are `deferrable`.
-enum class Urgency : uint8_t { immediate, deferrable };
 
 // One request at a time, possibly multishot. Destruction waits until the kernel has released the
 // request, and drops its completions.
@@ -62,7 +57,7 @@ class Operation : public UnlinkingListHook {
   Ring& ring_;
   Handler handler_;
   bool is_pending_ = false;
-  std::optional<InputClass> input_class_;  // Set for a receive.
+  InputClass input_class_ = InputClass::normal;
 };
 
 // Used from the thread that created it; after shut_down(), from any one thread.
@@ -81,14 +76,11 @@ class Ring {
   bool has_unsubmitted_entries() const { return io_uring_sq_ready(&ring_) != 0; }
   void submit();
 
-  // Submits and collects completions. If `may_block`, waits for at least one.
+  // Submits and collects completions in one system call. If `may_block`, waits for at least one.
   void poll(bool may_block);
-  bool has_completions() const { return !completions_[0].empty() || !completions_[1].empty(); }
-  size_t get_completion_count(Urgency urgency) const {
-    return completions_[to_integer(urgency)].size();
-  }
-  // Calls the handler of the oldest collected completion with that `urgency`.
-  void dispatch_completion(Urgency urgency);
+  size_t get_completion_count() const { return completions_.size(); }
+  // Calls the handler of the oldest collected completion.
+  void dispatch_completion();
 
   // Ends every request in flight. Later requests are never submitted.
   void shut_down();
@@ -105,12 +97,7 @@ class Ring {
 
   Ring() = default;
   Status initialize();
-  bool has_prioritized_input() const {
-    return buffers_[to_integer(InputClass::prioritized)].is_registered();
-  }
-  bool must_collect_more() const;
   void collect_completions();
-  void release_deferred_buffer(uint16_t index);
   void wait_for_release(Operation& operation);
   void abandon_operation(Operation& operation);
   ReceiveBuffers& get_buffers(InputClass input_class) {
@@ -120,9 +107,7 @@ class Ring {
   io_uring ring_{.ring_fd = -1};
   std::array<ReceiveBuffers, 2> buffers_;
   UnlinkingList<Operation> operations_in_kernel_;
-  std::array<std::deque<Completion>, 2> completions_;  // Indexed by Urgency.
-  size_t deferred_buffer_count_ = 0;                   // Held by deferrable completions.
-  std::vector<uint16_t> released_buffers_;
+  std::deque<Completion> completions_;
   bool is_shut_down_ = false;
   io_uring_sqe discarded_entry_{};
 };

@@ -323,8 +323,8 @@ void SocketStream::send_output() {
   if (data.empty()) {
     return;
   }
-  if (state_ == State::open && tls_ && input_class_ == InputClass::normal &&
-      data.size() <= max_offloaded_send_size && !reactor_.try_count_inline_send()) {
+  if (state_ == State::open && tls_ && data.size() <= max_offloaded_send_size &&
+      !reactor_.try_count_inline_send()) {
     offloaded_send_.start_offloaded_send(socket_.get(), data);
     return;
   }

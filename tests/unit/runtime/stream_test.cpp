@@ -1,6 +1,5 @@
 // The Stream contract, on both transports.
 #include <deque>
-#include <thread>
 
 #include "runtime/local_input_budget.h"
 #include "unit/runtime/system_fixture.h"
@@ -89,36 +88,6 @@ TEST_P(StreamTest, PrioritizedInputDoesNotWaitForATurnBehindOtherStreams) {
   wait_until([&] { return !server.received.empty(); });
   // One iteration sends and the next receives. Each takes at most 2 MiB from the other streams.
   EXPECT_LE(other_size - size_at_send, 6 * mebibyte);
-}
-
-TEST_P(StreamTest, PrioritizedInputDoesNotWaitForTheSlowHandlersOfOtherStreams) {
-  constexpr size_t stream_count = 128;
-  std::deque<RecordingHandler> senders(stream_count);
-  std::deque<RecordingHandler> receivers(stream_count);
-  size_t handled_count = 0;
-  for (size_t index = 0; index < stream_count; ++index) {
-    connect_pair(senders[index], receivers[index]);
-    receivers[index].on_data_hook = [&](ByteView input) {
-      std::this_thread::sleep_for(3ms);
-      if (++handled_count == 1) {
-        client.send(Bytes{1});
-      }
-      return input.size();
-    };
-  }
-  server.stream->prioritize_traffic();
-  size_t count_at_arrival = 0;
-  server.on_data_hook = [&](ByteView input) {
-    count_at_arrival = handled_count;
-    return input.size();
-  };
-  // Larger than a send that a worker thread may perform, so that all arrive together.
-  const Bytes data(9 * kibibyte);
-  for (RecordingHandler& sender : senders) {
-    sender.send(data);
-  }
-  wait_until([&] { return count_at_arrival != 0 && handled_count >= stream_count; });
-  EXPECT_LT(count_at_arrival, 16);
 }
 
 TEST_P(StreamTest, PresentsUnconsumedInputContiguously) {
