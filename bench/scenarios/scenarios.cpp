@@ -28,7 +28,9 @@ std::optional<std::string> find_leader(const Json& status) {
 }
 
 void run_monitor_killed(ScenarioRun& run) {
-  run.measure_baseline();
+  const Phase baseline = run.measure_baseline();
+  run.session.add_finding(
+      {"baseline_stall_ms", to_milliseconds(baseline.statistics.find_longest_stall())});
   const std::string leader = *find_leader(run.wait_for_status(
       "a leader", [](const Json& status) { return find_leader(status).has_value(); }));
 
