@@ -58,6 +58,10 @@ WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& send
       options_(options) {}
 
 bool WritePipeline::has_space(SendWindow& window) const {
+  // Recalled blocks are served first, and would otherwise starve every sender.
+  if (uncommitted_block_count_ - uncommitted_recalled_count_ < options_.window_blocks) {
+    return true;
+  }
   const uint64_t own_count = window.count_blocks(committed_sequence_);
   // The write-back is served after the flushes, which would otherwise starve it.
   const uint64_t idle_count =
@@ -65,8 +69,7 @@ bool WritePipeline::has_space(SendWindow& window) const {
   const uint64_t window_count = own_count == 0 ? idle_count : busy_sender_window_count;
   return own_count < options_.window_blocks &&
          uncommitted_block_count_ < window_count * options_.window_blocks &&
-         (uncommitted_block_count_ < options_.window_blocks ||
-          loop_.get_time() - uncommitted_.front().send_time < slow_commit_time);
+         loop_.get_time() - uncommitted_.front().send_time < slow_commit_time;
 }
 
 // Returns how many blocks the next write may carry if its first block belongs to `group`.
@@ -174,7 +177,7 @@ LockClient::WritebackState WritePipeline::write_back(const BlockSet& blocks) {
       });
   if (!dirty_blocks.empty()) {
     if (recalled_blocks_.empty() && has_space_for_recall()) {
-      send_blocks({dirty_blocks.data(), dirty_blocks.size()}, nullptr);
+      send_recalled_blocks({dirty_blocks.data(), dirty_blocks.size()});
     } else {
       queue_recalled_blocks({dirty_blocks.data(), dirty_blocks.size()});
     }
@@ -193,10 +196,22 @@ void WritePipeline::queue_recalled_blocks(std::span<CachedBlock* const> blocks) 
   }
 }
 
+void WritePipeline::send_recalled_blocks(std::span<CachedBlock* const> blocks) {
+  send_blocks(blocks, nullptr);
+  uncommitted_.back().is_recalled = true;
+  uncommitted_recalled_count_ += uncommitted_.back().blocks.size();
+}
+
 // A block stays queued only while a write is in flight, whose commit calls this again.
-void WritePipeline::send_recalled_blocks() {
-  send_prefix(recalled_blocks_, nullptr,
-              [this](const CachedBlock&) { return has_space_for_recall(); });
+void WritePipeline::advance_recall_queue() {
+  while (!recalled_blocks_.empty() && has_space_for_recall()) {
+    BlockBatch batch;
+    for (auto block = recalled_blocks_.begin();
+         block != recalled_blocks_.end() && batch.size() < max_write_block_count; ++block) {
+      batch.push_back(&*block);
+    }
+    send_recalled_blocks({batch.data(), batch.size()});
+  }
 }
 
 void WritePipeline::write_back_in_background() {
@@ -230,13 +245,14 @@ void WritePipeline::handle_commit(const CommitNotice& notice) {
       }
     }
     block_count += write.blocks.size();
+    uncommitted_recalled_count_ -= write.is_recalled ? write.blocks.size() : 0;
   }
   uncommitted_block_count_ -= block_count;
   budget_.release(block_count);
   if (credit_ != nullptr) {
     credit_->settle(block_count, notice.credit);
   }
-  send_recalled_blocks();
+  advance_recall_queue();
   advance_flushing_groups();
   write_back_in_background();
   while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= committed_sequence_) {

@@ -110,6 +110,7 @@ class WritePipeline {
     Bytes data;
     BlockSet zeroed;  // Used if `blocks` is empty.
     TimePoint send_time;
+    bool is_recalled = false;
   };
 
   struct CommitWaiter {
@@ -124,7 +125,8 @@ class WritePipeline {
   void send_prefix(List& list, SendWindow* window, Predicate is_due);
   void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window);
   void queue_recalled_blocks(std::span<CachedBlock* const> blocks);
-  void send_recalled_blocks();
+  void send_recalled_blocks(std::span<CachedBlock* const> blocks);
+  void advance_recall_queue();
   void send_group(GroupWrites& group);
   void start_write(UncommittedWrite write);
   void send_write(const UncommittedWrite& write);
@@ -149,6 +151,7 @@ class WritePipeline {
   SendWindow background_window_;
   std::deque<UncommittedWrite> uncommitted_;
   uint64_t uncommitted_block_count_ = 0;
+  uint64_t uncommitted_recalled_count_ = 0;    // The part of it that recalls have sent.
   std::vector<GroupWrites*> flushing_groups_;  // Those whose window holds a flush back.
   std::multimap<uint64_t, CommitWaiter> commit_waiters_;
 };

@@ -65,23 +65,77 @@ TEST_F(Overload, SimultaneousFlushesShareALimitOfWritesInFlight) {
   EXPECT_TRUE(simulator.run_until([&] { return flushed_count == group_count; }));
 }
 
-TEST_F(Overload, RecalledBlocksAreSentWithinTheLimitOfWritesInFlight) {
-  constexpr ExtentIndex extent_count = 8;
-  start_cluster({.writeback_window = extent_size / 4});
-  write_extents(extent_count);
-  get_data_log().hold_commits(true);
-  std::vector<Bytes> outputs(extent_count, Bytes(extent_size));
-  uint32_t read_count = 0;
-  for (ExtentIndex index = 0; index < extent_count; ++index) {
-    hosts[1].volume->read({data_shard, index}, 0, outputs[index],
-                          [&](const Status& status) { read_count += status ? 1 : 0; });
+// Host 0 has dirty extents, of which one fills its limit of writes in flight. Commits are held.
+class RecallBacklog : public Overload {
+ protected:
+  static constexpr ExtentIndex extent_count = 8;
+
+  void SetUp() override {
+    start_cluster({.writeback_window = extent_size / 4});
+    write_extents(extent_count);
+    get_data_log().hold_commits(true);
   }
+
+  // Host 1 reads the extents from `begin` to `end`.
+  void start_reads(ExtentIndex begin = 0, ExtentIndex end = extent_count) {
+    for (ExtentIndex index = begin; index < end; ++index) {
+      hosts[1].volume->read({data_shard, index}, 0, outputs[index],
+                            [this](const Status& status) { read_count += status ? 1 : 0; });
+    }
+    simulator.run_for(5ms);
+  }
+
+  void finish_reads() {
+    get_data_log().hold_commits(false);
+    // Sooner than host.dirty_timeout, after which the background write-back would send the blocks.
+    EXPECT_TRUE(simulator.run_until([&] { return read_count == extent_count; }, 1s));
+    EXPECT_TRUE(outputs == std::vector(extent_count, Bytes(extent_size, 1)));
+  }
+
+  std::vector<Bytes> outputs{extent_count, Bytes(extent_size)};
+  uint32_t read_count = 0;
+};
+
+TEST_F(RecallBacklog, IsSentWithinTheLimitOfWritesInFlight) {
+  start_reads();
   simulator.run_for(50ms);
   EXPECT_EQ(get_data_log().count_uncommitted_bytes(), extent_size);
+  finish_reads();
+}
+
+TEST_F(RecallBacklog, DoesNotDelayTheEarlierFlushOfAnotherDisk) {
+  const auto small_group = hosts[0].volume->create_write_group(nullptr);
+  ASSERT_TRUE(wait_for_result(start_group_write(*small_group, extent_count, 0)));
+  start_reads(0, 1);
+  const auto small_flush =
+      start_operation([&](auto done) { hosts[0].volume->flush(*small_group, done); });
+  start_reads(1, extent_count);
+  // The first extent's record, and the flush's.
+  get_data_log().commit_records(2);
+  simulator.run_for(5ms);
+  EXPECT_TRUE(small_flush->has_value());
+  finish_reads();
+}
+
+TEST_F(RecallBacklog, IsCoveredByAFlushOfItsDisk) {
+  start_reads();
+  const auto flush = start_flush(0);
   get_data_log().hold_commits(false);
-  // Sooner than host.dirty_timeout, after which the background write-back would send them.
-  EXPECT_TRUE(simulator.run_until([&] { return read_count == extent_count; }, 1s));
-  EXPECT_TRUE(outputs == std::vector(extent_count, Bytes(extent_size, 1)));
+  wait_for_result(flush);
+  EXPECT_EQ(get_data_log().get_live_block_count(), extent_count * blocks_per_extent);
+  finish_reads();
+}
+
+TEST_F(RecallBacklog, SurvivesAFailoverThatLosesTheWritesInFlight) {
+  start_reads();
+  restart_primary(data_shard, false);
+  finish_reads();
+}
+
+TEST_F(RecallBacklog, SurvivesTheDestructionOfItsGroup) {
+  start_reads();
+  hosts[0].group.reset();
+  finish_reads();
 }
 
 TEST_F(Overload, AHeavyWriterResumesWhileLightWritersKeepTheBudgetFull) {
