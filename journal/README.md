@@ -12,6 +12,7 @@ are history; [docs/](../docs/) describes the present.
 ## Replication and the store
 
 - [replication-catch-up](replication-catch-up.md): One resync mechanism, driven by a cursor
+- [false-exclusions](false-exclusions.md): Why overload and packet loss excluded running targets
 - [replication-disk-proof](replication-disk-proof.md): Proving that a target's disk is current
 - [store-design](store-design.md): A log-structured store, against a write-ahead log with updates in place
 - [store-checkpoints](store-checkpoints.md): Checkpoints and the index

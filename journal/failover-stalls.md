@@ -105,6 +105,9 @@ The logs of that run are lost, so this is an inference. It was most probably the
 - No timer fits. `idle_fence_timeout` would have failed the run's check for fences. A host reconnects
   within 50 ms, or after 1 s or 4 s of silence, so it never waits for TCP's backoff. The 16 s between
   fail-backs and the backoff of a resync pause no I/O.
+- In the simulator, 376 seeds of random clients with a paused or powerless target had a longest stall
+  of 781 ms. `FailoverStall` keeps eight of them. A prefill of 256 hosts stalled single requests for
+  16.7 s with no fault at all.
 
 Scenarios now report `baseline_stall_ms`, so a run that was overloaded before its fault says so.
 

@@ -73,7 +73,7 @@ of slices between two iterations follows their length (`CompactionPacer::finish_
   replication link waited behind every host that was writing back. In a unit test with 128 busy streams,
   another stream waited for 26 to 69 MB of their data. Replication links now have their own buffers.
   That did not end the fault: one of two further prefills still had an exclusion, on a machine whose
-  hypervisor withheld processors. Its cause is open. The change's effect on the fleet's latency has not
+  hypervisor withheld processors. [Its cause](false-exclusions.md) was found later. The change's effect on the fleet's latency has not
   been measured alternately; the one later run had a p99 of 2.7 ms at 50,000 ops/s, and 184 ms at
   100,000, which may have been the disk.
 - **A requested scrub issued 70,000 reads per second**.

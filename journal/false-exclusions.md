@@ -1,0 +1,88 @@
+# Running targets that were excluded
+
+## Problem
+
+The prefill of 256 hosts got a running target excluded as "silent to its peer" in three of four runs
+([roofline](roofline.md#two-faults-of-the-tail)). That reason covered three conditions: no message, a
+stalled disk and no progress. A stall now has its own reason.
+
+## Method
+
+A temporary build printed every loop iteration above 60 ms and, at each tick, every link's age, queue and
+disk stall. The load was the prefill of `fleet --disks 10000 --working-set 4G` on 256 hosts. Other work
+kept the load average between 20 and 120, so times and rates are rough. That
+also slowed the hosts: the old version excluded nobody in these four runs.
+
+## Wrong guesses
+
+| Guess | Measurement |
+|---|---|
+| One iteration takes too long | The longest was below 0.25 s, and nearly all were below 60 ms |
+| A backup stops reading | It never pauses its link |
+| Separate receive buffers put the links first | They did not; see below |
+
+## The cause: 20 completions for each system call
+
+One trace showed a thread that ticked on time while all three of its links and its own disk were silent
+for 400 ms. Its peer was sending. A test program with 100 ready sockets then got 20, 20, 20, 20 and 20
+completions from five calls of `io_uring_enter`. This kernel runs that much deferred work in a call, in
+order of arrival. A link's input and the disk's completions thus waited behind the 512 host streams of the
+thread that serves the metadata shard. The unit test of the receive buffers had missed it, because its
+handlers took no time.
+
+| Version | Oldest link, ms | Own disk's stall, ms | Link's queue, MB | Prefill, MB/s | Other |
+|---|---|---|---|---|---|
+| Before, four runs | 135 to 423 | 80 to 288 | 124 to 141 | 100 to 200 | |
+| With the next two sections, two runs of 20 s | 551; 1,116 | 446; 481 | 22; 62 | 50 to 120 | Exclusion requested, and not granted |
+| The same, two whole prefills | 484; 378 | 303; 251 | 53; 70 | 100 to 240 | No request and no exclusion |
+| + collect all completions; hosts get 5 ms | 86 | 30 | 1.5 | 35 | Another run fenced five running hosts |
+| + buffers return together, three runs | 86 to 112 | 22 to 120 | 1.4 | 35 | |
+| + only on the targets' data threads | 340; 106 | 161; 173 | 2.2; 1.8 | 25 to 200 | Shard 6 failed over in both runs |
+
+The second and third lines also include others' changes of the hosts. When each buffer returned by itself, a
+stream that had found none restarted at a random moment. That probably starved the hosts that were fenced.
+The rate of 35 MB/s was the load generator's: it has the same ring, and with 10,000 streams on 128
+buffers, collecting everything means mostly restarting receives. A second ring for links and the disk
+would avoid the restarts, and was not built.
+
+**The last three lines are not in the product.** Their code is `12f64fc`, which the next commit reverts.
+In its two runs the link was current when the shard failed over. The leader's log was not kept, so the
+reason is an inference: most hosts got no answer for `target_timeout`. The resync then started only after
+38 and 48 s, probably because a new link is an ordinary stream until its handshake ends. A next attempt
+must answer hosts whose input waits unread, not count that time against them, and prioritize handshakes.
+Until then, the rule under "One silent connection" is what keeps a late thread in sync.
+
+## A backlog as a failure
+
+Reading the detector gave four more ways for an overload to exclude a target. None was seen in a
+prefill; each has a test in `overload_test.cpp` that failed before.
+
+| Fault | Change |
+|---|---|
+| A backup answered only keepalives and durable records, which can both be seconds away | It answers every 100 ms while records arrive |
+| A shard's records can wait for 7 s behind another shard's in the peer's log | A write of that log is progress |
+| With a backlog, a disk stall of 350 ms was enough | The stall itself must last `target_timeout` |
+| A backup acted on a report of the primary's disk that was as old as the link's queue | Removed; the monitors have current reports |
+
+A link also sent 256 KiB in an iteration that took 2 MiB from hosts. With 4 MiB, its longest queue fell
+from 82 MB or more to 54 and 56 MB.
+
+## One silent connection
+
+On separate machines with a saturated link, the metadata shard's connection lost a packet and its
+retransmission. TCP's backoff of 220 and 440 ms excluded a target whose six other links were delivering.
+The monitors see every shard's report, so they now wait while the requester hears the peer on another
+shard. A time shared between the target's threads would have done the same, but could not tell a lost
+packet from a stuck thread, which the monitors notice by the end of its heartbeats. The repeated run had
+six silent links and no exclusion. The cost, by reading: one stuck thread is excluded after 1.8 s
+instead of 1 s.
+
+## The second process
+
+`test_second_process_with_a_nodes_identity_has_no_effect` had failed once. On one CPU with 40 busy
+loops it failed in two of four runs. A target was excluded during the slow start, and took its shards
+back after the test had read the epochs. The test now waits for the fail-backs first, and passed four of four.
+
+Reading for a race found three real ones, which `second_process_test.cpp` reproduces. A clone displaced a
+target, or a monitor, that paused for 400 ms, and the original then stayed refused. A restarted monitor
+kept whichever target it heard first.
