@@ -125,3 +125,11 @@ Seven rules were removed from the code, one at a time.
   concurrent seeds failed; with it, none of those and none of 9,000 more. That rule was not kept,
   because a justified proposal can be committed seconds late. The checker therefore still accepts any
   fault of the host since it joined.
+
+## A pending hand-over did not count as an outage
+
+- Symptom: seeds 12108799 and 12712750 at af4f079, two of about 950,000, fenced a healthy host although
+  the leader now watches for outages while a proposal is uncommitted.
+- Cause: a primary that has paused for a hand-over still reports the role `primary`. The outage was seen
+  only if most hosts found it unreachable. In one seed two of four did, and in the other one of five.
+- Fix: a requested hand-over is an outage by itself.

@@ -11,11 +11,16 @@ Duration get_short_outage(const Settings& settings) {
   return settings.fence_timeout / 4;
 }
 
-// A shard that waits for a host's reclaim has the role `primary`, so that is no outage.
+// A shard that waits for a host's reclaim has the role `primary`, so that is no outage. One that
+// waits for its hand-over has that role too, but serves no request.
 bool is_shard_healthy(const PolicyRound& round, ShardId shard) {
-  return is_shard_serving(round.view, round.evidence, shard) && round.view.has_min_copies(shard) &&
-         find_serving_report(round.view, round.evidence, shard)->commit_stall <
-             get_short_outage(round.settings) &&
+  if (!is_shard_serving(round.view, round.evidence, shard)) {
+    return false;
+  }
+  const ShardReport& report = *find_serving_report(round.view, round.evidence, shard);
+  const bool is_paused = report.change && report.change->kind == ShardChangeKind::hand_over;
+  return !is_paused && round.view.has_min_copies(shard) &&
+         report.commit_stall < get_short_outage(round.settings) &&
          !is_unreachable_for_most_hosts(round, shard);
 }
 

@@ -169,6 +169,18 @@ TEST_F(PolicyTest, UnresponsiveHostIsExcusedWhileAnyShardStalls) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
+TEST_F(PolicyTest, UnresponsiveHostIsExcusedAfterALongHandOver) {
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  get_reports(primary)[1].change = ShardChange{.kind = ShardChangeKind::hand_over};
+  for (const TimePoint end = evidence.now + 5s; evidence.now < end; evidence.now += 50ms) {
+    record_outages(view, evidence, settings, timers);
+  }
+  get_reports(primary)[1].change.reset();
+  EXPECT_FALSE(run_policy(1400ms));
+  ASSERT_TRUE(run_policy(200ms));
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
 TEST_F(PolicyTest, UnresponsiveHostIsExcusedAfterAPauseOfTheLeader) {
   evidence.now += 900ms;
   get_report(primary).fencing.unresponsive_hosts = {first_host};
