@@ -36,6 +36,7 @@ are history; [docs/](../docs/) describes the present.
 - [single-writer](single-writer.md): The single-writer policy, and takeovers after outdated reads
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves
 - [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients
+- [host-memory](host-memory.md): A host's memory beyond its cache
 
 ## Speed
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A host may use its cache and 128 MiB. Runs by hand had shown 211 MiB. `bench/measure_host_memory.py`
+A host may use its cache and 128 MiB. Earlier runs had shown 211 MiB. `bench/measure_host_memory.py`
 repeats their loads, but its 2,400 clients all write at once, and that took 503 MiB. I expected the
 copies of writes in flight to dominate. Limiting them changed nothing in the worst case, and
 heaptrack showed why:
@@ -44,6 +44,17 @@ The rest at the peak, from `mallinfo2()` and `/proc`: 13 MiB of program text, 7 
 mappings, 13 MiB for the 2,400 open disks, about 50 MiB of requests, input and writes in flight, and
 up to 30 MiB of free chunks that are too small for a block.
 
+The cost on the data path is below the noise. Host CPU seconds for 1 GiB of sequential transfer, three
+alternating runs at a load average of 40 to 75, with other commits between the two builds:
+
+| | Before | After |
+|---|---|---|
+| First write | 2.9, 2.7, 2.4 | 2.6, 2.5, 2.6 |
+| Overwrite | 3.0, 2.5, 2.1 | 2.0, 2.1, 2.1 |
+| Read | 2.2, 2.6, 2.2 | 1.6, 1.8, 2.1 |
+
+One earlier pair had the opposite sign for writes: 2.6 and 2.2 before, 3.6 and 2.7 after.
+
 ## Not built
 
 | Option | Why not |
@@ -54,7 +65,7 @@ up to 30 MiB of free chunks that are too small for a block.
 
 ## One disk's sequential rate
 
-The host's thread is the limit, with 2.3 to 2.9 s of CPU for each GiB on the busy machine, stores in
+The host's thread is the limit, with 2 to 3 s of CPU for each GiB on the busy machine, stores in
 memory. No item is large, so I changed nothing for it.
 
 | Share of the host thread's samples | Write | Read |

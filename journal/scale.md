@@ -50,6 +50,26 @@ The three changes of the last row were not measured apart. None changes the form
 CPU time on one thread for each shard group. Building the full 8 TiB index did not finish in the
 130 s that I gave it, so that figure is an extrapolation.
 
+### With three groups, a log and segment headers
+
+The benchmark now writes the segments' first blocks and a full log. A third of the samples at 2 TiB
+were still the index's lookups and prefetches, which stalled on the prefetch instructions themselves.
+I took that for TLB misses. `DeferredChanges` collects the changes for each range of 1,024 extents and
+applies up to 512 together.
+
+| 2 TiB live, busy, alternating | open | user time | system time |
+|---|---|---|---|
+| in stream order | 11.0, 11.8, 11.6 s | 18, 19, 19 s | 5 s |
+| by range of extents | 11.6, 11.5, 10.7 s | 14, 13, 14 s | 7 s |
+
+It saves an eighth of the processor time and none of the elapsed time. I had assumed that the threads
+were still the limit, but the shared disk read only 0.45 to 0.8 GB/s during a recovery, and 1.1 GB/s
+for fio. The stream cannot shrink much: a block's location and checksum, 8 bytes that hardly
+compress, are three quarters of it. `glibc.malloc.hugetlb=1` did not change the user time.
+
+Buffered writes of 8 KiB to 82,000 offsets of a sparse file ended in `ENOSPC` with 35 GB free,
+probably through ext4's preallocation. The benchmark allocates each range and writes it directly.
+
 ## Work that grew faster than the host count
 
 | found by | cause | before | after |
