@@ -68,3 +68,18 @@ The p99 before the fault was 1.3 to 2.5 ms. At 50,000 ops/s one pair of runs had
 2.9 after it; the stall depends on which pages the kernel hands out. About half of the phase is the
 target's start, and the worst 0.1 s still had 3 to 8 ms. The pacing was not changed.
 
+## Memory under overload
+
+8 hosts with 64 MiB of cache, targets with 256 MiB of cache and stores of 2 GiB, 300 disks, and an offered
+1,000,000 ops/s. No run fenced or excluded a node.
+
+| Run | Achieved ops/s | Largest host in MiB: first sample; last; peak | Largest target |
+|---|---|---|---|
+| On the disk, with flushes, 40 s | 191,000 | 112; 112; 112 | 448; 470; 470 |
+| tmpfs, no flushes, 240 s | 319,000 | 114; 120; 125 | 457; 483; 489 |
+| The same without first writes, 320 s | 474,000 | 114; 127; 128 | 466; 488; 502 |
+| The same, 272 s | 353,000 | 113; 123; 127 | 471; 493; 517 |
+
+A target's resident size still rose by 2 MiB in 40 s at the end of the third run, which could have been a
+leak. So the fourth sampled `mallinfo2()`. The least allocated size of each 30 s had no trend after the
+first minute: 78 to 84 MiB on the hosts, and 139 to 160 on the targets, whose cache is not in the heap.
