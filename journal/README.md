@@ -44,6 +44,7 @@ are history; [docs/](../docs/) describes the present.
 - [roofline](roofline.md): Where the fleet job's time goes, and what each change gained
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
 - [isolation](isolation.md): The tail beside a disk that floods, during a resync, and under overload
+- [silent-host](silent-host.md): What waits for a silent host, and `ENOSPC` in the failure scenarios
 - [runtime-io](runtime-io.md): Streams and files on io_uring
 - [polling](polling.md): Polling before sleeping
 - [early-write-back](early-write-back.md): Starting a flush before it is requested
