@@ -98,6 +98,7 @@ The times follow from the code and the default settings. They were not measured 
 | No wait for a stale peer, a4e59cd | The requester is an old copy too: it must still reach the floor and every witness, the stale peer among them, as when that peer was behind. |
 | A second process, b7034a3 | A relayed or delayed heartbeat displaces a running target: relayed ones pass the same check, and only the machine that the view names can displace another. A restart waits for 1 s: not after a closed connection. |
 | Outage timers, c5d30c7 | Every tick counts as a pause, so nobody is fenced: the tick does not depend on the settings, and is far below 300 ms. |
+| A pending hand-over is an outage, f7c52d7 | Repeated hand-overs keep a silent host: the monitors refuse each one in their next view, and the primary then resumes. |
 | Release without a callback, ff36657 | It crosses a widened grant, and the host keeps a right that the master has dropped: a grant names only the added rights and a release only the removed ones, so the order does not matter. |
 | Deferred checkpoint changes, 277e7a3 | A change is applied with a later change floor, or after a snapshot or a clear: it carries its floor, and both apply the pending changes first. The reference to the index dangles: the contents are in a deque. |
 | Input budget, dc7c2f2 | Incomplete requests exhaust it and stop all input: only paused streams stop, and they receive again when they resume. |
@@ -117,3 +118,10 @@ The times follow from the code and the default settings. They were not measured 
 | The single-writer checkers include clients of one host | They follow the changed promise: they demand the takeover there, and excuse only the errors that it causes. |
 | Scenario `primary-ahead` sets `host.flood_window`; a third of the guest's migrations stay on their host | As strict: the scenario still asserts its precondition, and the guest still changes hosts. |
 | The four quota tests have moved; the mutation of the takeover's probe | Unchanged; the mutation removes the call that replaced the probe. |
+| The test of recalled blocks became `RecallBacklog`, eb846ce | As strict: the same limit, deadline and contents. |
+
+### Sanitizers
+
+At 024e4bf nothing was reported. AddressSanitizer ran the unit tests of replication, membership, store, shard,
+lock and runtime, 50 simulator seeds and the 27 small cluster tests. ThreadSanitizer ran the runtime's tests and
+those cluster tests.
