@@ -45,6 +45,11 @@ What remains is the start. In one run the p99 of each 0.2 s was 6.3 ms in the fi
 afterwards. A flood is detected after 8 MiB, and a growing cache takes page faults. Splitting a request of
 1 MiB over several iterations of the loop was not tried.
 
+These runs had a threshold of 4,000 blocks per second. It was then raised to 16,000: if the fleet's
+traffic followed Zipf 0.9 over the disks, its busiest disk would write about 8,000, and 32 blocks for
+each commit would build a backlog whenever commits took 4 ms. Every flood above is faster than the new
+threshold, also while it is throttled.
+
 The simulator's workloads are too slow to be a flood. With the threshold lowered to 50 blocks per second
 and a window of 2 blocks, 2,000 seeds passed, and 1,912 of them used the small window.
 

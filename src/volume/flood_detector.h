@@ -33,9 +33,10 @@ class FloodDetector {
   bool is_contended() const { return !contention_.is_idle(loop_.get_time()); }
 
  private:
-  // A disk floods above 4,000 blocks per second, after a burst of 2,000.
-  static constexpr Duration flood_time_per_block = 250us;
-  static constexpr Duration flood_burst_time = 500ms;
+  // A disk floods above 16,000 blocks per second, after a burst of 2,000. A busy database stays
+  // below that rate, and a throttled disk that falls below it is no longer throttled.
+  static constexpr Duration flood_time_per_block = 62'500ns;
+  static constexpr Duration flood_burst_time = 125ms;
   static constexpr Duration idle_time = 1s;
 
   EventLoop& loop_;
