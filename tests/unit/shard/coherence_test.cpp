@@ -26,6 +26,25 @@ TEST_F(Coherence, PrivateWritesAndReadsStayInTheCacheUntilAFlush) {
   EXPECT_TRUE(start_flush(0)->has_value());
 }
 
+TEST_F(Coherence, AVoluntaryReleaseWaitsForAnUpgradeAndForTheCommit) {
+  start_cluster();
+  Volume& volume = *hosts[0].volume;
+  // Obtains space credit, so that the next write requests its lock at once.
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  read_bytes(1, 0, block_size);
+  const auto write = start_write(0, 0, Bytes(block_size, 2));
+  EXPECT_FALSE(volume.try_release_lock(extent, BlockMask::make_full()));
+  ASSERT_TRUE(wait_for_result(write));
+
+  get_data_log().hold_commits(true);
+  EXPECT_TRUE(volume.try_release_lock(extent, BlockMask::make_full()));
+  simulator.run_for(50ms);
+  EXPECT_EQ(volume.get_report().lock_count, 1);
+  get_data_log().hold_commits(false);
+  EXPECT_TRUE(simulator.run_until([&] { return volume.get_report().lock_count == 0; }, 1s));
+  EXPECT_EQ(read_bytes(1, 0, block_size), Bytes(block_size, 2));
+}
+
 class ReadAhead : public ShardFixture {
  protected:
   // Each block holds its offset. The read of host 1 downgrades the writer's lock.
