@@ -125,3 +125,53 @@ The times follow from the code and the default settings. They were not measured 
 At 024e4bf nothing was reported. AddressSanitizer ran the unit tests of replication, membership, store, shard,
 lock and runtime, 50 simulator seeds and the 27 small cluster tests. ThreadSanitizer ran the runtime's tests and
 those cluster tests.
+
+## Changes after 4361cb4: volume, disks, NBD and client input
+
+These verdicts are model-labelled, by a reader who wrote none of the changes up to af4f079. No lost write,
+wrong answer, deadlock or use after free was found. One change had starved flushes.
+
+### Finding
+
+**A backlog of recalled blocks stopped every flush on its shard** (d4c8cb8). At each commit the queued
+recalls refilled the fourth window, and a flush needs fewer than three in flight. A one-block flush of
+another disk therefore waited for all recalls, also for later ones, as
+`RecallBacklog.DoesNotDelayTheEarlierFlushOfAnotherDisk` showed.
+
+| Option | Verdict, by reading |
+|---|---|
+| Serve the flushes before the recalls | A small commit still leaves more than three windows in flight |
+| Count no recalled block against a flush | Up to seven windows in flight instead of four |
+| Count none against the first, shared window (eb846ce) | Chosen: up to five windows, and no change without recalls. Its effect on times and memory was not measured |
+
+### Changes without a finding
+
+| Change | Suspicion, and why it was wrong |
+|---|---|
+| Queued recalls, d4c8cb8 | A lock is released before they commit (I9): each attempt finds them dirty again. They are stranded: the queue is non-empty only behind a write in flight, which a failover resends. A flush, a zero or a destroyed group unlinks them like any dirty block. `RecallBacklog` now tests all of these but the zero. |
+| The flood window, 435c31d; `expire_dirty_blocks`, 1e6d99c | A batch limit of zero stops a sender: it is zero only while that sender has a write in flight. |
+| Early write-back, 2b292af | Its flush outlives the handle or the group: the callback captures nothing, and is destroyed with the group. |
+| Voluntary releases, ff36657 and a39c27e | They skip I9 or I19: they take the path of a callback, so pins, the journal and the commit come first. The timer uses a closed volume: the epoch's end destroys both in one call. Hedged searches deadlock: none waits while it holds a bitmap. |
+| `set_lock_memory`, d4c8cb8 | It evicts a block in use: it runs only after a grant is handled and from timers, and evicts no pinned block. A read whose block was evicted before its grant fetches it separately. |
+| Input budget and NBD reserve, dc7c2f2 | A connection waits for memory that only others free: with no usage it always proceeds, its own operations and output wake it, and a waiting lock is not charged. |
+| Single-writer within a host, 705b36d | A takeover waits for its own request: that wait is no operation. Two connections of a process, or an import, supersede themselves: they have one open number. |
+| `disk release`, 90796fc | The client continues after another host's open (I6, P7): it is suspended with an open count that was read before the close, as at a clean stop. |
+
+### The single-writer checkers, 705b36d
+
+They are as strict for clients on different hosts, and now demand the same within a host. The two excuses
+for errors also cover clients of one host, which the new promise requires: both still need another
+client's write. The removed test asserted the old rule.
+
+| Temporary mutation | Caught by |
+|---|---|
+| A takeover does not drain its own host | Seeds 6, 114 and 123, and `TakeoverScenario` |
+| A client of the same host is not superseded | Seeds 3, 6 and 8 |
+| `disk release` forgets the client, or ignores its reconnect | One `StaleClientTest` each. No random run uses the command |
+| Queued recalls are never sent | `shard_test` does not terminate |
+| A voluntary release ignores an outstanding request | **Nothing**, in 400 seeds and the unit tests. `Coherence.AVoluntaryReleaseWaitsForAnUpgradeAndForTheCommit` now fails |
+| The end of an epoch does not discard queued recalls | **Nothing**; no test was added |
+
+With AddressSanitizer, `volume_test`, `disk_test`, `nbd_test` and 100 seeds passed at af4f079, and
+`shard_test` and 100 further seeds after the fix. Recalls were queued in 21 of 400 seeds and the flood
+window applied in 2, so the random runs say little about the latter.
