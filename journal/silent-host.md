@@ -112,6 +112,11 @@ second. The scenario's `host.writeback_window` of 108 MiB lets the excess queue 
 flushes took up to 10 and 21 s, and a first write or a migration needs several round trips in sequence.
 That is inferred from the latencies; the request that timed out was not traced.
 
+As a control, `primary-ahead` ran at 150,000 ops/s with stores of 24 GiB on tmpfs, on an idle machine. It
+passed with 1.38 GB unreceived. The resync overloaded it, with stalls of up to 10.6 s, and the backlog
+cleared within 3 s of its end. A target reached 11.5 GiB with a cache of 2 GiB, presumably because the
+scenario's windows are 108 times the default.
+
 ## A killed monitor
 
 At 150,000 ops/s the longest stall after the leader's death was 87 ms, and the scenario reported none
