@@ -3,7 +3,8 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
 and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-and [the final check](#the-final-check) repeated them.
+[the final check](#the-final-check) repeated them, and [the last one](#the-check-after-the-last-fix)
+is of today's code.
 
 ## Choices
 
@@ -188,13 +189,56 @@ Two errors were in the harness, and both are fixed. A proxy once read the config
 being rewritten, and closed one connection. The rule for stalls added up those of all proxy processes,
 so one short stall of the machine still excused a fence; no run above needed that excuse.
 
+### The check after the last fix
+
+Between 2c2250e and this check, two larger ranges of seeds found more bugs. The `bugs-*.md` files have
+each of them.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 4361cb4 | 1.1 million from 5,000,001 | 14: 2 lost saved writes, 4 false fences, and 8 that did not recover |
+| af4f079 | About 950,000 from 10,000,001, a fifth of them with `--faults old-disks` | 2 false fences, fixed by f7c52d7 |
+
+A reader who wrote none of the code then compared the requirements and the manual with
+`docs/guarantees.md`. The map lacked nine promises, about exclusions, overload, floods, silent hosts,
+resyncs, full stores, `disk release`, `status`, and the connections of one process. Each already had
+tests. All three runs are of 5be06b1, with the setups above and new seeds, and each ran once.
+
+| Run | Faults and operator actions | Requests | Fences | Without an injected fault | Violations |
+|---|---|--:|--:|--:|---|
+| One machine, 30 minutes, seed 540014 | 725, with 14,229 compaction passes | 6,126,017 | 911 | 0 | None |
+| Separate machines, 31 minutes | 38 power losses, of which 7 hit all but the observer; 51 partitions, 23 pauses, 2 periods of packet loss, 2 of a slow disk, 4 machines replaced | 2,726,334 | 244 | 0 | None |
+| Seeds 20,000,001 to 21,000,000 | 20,915,500 | 3,177,828,819 | 4,194,661 | 1 | **Seed 20696501**, a false fence |
+
+No node crashed, and no proxy stalled. On the separate machines, `check` ended with 0 problems and 7 of 7
+equal shards, and `scrub` had nothing to repair.
+
+**Seed 20696501 is open.** It violates no data guarantee. The cause was traced with gdb, with an
+unchanged trace hash:
+
+- host-0 had up to 100 ms of delay to the targets, which the checker does not count as a fault of that
+  host. Its new connection for shard 2 had a window of 10,523 bytes, and so carried about 125 KB/s.
+- After a hand-over the host reclaimed its locks, and resent about 230 KB of dirty blocks. Its pings
+  were queued behind them.
+- `BlockerTracker` counts only complete messages. It saw none for 1.5 s although bytes kept arriving, and
+  reported that the host made no progress.
+- Counting received bytes as well would probably fix it; that was not tried. The checker is unchanged,
+  and `docs/guarantees.md` states the limit.
+
+Two other outputs of the run on one machine needed an explanation:
+
+| Output | Explanation |
+|---|---|
+| 35 hosts were "not ready after 10s". | All were started in six episodes in which the monitors had no quorum, or both targets were down. |
+| One open failed with `EINVAL`. | A client that was already stale reconnected while every host was being killed. The error is probably libnbd's own, for a connection that ends in the handshake. |
+
 ### Not covered
 
 - Torn writes and clock drift: only the simulator has them. Five monitors likewise.
 - The tests for crashes during replay, resync, fail-back and compaction wait until `status` or a
   counter shows that phase, but do not control the step at which the process dies.
-- The load is light, about 2,500 requests per second with one in flight for each client. A joiner
-  never has a backlog of 64 MiB, and no store is full.
+- The load is light, 2,500 to 3,400 requests per second on one machine, with one in flight for each
+  client. A joiner never has a backlog of 64 MiB, and no store is full.
 - The history does not show the order of lock grants, the cause of a lost lock, bit clear, or a flush
   on another connection. `tests/cluster` has a test of each but the first, which is a unit test.
 - On separate machines, machines with hosts lose power but are not replaced, because they hold the record.

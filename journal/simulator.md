@@ -51,9 +51,10 @@ Mutations at b2c5d27, with the first seed that was reported:
 
 ## What it found
 
-No run of the unmodified code returned wrong data to a client. The `bugs-*.md` files describe the
-defects: writes that hung, healthy hosts that were fenced, read errors that reached clients, a
-repair without effect, resyncs that never fit, and an override that discarded saved writes.
+In the first ranges, no run of the unmodified code returned wrong data to a client; four seeds of the
+audit's larger ranges did. The `bugs-*.md` files describe the defects: writes that hung, healthy hosts
+that were fenced, read errors that reached clients, a repair without effect, resyncs that never fit,
+and an override that discarded saved writes.
 
 Linking every module into one program under UBSan also showed that `Superblock`, `Hello`, `Probe`
 and `Lifetime` each named two types. The first report looked like a miscompiled coroutine; in fact
@@ -75,122 +76,126 @@ repeated type name.
   within about 2,500 seeds: the committed floor exposes every copy that is older than the last report.
   Half of the old copies are now taken just before the failure, and seed 46 catches it.
 
-## Coverage of 100,000 seeds
+## Coverage of 1,000,000 seeds
 
-Seeds 4,000,001 to 4,100,002 at 2c2250e. [promise-check](promise-check.md#the-final-check) has the two
-earlier ranges of that size, each of which found a loss of saved writes.
+Seeds 20,000,001 to 21,000,000 at 5be06b1. [promise-check](promise-check.md#the-check-after-the-last-fix)
+has the one failure among them, and the earlier ranges.
 
 ### Paths reached
 
 | counter | total | seeds | counter | total | seeds |
 |---|--:|--:|---|--:|--:|
-| `application.bit_allocated` | 2,312,136 | 36,211 | `nbd.disk_reopened_before_reconnect` | 29,091 | 11,209 |
-| `application.compare_failed` | 1,301,050 | 36,208 | `nbd.exited_client_removed` | 321,258 | 44,242 |
-| `application.lock_granted` | 4,853,943 | 36,211 | `nbd.handshake_timeout` | 1,801 | 100 |
-| `disk.allocation_waited` | 1,244,335 | 66,723 | `nbd.lock_lost_by_fencing` | 9,082 | 7,258 |
-| `disk.batch_found_empty` | 29,497 | 5,670 | `nbd.lock_wait_cancelled` | 1,175,245 | 36,211 |
-| `disk.check_repeated` | 2 | 2 | `nbd.lock_wait_cancelled_by_close` | 22,874 | 15,268 |
-| `disk.completion_waited_for_lease` | 529,341 | 52,879 | `nbd.operation_failed_by_fencing` | 419,076 | 47,939 |
-| `disk.foreign_batch_returned` | 1,745,872 | 88,166 | `nbd.partial_request_aborted` | 1,457 | 1,400 |
-| `disk.hole_mapped_concurrently` | 603,590 | 87,583 | `nbd.resume_after_clean_restart` | 34,368 | 12,534 |
-| `disk.idle_batch_shrunk` | 390 | 367 | `nbd.stale_after_foreign_open` | 9,588 | 5,842 |
-| `disk.interrupted_cleanup_finished` | 1,591 | 1,554 | `nbd.stale_after_lost_epoch` | 661,573 | 71,896 |
-| `disk.lock_answer_waited_for_lease` | 4,241 | 3,282 | `nbd.stale_after_takeover` | 846,269 | 44,968 |
-| `disk.lock_released_by_close` | 29,641 | 19,869 | `nbd.stale_client_refused` | 2,424,991 | 81,978 |
-| `disk.probe_waited_for_client` | 1,149,336 | 98,510 | `nbd.superseded_while_disconnected` | 1,154 | 1,118 |
-| `disk.probe_waited_for_revoked_writes` | 36,422 | 20,023 | `replication.background_scrub_completed` | 865,320 | 33,315 |
-| `disk.read_barrier` | 298,968 | 38,839 | `replication.backup_log_incompatible` | 4,974 | 1,162 |
-| `disk.reservation_reclaimed` | 42,606 | 5,991 | `replication.block_repaired` | 13,750 | 4,190 |
-| `disk.shard_full` | 1,303,688 | 12,125 | `replication.commit_withheld` | 883,780 | 24,166 |
-| `disk.superseded_write_refused` | 327,387 | 41,640 | `replication.hand_over_abandoned` | 21,074 | 14,854 |
-| `disk.takeover_refused` | 424,949 | 43,715 | `replication.hand_over_requested` | 674,588 | 96,311 |
-| `disk.takeover_waited_for_requests` | 80,939 | 27,039 | `replication.link_resumed` | 106,752 | 24,823 |
-| `disk.volume_full` | 122,723 | 1,822 | `replication.link_silent` | 1,787,679 | 69,921 |
-| `disk.writer_superseded` | 289,968 | 39,970 | `replication.proof_superseded` | 2,861 | 635 |
-| `disk.writer_takeover` | 1,018,458 | 50,081 | `replication.proven_by_comparison` | 1,232,131 | 100,002 |
-| `host.admin_request_failed_by_fencing` | 11,781 | 10,190 | `replication.proven_by_marker` | 764,398 | 72,812 |
-| `host.epoch_ended_by_fencing` | 109,353 | 53,903 | `replication.proven_by_primary` | 48,551 | 24,428 |
-| `host.leave_ended_by_fencing` | 6 | 6 | `replication.quota_limited_by_peer` | 50,553 | 8,599 |
-| `lock.enter_direct_mode` | 3,646,011 | 78,363 | `replication.quota_request_withdrawn` | 357 | 303 |
-| `lock.evict` | 23,654,176 | 52,024 | `replication.replica_cleared` | 153,471 | 33,105 |
-| `lock.hold` | 7,043,381 | 49,824 | `replication.resync_base_lost` | 2 | 2 |
-| `lock.leave_direct_mode` | 2,824,261 | 78,087 | `replication.resync_base_unusable` | 82,685 | 20,631 |
-| `lock.recall` | 69,363,517 | 100,002 | `replication.resync_completed` | 1,366,671 | 96,890 |
-| `membership.address_announced` | 205,685 | 19,563 | `replication.resync_forwarded` | 963,045 | 43,914 |
-| `membership.arbitration_waits_for_peer` | 5,737 | 523 | `replication.resync_interrupted` | 28,243 | 12,071 |
-| `membership.campaign` | 305,019 | 100,002 | `replication.resync_out_of_space` | 12,125 | 6,992 |
-| `membership.excluded_behind` | 40,537 | 19,425 | `replication.resync_read_superseded` | 48,460 | 21,817 |
-| `membership.excluded_by_arbitration` | 96,161 | 29,481 | `replication.resync_waited_for_space` | 178,296 | 12,874 |
-| `membership.excluded_disconnected` | 592,205 | 74,642 | `replication.scrub_found_corruption` | 11,949 | 3,443 |
-| `membership.excluded_drained` | 104,961 | 20,610 | `replication.scrub_paused_for_writes` | 22,070 | 1,158 |
-| `membership.excluded_silent` | 348,103 | 60,890 | `replication.stale_by_marker` | 62,984 | 13,950 |
-| `membership.failover_disk_stall` | 13,323 | 5,410 | `replication.stale_primary_rejected` | 42,594 | 22,064 |
-| `membership.failover_replaced` | 27 | 20 | `replication.store_replaced` | 28,858 | 24,808 |
-| `membership.failover_silent` | 85,604 | 37,458 | `replication.tail_truncated` | 81,505 | 36,750 |
-| `membership.failover_unreachable` | 8,756 | 3,650 | `shard.duplicate_direct_request` | 196,388 | 46,903 |
-| `membership.fence_awaited` | 87,821 | 51,750 | `shard.duplicate_write` | 447,942 | 75,155 |
-| `membership.fence_idle` | 694 | 634 | `shard.grant_after_fence` | 309,910 | 76,330 |
-| `membership.fence_requested` | 58,352 | 30,668 | `shard.no_metadata_space` | 67,226 | 3,688 |
-| `membership.fence_restarted` | 277,019 | 67,057 | `shard.no_space` | 3,877,920 | 14,895 |
-| `membership.fence_unresponsive` | 10,474 | 8,999 | `shard.recall_credit` | 1,232,605 | 37,768 |
-| `membership.fenced_by_confirmation` | 50,426 | 29,096 | `shard.reclaim_metadata_space` | 79,305 | 22,101 |
-| `membership.fenced_by_lease_expiry` | 383,729 | 83,847 | `shard.reconnect` | 647,092 | 51,537 |
-| `membership.hand_over` | 566,917 | 96,280 | `shard.reject_host_epoch` | 719,962 | 34,863 |
-| `membership.hand_over_refused` | 103,498 | 41,860 | `shard.reject_shard_epoch` | 121,263 | 10,943 |
-| `membership.heartbeat_rejected` | 565,259 | 45,434 | `shard.resume_fencing` | 50,779 | 9,624 |
-| `membership.heartbeat_relayed` | 7,725,924 | 99,975 | `shard.wait_for_frozen_quota` | 302,441 | 10,880 |
-| `membership.host_epoch_fenced` | 109,359 | 53,906 | `shard.withhold_recovered_write` | 58,398 | 10,242 |
-| `membership.host_epoch_missed` | 202 | 193 | `store.batch_replayed` | 50,661,159 | 93,339 |
-| `membership.leader_resigned` | 54,803 | 38,751 | `store.block_repaired` | 21,479 | 4,190 |
-| `membership.lease_refused` | 1,088,854 | 33,781 | `store.compaction_pass` | 7,652,277 | 15,131 |
-| `membership.lease_returned` | 350,108 | 75,804 | `store.compaction_waits_for_space` | 214 | 57 |
-| `membership.min_copies_changed` | 89,101 | 30,280 | `store.corrupt_block_compacted` | 7,641 | 1,044 |
-| `membership.monitor_disk_empty` | 22,359 | 19,863 | `store.corrupt_block_read` | 70,469 | 5,486 |
-| `membership.monitor_disk_old` | 3,850 | 3,712 | `store.corrupt_checkpoint` | 482 | 453 |
-| `membership.monitor_disk_unproven` | 236,367 | 66,804 | `store.corrupt_log` | 3,035 | 2,093 |
-| `membership.monitor_link_replaced` | 198,518 | 23,049 | `store.log_waits_for_space` | 2,358 | 262 |
-| `membership.monitor_link_timeout` | 4,235,823 | 84,748 | `store.pending_record_truncated` | 81,466 | 7,493 |
-| `membership.monitor_moved` | 31,100 | 22,859 | `store.previous_sweep_trimmed` | 6,899,689 | 15,192 |
-| `membership.monitor_paused` | 24,166 | 19,467 | `store.reinitialized` | 28,828 | 24,808 |
-| `membership.monitor_recovered` | 257,719 | 72,335 | `store.root_copy_rewritten` | 10,383 | 8,030 |
-| `membership.monitor_slot_torn` | 7,633 | 5,576 | `store.superblock_copy_rewritten` | 641 | 610 |
-| `membership.monitor_superseded` | 2,897 | 2,715 | `store.superblock_copy_used` | 296 | 147 |
-| `membership.peer_added` | 1,356,961 | 96,890 | `store.sweep_finished` | 15,559,590 | 100,002 |
-| `membership.peer_addition_settled` | 8,541 | 2,641 | `store.tail_block_relocated` | 1,075,169 | 14,917 |
-| `membership.peer_address_rejected` | 86,244 | 7,352 | `store.tombstone_dropped` | 903,378 | 23,552 |
-| `membership.peer_link_replaced` | 4,921 | 3,115 | `store.torn_batch` | 19,297 | 15,873 |
-| `membership.peer_link_timeout` | 1,007,831 | 70,829 | `store.unreadable_block` | 11,113 | 2,377 |
-| `membership.primary_forced` | 254 | 95 | `store.write_failed` | 33,590 | 22,232 |
-| `membership.primary_proven_by_hosts` | 135,893 | 27,497 | `transaction.journal_full` | 43,076 | 7,463 |
-| `membership.second_monitor_rejected` | 18,709 | 8,542 | `transaction.replay_applied_delta` | 1,310,598 | 55,048 |
-| `membership.second_target_rejected` | 378,070 | 28,178 | `transaction.replay_skipped_delta` | 5,942,840 | 86,041 |
-| `membership.served_loop_stuck` | 11,567 | 10,195 | `volume.combine_direct_write` | 790,961 | 63,823 |
-| `membership.target_address_rejected` | 198,719 | 24,900 | `volume.credit_refused` | 12,019,730 | 67,648 |
-| `membership.target_machine_registered` | 440,200 | 100,002 | `volume.probe_outlived_session` | 24,391 | 12,364 |
-| `membership.target_moved` | 34,848 | 25,552 | `volume.read_ahead` | 38,242 | 19,633 |
-| `membership.volume_grown` | 51,432 | 28,602 | `volume.resend_write` | 1,389,918 | 94,115 |
-| `nbd.client_closed_during_open` | 577,505 | 86,165 | `volume.standby_stream_used` | 3,678,146 | 96,311 |
-| `nbd.close_timeout` | 6 | 6 | `volume.throttle` | 7,697,636 | 52,380 |
-| `nbd.close_waited_for_promise` | 1,282 | 1,174 | `volume.wait_for_lease` | 1,000,092 | 63,075 |
-| `nbd.closed_client_found_by_probe` | 591,836 | 87,451 | `volume.write_through` | 17,264,393 | 36,140 |
+| `application.bit_allocated` | 23,309,805 | 360,970 | `nbd.disk_reopened_before_reconnect` | 274,301 | 107,411 |
+| `application.compare_failed` | 13,239,229 | 360,912 | `nbd.exited_client_removed` | 3,593,044 | 434,386 |
+| `application.lock_granted` | 48,682,595 | 360,970 | `nbd.handshake_timeout` | 17,428 | 1,150 |
+| `disk.allocation_waited` | 12,926,390 | 660,044 | `nbd.lock_lost_by_fencing` | 88,404 | 70,743 |
+| `disk.batch_found_empty` | 299,607 | 57,051 | `nbd.lock_wait_cancelled` | 11,878,340 | 360,960 |
+| `disk.check_repeated` | 22 | 22 | `nbd.lock_wait_cancelled_by_close` | 235,020 | 155,950 |
+| `disk.completion_waited_for_lease` | 5,035,036 | 516,509 | `nbd.operation_failed_by_fencing` | 3,970,727 | 468,096 |
+| `disk.early_write_back` | 6,509,008 | 800,647 | `nbd.partial_request_aborted` | 14,551 | 13,883 |
+| `disk.foreign_batch_returned` | 17,010,565 | 876,016 | `nbd.resume_after_clean_restart` | 326,141 | 121,171 |
+| `disk.hole_mapped_concurrently` | 6,005,508 | 873,442 | `nbd.stale_after_foreign_open` | 96,578 | 58,714 |
+| `disk.idle_batch_shrunk` | 4,453 | 4,089 | `nbd.stale_after_lost_epoch` | 6,294,149 | 706,687 |
+| `disk.interrupted_cleanup_finished` | 15,064 | 14,721 | `nbd.stale_after_takeover` | 12,362,240 | 454,372 |
+| `disk.lock_answer_waited_for_lease` | 40,825 | 31,668 | `nbd.stale_client_refused` | 30,699,379 | 813,131 |
+| `disk.lock_released_by_close` | 298,919 | 199,557 | `nbd.superseded_while_disconnected` | 16,447 | 15,882 |
+| `disk.probe_waited_for_client` | 11,678,976 | 985,778 | `replication.acknowledged_during_backlog` | 1,447,888 | 538,114 |
+| `disk.probe_waited_for_revoked_writes` | 534,342 | 252,368 | `replication.background_scrub_completed` | 8,751,557 | 332,378 |
+| `disk.read_barrier` | 3,207,090 | 389,690 | `replication.backup_log_incompatible` | 49,570 | 8,632 |
+| `disk.refill_hedged` | 636,562 | 156,350 | `replication.block_repaired` | 133,103 | 40,337 |
+| `disk.reservation_reclaimed` | 433,050 | 60,626 | `replication.commit_withheld` | 9,283,339 | 237,132 |
+| `disk.shard_full` | 14,469,852 | 122,077 | `replication.hand_over_abandoned` | 212,963 | 148,896 |
+| `disk.superseded_write_refused` | 5,476,195 | 436,721 | `replication.hand_over_requested` | 6,520,301 | 957,635 |
+| `disk.takeover_refused` | 4,498,947 | 438,129 | `replication.link_resumed` | 985,434 | 226,934 |
+| `disk.takeover_waited_for_requests` | 1,516,821 | 333,096 | `replication.link_silent` | 17,109,584 | 689,094 |
+| `disk.volume_full` | 1,108,214 | 18,010 | `replication.proof_superseded` | 26,047 | 5,816 |
+| `disk.writer_superseded` | 5,102,700 | 420,637 | `replication.proven_by_comparison` | 12,127,143 | 1,000,000 |
+| `disk.writer_takeover` | 11,407,070 | 499,863 | `replication.proven_by_marker` | 7,334,934 | 716,796 |
+| `host.admin_request_failed_by_fencing` | 113,633 | 99,204 | `replication.proven_by_primary` | 411,115 | 216,368 |
+| `host.epoch_ended_by_fencing` | 1,046,610 | 525,877 | `replication.quota_limited_by_peer` | 562,505 | 86,787 |
+| `host.leave_ended_by_fencing` | 57 | 57 | `replication.quota_request_withdrawn` | 2,775 | 2,290 |
+| `lock.enter_direct_mode` | 36,968,530 | 781,036 | `replication.replica_cleared` | 1,485,922 | 322,718 |
+| `lock.evict` | 164,951,219 | 498,019 | `replication.resync_base_lost` | 29 | 29 |
+| `lock.hold` | 71,987,411 | 499,007 | `replication.resync_base_unusable` | 787,766 | 197,163 |
+| `lock.leave_direct_mode` | 28,785,259 | 778,856 | `replication.resync_completed` | 13,244,593 | 964,106 |
+| `lock.recall` | 676,908,451 | 1,000,000 | `replication.resync_forwarded` | 9,323,226 | 427,057 |
+| `membership.address_announced` | 1,995,812 | 190,800 | `replication.resync_interrupted` | 271,494 | 116,142 |
+| `membership.arbitration_waits_for_link` | 9,103,293 | 542,816 | `replication.resync_out_of_space` | 120,646 | 69,578 |
+| `membership.arbitration_waits_for_peer` | 43,761 | 4,048 | `replication.resync_read_superseded` | 466,876 | 213,357 |
+| `membership.campaign` | 3,007,550 | 1,000,000 | `replication.resync_waited_for_space` | 1,751,053 | 128,899 |
+| `membership.excluded_behind` | 305,403 | 165,506 | `replication.scrub_found_corruption` | 114,557 | 32,949 |
+| `membership.excluded_by_arbitration` | 857,799 | 262,848 | `replication.scrub_paused_for_writes` | 247,671 | 12,387 |
+| `membership.excluded_disconnected` | 5,730,917 | 736,408 | `replication.stale_by_marker` | 604,471 | 134,083 |
+| `membership.excluded_drained` | 1,017,925 | 200,798 | `replication.stale_primary_rejected` | 411,043 | 215,908 |
+| `membership.excluded_silent` | 3,429,927 | 605,647 | `replication.store_replaced` | 278,759 | 240,607 |
+| `membership.failover_disk_stall` | 149,858 | 58,734 | `replication.tail_truncated` | 776,551 | 355,766 |
+| `membership.failover_replaced` | 306 | 210 | `shard.duplicate_direct_request` | 1,879,321 | 459,374 |
+| `membership.failover_silent` | 842,937 | 371,001 | `shard.duplicate_write` | 4,355,533 | 739,625 |
+| `membership.failover_unreachable` | 82,276 | 34,141 | `shard.grant_after_fence` | 2,928,261 | 751,325 |
+| `membership.fence_awaited` | 836,293 | 502,085 | `shard.no_metadata_space` | 713,805 | 37,957 |
+| `membership.fence_idle` | 7,371 | 6,711 | `shard.no_space` | 39,867,517 | 150,158 |
+| `membership.fence_requested` | 557,649 | 299,439 | `shard.recall_credit` | 8,397,217 | 378,577 |
+| `membership.fence_restarted` | 2,701,424 | 665,335 | `shard.reclaim_metadata_space` | 788,775 | 219,156 |
+| `membership.fence_unresponsive` | 98,262 | 84,686 | `shard.reconnect` | 6,331,212 | 506,421 |
+| `membership.fenced_by_confirmation` | 482,444 | 284,599 | `shard.reject_host_epoch` | 7,062,243 | 340,348 |
+| `membership.fenced_by_lease_expiry` | 3,717,105 | 830,573 | `shard.reject_shard_epoch` | 961,946 | 102,526 |
+| `membership.hand_over` | 5,517,181 | 957,406 | `shard.resume_fencing` | 466,642 | 89,160 |
+| `membership.hand_over_refused` | 952,980 | 396,531 | `shard.wait_for_frozen_quota` | 2,500,330 | 96,241 |
+| `membership.heartbeat_rejected` | 7,382,655 | 509,102 | `shard.withhold_recovered_write` | 562,125 | 99,788 |
+| `membership.heartbeat_relayed` | 75,594,919 | 999,712 | `store.batch_replayed` | 504,906,040 | 928,257 |
+| `membership.host_epoch_fenced` | 1,046,667 | 525,887 | `store.block_repaired` | 211,540 | 40,337 |
+| `membership.host_epoch_missed` | 1,720 | 1,673 | `store.compaction_pass` | 79,104,538 | 152,402 |
+| `membership.known_commit_saved` | 7,418,202 | 931,197 | `store.compaction_waits_for_space` | 1,503 | 491 |
+| `membership.leader_resigned` | 522,044 | 374,796 | `store.corrupt_block_compacted` | 78,294 | 10,480 |
+| `membership.lease_refused` | 11,080,379 | 328,444 | `store.corrupt_block_read` | 699,039 | 53,381 |
+| `membership.lease_returned` | 3,360,780 | 746,576 | `store.corrupt_checkpoint` | 4,300 | 3,971 |
+| `membership.min_copies_changed` | 849,343 | 293,244 | `store.corrupt_log` | 28,750 | 19,509 |
+| `membership.monitor_disk_empty` | 216,249 | 192,770 | `store.log_waits_for_space` | 18,083 | 2,561 |
+| `membership.monitor_disk_old` | 36,889 | 35,513 | `store.pending_record_truncated` | 762,948 | 71,666 |
+| `membership.monitor_disk_unproven` | 2,297,211 | 659,407 | `store.previous_sweep_trimmed` | 71,185,790 | 153,085 |
+| `membership.monitor_link_replaced` | 1,914,711 | 224,763 | `store.reinitialized` | 278,501 | 240,607 |
+| `membership.monitor_link_timeout` | 40,801,089 | 838,607 | `store.root_copy_rewritten` | 99,287 | 76,738 |
+| `membership.monitor_moved` | 298,298 | 222,962 | `store.superblock_copy_rewritten` | 6,152 | 5,819 |
+| `membership.monitor_paused` | 227,670 | 185,347 | `store.superblock_copy_used` | 3,076 | 1,530 |
+| `membership.monitor_recovered` | 2,505,759 | 715,189 | `store.sweep_finished` | 159,092,922 | 1,000,000 |
+| `membership.monitor_slot_torn` | 72,335 | 53,456 | `store.tail_block_relocated` | 10,875,183 | 150,367 |
+| `membership.monitor_superseded` | 26,431 | 24,704 | `store.tombstone_dropped` | 9,264,903 | 239,077 |
+| `membership.peer_added` | 13,143,280 | 964,106 | `store.torn_batch` | 184,768 | 153,375 |
+| `membership.peer_addition_settled` | 84,640 | 26,401 | `store.unreadable_block` | 116,002 | 23,831 |
+| `membership.peer_address_rejected` | 1,080,083 | 72,076 | `store.write_failed` | 324,140 | 216,507 |
+| `membership.peer_link_replaced` | 46,586 | 29,713 | `transaction.journal_full` | 452,960 | 76,039 |
+| `membership.peer_link_timeout` | 9,686,466 | 694,896 | `transaction.replay_applied_delta` | 11,201,327 | 548,389 |
+| `membership.primary_forced` | 2,731 | 1,058 | `transaction.replay_skipped_delta` | 59,258,593 | 857,232 |
+| `membership.primary_proven_by_hosts` | 1,366,549 | 279,615 | `volume.combine_direct_write` | 7,904,278 | 638,518 |
+| `membership.second_monitor_rejected` | 280,575 | 103,297 | `volume.credit_refused` | 120,434,417 | 678,155 |
+| `membership.second_target_rejected` | 5,327,696 | 363,446 | `volume.flood_window` | 151,358 | 1,531 |
+| `membership.served_loop_stuck` | 111,870 | 98,737 | `volume.probe_outlived_session` | 255,181 | 127,607 |
+| `membership.target_address_rejected` | 2,282,734 | 243,956 | `volume.read_ahead` | 368,215 | 188,697 |
+| `membership.target_machine_registered` | 4,331,484 | 1,000,000 | `volume.recall_queued` | 263,093 | 62,030 |
+| `membership.target_moved` | 337,071 | 249,565 | `volume.resend_write` | 13,226,024 | 935,515 |
+| `membership.volume_grown` | 495,819 | 281,143 | `volume.standby_stream_used` | 35,717,364 | 957,536 |
+| `nbd.client_closed_during_open` | 5,781,356 | 859,728 | `volume.throttle` | 75,114,170 | 522,152 |
+| `nbd.close_timeout` | 16 | 16 | `volume.wait_for_lease` | 9,714,143 | 620,324 |
+| `nbd.close_waited_for_promise` | 12,769 | 11,746 | `volume.write_through` | 174,247,282 | 352,667 |
+| `nbd.closed_client_found_by_probe` | 5,946,941 | 874,204 |  | | |
 
 ### Faults injected
 
 | counter | total | seeds | counter | total | seeds |
 |---|--:|--:|---|--:|--:|
-| `fault.bit_flips` | 18,541 | 12,281 | `fault.min_copies` | 89,996 | 30,604 |
-| `fault.both_disks_stalled` | 3,276 | 3,051 | `fault.new_address` | 69,130 | 39,142 |
-| `fault.both_targets_paused` | 3,292 | 3,057 | `fault.new_machine` | 23,943 | 20,829 |
-| `fault.brief_pause` | 15,164 | 10,045 | `fault.old_disk` | 37,432 | 28,846 |
-| `fault.clean_restart` | 61,434 | 31,511 | `fault.old_machine` | 834 | 785 |
-| `fault.clock` | 62,141 | 31,604 | `fault.one_way_cut` | 113,183 | 56,267 |
-| `fault.cpu_starvation` | 61,186 | 31,831 | `fault.operator_override` | 95 | 95 |
-| `fault.cut` | 217,392 | 74,391 | `fault.pause` | 90,413 | 44,087 |
-| `fault.drain` | 47,022 | 29,827 | `fault.pause_thread` | 38,446 | 26,601 |
-| `fault.empty_disk` | 20,138 | 17,447 | `fault.power_loss` | 387,242 | 81,230 |
-| `fault.failed_reads` | 4,511 | 4,058 | `fault.reset` | 125,382 | 31,872 |
-| `fault.failed_writes` | 60,891 | 31,548 | `fault.slow_disk` | 36,556 | 23,326 |
-| `fault.fence_command` | 63,365 | 31,665 | `fault.slow_links` | 62,583 | 31,908 |
-| `fault.final_power_cycle` | 29,748 | 29,748 | `fault.stalled_disk` | 24,303 | 17,484 |
-| `fault.kill` | 306,384 | 64,113 | `fault.volume_growth` | 51,273 | 28,602 |
-| `fault.kill_after_stop_timeout` | 857 | 819 |  | |  |
+| `fault.bit_flips` | 177,400 | 118,858 | `fault.kill_after_stop_timeout` | 8,713 | 8,219 |
+| `fault.both_disks_stalled` | 32,202 | 29,909 | `fault.min_copies` | 858,680 | 296,434 |
+| `fault.both_targets_paused` | 32,350 | 30,020 | `fault.new_address` | 672,214 | 385,311 |
+| `fault.brief_pause` | 146,456 | 97,195 | `fault.new_machine` | 231,202 | 202,139 |
+| `fault.clean_restart` | 593,155 | 308,996 | `fault.old_disk` | 362,289 | 282,527 |
+| `fault.clock` | 598,537 | 310,788 | `fault.old_machine` | 7,369 | 7,069 |
+| `fault.cpu_starvation` | 581,598 | 309,889 | `fault.one_way_cut` | 1,082,587 | 551,654 |
+| `fault.cut` | 2,077,625 | 736,251 | `fault.operator_override` | 1,058 | 1,058 |
+| `fault.drain` | 449,829 | 290,700 | `fault.pause` | 859,832 | 429,752 |
+| `fault.empty_disk` | 194,982 | 169,905 | `fault.pause_thread` | 367,833 | 256,779 |
+| `fault.failed_reads` | 44,541 | 39,745 | `fault.power_loss` | 3,677,851 | 803,073 |
+| `fault.failed_writes` | 586,070 | 308,804 | `fault.reset` | 1,193,506 | 310,572 |
+| `fault.fence_command` | 606,064 | 309,592 | `fault.slow_disk` | 347,472 | 226,573 |
+| `fault.final_power_cycle` | 299,987 | 299,987 | `fault.slow_links` | 592,237 | 311,644 |
+| `fault.follower_disks_stalled` | 588,961 | 312,616 | `fault.stalled_disk` | 231,600 | 169,592 |
+| `fault.kill` | 2,916,896 | 632,137 | `fault.volume_growth` | 494,404 | 281,143 |
