@@ -62,3 +62,11 @@ The replay of a fenced host's journal was thought to be a fourth path; see space
 - Not chosen: withholding every block, which stops all uncached reads after a failover; and marking
   the resent duplicates, which would make grants wait for every host's resends.
 - Tests: `RecoveredWrite.IsNotReadBeforeItHasEnoughCopies` and `test_write_with_one_copy_is_not_read`.
+
+## A host on a slow link was fenced in the middle of a write
+
+- Symptom: seed 20696501 at 5be06b1, one of a million, fenced a host for making no progress.
+- Cause: its link carried about 125 KB/s, and its pings waited behind a resent write of 230 KB. Only
+  complete messages kept its last ping valid, and none was complete for 1.5 s.
+- Fix: the arrival of part of a message counts too. A host that stops within a message sends nothing
+  more, and is fenced as before.

@@ -48,6 +48,9 @@ size_t FramedConnection::on_data(ByteView data) {
       break;
     }
     if (decoder.get_remaining().size() < header.payload_size) {
+      if (handlers->on_partial_frame) {
+        handlers->on_partial_frame();
+      }
       return consumed;
     }
     if (handlers->is_gate_open && !handlers->is_gate_open()) {

@@ -26,6 +26,11 @@ class FramedConnection : private StreamHandler {
   // Sets a function that is asked before each frame. If it returns false, the frame stays unread
   // and the stream's input is paused until the owner resumes it.
   void set_input_gate(Function<bool()> is_open) { handlers_->is_gate_open = std::move(is_open); }
+  // Sets a function that is called whenever input ends within a frame's payload. It must not
+  // destroy the connection.
+  void set_partial_frame_handler(Callback<> handler) {
+    handlers_->on_partial_frame = std::move(handler);
+  }
 
  protected:
   // `on_frame` returns false if the payload is malformed.
@@ -42,6 +47,7 @@ class FramedConnection : private StreamHandler {
     Callback<const Error&> on_close;
     Callback<> on_drain;
     Function<bool()> is_gate_open;
+    Callback<> on_partial_frame;
     bool is_closed = false;
   };
 

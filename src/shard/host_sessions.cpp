@@ -61,6 +61,13 @@ void HostSessions::accept_stream(std::unique_ptr<Stream> stream) {
       },
       [this, id](const Error&) { close_peer(id); });
   peer.connection->set_input_gate([this] { return delegate_.is_accepting_messages(); });
+  // On a slow link, one write can take longer than fence_timeout.
+  peer.connection->set_partial_frame_handler([this, &peer] {
+    if (peer.host) {
+      peer.has_new_message = true;
+      delegate_.on_partial_message(*peer.host);
+    }
+  });
 }
 
 // I4: the epochs are checked for every message, not once for the connection.

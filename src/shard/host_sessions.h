@@ -24,6 +24,8 @@ class HostSessions final : public HostSender {
     virtual void on_session_start(HostIdentity host) = 0;
     // An error ends the session.
     virtual Status on_message(HostIdentity host, HostMessageBody& body) = 0;
+    // Part of a message has arrived.
+    virtual void on_partial_message(HostId host) = 0;
     virtual void on_session_end(HostId host) = 0;
 
    protected:

@@ -229,6 +229,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     advisory_locks_.cancel_requests(host);
   }
 
+  void on_partial_message(HostId host) override { blockers_.record_message(host); }
+
   Status on_message(HostIdentity identity, HostMessageBody& body) override {
     const HostId host = identity.host;
     blockers_.record_message(host);

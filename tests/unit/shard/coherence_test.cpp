@@ -255,6 +255,23 @@ TEST_F(Fencing, AHostThatWaitsForACommitIsNotUnresponsive) {
   EXPECT_TRUE(get_data_log().report.unresponsive_hosts.empty());
 }
 
+TEST_F(Fencing, AHostWhoseWriteIsStillArrivingIsNotUnresponsive) {
+  SimulatedNetwork& network = simulator.get_network();
+  network.get_options().min_buffer_size = network.get_options().max_buffer_size = 8 * kibibyte;
+  start_cluster();
+  const Bytes data(64 * block_size, 1);
+  ASSERT_TRUE(write_bytes(0, 0, data));
+  simulator.run_for(2s);
+  network.get_link(simulator.get_machine("host-0"), target->get_machine())
+      .conditions.bytes_per_second = 64 * kibibyte;
+  const auto write = start_write(1, 0, data);
+  const Duration start_time = simulator.get_time();
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return write->has_value() || !get_data_log().report.unresponsive_hosts.empty(); }));
+  EXPECT_TRUE(write->has_value());
+  EXPECT_GT(simulator.get_time() - start_time, 3s);
+}
+
 using Space = ShardFixture;
 
 TEST_F(Space, AFullStoreRefusesTheWriterButAllowsOverwritesAndZeroing) {
