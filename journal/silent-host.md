@@ -10,7 +10,14 @@ All runs below had their stores on tmpfs, on a machine with a load average of 20
 
 ## The 1.45 s
 
-It is not explained with certainty. An overload is the most probable cause.
+On a quiet machine it recurred at 50,000 and at 150,000 ops/s, with under 20 ms of stall before the fault.
+It belonged to whichever scenario ran second on a cluster. `fencevol locks` then showed first writes and
+refills waiting for shared locks of the stopped host, on maps and reservations all over the volume. The
+first scenario had ended with `fencevol check`, which ran on that host and left it every lock that it
+had read under. A scan now releases the locks that it takes. The table below had listed this wait, and
+dismissed it as needing one of the host's locks.
+
+The earlier guess, an overload, was wrong. Its evidence was:
 
 - A repetition with the same settings had stalls of 1.05 s in its baseline and of up to 1.6 s while the
   journal was filled, before any fault. In the 2 s around the stop and the fence, the saved writes'
@@ -44,7 +51,7 @@ time (`tests/unit/disk/silent_host_test.cpp`).
 | A trim, and behind it the requests to the same map block | The bitmap of the extent's group. For a migrated disk that is the previous host's group | A bitmap's lock is released after 20 ms without use |
 | A trim | A bitmap that it used in its last 40 ms, or a full one that it has read | None |
 | A first write on a volume with no other free group | The same | None |
-| Any request | A lock on the disk's own blocks or map, left from before a migration or from `fencevol check` | None: it needs one of the host's locks |
+| Any request | A lock on the disk's own blocks or map, left from before a migration | None: it needs one of the host's locks |
 | A direct operation | 1,023 others of the same host and shard that wait for its locks, and so all slots | None |
 | A cached write | Dirty budget that other waiting writes have reserved | None: the NBD server admits about 32 MiB, a quarter of the limit with a cache of 256 MiB |
 | A write of new blocks to a full store | Credit | None: it may stand for dirty data, so the write fails |

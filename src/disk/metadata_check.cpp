@@ -152,7 +152,7 @@ class MetadataScan {
   Task<Status> check_page(uint32_t bucket, const CatalogPage& page) {
     std::set<std::string_view> names;
     for (const CatalogEntry& entry : page.entries) {
-      const auto header = co_await store_.read_value<DiskHeader>(get_header_block(entry.id));
+      const auto header = co_await store_.scan_value<DiskHeader>(get_header_block(entry.id));
       if (!header) {
         co_return forward_error(header);
       }
@@ -181,8 +181,9 @@ class MetadataScan {
         blocks.push_back(get_map_block(slot, offset / extent_size));
       }
     }
-    co_return co_await for_each_index(blocks.size(), scan_concurrency,
-                                      [&](uint64_t index) { return read_map(blocks[index]); });
+    co_return co_await for_each_index(blocks.size(), scan_concurrency, [&](uint64_t index) {
+      return store_.run_with_transient_lock<void>(blocks[index], read_map(blocks[index]));
+    });
   }
 
   Task<Status> read_map(BlockIndex block) {

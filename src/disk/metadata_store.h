@@ -89,6 +89,26 @@ class MetadataStore {
     co_return std::move(pinned->value);
   }
 
+  // Runs `task`, which reads `block`, and then releases the lock unless the block was cached
+  // before. After a scan, the loss of this host would otherwise delay every host that writes such a
+  // block.
+  template <class Value>
+  Task<Result<Value>> run_with_transient_lock(BlockIndex block, Task<Result<Value>> task) {
+    const bool was_cached = static_cast<bool>(volume_.try_pin_block(block, LockMode::shared));
+    Result<Value> result = co_await task;
+    if (!was_cached) {
+      const BlockSet blocks = BlockSet::make_single(block);
+      volume_.try_release_lock({metadata_shard, blocks.extent}, blocks.mask);
+    }
+    co_return result;
+  }
+
+  // As read_value(), for a scan.
+  template <class Value>
+  Task<Result<Value>> scan_value(BlockIndex block) {
+    return run_with_transient_lock<Value>(block, read_value<Value>(block));
+  }
+
   // The lock is released soon after the last use. A shared lock on a full bitmap stays cached,
   // because each search of a nearly full volume would otherwise fetch all of them.
   Task<Result<Pinned<GroupBitmap>>> pin_bitmap(GroupIndex group, LockMode mode);

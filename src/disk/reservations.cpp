@@ -217,7 +217,7 @@ Task<Status> Reservations::for_each_batch(BatchVisitor visit) {
 
 Task<Status> Reservations::visit_batch(BatchAddress address, BatchVisitor& visit) {
   const auto batch =
-      co_await store_.read_value<ReservationBatch>(get_batch_block(address.host, address.index));
+      co_await store_.scan_value<ReservationBatch>(get_batch_block(address.host, address.index));
   if (!batch) {
     co_return forward_error(batch);
   }

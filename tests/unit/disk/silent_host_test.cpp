@@ -48,6 +48,14 @@ TEST_F(SilentHost, ARefillDoesNotWaitForItsBitmap) {
   expect_prompt_first_writes(disk, 1);
 }
 
+TEST_F(SilentHost, FirstWritesDoNotWaitForTheLocksOfItsCheck) {
+  DiskHandle& disk = open_written_disk(writer_host, 1);
+  ASSERT_TRUE(cluster.check_metadata(silent_host).problems.empty());
+  cluster.simulator.run_for(100ms);
+  cluster.crash_host(silent_host);
+  expect_prompt_first_writes(disk, 1);
+}
+
 TEST_F(SilentHost, ATrimDoesNotWaitForABitmapThatItUsedEarlier) {
   DiskHandle& disk = open_written_disk(writer_host, 1);
   open_written_disk(silent_host, 1);
