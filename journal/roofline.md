@@ -87,6 +87,23 @@ The comparison with Ceph gave 38,000 to 62,000 flushed writes per second, where 
 alternately: 176,000 and 192,000 with three threads, and 145,000 and 153,000 with two. That points to
 the disk's throttling, but the older commit was not run again beside Ceph.
 
+A later comparison, at 926943f, reversed the two: 8.5 times Ceph for flushed writes, and 5.2 for the mixed
+workload, whose runs gave 281,000, 73,000 and 114,000 ops/s. The earlier ratios were 2.6 and 10.1.
+
+## After the work on isolation, memory and failure detection
+
+Half size, three alternating runs of 4361cb4 and of 1c7d578, on a machine whose hypervisor withheld 1.5 to
+7.7 cores at these rates, and more from the older commit. The changes were not measured separately.
+
+| Saved write p99 in ms | 4361cb4 | 1c7d578 |
+|---|---|---|
+| 100,000 ops/s | 15, 17, 15 | 10, 7.9, 11 |
+| 150,000 ops/s | 759, 717, 474 | 20, 18, 33 |
+
+The first runs of 60 s near the disk's limit then showed a cost that short runs had hidden: at 72,000 ops/s
+the whole run's p99 is worse than the baseline's (docs/performance.md). The next step is to record the
+disk's latency in the slow seconds, and to try fewer, larger log writes while the disk is slow.
+
 ## What remains
 
 A target thread's profile under load, taken on a busy machine, is flat: kernel 28% (mostly TCP), TLS 17%, copies 15%, index
