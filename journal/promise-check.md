@@ -3,8 +3,8 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
 and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-[the final check](#the-final-check) repeated them, and [the last one](#the-check-after-the-last-fix)
-is of today's code.
+[the final check](#the-final-check) and [a later one](#the-check-after-the-last-fix) repeated them, and
+[the last one](#the-repeated-check) is of today's code.
 
 ## Choices
 
@@ -213,7 +213,7 @@ tests. All three runs are of 5be06b1, with the setups above and new seeds, and e
 No node crashed, and no proxy stalled. On the separate machines, `check` ended with 0 problems and 7 of 7
 equal shards, and `scrub` had nothing to repair.
 
-**Seed 20696501 is open.** It violates no data guarantee. The cause was traced with gdb, with an
+**Seed 20696501 was open at that commit; 42531b6 fixes its cause.** It violates no data guarantee. The cause was traced with gdb, with an
 unchanged trace hash:
 
 - host-0 had up to 100 ms of delay to the targets, which the checker does not count as a fault of that
@@ -222,8 +222,7 @@ unchanged trace hash:
   were queued behind them.
 - `BlockerTracker` counts only complete messages. It saw none for 1.5 s although bytes kept arriving, and
   reported that the host made no progress.
-- Counting received bytes as well would probably fix it; that was not tried. The checker is unchanged,
-  and `docs/guarantees.md` states the limit.
+- 42531b6 counts part of a message as progress. The checker is unchanged.
 
 Two other outputs of the run on one machine needed an explanation:
 
@@ -231,6 +230,40 @@ Two other outputs of the run on one machine needed an explanation:
 |---|---|
 | 35 hosts were "not ready after 10s". | All were started in six episodes in which the monitors had no quorum, or both targets were down. |
 | One open failed with `EINVAL`. | A client that was already stale reconnected while every host was being killed. The error is probably libnbd's own, for a connection that ends in the handshake. |
+
+### The repeated check
+
+Two fixes followed 5be06b1: 42531b6 and a524d52. All three runs are of a524d52, with the setups above
+and new seeds, and each ran once.
+
+| Run | Faults and operator actions | Requests | Fences | Without an injected fault | Violations |
+|---|---|--:|--:|--:|---|
+| One machine, 10 cores, 30 minutes, seed 362116 | 663, with 10,913 compaction passes | 5,126,613 | 949 | 0 | None |
+| Separate machines, 31 minutes, seeds 828434 and 930267 | 41 power losses, of which 6 hit all but the observer; 42 partitions, 23 pauses, 2 periods of packet loss, 2 of a slow disk, 4 machines replaced | 2,827,639 | 208 | 0 | None |
+| Seeds 22,000,001 to 23,000,000 | 20,933,445 | 3,181,502,507 | 4,211,765 | 0 | **Seed 22857239**, saved writes lost |
+
+No node crashed. A proxy stalled twice, and no fence needed that excuse. On the separate machines, the
+31 minutes include three intervals between fault plans, the longest of 102 s; `check` ended with
+0 problems and 7 of 7 equal shards.
+
+**Seed 22857239 is open.** A counter reads 93 after the increments to 94 and 95 were acknowledged. The
+times are from its log and from gdb, with an unchanged trace hash:
+
+| Time | Event |
+|--:|---|
+| 22.62 | target-0 is paused until 24.05. The disks of both followers stall until 28.38, so no view commits. |
+| 23.32 | target-1 ends its sessions with target-0 after `target_timeout`. |
+| 24.05 | target-0 resumes, and increments are acknowledged again. |
+| 24.255 | The injector copies target-1's disk. The increments to 94 and 95 follow. |
+| 24.298 | Both targets lose power, and target-1 gets the 43 ms old copy. |
+| 24.41 | All five hosts and the leader are killed. |
+| 28.40 | target-0 is still absent. target-1 is "proven current by the hosts", and serves as the only in-sync target. |
+
+The final state is the limit that `docs/membership.md` states: the only in-sync target has a copy less
+than 1 s old, every host has stopped, and the other target is down. But the injector replaces a target's
+disk only while the last view that it saw has two in-sync targets for every shard, so the lost writes
+probably had two copies. The likely cause, not verified, is that an exclusion requested at 23.32 committed
+only at 28.40, after replication had resumed. Neither the product nor the checker was changed.
 
 ### Not covered
 

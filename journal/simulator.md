@@ -78,124 +78,124 @@ repeated type name.
 
 ## Coverage of 1,000,000 seeds
 
-Seeds 20,000,001 to 21,000,000 at 5be06b1. [promise-check](promise-check.md#the-check-after-the-last-fix)
+Seeds 22,000,001 to 23,000,000 at a524d52. [promise-check](promise-check.md#the-repeated-check)
 has the one failure among them, and the earlier ranges.
 
 ### Paths reached
 
 | counter | total | seeds | counter | total | seeds |
 |---|--:|--:|---|--:|--:|
-| `application.bit_allocated` | 23,309,805 | 360,970 | `nbd.disk_reopened_before_reconnect` | 274,301 | 107,411 |
-| `application.compare_failed` | 13,239,229 | 360,912 | `nbd.exited_client_removed` | 3,593,044 | 434,386 |
-| `application.lock_granted` | 48,682,595 | 360,970 | `nbd.handshake_timeout` | 17,428 | 1,150 |
-| `disk.allocation_waited` | 12,926,390 | 660,044 | `nbd.lock_lost_by_fencing` | 88,404 | 70,743 |
-| `disk.batch_found_empty` | 299,607 | 57,051 | `nbd.lock_wait_cancelled` | 11,878,340 | 360,960 |
-| `disk.check_repeated` | 22 | 22 | `nbd.lock_wait_cancelled_by_close` | 235,020 | 155,950 |
-| `disk.completion_waited_for_lease` | 5,035,036 | 516,509 | `nbd.operation_failed_by_fencing` | 3,970,727 | 468,096 |
-| `disk.early_write_back` | 6,509,008 | 800,647 | `nbd.partial_request_aborted` | 14,551 | 13,883 |
-| `disk.foreign_batch_returned` | 17,010,565 | 876,016 | `nbd.resume_after_clean_restart` | 326,141 | 121,171 |
-| `disk.hole_mapped_concurrently` | 6,005,508 | 873,442 | `nbd.stale_after_foreign_open` | 96,578 | 58,714 |
-| `disk.idle_batch_shrunk` | 4,453 | 4,089 | `nbd.stale_after_lost_epoch` | 6,294,149 | 706,687 |
-| `disk.interrupted_cleanup_finished` | 15,064 | 14,721 | `nbd.stale_after_takeover` | 12,362,240 | 454,372 |
-| `disk.lock_answer_waited_for_lease` | 40,825 | 31,668 | `nbd.stale_client_refused` | 30,699,379 | 813,131 |
-| `disk.lock_released_by_close` | 298,919 | 199,557 | `nbd.superseded_while_disconnected` | 16,447 | 15,882 |
-| `disk.probe_waited_for_client` | 11,678,976 | 985,778 | `replication.acknowledged_during_backlog` | 1,447,888 | 538,114 |
-| `disk.probe_waited_for_revoked_writes` | 534,342 | 252,368 | `replication.background_scrub_completed` | 8,751,557 | 332,378 |
-| `disk.read_barrier` | 3,207,090 | 389,690 | `replication.backup_log_incompatible` | 49,570 | 8,632 |
-| `disk.refill_hedged` | 636,562 | 156,350 | `replication.block_repaired` | 133,103 | 40,337 |
-| `disk.reservation_reclaimed` | 433,050 | 60,626 | `replication.commit_withheld` | 9,283,339 | 237,132 |
-| `disk.shard_full` | 14,469,852 | 122,077 | `replication.hand_over_abandoned` | 212,963 | 148,896 |
-| `disk.superseded_write_refused` | 5,476,195 | 436,721 | `replication.hand_over_requested` | 6,520,301 | 957,635 |
-| `disk.takeover_refused` | 4,498,947 | 438,129 | `replication.link_resumed` | 985,434 | 226,934 |
-| `disk.takeover_waited_for_requests` | 1,516,821 | 333,096 | `replication.link_silent` | 17,109,584 | 689,094 |
-| `disk.volume_full` | 1,108,214 | 18,010 | `replication.proof_superseded` | 26,047 | 5,816 |
-| `disk.writer_superseded` | 5,102,700 | 420,637 | `replication.proven_by_comparison` | 12,127,143 | 1,000,000 |
-| `disk.writer_takeover` | 11,407,070 | 499,863 | `replication.proven_by_marker` | 7,334,934 | 716,796 |
-| `host.admin_request_failed_by_fencing` | 113,633 | 99,204 | `replication.proven_by_primary` | 411,115 | 216,368 |
-| `host.epoch_ended_by_fencing` | 1,046,610 | 525,877 | `replication.quota_limited_by_peer` | 562,505 | 86,787 |
-| `host.leave_ended_by_fencing` | 57 | 57 | `replication.quota_request_withdrawn` | 2,775 | 2,290 |
-| `lock.enter_direct_mode` | 36,968,530 | 781,036 | `replication.replica_cleared` | 1,485,922 | 322,718 |
-| `lock.evict` | 164,951,219 | 498,019 | `replication.resync_base_lost` | 29 | 29 |
-| `lock.hold` | 71,987,411 | 499,007 | `replication.resync_base_unusable` | 787,766 | 197,163 |
-| `lock.leave_direct_mode` | 28,785,259 | 778,856 | `replication.resync_completed` | 13,244,593 | 964,106 |
-| `lock.recall` | 676,908,451 | 1,000,000 | `replication.resync_forwarded` | 9,323,226 | 427,057 |
-| `membership.address_announced` | 1,995,812 | 190,800 | `replication.resync_interrupted` | 271,494 | 116,142 |
-| `membership.arbitration_waits_for_link` | 9,103,293 | 542,816 | `replication.resync_out_of_space` | 120,646 | 69,578 |
-| `membership.arbitration_waits_for_peer` | 43,761 | 4,048 | `replication.resync_read_superseded` | 466,876 | 213,357 |
-| `membership.campaign` | 3,007,550 | 1,000,000 | `replication.resync_waited_for_space` | 1,751,053 | 128,899 |
-| `membership.excluded_behind` | 305,403 | 165,506 | `replication.scrub_found_corruption` | 114,557 | 32,949 |
-| `membership.excluded_by_arbitration` | 857,799 | 262,848 | `replication.scrub_paused_for_writes` | 247,671 | 12,387 |
-| `membership.excluded_disconnected` | 5,730,917 | 736,408 | `replication.stale_by_marker` | 604,471 | 134,083 |
-| `membership.excluded_drained` | 1,017,925 | 200,798 | `replication.stale_primary_rejected` | 411,043 | 215,908 |
-| `membership.excluded_silent` | 3,429,927 | 605,647 | `replication.store_replaced` | 278,759 | 240,607 |
-| `membership.failover_disk_stall` | 149,858 | 58,734 | `replication.tail_truncated` | 776,551 | 355,766 |
-| `membership.failover_replaced` | 306 | 210 | `shard.duplicate_direct_request` | 1,879,321 | 459,374 |
-| `membership.failover_silent` | 842,937 | 371,001 | `shard.duplicate_write` | 4,355,533 | 739,625 |
-| `membership.failover_unreachable` | 82,276 | 34,141 | `shard.grant_after_fence` | 2,928,261 | 751,325 |
-| `membership.fence_awaited` | 836,293 | 502,085 | `shard.no_metadata_space` | 713,805 | 37,957 |
-| `membership.fence_idle` | 7,371 | 6,711 | `shard.no_space` | 39,867,517 | 150,158 |
-| `membership.fence_requested` | 557,649 | 299,439 | `shard.recall_credit` | 8,397,217 | 378,577 |
-| `membership.fence_restarted` | 2,701,424 | 665,335 | `shard.reclaim_metadata_space` | 788,775 | 219,156 |
-| `membership.fence_unresponsive` | 98,262 | 84,686 | `shard.reconnect` | 6,331,212 | 506,421 |
-| `membership.fenced_by_confirmation` | 482,444 | 284,599 | `shard.reject_host_epoch` | 7,062,243 | 340,348 |
-| `membership.fenced_by_lease_expiry` | 3,717,105 | 830,573 | `shard.reject_shard_epoch` | 961,946 | 102,526 |
-| `membership.hand_over` | 5,517,181 | 957,406 | `shard.resume_fencing` | 466,642 | 89,160 |
-| `membership.hand_over_refused` | 952,980 | 396,531 | `shard.wait_for_frozen_quota` | 2,500,330 | 96,241 |
-| `membership.heartbeat_rejected` | 7,382,655 | 509,102 | `shard.withhold_recovered_write` | 562,125 | 99,788 |
-| `membership.heartbeat_relayed` | 75,594,919 | 999,712 | `store.batch_replayed` | 504,906,040 | 928,257 |
-| `membership.host_epoch_fenced` | 1,046,667 | 525,887 | `store.block_repaired` | 211,540 | 40,337 |
-| `membership.host_epoch_missed` | 1,720 | 1,673 | `store.compaction_pass` | 79,104,538 | 152,402 |
-| `membership.known_commit_saved` | 7,418,202 | 931,197 | `store.compaction_waits_for_space` | 1,503 | 491 |
-| `membership.leader_resigned` | 522,044 | 374,796 | `store.corrupt_block_compacted` | 78,294 | 10,480 |
-| `membership.lease_refused` | 11,080,379 | 328,444 | `store.corrupt_block_read` | 699,039 | 53,381 |
-| `membership.lease_returned` | 3,360,780 | 746,576 | `store.corrupt_checkpoint` | 4,300 | 3,971 |
-| `membership.min_copies_changed` | 849,343 | 293,244 | `store.corrupt_log` | 28,750 | 19,509 |
-| `membership.monitor_disk_empty` | 216,249 | 192,770 | `store.log_waits_for_space` | 18,083 | 2,561 |
-| `membership.monitor_disk_old` | 36,889 | 35,513 | `store.pending_record_truncated` | 762,948 | 71,666 |
-| `membership.monitor_disk_unproven` | 2,297,211 | 659,407 | `store.previous_sweep_trimmed` | 71,185,790 | 153,085 |
-| `membership.monitor_link_replaced` | 1,914,711 | 224,763 | `store.reinitialized` | 278,501 | 240,607 |
-| `membership.monitor_link_timeout` | 40,801,089 | 838,607 | `store.root_copy_rewritten` | 99,287 | 76,738 |
-| `membership.monitor_moved` | 298,298 | 222,962 | `store.superblock_copy_rewritten` | 6,152 | 5,819 |
-| `membership.monitor_paused` | 227,670 | 185,347 | `store.superblock_copy_used` | 3,076 | 1,530 |
-| `membership.monitor_recovered` | 2,505,759 | 715,189 | `store.sweep_finished` | 159,092,922 | 1,000,000 |
-| `membership.monitor_slot_torn` | 72,335 | 53,456 | `store.tail_block_relocated` | 10,875,183 | 150,367 |
-| `membership.monitor_superseded` | 26,431 | 24,704 | `store.tombstone_dropped` | 9,264,903 | 239,077 |
-| `membership.peer_added` | 13,143,280 | 964,106 | `store.torn_batch` | 184,768 | 153,375 |
-| `membership.peer_addition_settled` | 84,640 | 26,401 | `store.unreadable_block` | 116,002 | 23,831 |
-| `membership.peer_address_rejected` | 1,080,083 | 72,076 | `store.write_failed` | 324,140 | 216,507 |
-| `membership.peer_link_replaced` | 46,586 | 29,713 | `transaction.journal_full` | 452,960 | 76,039 |
-| `membership.peer_link_timeout` | 9,686,466 | 694,896 | `transaction.replay_applied_delta` | 11,201,327 | 548,389 |
-| `membership.primary_forced` | 2,731 | 1,058 | `transaction.replay_skipped_delta` | 59,258,593 | 857,232 |
-| `membership.primary_proven_by_hosts` | 1,366,549 | 279,615 | `volume.combine_direct_write` | 7,904,278 | 638,518 |
-| `membership.second_monitor_rejected` | 280,575 | 103,297 | `volume.credit_refused` | 120,434,417 | 678,155 |
-| `membership.second_target_rejected` | 5,327,696 | 363,446 | `volume.flood_window` | 151,358 | 1,531 |
-| `membership.served_loop_stuck` | 111,870 | 98,737 | `volume.probe_outlived_session` | 255,181 | 127,607 |
-| `membership.target_address_rejected` | 2,282,734 | 243,956 | `volume.read_ahead` | 368,215 | 188,697 |
-| `membership.target_machine_registered` | 4,331,484 | 1,000,000 | `volume.recall_queued` | 263,093 | 62,030 |
-| `membership.target_moved` | 337,071 | 249,565 | `volume.resend_write` | 13,226,024 | 935,515 |
-| `membership.volume_grown` | 495,819 | 281,143 | `volume.standby_stream_used` | 35,717,364 | 957,536 |
-| `nbd.client_closed_during_open` | 5,781,356 | 859,728 | `volume.throttle` | 75,114,170 | 522,152 |
-| `nbd.close_timeout` | 16 | 16 | `volume.wait_for_lease` | 9,714,143 | 620,324 |
-| `nbd.close_waited_for_promise` | 12,769 | 11,746 | `volume.write_through` | 174,247,282 | 352,667 |
-| `nbd.closed_client_found_by_probe` | 5,946,941 | 874,204 |  | | |
+| `application.bit_allocated` | 23,341,070 | 360,667 | `nbd.disk_reopened_before_reconnect` | 272,283 | 107,078 |
+| `application.compare_failed` | 13,253,089 | 360,618 | `nbd.exited_client_removed` | 3,592,601 | 434,339 |
+| `application.lock_granted` | 48,741,107 | 360,667 | `nbd.handshake_timeout` | 17,530 | 1,148 |
+| `disk.allocation_waited` | 13,036,595 | 661,090 | `nbd.lock_lost_by_fencing` | 89,218 | 71,257 |
+| `disk.batch_found_empty` | 307,471 | 57,691 | `nbd.lock_wait_cancelled` | 11,891,128 | 360,657 |
+| `disk.check_repeated` | 17 | 17 | `nbd.lock_wait_cancelled_by_close` | 234,432 | 155,849 |
+| `disk.completion_waited_for_lease` | 5,041,801 | 516,495 | `nbd.operation_failed_by_fencing` | 3,987,561 | 468,702 |
+| `disk.early_write_back` | 6,522,401 | 801,543 | `nbd.partial_request_aborted` | 14,754 | 14,104 |
+| `disk.foreign_batch_returned` | 17,063,187 | 876,292 | `nbd.resume_after_clean_restart` | 323,521 | 120,724 |
+| `disk.hole_mapped_concurrently` | 6,015,851 | 874,229 | `nbd.stale_after_foreign_open` | 95,217 | 58,086 |
+| `disk.idle_batch_shrunk` | 4,432 | 4,090 | `nbd.stale_after_lost_epoch` | 6,319,270 | 707,853 |
+| `disk.interrupted_cleanup_finished` | 15,379 | 15,052 | `nbd.stale_after_takeover` | 12,390,338 | 454,487 |
+| `disk.lock_answer_waited_for_lease` | 40,599 | 31,536 | `nbd.stale_client_refused` | 30,786,205 | 814,035 |
+| `disk.lock_released_by_close` | 297,561 | 198,907 | `nbd.superseded_while_disconnected` | 16,313 | 15,791 |
+| `disk.probe_waited_for_client` | 11,665,101 | 985,639 | `replication.acknowledged_during_backlog` | 1,445,971 | 538,229 |
+| `disk.probe_waited_for_revoked_writes` | 534,358 | 252,481 | `replication.background_scrub_completed` | 8,753,514 | 332,540 |
+| `disk.read_barrier` | 3,212,944 | 390,103 | `replication.backup_log_incompatible` | 49,406 | 8,528 |
+| `disk.refill_hedged` | 640,761 | 157,983 | `replication.block_repaired` | 134,587 | 40,509 |
+| `disk.reservation_reclaimed` | 441,656 | 61,000 | `replication.commit_withheld` | 9,255,987 | 236,859 |
+| `disk.shard_full` | 14,635,356 | 122,465 | `replication.hand_over_abandoned` | 212,778 | 149,369 |
+| `disk.superseded_write_refused` | 5,484,521 | 436,867 | `replication.hand_over_requested` | 6,524,990 | 958,194 |
+| `disk.takeover_refused` | 4,506,670 | 438,160 | `replication.link_resumed` | 986,397 | 227,120 |
+| `disk.takeover_waited_for_requests` | 1,517,780 | 333,210 | `replication.link_silent` | 17,096,203 | 690,526 |
+| `disk.volume_full` | 986,395 | 18,233 | `replication.proof_superseded` | 26,241 | 5,866 |
+| `disk.writer_superseded` | 5,116,383 | 420,263 | `replication.proven_by_comparison` | 12,141,025 | 1,000,000 |
+| `disk.writer_takeover` | 11,426,046 | 500,215 | `replication.proven_by_marker` | 7,335,122 | 716,470 |
+| `host.admin_request_failed_by_fencing` | 113,665 | 99,090 | `replication.proven_by_primary` | 412,278 | 216,718 |
+| `host.epoch_ended_by_fencing` | 1,052,048 | 526,766 | `replication.quota_limited_by_peer` | 563,282 | 86,354 |
+| `host.leave_ended_by_fencing` | 62 | 62 | `replication.quota_request_withdrawn` | 2,646 | 2,222 |
+| `lock.enter_direct_mode` | 37,103,623 | 781,656 | `replication.replica_cleared` | 1,487,184 | 322,458 |
+| `lock.evict` | 159,511,995 | 497,201 | `replication.resync_base_lost` | 31 | 31 |
+| `lock.hold` | 72,059,184 | 499,461 | `replication.resync_base_unusable` | 787,915 | 197,077 |
+| `lock.leave_direct_mode` | 28,876,579 | 779,538 | `replication.resync_completed` | 13,256,986 | 964,496 |
+| `lock.recall` | 670,023,041 | 1,000,000 | `replication.resync_forwarded` | 9,395,182 | 426,421 |
+| `membership.address_announced` | 2,002,481 | 190,003 | `replication.resync_interrupted` | 272,581 | 116,212 |
+| `membership.arbitration_waits_for_link` | 9,107,475 | 544,443 | `replication.resync_out_of_space` | 120,283 | 69,528 |
+| `membership.arbitration_waits_for_peer` | 44,942 | 4,179 | `replication.resync_read_superseded` | 465,048 | 212,967 |
+| `membership.campaign` | 3,006,240 | 1,000,000 | `replication.resync_waited_for_space` | 1,753,202 | 128,424 |
+| `membership.excluded_behind` | 305,402 | 165,272 | `replication.scrub_found_corruption` | 115,957 | 32,981 |
+| `membership.excluded_by_arbitration` | 854,597 | 262,472 | `replication.scrub_paused_for_writes` | 248,452 | 12,399 |
+| `membership.excluded_disconnected` | 5,730,543 | 735,878 | `replication.stale_by_marker` | 605,524 | 134,082 |
+| `membership.excluded_drained` | 1,015,547 | 200,267 | `replication.stale_primary_rejected` | 411,492 | 215,624 |
+| `membership.excluded_silent` | 3,445,521 | 607,429 | `replication.store_replaced` | 278,943 | 240,784 |
+| `membership.failover_disk_stall` | 150,069 | 59,079 | `replication.tail_truncated` | 778,554 | 356,238 |
+| `membership.failover_replaced` | 352 | 219 | `shard.duplicate_direct_request` | 1,880,377 | 460,036 |
+| `membership.failover_silent` | 846,292 | 372,319 | `shard.duplicate_write` | 4,362,731 | 739,243 |
+| `membership.failover_unreachable` | 82,336 | 34,301 | `shard.grant_after_fence` | 2,941,298 | 751,479 |
+| `membership.fence_awaited` | 837,845 | 502,383 | `shard.no_metadata_space` | 715,238 | 37,645 |
+| `membership.fence_idle` | 7,228 | 6,631 | `shard.no_space` | 39,872,022 | 149,758 |
+| `membership.fence_requested` | 562,960 | 300,699 | `shard.recall_credit` | 8,442,892 | 378,490 |
+| `membership.fence_restarted` | 2,711,450 | 666,002 | `shard.reclaim_metadata_space` | 791,576 | 219,818 |
+| `membership.fence_unresponsive` | 98,873 | 84,991 | `shard.reconnect` | 6,322,170 | 506,343 |
+| `membership.fenced_by_confirmation` | 485,346 | 285,361 | `shard.reject_host_epoch` | 7,075,576 | 341,306 |
+| `membership.fenced_by_lease_expiry` | 3,731,231 | 831,045 | `shard.reject_shard_epoch` | 949,612 | 102,834 |
+| `membership.hand_over` | 5,521,855 | 957,932 | `shard.resume_fencing` | 466,126 | 89,811 |
+| `membership.hand_over_refused` | 953,067 | 396,827 | `shard.wait_for_frozen_quota` | 2,483,018 | 96,107 |
+| `membership.heartbeat_rejected` | 7,396,740 | 509,561 | `shard.withhold_recovered_write` | 559,547 | 99,212 |
+| `membership.heartbeat_relayed` | 75,460,466 | 999,676 | `store.batch_replayed` | 505,356,611 | 928,592 |
+| `membership.host_epoch_fenced` | 1,052,110 | 526,777 | `store.block_repaired` | 213,363 | 40,509 |
+| `membership.host_epoch_missed` | 1,712 | 1,669 | `store.compaction_pass` | 78,953,295 | 152,094 |
+| `membership.known_commit_saved` | 7,425,500 | 931,545 | `store.compaction_waits_for_space` | 1,527 | 493 |
+| `membership.leader_resigned` | 523,324 | 375,894 | `store.corrupt_block_compacted` | 80,807 | 10,521 |
+| `membership.lease_refused` | 11,103,237 | 328,805 | `store.corrupt_block_read` | 706,003 | 53,658 |
+| `membership.lease_returned` | 3,357,282 | 746,381 | `store.corrupt_checkpoint` | 4,241 | 3,931 |
+| `membership.min_copies_changed` | 848,244 | 292,958 | `store.corrupt_log` | 28,900 | 19,679 |
+| `membership.monitor_disk_empty` | 217,344 | 193,676 | `store.log_waits_for_space` | 18,599 | 2,603 |
+| `membership.monitor_disk_old` | 36,965 | 35,645 | `store.pending_record_truncated` | 767,779 | 72,391 |
+| `membership.monitor_disk_unproven` | 2,300,613 | 660,012 | `store.previous_sweep_trimmed` | 71,034,430 | 152,769 |
+| `membership.monitor_link_replaced` | 1,916,657 | 224,190 | `store.reinitialized` | 278,674 | 240,784 |
+| `membership.monitor_link_timeout` | 40,788,731 | 838,801 | `store.root_copy_rewritten` | 99,851 | 77,125 |
+| `membership.monitor_moved` | 298,012 | 222,402 | `store.superblock_copy_rewritten` | 6,043 | 5,737 |
+| `membership.monitor_paused` | 227,368 | 184,823 | `store.superblock_copy_used` | 3,048 | 1,522 |
+| `membership.monitor_recovered` | 2,510,625 | 715,694 | `store.sweep_finished` | 159,008,844 | 1,000,000 |
+| `membership.monitor_slot_torn` | 72,262 | 53,223 | `store.tail_block_relocated` | 10,857,627 | 149,964 |
+| `membership.monitor_superseded` | 26,693 | 24,966 | `store.tombstone_dropped` | 9,286,693 | 239,115 |
+| `membership.peer_added` | 13,155,992 | 964,496 | `store.torn_batch` | 185,178 | 153,745 |
+| `membership.peer_addition_settled` | 83,315 | 26,156 | `store.unreadable_block` | 118,578 | 23,927 |
+| `membership.peer_address_rejected` | 1,059,393 | 71,567 | `store.write_failed` | 323,135 | 216,103 |
+| `membership.peer_link_replaced` | 45,781 | 29,212 | `transaction.journal_full` | 450,751 | 75,780 |
+| `membership.peer_link_timeout` | 9,679,192 | 695,755 | `transaction.replay_applied_delta` | 11,299,676 | 550,258 |
+| `membership.primary_forced` | 2,799 | 1,036 | `transaction.replay_skipped_delta` | 59,570,165 | 857,695 |
+| `membership.primary_proven_by_hosts` | 1,367,804 | 279,185 | `volume.combine_direct_write` | 7,908,531 | 638,941 |
+| `membership.second_monitor_rejected` | 284,803 | 104,330 | `volume.credit_refused` | 120,602,060 | 678,132 |
+| `membership.second_target_rejected` | 5,346,198 | 364,026 | `volume.flood_window` | 153,020 | 1,536 |
+| `membership.served_loop_stuck` | 111,812 | 98,674 | `volume.probe_outlived_session` | 253,471 | 126,376 |
+| `membership.target_address_rejected` | 2,282,544 | 243,889 | `volume.read_ahead` | 368,047 | 188,375 |
+| `membership.target_machine_registered` | 4,336,008 | 1,000,000 | `volume.recall_queued` | 258,625 | 62,382 |
+| `membership.target_moved` | 337,327 | 249,849 | `volume.resend_write` | 13,239,086 | 935,396 |
+| `membership.volume_grown` | 494,760 | 280,626 | `volume.standby_stream_used` | 35,785,176 | 958,113 |
+| `nbd.client_closed_during_open` | 5,779,773 | 860,240 | `volume.throttle` | 75,068,754 | 522,475 |
+| `nbd.close_timeout` | 20 | 20 | `volume.wait_for_lease` | 9,721,488 | 621,063 |
+| `nbd.close_waited_for_promise` | 12,520 | 11,604 | `volume.write_through` | 174,063,972 | 352,730 |
+| `nbd.closed_client_found_by_probe` | 5,946,888 | 874,488 |  | | |
 
 ### Faults injected
 
 | counter | total | seeds | counter | total | seeds |
 |---|--:|--:|---|--:|--:|
-| `fault.bit_flips` | 177,400 | 118,858 | `fault.kill_after_stop_timeout` | 8,713 | 8,219 |
-| `fault.both_disks_stalled` | 32,202 | 29,909 | `fault.min_copies` | 858,680 | 296,434 |
-| `fault.both_targets_paused` | 32,350 | 30,020 | `fault.new_address` | 672,214 | 385,311 |
-| `fault.brief_pause` | 146,456 | 97,195 | `fault.new_machine` | 231,202 | 202,139 |
-| `fault.clean_restart` | 593,155 | 308,996 | `fault.old_disk` | 362,289 | 282,527 |
-| `fault.clock` | 598,537 | 310,788 | `fault.old_machine` | 7,369 | 7,069 |
-| `fault.cpu_starvation` | 581,598 | 309,889 | `fault.one_way_cut` | 1,082,587 | 551,654 |
-| `fault.cut` | 2,077,625 | 736,251 | `fault.operator_override` | 1,058 | 1,058 |
-| `fault.drain` | 449,829 | 290,700 | `fault.pause` | 859,832 | 429,752 |
-| `fault.empty_disk` | 194,982 | 169,905 | `fault.pause_thread` | 367,833 | 256,779 |
-| `fault.failed_reads` | 44,541 | 39,745 | `fault.power_loss` | 3,677,851 | 803,073 |
-| `fault.failed_writes` | 586,070 | 308,804 | `fault.reset` | 1,193,506 | 310,572 |
-| `fault.fence_command` | 606,064 | 309,592 | `fault.slow_disk` | 347,472 | 226,573 |
-| `fault.final_power_cycle` | 299,987 | 299,987 | `fault.slow_links` | 592,237 | 311,644 |
-| `fault.follower_disks_stalled` | 588,961 | 312,616 | `fault.stalled_disk` | 231,600 | 169,592 |
-| `fault.kill` | 2,916,896 | 632,137 | `fault.volume_growth` | 494,404 | 281,143 |
+| `fault.bit_flips` | 178,177 | 119,093 | `fault.kill_after_stop_timeout` | 8,604 | 8,135 |
+| `fault.both_disks_stalled` | 31,750 | 29,598 | `fault.min_copies` | 857,454 | 296,186 |
+| `fault.both_targets_paused` | 32,094 | 29,799 | `fault.new_address` | 671,681 | 384,670 |
+| `fault.brief_pause` | 145,562 | 96,548 | `fault.new_machine` | 232,623 | 202,913 |
+| `fault.clean_restart` | 590,396 | 308,453 | `fault.old_disk` | 361,832 | 282,038 |
+| `fault.clock` | 599,057 | 311,112 | `fault.old_machine` | 7,539 | 7,199 |
+| `fault.cpu_starvation` | 582,911 | 309,789 | `fault.one_way_cut` | 1,081,592 | 552,066 |
+| `fault.cut` | 2,074,679 | 735,972 | `fault.operator_override` | 1,036 | 1,036 |
+| `fault.drain` | 449,599 | 290,296 | `fault.pause` | 860,619 | 429,495 |
+| `fault.empty_disk` | 195,036 | 170,141 | `fault.pause_thread` | 369,119 | 257,705 |
+| `fault.failed_reads` | 44,680 | 39,837 | `fault.power_loss` | 3,688,473 | 803,206 |
+| `fault.failed_writes` | 584,946 | 308,444 | `fault.reset` | 1,200,880 | 311,520 |
+| `fault.fence_command` | 611,902 | 310,559 | `fault.slow_disk` | 347,941 | 226,984 |
+| `fault.final_power_cycle` | 300,632 | 300,632 | `fault.slow_links` | 593,803 | 311,610 |
+| `fault.follower_disks_stalled` | 586,716 | 311,866 | `fault.stalled_disk` | 232,130 | 169,962 |
+| `fault.kill` | 2,916,713 | 631,482 | `fault.volume_growth` | 493,269 | 280,626 |
