@@ -16,6 +16,7 @@ endforeach()
 target_link_libraries(transaction_test fencevol_shard)
 target_link_libraries(disk_test fencevol_shard)
 target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
+target_link_options(runtime_test PRIVATE LINKER:--wrap=send) # See unit/runtime/send_mock.h.
 
 add_subdirectory(faults)
 add_subdirectory(guest)

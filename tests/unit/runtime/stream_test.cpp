@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "runtime/local_input_budget.h"
+#include "unit/runtime/send_mock.h"
 #include "unit/runtime/system_fixture.h"
 
 namespace fencevol {
@@ -56,10 +57,11 @@ TEST_P(StreamTest, TransfersLargeAndSmallMessagesInBothDirections) {
   EXPECT_EQ(client.drain_count, 1);
 }
 
-TEST_P(StreamTest, PrioritizingInputDuringATransferKeepsItsOrder) {
+TEST_P(StreamTest, PrioritizingDuringATransferKeepsItsOrder) {
   const Bytes data = make_random_bytes(20 * mebibyte);
   client.send(data);
   wait_until([&] { return !server.received.empty(); });
+  client.stream->prioritize_traffic();
   server.stream->prioritize_traffic();
   wait_until([&] { return server.received.size() == data.size(); });
   EXPECT_TRUE(server.received == data);
@@ -88,6 +90,22 @@ TEST_P(StreamTest, PrioritizedInputDoesNotWaitForATurnBehindOtherStreams) {
   wait_until([&] { return !server.received.empty(); });
   // One iteration sends and the next receives. Each takes at most 2 MiB from the other streams.
   EXPECT_LE(other_size - size_at_send, 6 * mebibyte);
+}
+
+TEST_P(StreamTest, PrioritizedOutputKeepsUpWithTheInputOfOtherStreams) {
+  constexpr size_t max_input_size = ReceiveBuffers::buffer_count * ReceiveBuffers::buffer_size;
+  client.stream->prioritize_traffic();
+  const SendMock send_mock;
+  // A message of 129 KiB is the worst case: it leaves half of an output chunk unused.
+  for (const size_t message_size : {4 * kibibyte, 129 * kibibyte, max_input_size}) {
+    while (client.stream->get_queued_bytes() < max_input_size) {
+      client.send(Bytes(message_size));
+    }
+    const size_t expected_size = send_mock.sent_size + client.stream->get_queued_bytes();
+    run_iteration();
+    ASSERT_EQ(client.stream->get_queued_bytes(), 0) << "message_size " << message_size;
+    ASSERT_GE(send_mock.sent_size, expected_size);
+  }
 }
 
 TEST_P(StreamTest, PresentsUnconsumedInputContiguously) {
@@ -247,35 +265,6 @@ TEST_P(LocalStreamTest, ManyPausedStreamsLeaveTheirInputInTheKernel) {
 
 INSTANTIATE_TEST_SUITE_P(Transports, LocalStreamTest, testing::Values(Transport::local));
 INSTANTIATE_TEST_SUITE_P(Transports, StreamTest, testing::Values(Transport::local, Transport::tls));
-
-// The buffer of a Unix socket is smaller than the input of one iteration.
-class TlsStreamTest : public StreamTest {};
-
-TEST_P(TlsStreamTest, PrioritizedOutputKeepsUpWithTheInputOfOtherStreams) {
-  constexpr size_t stream_count = 64;
-  const Bytes data(2 * mebibyte);
-  std::deque<RecordingHandler> senders(stream_count);
-  std::deque<RecordingHandler> receivers(stream_count);
-  size_t max_queued_bytes = 0;
-  for (size_t index = 0; index < stream_count; ++index) {
-    connect_pair(senders[index], receivers[index]);
-    receivers[index].on_data_hook = [&](ByteView input) {
-      client.send(input);
-      max_queued_bytes = std::max(max_queued_bytes, client.stream->get_queued_bytes());
-      return input.size();
-    };
-  }
-  client.stream->prioritize_traffic();
-  server.stream->prioritize_traffic();
-  for (RecordingHandler& sender : senders) {
-    sender.send(data);
-  }
-  wait_until([&] { return server.received.size() == stream_count * data.size(); });
-  // With one chunk for each iteration, seven eighths of the data would be queued.
-  EXPECT_LT(max_queued_bytes, stream_count * data.size() / 2);
-}
-
-INSTANTIATE_TEST_SUITE_P(Transports, TlsStreamTest, testing::Values(Transport::tls));
 
 }  // namespace
 }  // namespace fencevol

@@ -98,6 +98,13 @@ class SystemTest : public testing::Test {
     }));
   }
 
+  // Never blocks.
+  void run_iteration() {
+    loop->post([] {});
+    FENCEVOL_CHECK(
+        runtime->run_until([is_done = false]() mutable { return std::exchange(is_done, true); }));
+  }
+
   void run_for(Duration duration) {
     const TimePoint deadline = loop->get_time() + duration;
     wait_until([&] { return loop->get_time() >= deadline; });
