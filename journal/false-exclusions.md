@@ -67,6 +67,17 @@ prefill; each has a test in `overload_test.cpp` that failed before.
 A link also sent 256 KiB in an iteration that took 2 MiB from hosts. With 4 MiB, its longest queue fell
 from 82 MB or more to 54 and 56 MB.
 
+The first test of that change forwarded 128 MiB from 64 TCP connections through one link, and bounded the
+link's queue at 64 MiB. It failed in CI, and in two of five runs in the Debian guest. Linux 6.1 was not the
+cause. The guest has 1 GiB, so the 64 connections put TCP under memory pressure for 10 s: the link's send
+buffer stayed at 309 KiB, and 478 segments were dropped. The loop filled the socket whenever it could. The
+test now mocks `send()`, and one iteration must leave nothing queued. With one chunk for each iteration it
+leaves 1.8 MB, and with eight 1.1 MB.
+
+The test of a link's input had not failed, but one dropped segment would have failed it. It now runs on
+Unix socket pairs. The other streams get 1.9 or 2.0 MB ahead of the link, the same in every run on both
+kernels, and 24 MB without the separate buffers.
+
 ## One silent connection
 
 On separate machines with a saturated link, the metadata shard's connection lost a packet and its

@@ -67,31 +67,6 @@ TEST_P(StreamTest, PrioritizingDuringATransferKeepsItsOrder) {
   EXPECT_TRUE(server.received == data);
 }
 
-TEST_P(StreamTest, PrioritizedInputDoesNotWaitForATurnBehindOtherStreams) {
-  constexpr size_t stream_count = 128;
-  std::deque<RecordingHandler> senders(stream_count);
-  std::deque<RecordingHandler> receivers(stream_count);
-  size_t other_size = 0;
-  for (size_t index = 0; index < stream_count; ++index) {
-    connect_pair(senders[index], receivers[index]);
-    receivers[index].on_data_hook = [&](ByteView input) {
-      other_size += input.size();
-      return input.size();
-    };
-  }
-  server.stream->prioritize_traffic();
-  const Bytes data(mebibyte);
-  for (RecordingHandler& sender : senders) {
-    sender.send(data);
-  }
-  wait_until([&] { return other_size > 8 * mebibyte; });
-  const size_t size_at_send = other_size;
-  client.send(Bytes{1});
-  wait_until([&] { return !server.received.empty(); });
-  // One iteration sends and the next receives. Each takes at most 2 MiB from the other streams.
-  EXPECT_LE(other_size - size_at_send, 6 * mebibyte);
-}
-
 TEST_P(StreamTest, PrioritizedOutputKeepsUpWithTheInputOfOtherStreams) {
   constexpr size_t max_input_size = ReceiveBuffers::buffer_count * ReceiveBuffers::buffer_size;
   client.stream->prioritize_traffic();
