@@ -39,7 +39,7 @@ fault and 0.65 s after it. No run here was quiet enough to judge the goal at ful
 
 ## Every wait that reading found
 
-Each of the first five stalls until the fence without its fix, and under 50 ms with it, in simulated
+Each of the first seven stalls until the fence without its fix, and under 50 ms with it, in simulated
 time (`tests/unit/disk/silent_host_test.cpp`).
 
 | Request | What the silent host had | Change |
@@ -49,6 +49,8 @@ time (`tests/unit/disk/silent_host_test.cpp`).
 | The same | The locks of reservations that it had returned | The same |
 | A first write in an idle pool | The bitmap, for which the shrinking of both batches waited | One batch shrinks at a time, as the comment had claimed |
 | A trim, and behind it the requests to the same map block | The bitmap of the extent's group. For a migrated disk that is the previous host's group | A bitmap's lock is released after 20 ms without use |
+| A first write, a trim or an open | The disk's map and header, after it had answered `disk info` | Released after the read |
+| A first write of a host that was fenced earlier | That host's batches, which it had returned | Released after the return |
 | A trim | A bitmap that it used in its last 40 ms, or a full one that it has read | None |
 | A first write on a volume with no other free group | The same | None |
 | Any request | A lock on the disk's own blocks or map, left from before a migration | None: it needs one of the host's locks |

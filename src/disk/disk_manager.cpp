@@ -218,7 +218,9 @@ class DiskManagerImpl final : public DiskManager {
       co_return forward_error(allocated_size);
     }
     // Read last: it fails if the map blocks may have belonged to the slot's next disk.
-    co_return (co_await catalog_.read_header(disk->id)).map([&](const DiskHeader& header) {
+    const Result<DiskHeader> last_header = co_await store_.run_with_transient_lock(
+        get_header_block(disk->id), catalog_.read_header(disk->id));
+    co_return last_header.map([&](const DiskHeader& header) {
       const HostEntry* host = volume_.get_view().find_host(header.writer.host);
       return DiskDescription{*disk, header.writer.policy, *allocated_size,
                              header.writer.open_number != 0 && host != nullptr ? host->name : ""};

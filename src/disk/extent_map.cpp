@@ -224,21 +224,29 @@ Task<Result<std::vector<AllocationRun>>> ExtentMap::get_allocation(uint64_t disk
 Task<Result<uint64_t>> ExtentMap::count_allocated_bytes(uint64_t disk_id, uint64_t size) {
   uint64_t sum = 0;
   const Status status = co_await for_each_index(
-      divide_round_up(size, max_allocation_query_size), scan_concurrency, [&](uint64_t index) {
-        const uint64_t offset = index * max_allocation_query_size;
-        return add_allocated_bytes(disk_id, offset, size - offset, sum);
+      divide_round_up(size, map_block_span), scan_concurrency, [&](uint64_t index) {
+        const BlockIndex block = get_map_block(disk_id, index * entries_per_map_block);
+        const uint64_t length = std::min(map_block_span, size - index * map_block_span);
+        return store_.run_with_transient_lock<void>(block, add_allocated_bytes(block, length, sum));
       });
   co_return status.map([&sum] { return sum; });
 }
 
-Task<Status> ExtentMap::add_allocated_bytes(uint64_t disk_id, uint64_t offset, uint64_t length,
-                                            uint64_t& sum) {
-  const auto result = co_await get_allocation(disk_id, offset, length);
-  co_return result.map([&sum](const std::vector<AllocationRun>& runs) {
-    for (const AllocationRun& run : runs) {
-      sum += run.is_allocated ? run.length : 0;
+Task<Status> ExtentMap::add_allocated_bytes(BlockIndex block, uint64_t length, uint64_t& sum) {
+  const Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, LockMode::shared);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  // Most map blocks of a large disk were never written.
+  if (get_block_version(pin->get_bytes()) == 0) {
+    co_return {};
+  }
+  for (uint64_t offset = 0; offset < length; offset += extent_size) {
+    if (get_map_entry(pin->get_bytes(), offset / extent_size) != 0) {
+      sum += std::min<uint64_t>(extent_size, length - offset);
     }
-  });
+  }
+  co_return {};
 }
 
 }  // namespace fencevol

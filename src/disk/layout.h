@@ -162,6 +162,7 @@ struct ReservationBatch {
 // highest bits are reserved for snapshots and clones.
 using MapEntry = uint32_t;
 inline constexpr uint32_t entries_per_map_block = metadata_payload_size / sizeof(MapEntry);
+inline constexpr uint64_t map_block_span = uint64_t{entries_per_map_block} * extent_size;
 
 inline MapEntry get_map_entry(ByteView map_block, uint64_t disk_extent) {
   const size_t offset = disk_extent % entries_per_map_block * sizeof(MapEntry);

@@ -174,7 +174,6 @@ class MetadataScan {
   }
 
   Task<Status> read_maps() {
-    constexpr uint64_t map_block_span = uint64_t{entries_per_map_block} * extent_size;
     std::vector<BlockIndex> blocks;
     for (const auto& [slot, size] : slot_sizes_) {
       for (uint64_t offset = 0; offset < size; offset += map_block_span) {

@@ -99,13 +99,14 @@ Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) co
 }
 
 Task<Result<Pinned<GroupBitmap>>> MetadataStore::pin_bitmap(GroupIndex group, LockMode mode) {
+  const BlockIndex block = get_bitmap_block(group);
   // Before the wait too, because the lock is also granted if this task is cancelled.
-  const bool is_first_use = bitmap_locks_.schedule_release(group);
-  auto bitmap = co_await pin_value<GroupBitmap>(get_bitmap_block(group), mode);
+  const bool is_first_use = transient_locks_.schedule_release(block);
+  auto bitmap = co_await pin_value<GroupBitmap>(block, mode);
   if (is_first_use && mode == LockMode::shared && bitmap && bitmap->value.is_full()) {
-    bitmap_locks_.cancel_release(group);
+    transient_locks_.cancel_release(block);
   } else {
-    bitmap_locks_.schedule_release(group);
+    transient_locks_.schedule_release(block);
   }
   co_return bitmap;
 }

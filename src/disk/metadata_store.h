@@ -4,8 +4,8 @@
 // slot pool, catalog page, header, map, reservation batch, bitmaps ascending; then data locks.
 #pragma once
 
-#include "disk/bitmap_locks.h"
 #include "disk/layout.h"
+#include "disk/transient_locks.h"
 #include "transaction/journal.h"
 
 namespace fencevol {
@@ -45,7 +45,7 @@ class MetadataStore {
       : context_(context),
         volume_(volume),
         journal_(context, volume),
-        bitmap_locks_(context.loop, volume) {}
+        transient_locks_(context.loop, volume) {}
 
   // Opens the journal, verifies or initializes the superblock, and registers this host in it.
   Task<Status> open();
@@ -89,7 +89,7 @@ class MetadataStore {
     co_return std::move(pinned->value);
   }
 
-  // Runs `task`, which reads `block`, and then releases the lock unless the block was cached
+  // Runs `task`, which pins `block`, and then releases the lock unless the block was cached
   // before. After a scan, the loss of this host would otherwise delay every host that writes such a
   // block.
   template <class Value>
@@ -97,8 +97,7 @@ class MetadataStore {
     const bool was_cached = static_cast<bool>(volume_.try_pin_block(block, LockMode::shared));
     Result<Value> result = co_await task;
     if (!was_cached) {
-      const BlockSet blocks = BlockSet::make_single(block);
-      volume_.try_release_lock({metadata_shard, blocks.extent}, blocks.mask);
+      transient_locks_.release_lock(block);
     }
     co_return result;
   }
@@ -130,7 +129,7 @@ class MetadataStore {
   NodeContext context_;
   Volume& volume_;
   Journal journal_;
-  BitmapLocks bitmap_locks_;
+  TransientLocks transient_locks_;
 };
 
 }  // namespace fencevol

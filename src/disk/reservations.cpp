@@ -196,7 +196,9 @@ Task<Status> Reservations::return_batch(BatchAddress address, HostEpoch epoch_li
 
 Task<Status> Reservations::return_host_batches(HostId host, HostEpoch epoch_limit) {
   return for_each_index(get_batches_per_host(), scan_concurrency, [=, this](uint64_t index) {
-    return return_batch({host, static_cast<uint32_t>(index)}, epoch_limit);
+    const BatchAddress address{host, static_cast<uint32_t>(index)};
+    return store_.run_with_transient_lock<void>(get_batch_block(host, address.index),
+                                                return_batch(address, epoch_limit));
   });
 }
 

@@ -39,6 +39,13 @@ class SilentHost : public testing::Test {
     EXPECT_TRUE(cluster.check_metadata(writer_host).problems.empty());
   }
 
+  DiskDescription describe_disk(size_t host, const std::string& name) {
+    return cluster
+        .run_operation<Result<DiskDescription>>(
+            [&](auto done) { cluster.get_manager(host).describe_disk(name, std::move(done)); })
+        .value();
+  }
+
   DiskCluster cluster{{.volume_size = 16 * gibibyte, .data_shard_count = 1}};
 };
 
@@ -54,6 +61,27 @@ TEST_F(SilentHost, FirstWritesDoNotWaitForTheLocksOfItsCheck) {
   cluster.simulator.run_for(100ms);
   cluster.crash_host(silent_host);
   expect_prompt_first_writes(disk, 1);
+}
+
+TEST_F(SilentHost, FirstWritesAndOpensDoNotWaitForTheLocksOfItsDiskDescription) {
+  DiskHandle& disk = open_written_disk(writer_host, 1);
+  EXPECT_EQ(describe_disk(silent_host, "disk-2").allocated_size, extent_size);
+  cluster.simulator.run_for(100ms);
+  cluster.crash_host(silent_host);
+  const Duration start_time = cluster.simulator.get_time();
+  cluster.open_disk(writer_host, "disk-2");
+  EXPECT_LT(cluster.simulator.get_time() - start_time, max_stall);
+  expect_prompt_first_writes(disk, 1);
+}
+
+TEST_F(SilentHost, ARefillDoesNotWaitForTheLocksOfItsCleanupAfterAFence) {
+  open_written_disk(writer_host, 1);
+  cluster.fence_host(writer_host);
+  cluster.simulator.run_for(3s);  // The first active host returns the reservations.
+  cluster.start_host(writer_host);
+  cluster.simulator.run_for(100ms);
+  cluster.crash_host(silent_host);
+  expect_prompt_first_writes(cluster.open_disk(writer_host, "disk-2"), 1);
 }
 
 TEST_F(SilentHost, ATrimDoesNotWaitForABitmapThatItUsedEarlier) {
