@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -79,6 +80,30 @@ Status add_entry(const std::string& key, const toml::node& node, ConfigDocument&
   return {};
 }
 
+bool is_valid_toml(const std::string& text) {
+  try {
+    std::ignore = toml::parse(text);
+    return true;
+  } catch (const toml::parse_error&) {
+    return false;
+  }
+}
+
+// Whether the line is an invalid assignment that quotes around its value make valid.
+bool has_unquoted_string(const std::string& toml_text, size_t line_number) {
+  const std::vector<std::string> lines = absl::StrSplit(toml_text, '\n');
+  if (line_number == 0 || line_number > lines.size()) {
+    return false;
+  }
+  const std::string assignment = lines[line_number - 1].substr(0, lines[line_number - 1].find('#'));
+  const auto [key, value] =
+      std::pair<std::string, std::string>(absl::StrSplit(assignment, absl::MaxSplits('=', 1)));
+  const std::string text(absl::StripAsciiWhitespace(value));
+  return key.find('[') == std::string::npos && !text.empty() && text.find_first_of("\"'[{") != 0 &&
+         !is_valid_toml(fmt::format("{} = {}", key, text)) &&
+         is_valid_toml(fmt::format("{} = '{}'", key, text));
+}
+
 std::string format_value(const std::string& text) {
   const bool is_integer = !text.empty() && text.size() < 16 && text[0] != '0' &&
                           std::ranges::all_of(text, absl::ascii_isdigit);
@@ -110,9 +135,12 @@ Result<ConfigDocument> parse_config_document(const std::string& toml_text) {
   try {
     table = toml::parse(toml_text);
   } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::invalid_argument,
-                      "line {}: {} (sizes, durations and other strings need quotes)",
-                      error.source().begin.line, error.description());
+    const size_t line_number = error.source().begin.line;
+    return make_error(ErrorCode::invalid_argument, "line {}: {}{}", line_number,
+                      error.description(),
+                      has_unquoted_string(toml_text, line_number)
+                          ? " (sizes, durations and other strings need quotes)"
+                          : "");
   }
   ConfigDocument document;
   for (const auto& [key, node] : table) {

@@ -115,6 +115,21 @@ TEST(ConfigTest, MalformedFileIsRejectedWithItsLine) {
   }
 }
 
+TEST(ConfigTest, SyntaxErrorSuggestsQuotesOnlyForAnUnquotedString) {
+  const auto suggests_quotes = [](const char* text) {
+    return parse_config_document(text).error().message.ends_with("need quotes)");
+  };
+  for (const char* text :
+       {"volume_size = 8T", "a = 1\r\nlease_timeout = 1.5s # it's short\r\n", "name = host-0\n",
+        "\xEF\xBB\xBFkey_file = /etc/key", "[[hosts]]\naddress = 10.0.0.1:7400\n"}) {
+    EXPECT_TRUE(suggests_quotes(text)) << text;
+  }
+  for (const char* text : {"a = 1\na = 2", "[host", "[a]\n[a]", "a", "a =\n", "a b = c", "a = \"b",
+                           "a = \"b\" c", "a = [1,\n", "a = \"\\q\""}) {
+    EXPECT_FALSE(suggests_quotes(text)) << text;
+  }
+}
+
 TEST(ConfigTest, ByteOrderMarkLineEndingsAndKeyCaseDoNotMatter) {
   const std::string variant = absl::StrReplaceAll(
       example,
