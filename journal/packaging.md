@@ -95,5 +95,20 @@ configuration already worked.
 | A wrong `cluster_id` with the right key | `status` printed it as the cluster's | A warning |
 | `fencevol-bench --dir` after the removal of a host | Counted the host's remaining directory, and failed with I/O errors | Reads the configuration |
 
-Left as it is: every TOML syntax error suggests quotes, and `disk info` takes 13 s for a disk of 1,023 TiB
-(one run, on a busy machine), because it reads every map block.
+Fixed later:
+
+- Every TOML syntax error suggested quotes. Now only a line that quotes make valid does.
+- `cluster destroy` left the directory of a removed host. Each node's directory now holds its name in
+  `.node_name`. Deleting `host-*` would have missed other names and could have hit the user's files.
+- `disk info` on an empty disk of 1,023 TiB locks and reads 1.05 million map blocks, 32 at a time. It
+  also visited every entry, and kept every lock and block. It now skips the entries of unwritten blocks,
+  and releases each lock.
+
+| Alternating runs, load average 15 to 24 | Before | After |
+|---|---|---|
+| Seconds | 13.0, 17.4, 13.0 | 11.1, 7.0, 7.6 |
+| The host's resident memory afterwards | 4.0 GiB | 30 MiB |
+
+The rest is one lock request for each block; a profile showed the target mostly polling. Avoiding it needs
+a message that lists the written blocks of a range, or a count in the header that every first write
+would have to lock. Neither was built: the time is about 7 ms per TiB.

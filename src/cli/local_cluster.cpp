@@ -82,6 +82,19 @@ Status kill_nodes(const std::vector<LocalNode>& nodes) {
   return {};
 }
 
+// A node still runs if it was removed by an edit of the configuration file.
+Status destroy_removed_nodes(const LocalCluster& cluster) {
+  for (const std::string& name : list_removed_nodes(cluster.directory, *cluster.config)) {
+    NodeConfig config;
+    config.name = name;
+    if (Status status = kill_nodes({LocalNode(cluster.directory, {.config = &config})}); !status) {
+      return status;
+    }
+    std::filesystem::remove_all(std::filesystem::path(cluster.directory) / name);
+  }
+  return {};
+}
+
 Task<Status> check_availability(AdminContext context) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   if (status && status->has_quorum &&
@@ -251,10 +264,12 @@ Status destroy_local_cluster(const std::string& directory) {
     remove_interrupted_format(directory, KeyAction::remove);
   } else {
     status = load_cluster(directory, {}).and_then([&](const LocalCluster& cluster) {
-      return kill_nodes(cluster.nodes).map([&] {
-        remove_cluster_files(directory, *cluster.config, get_config_path(directory),
-                             KeyAction::remove);
-      });
+      return kill_nodes(cluster.nodes)
+          .and_then([&] { return destroy_removed_nodes(cluster); })
+          .map([&] {
+            remove_cluster_files(directory, *cluster.config, get_config_path(directory),
+                                 KeyAction::remove);
+          });
     });
   }
   return status.map([&directory] { ::rmdir(directory.c_str()); });

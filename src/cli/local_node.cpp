@@ -19,6 +19,8 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t max_log_excerpt_size = 2000;
+// Holds the node's name, which distinguishes its directory from the user's and from a copy.
+constexpr const char* name_file_name = ".node_name";
 
 uint64_t get_file_size(const std::string& path) {
   std::error_code error;
@@ -86,6 +88,18 @@ std::string get_config_path(const std::string& cluster_directory) {
   return std::filesystem::path(cluster_directory) / "cluster.toml";
 }
 
+std::vector<std::string> list_removed_nodes(const std::string& cluster_directory,
+                                            const ClusterConfig& config) {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(cluster_directory)) {
+    const std::string name = entry.path().filename();
+    if (!find_node(config, name) && read_text_file(entry.path() / name_file_name) == name) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 LocalNode::LocalNode(std::string cluster_directory, NodeReference node)
     : cluster_directory_(std::move(cluster_directory)), node_(node), process_(find_process()) {}
 
@@ -117,8 +131,18 @@ bool LocalNode::is_running() const {
   return process_ && is_process_running(*process_);
 }
 
+Status LocalNode::create_node_directory() const {
+  const std::string path = get_path(name_file_name);
+  if (read_text_file(path) == node_.config->name) {
+    return {};
+  }
+  return create_directories(get_parent_directory(path)).and_then([&] {
+    return write_text_file(path, node_.config->name);
+  });
+}
+
 Status LocalNode::start_process() {
-  if (Status status = create_directories(get_parent_directory(get_path("log"))); !status) {
+  if (Status status = create_node_directory(); !status) {
     return status;
   }
   log_start_offset_ = get_file_size(get_path("log"));

@@ -10,6 +10,10 @@ namespace fencevol {
 
 std::string get_config_path(const std::string& cluster_directory);
 
+// Returns the names of the nodes that were started in the directory and that `config` lacks.
+std::vector<std::string> list_removed_nodes(const std::string& cluster_directory,
+                                            const ClusterConfig& config);
+
 class LocalNode {
  public:
   // Finds the running process, if there is one. `cluster_directory` is absolute.
@@ -30,6 +34,7 @@ class LocalNode {
  private:
   std::string get_path(const char* file_name) const;
   std::optional<ProcessIdentity> find_process() const;
+  Status create_node_directory() const;
 
   std::string cluster_directory_;
   NodeReference node_;

@@ -1,13 +1,23 @@
 """The command-line contract, and what the commands do with bad input."""
 
 import json
+import os
+import shutil
 import stat
 
 import nbd
 import pytest
 
 from clients import open_disk, run_qemu_io
-from harness import FENCEVOL, MIB, create_cluster, run_command, run_failing_command, wait_until
+from harness import (
+    FENCEVOL,
+    MIB,
+    create_cluster,
+    get_thread_states,
+    run_command,
+    run_failing_command,
+    wait_until,
+)
 
 
 def list_disk_names(cluster):
@@ -231,6 +241,23 @@ def test_second_process_for_a_node_is_refused(shared_cluster, host, disk, role):
     with open_disk(host, disk) as handle:
         assert handle.pread(4, 0) == b"data"
     assert [node.get_pid() for node in shared_cluster.nodes] == pids
+
+
+def test_destroy_deletes_removed_hosts_and_keeps_other_files(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=3)
+    _, running_host, stopped_host = cluster.hosts
+    stopped_host.stop_process()
+    cluster.reopen_cluster("--hosts", 2)
+    cluster.config_path.write_text(cluster.config_path.read_text().rpartition("[[hosts]]")[0])
+    pid = running_host.get_pid()
+    assert pid is not None
+    shutil.copytree(stopped_host.directory, cluster.directory / "copy")
+    (cluster.directory / "host-9").mkdir()
+    (cluster.directory / "notes").touch()
+    run_command(FENCEVOL, "cluster", "destroy", "--dir", cluster.directory)
+    assert sorted(os.listdir(cluster.directory)) == ["copy", "host-9", "notes"]
+    assert get_thread_states(pid) <= {"Z", "X"}
 
 
 def test_two_clusters_run_at_once(cluster):
