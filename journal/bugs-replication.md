@@ -137,7 +137,40 @@ The six tests that were added to `tests/unit/replication/quota_test.cpp` fail wi
   that peer restarts and is excluded from another shard while this view is outdated, it can grant
   requests until the view arrives. This widens the gap that review-space.md names. No seed has shown it.
   Reverting such a grant after the answer was considered and not built: the service may have used the
-  quota by then, and lowering it would leave credit without space. docs/replication.md states the limit.
+  quota by then, and lowering it would leave credit without space. The next section closes both gaps.
+
+## A restarted resync source granted promised space
+
+- Found by reading (review-space.md), and reproduced at 730cb67 by the `ResyncSourceQuota` tests. No seed
+  had shown it. The retained quotas were suspected, because they are not stored, but play no part.
+- Cause: a target that is still copying one shard can already be the primary of another. It checks a
+  raise against an outdated quota of the first shard, and relies on the source's answer. If the source
+  restarted before it answered and was not excluded, the request was sent again. The new process
+  granted it from the space of credit that the hosts had not reclaimed yet.
+- Consequence: worse than the manual said, which was that deleting a disk resolves it. The test's
+  services wrote all that they had been granted, without real hosts:
+
+  | Store | Data capacity, blocks | Granted beyond it | Result |
+  |---|---|---|---|
+  | 32 MiB | 5,594 | 1,400 | Everything committed, in the metadata reserve and the spare tenth. |
+  | 64 MiB | 11,390 | 5,000 | 75 records never committed, nor did discards. After a restart of both targets, no shard was served. |
+
+  The excess is at most the smaller of the raise and the unreclaimed credit, so the second case needs
+  host caches that are large beside the store.
+- Fix: such a primary is frozen from the end of a connection until the next acknowledgement, and withdraws
+  its pending raise. The acknowledgement also says whether the backup is in sync for every shard, so an
+  outdated view no longer matters. A primary whose own target is in sync for every shard keeps its
+  request, unless its quota is frozen for another reason.
+- A first fix only deferred the raise until the source had restored its quotas. It passed 5,000 seeds,
+  and failed its test once the raise was smaller. The primary's own store still reserved the raise. When
+  the resync ended before the reclaim, that store refused the restored quota instead.
+- Rejected: to end a resync only after the reclaim. With `min_copies = 2`, the fence of a host that
+  never reclaims waits for that resync.
+- Left, both by reading. A restored quota that a store refuses is requested again at the next tick, and
+  another shard can take the space first. That needs a store whose quotas are all assigned, and one of:
+  - The withdrawn raise stays reserved until the source answers on the new connection. Another shard's
+    resync and then its reclaim would both have to end before that.
+  - A restored quota counts resent writes twice, by at most the hosts' write-back windows.
 
 ## A link that delivered only keepalives blocked its shard
 

@@ -18,12 +18,13 @@ constexpr Duration max_resync_delay = 8s;
 }  // namespace
 
 BackupLink::BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
-                       TargetId peer, Callback<> on_acknowledgement)
+                       TargetId peer, Callback<> on_acknowledgement, Callback<> on_disconnect)
     : core_(core),
       repairer_(repairer),
       shipping_(shipping),
       peer_(peer),
       on_acknowledgement_(std::move(on_acknowledgement)),
+      on_disconnect_(std::move(on_disconnect)),
       is_required_(is_in_sync(core.get_entry(), peer)),
       last_contact_(core.get_time()),
       last_progress_(last_contact_),
@@ -136,6 +137,8 @@ void BackupLink::close_connection(const Error& error) {
   connection_.reset();
   resync_.reset();
   peer_disk_stall_ = {};
+  is_peer_fully_in_sync_ = false;
+  on_disconnect_();
   core_.schedule_update();
   fail_digest_requests(error);
 }
@@ -269,6 +272,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   peer_disk_stall_ = acknowledgement.disk_stall;
   unassigned_block_count_ = acknowledgement.unassigned_block_count;
   are_all_quotas_restored_ = acknowledgement.are_all_quotas_restored;
+  is_peer_fully_in_sync_ = acknowledgement.is_fully_in_sync;
   quota_answer_.sequence = std::max(quota_answer_.sequence, acknowledgement.quota.sequence);
   if (acknowledgement.quota.sequence >= lowering_sequence_) {
     quota_answer_.block_count = acknowledgement.quota.block_count;
@@ -313,6 +317,11 @@ void BackupLink::on_record_committed(const AppendRecord& record) {
   if (state_ == State::copying) {
     resync_->forward_record(record.header, record.data);
   }
+}
+
+bool BackupLink::are_all_quotas_known() const {
+  return are_all_quotas_restored_ &&
+         (is_peer_fully_in_sync_ || core_.conditions.out_of_sync.is_empty());
 }
 
 void BackupLink::send_quota_request() {

@@ -25,9 +25,10 @@ struct ShippingState {
 
 class BackupLink {
  public:
-  // Calls `on_acknowledgement` when the commit limit or the quota answer may have changed.
+  // Calls `on_acknowledgement` when the commit limit or the quota answer may have changed, and
+  // `on_disconnect` after each connection has ended.
   BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
-             TargetId peer, Callback<> on_acknowledgement);
+             TargetId peer, Callback<> on_acknowledgement, Callback<> on_disconnect);
 
   ~BackupLink();
 
@@ -49,7 +50,9 @@ class BackupLink {
   bool may_inherit_quota() const { return shares_quota() || state_ == State::copying; }
   QuotaRequest get_quota_answer() const { return quota_answer_; }
   uint64_t get_unassigned_block_count() const { return unassigned_block_count_; }
-  bool are_all_quotas_restored() const { return are_all_quotas_restored_; }
+  // The peer has restored its quotas, and it or this target is in sync for every shard. For the
+  // peer this is taken from the current connection: the view may be older, and it may restart.
+  bool are_all_quotas_known() const;
   // Sends ShippingState::quota.
   void send_quota_request();
 
@@ -87,6 +90,7 @@ class BackupLink {
   const ShippingState& shipping_;
   const TargetId peer_;
   Callback<> on_acknowledgement_;
+  Callback<> on_disconnect_;
 
   State state_ = State::disconnected;
   std::unique_ptr<Connection<Result<PeerReply>, PeerRequest>> connection_;
@@ -101,6 +105,7 @@ class BackupLink {
   QuotaRequest quota_answer_;
   uint64_t unassigned_block_count_ = 0;
   bool are_all_quotas_restored_ = false;
+  bool is_peer_fully_in_sync_ = false;
   uint64_t requested_quota_ = 0;
   uint64_t lowering_sequence_ = 0;  // Answers to earlier requests overstate the peer's quota.
   Duration peer_disk_stall_{};

@@ -301,6 +301,7 @@ void BackupSession::send_acknowledgement() {
                       .quota = quota_answer_,
                       .unassigned_block_count = store_.get_unassigned_block_count(),
                       .are_all_quotas_restored = core_.conditions.unrestored.is_empty(),
+                      .is_fully_in_sync = core_.conditions.out_of_sync.is_empty(),
                       .disk_stall = store_.get_write_stall(),
                       .log_sequence = log_sequence,
                       .is_stopping = core_.is_stopping});

@@ -111,6 +111,7 @@ struct Acknowledgement {
   QuotaRequest quota;  // The last request, with the granted block count.
   uint64_t unassigned_block_count = 0;
   bool are_all_quotas_restored = false;  // On the sender.
+  bool is_fully_in_sync = false;         // No thread of the sender knows of an exclusion.
   Duration disk_stall{};
   // See ShardStore. Set only while records of this shard wait in that log.
   std::optional<uint64_t> log_sequence;

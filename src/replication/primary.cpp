@@ -17,11 +17,14 @@ Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& f
       revision_(core.get_entry().revision) {
   for (const TargetId peer : core_.get_entry().replicas) {
     if (peer != core_.get_self()) {
-      links_.push_back(std::make_unique<BackupLink>(core_, repairer_, shipping_, peer, [this] {
-        advance_commit();
-        release_retained_quotas();
-        deliver_quota_answer();
-      }));
+      links_.push_back(std::make_unique<BackupLink>(
+          core_, repairer_, shipping_, peer,
+          [this] {
+            advance_commit();
+            release_retained_quotas();
+            deliver_quota_answer();
+          },
+          [this] { withdraw_raise_if_frozen(); }));
     }
   }
   // I18: the inherited quota is not raised to the live block count. That count includes blocks that
@@ -145,6 +148,7 @@ uint64_t Primary::get_unassigned_block_count() const {
 
 void Primary::set_desired_quota(uint64_t block_count) {
   const uint64_t previous_quota = get_quota();
+  is_quota_request_optional_ = may_raise_quota();
   reserve_quota(block_count);
   // One outstanding wait serves every request that precedes the next answer.
   if (awaited_quota_sequences_.size() == 2) {
@@ -177,13 +181,25 @@ bool Primary::has_fully_synced_target() const {
 bool Primary::may_raise_quota() const {
   return core_.conditions.unrestored.is_empty() && has_fully_synced_target() &&
          std::ranges::all_of(links_, [](const auto& link) {
-           return !link->shares_quota() || link->are_all_quotas_restored();
+           return !link->shares_quota() || link->are_all_quotas_known();
          });
 }
 
 // An inherited quota is not a request: it stays, although the peer may not have answered yet.
 bool Primary::has_unagreed_quota_request() const {
   return !awaited_quota_sequences_.empty() && get_quota() < shipping_.quota.block_count;
+}
+
+// I18: the peer of the next connection may have restarted, and would grant the request from space
+// that it had promised to the hosts of another shard. The service is answered while the quota is
+// frozen, so that it does not conclude that the store is full.
+void Primary::withdraw_raise_if_frozen() {
+  if (is_quota_request_optional_ && has_unagreed_quota_request() && !may_raise_quota()) {
+    increment_counter<"replication.quota_raise_interrupted">();
+    reserve_quota(get_quota());
+    awaited_quota_sequences_.clear();
+    service_->on_quota_answer();
+  }
 }
 
 void Primary::reserve_quota(uint64_t block_count) {

@@ -66,6 +66,7 @@ class Primary final : public PrimaryLog {
   void start_service();
   bool has_fully_synced_target() const;
   bool has_unagreed_quota_request() const;
+  void withdraw_raise_if_frozen();
   // Like replace_quota(), but for at least ShardStore::get_min_quota().
   void reserve_quota(uint64_t block_count);
   void replace_quota(uint64_t block_count);
@@ -94,6 +95,8 @@ class Primary final : public PrimaryLog {
   uint64_t uncommitted_bytes_ = 0;
   std::optional<TimePoint> commit_stall_start_;  // Sampled at ticks.
   std::deque<uint64_t> awaited_quota_sequences_;
+  // The service's last request was made while may_raise_quota(), so not for reclaimed credit.
+  bool is_quota_request_optional_ = false;
   RetainedQuotas retained_quotas_;
   std::vector<std::unique_ptr<BackupLink>> links_;
 

@@ -35,6 +35,7 @@ class PrimaryLog {
   // Space (I18), in blocks: see ShardStore. get_quota() is the least quota of the targets that
   // commit. set_desired_quota() lowers it at once; it raises it once each of them has agreed, and
   // calls ShardService::on_quota_answer() when each has answered this request or a later one.
+  // A request that is withdrawn because may_raise_quota() has become false is answered too.
   virtual uint64_t get_live_block_count() const = 0;
   virtual uint64_t get_quota() const = 0;
   virtual uint64_t get_unassigned_block_count() const = 0;

@@ -124,6 +124,12 @@ TEST(Quota, AnUnansweredRequestIsNotInheritedByALaterEpoch) {
   EXPECT_EQ(oracle.service->get_initial_quota(), agreed_quota);
 }
 
+SimulatedLoop& get_first_group_loop(SimulatedProcess& process) {
+  return **std::ranges::find_if(process.get_loops(), [](const auto& loop) {
+    return loop->get_name().ends_with("shard-group-0");
+  });
+}
+
 // I18: the threads of a target adopt a view one after another. An excluded shard no longer guards
 // its space, so a thread with an older view must not raise a quota.
 TEST(Quota, IsFrozenOnceAnotherThreadKnowsOfAnExclusion) {
@@ -140,11 +146,7 @@ TEST(Quota, IsFrozenOnceAnotherThreadKnowsOfAnExclusion) {
   const PrimaryLog& log = get_service(cluster).get_log();
   ASSERT_TRUE(log.may_raise_quota());
 
-  for (const auto& loop : cluster.get_process(1).get_loops()) {
-    if (loop->get_name().ends_with("shard-group-0")) {
-      loop->pause_loop();
-    }
-  }
+  get_first_group_loop(cluster.get_process(1)).pause_loop();
   cluster.get_network().isolate_machine(cluster.get_machine(1));
   ASSERT_TRUE(cluster.wait_until(
       [&] { return cluster.get_entry(other_thread_shard).primary == TargetId{0}; }));
@@ -224,6 +226,108 @@ TEST_F(LoweredQuota, IsReleasedWhenAJoinerAnswers) {
   EXPECT_EQ(log.get_unassigned_block_count(), 0U);
   EXPECT_TRUE(cluster_.wait_until([&] { return log.get_unassigned_block_count() == 10; }));
   EXPECT_EQ(cluster_.get_entry(data_shard).in_sync.size(), 1U);
+}
+
+// Target 1 is the only copy of data_shard, which target 0 is still copying, and the backup of
+// raised_shard. Target 0 therefore relies on target 1 to know the quota of data_shard.
+class ResyncSourceQuota : public testing::Test {
+ protected:
+  static constexpr size_t raised_shard = 4;
+  static constexpr uint64_t raised_quota = 1000;
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_idle_options(16, 32 * mebibyte);
+    options.data_shard_count = 4;  // In two groups.
+    return options;
+  }
+
+  void SetUp() override {
+    start_slow_resync(cluster_);
+    ASSERT_TRUE(cluster_.wait_until([&] {
+      const OracleService* service = cluster_.get_oracle(raised_shard).service;
+      return service != nullptr && service->get_target_name() == "target-0";
+    }));
+    mark_quotas_restored();
+    ASSERT_TRUE(cluster_.wait_until([&] { return get_log(raised_shard).may_raise_quota(); }));
+    ASSERT_EQ(cluster_.get_entry(data_shard).in_sync.size(), 1U);
+  }
+
+  PrimaryLog& get_log(size_t shard) { return cluster_.get_oracle(shard).service->get_log(); }
+
+  void mark_quotas_restored() {
+    for (size_t shard = 0; shard < cluster_.get_shard_count(); ++shard) {
+      ASSERT_TRUE(
+          cluster_.wait_until([&] { return cluster_.get_oracle(shard).service != nullptr; }));
+      get_log(shard).mark_quota_restored();
+    }
+  }
+
+  // Each target reserves space that the other does not hear of. Target 1 then restarts and stays in
+  // sync. Returns the quota that data_shard had, which it has not restored yet.
+  uint64_t restart_source_during_raise() {
+    SimulatedNetwork& network = cluster_.get_network();
+    network.cut_both_links(cluster_.get_machine(0), cluster_.get_machine(1));
+    get_log(data_shard).set_desired_quota(1'000'000);
+    const uint64_t promised_quota = get_log(data_shard).get_quota();
+    get_log(raised_shard).set_desired_quota(raised_quota);
+    const uint64_t revision = cluster_.get_entry(raised_shard).revision;
+    cluster_.kill_target(1);
+    cluster_.start_target(1);
+    get_service(cluster_);
+    network.get_link(cluster_.get_machine(1), cluster_.get_machine(0)).conditions = {};
+    network.heal_all_links();
+    cluster_.run_for(1s);
+    EXPECT_EQ(cluster_.get_entry(raised_shard).revision, revision);
+    return promised_quota;
+  }
+
+  TestCluster cluster_{make_options()};
+};
+
+TEST_F(ResyncSourceQuota, IsNotGivenToAPendingRaiseAfterARestart) {
+  const uint64_t promised_quota = restart_source_during_raise();
+  get_log(data_shard).set_desired_quota(promised_quota);
+  mark_quotas_restored();
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_log(data_shard).get_quota(), promised_quota);
+  EXPECT_EQ(get_log(raised_shard).get_quota(), 0U);
+}
+
+// A refusal of a quota that is not frozen would mean that the store is full.
+TEST_F(ResyncSourceQuota, FreezesAPrimaryThatHasLostItsConnection) {
+  const OracleService& service = *cluster_.get_oracle(raised_shard).service;
+  const uint64_t answer_count = service.get_quota_answer_count();
+  get_log(raised_shard).set_desired_quota(raised_quota);
+  cluster_.get_network().reset_connections(cluster_.get_machine(0), cluster_.get_machine(1));
+  ASSERT_TRUE(cluster_.get_simulator().run_until(
+      [&] { return service.get_quota_answer_count() > answer_count; }));
+  EXPECT_FALSE(get_log(raised_shard).may_raise_quota());
+  EXPECT_EQ(get_log(raised_shard).get_quota(), 0U);
+
+  ASSERT_TRUE(cluster_.wait_until([&] { return get_log(raised_shard).may_raise_quota(); }));
+  get_log(raised_shard).set_desired_quota(raised_quota);
+  EXPECT_TRUE(
+      cluster_.wait_until([&] { return get_log(raised_shard).get_quota() == raised_quota; }));
+}
+
+// I18: the source no longer guards the space of the shards from which it is excluded.
+TEST_F(ResyncSourceQuota, IsNotTrustedAfterAnExclusionThatThePrimaryHasNotSeen) {
+  constexpr size_t excluded_shard = 2;
+  SimulatedNetwork& network = cluster_.get_network();
+  Simulator& simulator = cluster_.get_simulator();
+  for (const NodeConfig& monitor : simulator.get_cluster_config().monitors) {
+    network.get_link(simulator.get_machine(monitor.name), cluster_.get_machine(0)).conditions = {
+        .min_latency = 600ms, .max_latency = 600ms};
+  }
+  SimulatedLoop& loop = get_first_group_loop(cluster_.get_process(1));
+  loop.pause_loop();
+  ASSERT_TRUE(
+      cluster_.wait_until([&] { return cluster_.get_entry(excluded_shard).in_sync.size() == 1; }));
+  loop.resume_loop();
+  ASSERT_TRUE(get_log(raised_shard).may_raise_quota());
+  cluster_.run_for(400ms);
+  ASSERT_EQ(cluster_.get_entry(raised_shard).in_sync.size(), 2U);
+  EXPECT_FALSE(get_log(raised_shard).may_raise_quota());
 }
 
 }  // namespace
