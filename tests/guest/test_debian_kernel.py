@@ -22,7 +22,9 @@ def boot_machine(guests, directory, programs):
 def test_runtime_tests_pass(guests, directory):
     guest = boot_machine(guests, directory, [TEST_PROGRAM_DIRECTORY / "runtime_test"])
     environment = "TEST_TMPDIR=/var/tmp/ FENCEVOL_TEST_BLOCK_DEVICE=/dev/vdb"
-    guest.run_command(f"cd /var/tmp && {environment} runtime_test --gtest_brief=1")
+    # Each test prints a line, so GUEST_TIMEOUT applies to one test and not to their sum.
+    status, output = guest.try_command(f"cd /var/tmp && {environment} runtime_test")
+    assert status == 0, output
 
 
 def test_cluster_serves_from_a_raw_block_device(guests, directory):

@@ -16,7 +16,7 @@ TEST_F(LoopTest, TimersExpireInDeadlineOrderAndNeverEarly) {
   const TimePoint start_time = loop->get_time();
   std::vector<Duration> expired;
   std::vector<std::unique_ptr<Timer>> timers;
-  for (const Duration delay : {0ms, 5ms, 10ms, 20ms, 30ms}) {
+  for (const Duration delay : {1ms, 5ms, 10ms, 20ms, 30ms}) {
     timers.push_back(loop->create_timer([&, delay] {
       EXPECT_GE(loop->get_time() - start_time, delay);
       expired.push_back(delay);
@@ -27,7 +27,19 @@ TEST_F(LoopTest, TimersExpireInDeadlineOrderAndNeverEarly) {
   timers[1]->cancel();
   timers[3].reset();
   wait_until([&] { return !timers.back()->is_pending(); });
-  EXPECT_EQ(expired, (std::vector<Duration>{0ms, 10ms, 30ms}));
+  EXPECT_EQ(expired, (std::vector<Duration>{1ms, 10ms, 30ms}));
+}
+
+// It has no deadline: it follows the other timers that have expired by then.
+TEST_F(LoopTest, ZeroDelayTimerExpiresInTheNextIteration) {
+  int expiry_count = 0;
+  const auto timer = loop->create_timer([&] { ++expiry_count; });
+  timer->start(1h);
+  timer->start(0s);
+  EXPECT_EQ(expiry_count, 0);
+  run_iteration();
+  EXPECT_EQ(expiry_count, 1);
+  EXPECT_FALSE(timer->is_pending());
 }
 
 TEST_F(LoopTest, EarlierDeadlineReplacesTheArmedKernelTimeout) {

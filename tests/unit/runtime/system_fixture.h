@@ -87,12 +87,13 @@ class SystemTest : public testing::Test {
 
   std::string get_path(const std::string& name) const { return directory + "/" + name; }
 
-  // Aborts after 60 s. The timer also rechecks conditions that other threads change.
+  // Aborts after 3,000 timer periods. That is 60 s, or longer if the machine is so slow that loop
+  // iterations exceed the period. The timer also rechecks conditions that other threads change.
   void wait_until(Function<bool()> condition) {
-    const TimePoint deadline = loop->get_time() + 60s;
-    const std::unique_ptr<Timer> timer = loop->create_timer([] {});
+    int period_count = 0;
+    const std::unique_ptr<Timer> timer = loop->create_timer([&] { ++period_count; });
     FENCEVOL_CHECK(runtime->run_until([&] {
-      FENCEVOL_CHECK(loop->get_time() < deadline, "the condition was not met within 60 s");
+      FENCEVOL_CHECK(period_count < 3000, "the condition was not met within 3000 periods of 20 ms");
       timer->start_unless_pending(20ms);
       return condition();
     }));
