@@ -68,6 +68,31 @@ was built or measured:
   direction of the link.
 - Forward no writes for a shard that waits for its turn.
 
+### The same in the simulator
+
+A temporary test at 5e7c1a9 used the cluster of `replication_test`, which has no hosts: six data shards,
+90 MB/s and 1.5 ms each way, a target that is down for 10 s, and an open loop of 128 KiB writes that are
+uniform over 768 MiB. Each row is one run of 80 s. Times count from the target's return.
+
+| Writes, MB/s | Uncommitted per shard, at most | In sync | Handed back | Abandoned hand-overs | Longest delay of a write |
+|---|---|---|---|---|---|
+| 60 | 16 MiB | 17 s | 19 s | 0 | 0.12 s |
+| 80 | 16 MiB | 23 s | 54 s | 11 | 3.0 s |
+| 120 | 4 MiB | 25 s | 27 s | 0 | 10 s |
+| 120 | 16 MiB | 25 s | Never | 15 | 21 s, and growing |
+| 120, with the change below | 16 MiB | 25 s | 28 s | 0 | 10 s |
+
+There are two causes. The first 10 s are the overload above, which began before any shard had joined,
+as the limit on forwarded data makes commits wait. The rest is the fail-back that would end the overload:
+it must commit the shard's log within `target_timeout`, and 16 MiB take 1.1 s on a sixth of the link.
+Each abandoned attempt then doubles the backoff. The hosts of the real run could have 64 MiB or more in
+flight to a shard. Whether that run abandoned a hand-over was not checked.
+
+The last row restarts that timeout at each commit. It was not kept, because it is unsafe with hosts. A
+paused shard answers no ping, so after `target_timeout` the hosts report it as unreachable, and the
+monitors then replace the primary. A complete fix must answer pings while the log drains, report the drain
+as an outage so that no waiting host is fenced, and accept that the shard's reads and fences wait as long.
+
 ## The first two series
 
 These are from the version with four data shards, with the same numbers of machines. The tunnel had a
