@@ -30,7 +30,11 @@ uint32_t CompactionPacer::get_write_block_count() const {
 // It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
 Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
   const Duration io_time = std::min(context_.loop.get_time() - start_time, max_counted_io_time);
-  return sleep_after_io(context_.loop, io_time, 3 * get_slack());
+  co_await sleep_after_io(context_.loop, io_time, 3 * get_slack());
+  while (get_trial_mode() == '2' && context_.loop.get_time() < context_.log_slow_end_time &&
+         context_.pool.get_deficit() < context_.layout.get_compaction_margin() * 3 / 4) {
+    co_await sleep_for(context_.loop, 1ms);
+  }
 }
 
 void CompactionPacer::start_yield(std::coroutine_handle<> task) {

@@ -24,6 +24,11 @@ struct GroupStatistics {
   std::atomic<uint64_t> corrupt_block_count = 0;
 };
 
+inline char get_trial_mode() {
+  static const std::string modes = getenv("FV_MODES") ? getenv("FV_MODES") : "0";
+  return modes[(time(nullptr) / 2) % modes.size()];
+}
+
 // Shared by all groups. Thread-safe.
 struct SharedStoreState {
   explicit SharedStoreState(const Superblock& superblock)
@@ -64,6 +69,7 @@ struct GroupContext {
   LogCache cache;
   SegmentTable segments;
   GroupStatistics statistics;
+  TimePoint log_slow_end_time;
   std::unique_ptr<StoreFile> file;
 };
 
