@@ -31,8 +31,9 @@ uint32_t CompactionPacer::get_write_block_count() const {
 Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
   const Duration io_time = std::min(context_.loop.get_time() - start_time, max_counted_io_time);
   co_await sleep_after_io(context_.loop, io_time, 3 * get_slack());
-  while (get_trial_mode() == '2' && context_.loop.get_time() < context_.log_slow_end_time &&
-         context_.pool.get_deficit() < context_.layout.get_compaction_margin() * 3 / 4) {
+  static const double limit = get_trial("FV_DEFER", 0);
+  while (context_.loop.get_time() < context_.log_slow_end_time &&
+         context_.pool.get_deficit() < context_.layout.get_compaction_margin() * limit) {
     co_await sleep_for(context_.loop, 1ms);
   }
 }

@@ -24,11 +24,6 @@ struct GroupStatistics {
   std::atomic<uint64_t> corrupt_block_count = 0;
 };
 
-inline char get_trial_mode() {
-  static const std::string modes = getenv("FV_MODES") ? getenv("FV_MODES") : "0";
-  return modes[(time(nullptr) / 2) % modes.size()];
-}
-
 // Shared by all groups. Thread-safe.
 struct SharedStoreState {
   explicit SharedStoreState(const Superblock& superblock)

@@ -101,10 +101,6 @@ void LogWriter::write_next_batch() {
   if (active_write_count_ > 0 || batches_.empty()) {
     return;
   }
-  if (context_.loop.get_time() < resume_time_) {
-    write_timer_->start(resume_time_ - context_.loop.get_time());
-    return;
-  }
   Batch& batch = batches_.front();
   if (!assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
@@ -237,15 +233,14 @@ void LogWriter::finish_batch() {
     }
   }
   buffers_.return_buffer(std::move(batch.buffer));
-  if (Duration(ticks) > 2ms || batches_.size() > 1) {
-    context_.log_slow_end_time = progress_time_ + 10ms;
+  static const auto threshold = static_cast<uint32_t>(get_trial("FV_BLOCKS", 128));
+  if (batches_.size() > 1 ||
+      (!batches_.empty() && batches_.front().header.data_block_count >= threshold)) {
+    context_.log_slow_end_time = TimePoint::max();
+  } else {
+    context_.log_slow_end_time = progress_time_;
   }
   if (!batches_.empty()) {
-    const bool is_delayed = get_trial_mode() == '1' && batches_.size() == 1 &&
-                            batches_.front().header.data_block_count < 64;
-    if (is_delayed) {
-      resume_time_ = progress_time_ + std::min<Duration>(Duration(ticks), 1ms);
-    }
     write_timer_->start_unless_pending(0ns);
   }
   handler_.on_batch_durable(block_count);

@@ -73,7 +73,6 @@ class LogWriter {
   uint32_t active_write_count_ = 0;  // For the first batch.
   TimePoint write_start_time_;
   TimePoint progress_time_;
-  TimePoint resume_time_;
   bool has_unwritten_marks_ = false;
   uint64_t mark_timer_sequence_ = 0;
   std::unique_ptr<Timer> write_timer_;
