@@ -42,6 +42,7 @@ are history; [docs/](../docs/) describes the present.
 
 - [baseline](baseline.md): The version that later ones are measured against
 - [roofline](roofline.md): Where the fleet job's time goes, and what each change gained
+- [slow-disk](slow-disk.md): The tail of a long run, and compaction while the disk is slow
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
 - [isolation](isolation.md): The tail beside a disk that floods, during a resync, and under overload
 - [silent-host](silent-host.md): What waits for a silent host, and `ENOSPC` in the failure scenarios

@@ -1,5 +1,6 @@
 #include "store/compaction_pacer.h"
 
+#include "base/counters.h"
 #include "runtime/pacing.h"
 
 namespace fencevol {
@@ -10,6 +11,10 @@ constexpr uint32_t paced_read_block_count = 40;
 constexpr uint32_t paced_write_block_count = 48;
 
 constexpr Duration max_counted_io_time = 10ms;
+// The part of the margin that a backlogged log may use up. The rest covers the time until
+// compaction has freed a segment. See journal/slow-disk.md.
+constexpr double max_deferred_margin_fraction = 0.875;
+constexpr Duration deferral_poll_interval = 1ms;
 constexpr Duration slice_time = 20us;
 constexpr int64_t max_slice_count = 64;
 
@@ -31,11 +36,17 @@ uint32_t CompactionPacer::get_write_block_count() const {
 Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
   const Duration io_time = std::min(context_.loop.get_time() - start_time, max_counted_io_time);
   co_await sleep_after_io(context_.loop, io_time, 3 * get_slack());
-  static const double limit = get_trial("FV_DEFER", 0);
-  while (context_.loop.get_time() < context_.log_slow_end_time &&
-         context_.pool.get_deficit() < context_.layout.get_compaction_margin() * limit) {
-    co_await sleep_for(context_.loop, 1ms);
+  while (should_defer_to_log()) {
+    increment_counter<"store.compaction_deferred">();
+    co_await sleep_for(context_.loop, deferral_poll_interval);
   }
+}
+
+// I18: the log waits for space only beyond the margin, so the two never wait for each other.
+bool CompactionPacer::should_defer_to_log() const {
+  return context_.is_log_backlogged &&
+         context_.pool.get_deficit() <
+             max_deferred_margin_fraction * context_.layout.get_compaction_margin();
 }
 
 void CompactionPacer::start_yield(std::coroutine_handle<> task) {

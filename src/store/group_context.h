@@ -64,7 +64,8 @@ struct GroupContext {
   LogCache cache;
   SegmentTable segments;
   GroupStatistics statistics;
-  TimePoint log_slow_end_time;
+  // Whether much data was waiting when the log's last write completed. Another write then follows.
+  bool is_log_backlogged = false;
   std::unique_ptr<StoreFile> file;
 };
 

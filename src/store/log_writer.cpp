@@ -11,6 +11,8 @@ namespace {
 // A batch takes no further entry beyond this metadata size, or beyond one record's worth of data.
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
 constexpr Duration idle_mark_delay = 20ms;
+// This much data arrives during one write only if the disk is too slow for the load.
+constexpr uint32_t backlog_block_count = max_record_block_count / 2;
 
 }  // namespace
 
@@ -203,6 +205,11 @@ void LogWriter::write_range(Location location, ByteView data) {
   });
 }
 
+bool LogWriter::has_backlog() const {
+  return batches_.size() > 1 ||
+         (!batches_.empty() && batches_.front().header.data_block_count >= backlog_block_count);
+}
+
 void LogWriter::finish_batch() {
   Batch batch = std::move(batches_.front());
   batches_.pop_front();
@@ -233,13 +240,7 @@ void LogWriter::finish_batch() {
     }
   }
   buffers_.return_buffer(std::move(batch.buffer));
-  static const auto threshold = static_cast<uint32_t>(get_trial("FV_BLOCKS", 128));
-  if (batches_.size() > 1 ||
-      (!batches_.empty() && batches_.front().header.data_block_count >= threshold)) {
-    context_.log_slow_end_time = TimePoint::max();
-  } else {
-    context_.log_slow_end_time = progress_time_;
-  }
+  context_.is_log_backlogged = has_backlog();
   if (!batches_.empty()) {
     write_timer_->start_unless_pending(0ns);
   }

@@ -16,28 +16,6 @@ uint32_t ReadPlan::add_block(Location location, uint32_t max_gap) {
   return block_count_ - 1;
 }
 
-namespace {
-// One FIFO queue. Returns the delay until the request completes.
-Duration enqueue_model(TimePoint now, size_t size, bool is_write) {
-  static const double slow_seconds = get_trial("FV_SLOW", -1);
-  static const double slow_rate = get_trial("FV_RATE", 225);
-  static const TimePoint origin = now;
-  static std::mutex mutex;
-  static TimePoint busy_until;
-  if (slow_seconds < 0) return 0ns;
-  const std::lock_guard lock(mutex);
-  const TimePoint start = std::max(now, busy_until);
-  const bool is_slow = is_write && (start - origin) % 10s > 10s - slow_seconds * 1s;
-  busy_until = start + 30us + Duration(int64_t(size * 1e3 / (is_slow ? slow_rate : 1250)));
-  return busy_until - now;
-}
-Task<int> wait_model(EventLoop& loop, size_t size, bool is_write) {
-  co_await sleep_for(loop, enqueue_model(loop.get_time(), size, is_write));
-  if (is_write) co_await sleep_for(loop, enqueue_model(loop.get_time(), 0, false));
-  co_return 0;
-}
-}  // namespace
-
 struct StoreFile::PendingRead {
   AlignedBuffer buffer;
   Callback<AlignedBuffer> done;
@@ -92,10 +70,7 @@ void StoreFile::read_range(Location location, MutableByteView output,
       read->done(std::move(read->buffer));
     }
   };
-  model_.spawn(wait_model(context_.loop, output.size(), false),
-               [this, location, output, on_read = std::move(on_read)](int) mutable {
   file_->read(uint64_t{location} * block_size, output, std::move(on_read));
-  });
 }
 
 Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_count) {
@@ -111,8 +86,6 @@ tl::unexpected<Error> StoreFile::make_read_error() const {
 }
 
 void StoreFile::write(Location location, ByteView data, Callback<> done) {
-  model_.spawn(wait_model(context_.loop, data.size(), true),
-               [this, location, data, done = std::move(done)](int) mutable {
   file_->write(
       uint64_t{location} * block_size, data, WriteMode::durable,
       [this, location, done = std::move(done)](const Status& status) mutable {
@@ -126,7 +99,6 @@ void StoreFile::write(Location location, ByteView data, Callback<> done) {
             {ErrorCode::io_error, fmt::format("cannot write block {} of store {}: {}", location,
                                               context_.node.store_path, status.error().message)});
       });
-  });
 }
 
 Task<> StoreFile::write_blocks(Location location, ByteView data) {

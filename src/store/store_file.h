@@ -74,7 +74,6 @@ class StoreFile {
   uint64_t unreadable_block_count_ = 0;
   std::string last_read_error_;
   TimePoint last_write_time_;
-  TaskScope model_;
 };
 
 }  // namespace fencevol

@@ -72,8 +72,7 @@ uint32_t StoreLayout::get_max_batch_segment_count() const {
 }
 
 uint32_t StoreLayout::get_compaction_margin() const {
-  static const uint32_t divisor = get_trial("FV_MARGIN", 32);
-  return std::max(2U, segment_count / divisor);
+  return std::max(2U, segment_count / 32);
 }
 
 uint64_t StoreLayout::get_capacity_block_count() const {

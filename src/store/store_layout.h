@@ -8,7 +8,6 @@
 #include "protocol/geometry.h"
 
 namespace fencevol {
-inline double get_trial(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
 
 using Location = uint32_t;  // The index of a 4 KiB block of the store.
 using SegmentIndex = uint32_t;
