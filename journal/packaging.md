@@ -99,7 +99,9 @@ Fixed later:
 
 - Every TOML syntax error suggested quotes. Now only a line that quotes make valid does.
 - `cluster destroy` left the directory of a removed host. Each node's directory now holds its name in
-  `.node_name`. Deleting `host-*` would have missed other names and could have hit the user's files.
+  `.identity`. Deleting `host-*` would have missed other names and could have hit the user's files.
+  A model-labelled review found that the name alone also matched another cluster's node: `destroy`
+  deleted a copy of one, and through a symbolic link its pid file. The file now has the `cluster_id` too.
 - `disk info` on an empty disk of 1,023 TiB locks and reads 1.05 million map blocks, 32 at a time. It
   also visited every entry, and kept every lock and block. It now skips the entries of unwritten blocks,
   and releases each lock.

@@ -141,8 +141,9 @@ Task<Status> apply_config_and_wait(AdminContext context, const LocalCluster& clu
 Status start_missing_nodes(LocalCluster& cluster) {
   Status status = register_runtime_directories(*cluster.config, get_config_path(cluster.directory));
   for (LocalNode& node : cluster.nodes) {
-    status =
-        status.and_then([&node] { return node.is_running() ? Status() : node.start_process(); });
+    status = status.and_then([&] {
+      return node.is_running() ? Status() : node.start_process(cluster.config->cluster_id);
+    });
   }
   return status;
 }
@@ -197,7 +198,7 @@ Status start_local_node(const std::string& directory, const std::string& node_na
   }
   Status status =
       register_runtime_directories(*cluster->config, get_config_path(directory)).and_then([&] {
-        return node.start_process();
+        return node.start_process(cluster->config->cluster_id);
       });
   cluster->lock = {};
   return status.and_then([&] {
@@ -230,7 +231,7 @@ Status restart_local_cluster(const std::string& directory, Duration timeout) {
   Status status = wait_until_redundant();
   for (LocalNode& node : cluster->nodes) {
     status = status.and_then([&] { return stop_nodes(*cluster, {node}); })
-                 .and_then([&] { return node.start_process(); })
+                 .and_then([&] { return node.start_process(cluster->config->cluster_id); })
                  .and_then(wait_until_redundant)
                  .map([&] { fmt::print("restarted {}\n", node.get_config().name); });
   }

@@ -19,8 +19,12 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t max_log_excerpt_size = 2000;
-// Holds the node's name, which distinguishes its directory from the user's and from a copy.
-constexpr const char* name_file_name = ".node_name";
+// Distinguishes a node's directory from the user's, from a renamed copy and from another cluster's.
+constexpr const char* identity_file_name = ".identity";
+
+std::string format_node_identity(ClusterId cluster_id, const std::string& node_name) {
+  return fmt::format("{} {}\n", format_cluster_id(cluster_id), node_name);
+}
 
 uint64_t get_file_size(const std::string& path) {
   std::error_code error;
@@ -93,7 +97,8 @@ std::vector<std::string> list_removed_nodes(const std::string& cluster_directory
   std::vector<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(cluster_directory)) {
     const std::string name = entry.path().filename();
-    if (!find_node(config, name) && read_text_file(entry.path() / name_file_name) == name) {
+    if (!find_node(config, name) && read_text_file(entry.path() / identity_file_name) ==
+                                        format_node_identity(config.cluster_id, name)) {
       names.push_back(name);
     }
   }
@@ -131,18 +136,19 @@ bool LocalNode::is_running() const {
   return process_ && is_process_running(*process_);
 }
 
-Status LocalNode::create_node_directory() const {
-  const std::string path = get_path(name_file_name);
-  if (read_text_file(path) == node_.config->name) {
+Status LocalNode::create_node_directory(ClusterId cluster_id) const {
+  const std::string path = get_path(identity_file_name);
+  const std::string identity = format_node_identity(cluster_id, node_.config->name);
+  if (read_text_file(path) == identity) {
     return {};
   }
   return create_directories(get_parent_directory(path)).and_then([&] {
-    return write_text_file(path, node_.config->name);
+    return write_text_file(path, identity);
   });
 }
 
-Status LocalNode::start_process() {
-  if (Status status = create_node_directory(); !status) {
+Status LocalNode::start_process(ClusterId cluster_id) {
+  if (Status status = create_node_directory(cluster_id); !status) {
     return status;
   }
   log_start_offset_ = get_file_size(get_path("log"));

@@ -24,7 +24,7 @@ class LocalNode {
   bool is_running() const;
 
   // Starts the process in a session of its own.
-  Status start_process();
+  Status start_process(ClusterId cluster_id);
   void send_signal(int signal_number) const;
   void remove_pid_file() const;
 
@@ -34,7 +34,7 @@ class LocalNode {
  private:
   std::string get_path(const char* file_name) const;
   std::optional<ProcessIdentity> find_process() const;
-  Status create_node_directory() const;
+  Status create_node_directory(ClusterId cluster_id) const;
 
   std::string cluster_directory_;
   NodeReference node_;

@@ -260,6 +260,19 @@ def test_destroy_deletes_removed_hosts_and_keeps_other_files(unstarted_cluster):
     assert get_thread_states(pid) <= {"Z", "X"}
 
 
+def test_destroy_keeps_the_nodes_of_another_cluster(shared_cluster, unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1)
+    _, linked_node, copied_node = shared_cluster.hosts
+    pid = linked_node.get_pid()
+    assert pid is not None
+    (cluster.directory / linked_node.name).symlink_to(linked_node.directory)
+    run_command("cp", "--archive", copied_node.directory, cluster.directory)
+    run_command(FENCEVOL, "cluster", "destroy", "--dir", cluster.directory)
+    assert linked_node.get_pid() == pid
+    assert sorted(os.listdir(cluster.directory)) == [linked_node.name, copied_node.name]
+
+
 def test_two_clusters_run_at_once(cluster):
     with create_cluster() as other_cluster:
         other_cluster.start_cluster(host_count=1)
