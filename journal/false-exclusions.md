@@ -78,6 +78,10 @@ The test of a link's input had not failed, but one dropped segment would have fa
 Unix socket pairs. The other streams get 1.9 or 2.0 MB ahead of the link, the same in every run on both
 kernels, and 24 MB without the separate buffers.
 
+A model-labelled check, independent of the author, found both replacements stricter than the old tests.
+The output test fails on both transports with 1, 8 and 15 chunks instead of 16. The input test's bound
+fell from 6 to 4 MiB, and it fails without the prioritized input class.
+
 ## One silent connection
 
 On separate machines with a saturated link, the metadata shard's connection lost a packet and its

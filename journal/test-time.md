@@ -59,3 +59,17 @@ show that their packages are installed.
 | A minimal Debian has no `make` | The README names it |
 | The first run of `faults` had two errors, one of them `EMFILE` under a user's limit of 1,024 descriptors. It was ended before it printed the other. The likely cause is that the proxy keeps each connection attempt over a cut link | The proxy raises its limit |
 | A guest's shell lost part of a command | See [guests.md](guests.md#a-truncated-command) |
+
+## Tests that depended on the machine's speed
+
+fa82cd9 changed four tests. A model-labelled check, independent of the author, examined each:
+
+| Test | Why it was wrong | The replacement |
+|---|---|---|
+| Timer order | A zero-delay timer runs after the expired ones (docs/runtime.md), so a stall of 10 ms changed the order | The zero delay has its own test, which fails if the reactor skips that phase |
+| `wait_until` of the runtime's tests | Its 60 s also counted the time that a busy machine withheld | Counts 3,000 timer periods, so it still ends a hang |
+| `runtime_test` in the guest | It printed nothing, so the timeout of one read applied to the whole program | The same exit status is required |
+| The flood's report | A disk that stalls for the phase of 1 s gives a throughput of zero | Repeats the run only in that case, for up to 120 s. It would miss a fault that gives zero only sometimes |
+
+With the process stopped at random for 2 to 250 ms, all 67 tests of the runtime passed 20 times, and the
+replaced ones 50 more times.
