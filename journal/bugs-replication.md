@@ -88,6 +88,36 @@ A seed is valid only for the commit that is named with it.
 - Not saved: a marker that exposes its own disk. Its position was durable but need not have been
   committed, so as a floor it could refuse a current peer.
 
+## A late exclusion hid the only current copy
+
+- Found by seed 22857239 at a524d52, once in 1,000,000 seeds ([promise-check](promise-check.md#the-repeated-check)
+  has the timeline). Two acknowledged increments were lost, although both targets had saved them.
+- First guess, wrong: the documented limit of a sole in-sync target with a very recent old disk. The end
+  state is the same, but `status` had shown two copies when those writes were saved.
+- Cause, verified with temporary logging: the leader proposed the exclusion of target-0 at 23.36 s, and the
+  followers' stalled disks let it commit only at 28.40 s. Target-0 resumed in between and took part in
+  commits. Both targets then lost power. The view that finally committed named target-1 as the only copy,
+  with a floor from before those commits, and its old disk passed the proof by hosts.
+- Fix: the view lists an excluded target in `unconfirmed_exclusions` until the primary reports that it serves
+  at that revision. The view that clears the list also takes the floor from that report. Until then the
+  proof by hosts needs the excluded target's report. If its log is longer, it is in sync again, and the two
+  compare logs as after a power cut.
+- Cost: one more view after each exclusion, which no I/O waits for. If the remaining target loses power before
+  that view, and the excluded one never returns, the shard needs `force`, as it does after a slightly
+  earlier power loss.
+
+| Rejected option | Reason |
+|---|---|
+| A primary that has asked for an exclusion commits nothing until a view settles it | I/O stalls while the monitors cannot commit, and a failover that the monitors start has no request. |
+| An exclusion in two views | Every failover waits for a second commit. |
+| The proof by hosts always waits for the peer | A degraded cluster would not survive a reboot. |
+| A longer log of the peer needs the operator | An uncommitted tail is the usual reason for it, with no old disk involved. |
+
+`LateExclusion` builds the schedule for a kept primary and for a promoted backup. The oracle reports the lost
+commit in both when the list is not filled, and also when only the withdrawal is removed. `--faults old-disks`
+now includes stalled follower disks: 6,000 seeds from 25,000,001 passed, and 39 of them withdrew an exclusion.
+`failover.pml` cannot show this bug, because it assumes that some node knows the newest commit.
+
 ## Two targets waited for each other
 
 - Symptom: seeds 7800232, 8301816 and 8418250 at 4361cb4 never served a shard again. No data was lost.

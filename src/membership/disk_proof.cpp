@@ -23,6 +23,15 @@ std::optional<std::string> find_shard_wait_reason(const View& view, const Eviden
       return fmt::format("its disk is unproven until {} reports or is fenced", host.name);
     }
   }
+  for (const TargetId peer : entry.unconfirmed_exclusions) {
+    const ShardReport* peer_report = evidence.find_recent_report(peer, report.shard);
+    // The log of a target that has adopted this revision receives no further record.
+    if (peer_report == nullptr ||
+        (peer_report->has_store && peer_report->revision != entry.revision)) {
+      return fmt::format("it stopped during the exclusion of {0}; waiting for {0} to compare logs",
+                         view.get_target(peer).name);
+    }
+  }
   return std::nullopt;
 }
 

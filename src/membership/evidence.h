@@ -49,6 +49,10 @@ struct TargetEvidence : MemberEvidence {
 // Its pointers are valid until the registry changes.
 struct Evidence {
   const TargetEvidence& get_target(TargetId target) const { return targets.at(to_integer(target)); }
+  // Returns null unless `target` is running.
+  const ShardReport* find_recent_report(TargetId target, ShardId shard) const {
+    return get_target(target).is_recent ? get_target(target).find_report(shard) : nullptr;
+  }
 
   TimePoint now;
   std::vector<HostEvidence> hosts;        // Indexed like View::hosts.

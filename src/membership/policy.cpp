@@ -35,11 +35,21 @@ void register_target_machines(PolicyRound& round) {
   }
 }
 
+// I16: raise_committed_floors() saves the position of the same report in the same view, and that
+// position covers every commit in which an excluded target took part.
+void confirm_exclusions(PolicyRound& round) {
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    if (!round.view.shards[index].unconfirmed_exclusions.empty() &&
+        find_serving_report(round.view, round.evidence, ShardId{index}) != nullptr) {
+      round.draft.edit_view().shards[index].unconfirmed_exclusions.clear();
+    }
+  }
+}
+
 bool has_proven_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard) {
   return std::ranges::any_of(entry.in_sync, [&](TargetId holder) {
-    const TargetEvidence& target = evidence.get_target(holder);
-    const ShardReport* report = target.find_report(shard);
-    return target.is_recent && report != nullptr &&
+    const ShardReport* report = evidence.find_recent_report(holder, shard);
+    return report != nullptr &&
            (report->role == ReplicaRole::primary || report->role == ReplicaRole::backup);
   });
 }
@@ -91,9 +101,8 @@ void raise_committed_floors(PolicyRound& round) {
 bool has_newer_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard,
                     LogPosition position) {
   return std::ranges::any_of(entry.in_sync, [&](TargetId holder) {
-    const TargetEvidence& target = evidence.get_target(holder);
-    const ShardReport* report = target.find_report(shard);
-    return target.is_recent && report != nullptr && report->last_position > position &&
+    const ShardReport* report = evidence.find_recent_report(holder, shard);
+    return report != nullptr && report->last_position > position &&
            report->last_position >= entry.committed_floor;
   });
 }
@@ -129,6 +138,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   }
   register_target_machines(round);
   apply_host_rules(round);
+  confirm_exclusions(round);
   const bool has_lost_views = find_lost_view_evidence(view, evidence).has_value();  // I16
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     if (!has_lost_views || is_shard_serving(view, evidence, ShardId{index})) {
@@ -170,6 +180,7 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
     entry.primary = target;
     entry.primary_incarnation = candidate.get_incarnation();
     entry.in_sync = {target};
+    entry.unconfirmed_exclusions.clear();
     entry.committed_floor = std::min(entry.committed_floor, report->last_position);
   }
   if (!draft.has_changes()) {

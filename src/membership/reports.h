@@ -18,6 +18,7 @@ enum class ShardChangeKind : uint8_t {
   // From a restarted, only in-sync target without such proof (I16). The monitors first start a new
   // epoch with no primary_incarnation. They name this incarnation once every active host reports
   // that epoch, and no position known to a host or to them exceeds ShardReport::last_position.
+  // The targets in ShardEntry::unconfirmed_exclusions must report too.
   restart_unproven_primary,
   // From an in-sync target whose disk is proven current and which cannot continue with `peer`
   // (I12): `peer` leaves in_sync, and the requester is, or in a new epoch becomes, the primary.
@@ -70,6 +71,7 @@ struct ShardReport {
   uint64_t revision = 0;  // Of the ShardEntry that the target has adopted.
   // `backup`: in sync and proven current, so the monitors may promote it. `primary`: serving.
   ReplicaRole role{};
+  bool has_store = true;      // A target without a usable store adopts no view.
   LogPosition last_position;  // Durable on this target.
   LogPosition committed_position;
   // A primary has had records without commit progress for this long; zero otherwise.

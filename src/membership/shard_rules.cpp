@@ -59,9 +59,8 @@ class ShardRules {
     if (!entry_.is_in_sync(target)) {
       return nullptr;
     }
-    const TargetEvidence& evidence = evidence_.get_target(target);
-    const ShardReport* report = evidence.find_report(shard_);
-    const bool is_eligible = report != nullptr && evidence.is_recent && !evidence.is_unanswered &&
+    const ShardReport* report = evidence_.find_recent_report(target, shard_);
+    const bool is_eligible = report != nullptr && !evidence_.get_target(target).is_unanswered &&
                              report->revision == entry_.revision &&
                              report->last_position >= entry_.committed_floor;
     return is_eligible ? report : nullptr;
@@ -137,6 +136,9 @@ class ShardRules {
     if (find_proof_wait_reason(round_.view, evidence_, entry_.primary)) {
       return false;
     }
+    if (withdraw_exclusion_of_longer_log()) {
+      return true;
+    }
     increment_counter<"membership.primary_proven_by_hosts">();
     round_.draft.edit_shard(shard_).primary_incarnation =
         evidence_.get_target(entry_.primary).get_incarnation();
@@ -144,12 +146,35 @@ class ShardRules {
     return true;
   }
 
-  bool apply_peer_addition(TargetId peer) {
+  // I16: the further records of an excluded target are either uncommitted, or missing because the
+  // primary's disk is an old copy. Nobody can tell which, but that target has every commit that is
+  // known, so it is in sync. The two then compare their logs as after a power cut.
+  bool withdraw_exclusion_of_longer_log() {
+    const LogPosition position = find_eligible_report(entry_.primary)->last_position;
+    for (const TargetId peer : entry_.unconfirmed_exclusions) {
+      const ShardReport* report = evidence_.find_recent_report(peer, shard_);
+      if (report != nullptr && report->last_position > position) {
+        increment_counter<"membership.exclusion_withdrawn">();
+        add_in_sync_target(peer,
+                           "has a longer log than the peer that stopped during its exclusion");
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void add_in_sync_target(TargetId target, std::string_view reason) {
     ShardEntry& entry = round_.draft.edit_shard(shard_);
+    entry.in_sync.push_back(target);
+    std::erase(entry.unconfirmed_exclusions, target);
+    add_event("in_sync", target, reason);
+  }
+
+  bool apply_peer_addition(TargetId peer) {
+    const ShardEntry& entry = round_.draft.edit_shard(shard_);
     if (entry.is_replica(peer) && !entry.is_in_sync(peer)) {
       increment_counter<"membership.peer_added">();
-      entry.in_sync.push_back(peer);
-      add_event("in_sync", peer, "resync is complete");
+      add_in_sync_target(peer, "resync is complete");
     }
     return true;
   }
@@ -339,7 +364,9 @@ class ShardRules {
 
   void exclude_target(TargetId excluded, TargetId kept, std::string_view reason) {
     const std::string& excluded_name = round_.view.get_target(excluded).name;
-    if (std::erase(round_.draft.edit_shard(shard_).in_sync, excluded) != 0) {
+    ShardEntry& entry = round_.draft.edit_shard(shard_);
+    if (std::erase(entry.in_sync, excluded) != 0) {
+      entry.unconfirmed_exclusions.push_back(excluded);
       add_event("exclusion", excluded, reason);
     }
     if (kept != entry_.primary) {

@@ -59,8 +59,9 @@ struct ShardEntry {
   bool is_replica(TargetId target) const { return std::ranges::count(replicas, target) != 0; }
   bool is_in_sync(TargetId target) const { return std::ranges::count(in_sync, target) != 0; }
 
-  ShardEpoch epoch{};     // Incremented by every change or restart of the primary (I14).
-  uint64_t revision = 0;  // Incremented by every change except of committed_floor.
+  ShardEpoch epoch{};  // Incremented by every change or restart of the primary (I14).
+  // Incremented by every change, except by a rise of committed_floor or a confirmed exclusion.
+  uint64_t revision = 0;
   TargetId primary{};
   // The only process that may serve in `epoch`; zero while there is none.
   Incarnation primary_incarnation{};
@@ -70,6 +71,9 @@ struct ShardEntry {
   LogPosition committed_floor;
   // The epoch that the last operator override started; zero if there was none.
   ShardEpoch override_epoch{};
+  // Excluded targets, until a primary serves without them. They take part in every commit until the
+  // primary adopts the exclusion, so they may hold commits beyond committed_floor (I16).
+  std::vector<TargetId> unconfirmed_exclusions;
 };
 
 struct View {

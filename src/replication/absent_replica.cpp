@@ -15,6 +15,7 @@ AbsentReplica::AbsentReplica(const NodeContext& context, ShardId shard, TargetMe
   member_.set_shard_report(
       {.shard = shard,
        .role = ReplicaRole::waiting,
+       .has_store = false,
        .waiting_reason = fmt::format(
            "no usable store ({}); waiting until another target serves every shard", cause)});
 }

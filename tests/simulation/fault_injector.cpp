@@ -10,9 +10,9 @@ constexpr size_t max_concurrent_fault_count = 4;
 // Each run uses a random subset, so that some runs repeat a few kinds of fault many times.
 std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
   if (profile == FaultProfile::old_disks) {
-    return {replace_disk,   replace_disk,   replace_disk,   replace_disk,
-            kill_node,      cut_node_power, cut_node_power, crash_many_nodes,
-            slow_down_disk, drain_target,   isolate_node,   pause_node};
+    return {replace_disk,   replace_disk,   replace_disk,        replace_disk,   kill_node,
+            cut_node_power, cut_node_power, crash_many_nodes,    slow_down_disk, drain_target,
+            isolate_node,   pause_node,     stall_follower_disks};
   }
   std::vector<Fault> faults{kill_node,          kill_node,         cut_node_power,
                             cut_node_power,     crash_many_nodes,  restart_node_cleanly,

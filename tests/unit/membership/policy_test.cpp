@@ -32,8 +32,10 @@ class PolicyTest : public testing::Test {
       entry.primary = primary;
       entry.primary_incarnation = evidence.get_target(primary).get_incarnation();
       entry.committed_floor = log_end;
-      get_reports(primary).push_back({ShardId{index}, 0, ReplicaRole::primary, log_end, log_end});
-      get_reports(backup).push_back({ShardId{index}, 0, ReplicaRole::backup, log_end, log_end});
+      get_reports(primary).push_back(
+          {ShardId{index}, 0, ReplicaRole::primary, true, log_end, log_end});
+      get_reports(backup).push_back(
+          {ShardId{index}, 0, ReplicaRole::backup, true, log_end, log_end});
     }
     for (uint32_t index = 0; index < 3; ++index) {
       const Heartbeat& heartbeat = add_heartbeat(
@@ -259,6 +261,69 @@ TEST_F(PolicyTest, UnprovenPrimaryWaitsForEveryActiveHost) {
     EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("saw 1:101"), std::string::npos);
     view = waiting_view;
   }
+  ASSERT_TRUE(run_policy());
+  expect_only_replica(primary, 2);
+}
+
+// The backup of shard 0 is excluded, and the primary has not yet adopted that view.
+class UnconfirmedExclusionTest : public PolicyTest {
+ protected:
+  UnconfirmedExclusionTest() {
+    evidence.targets[1].is_recent = false;
+    evidence.targets[1].presence.is_disconnected = true;
+    request_change(primary, ShardChangeKind::exclude_peer, ExclusionReason::peer_unreachable);
+    EXPECT_TRUE(run_policy());
+    EXPECT_EQ(get_entry().unconfirmed_exclusions, std::vector{backup});
+  }
+
+  void request_proof_by_hosts() {
+    restart_target(primary);
+    request_change(primary, ShardChangeKind::restart_unproven_primary);
+    ASSERT_TRUE(run_policy());
+    request_change(primary, ShardChangeKind::restart_unproven_primary);
+    for (size_t index = 0; index < view.hosts.size(); ++index) {
+      get_host(index).report.shards[0].adopted_epoch = get_entry().epoch;
+    }
+  }
+
+  void start_backup(Lsn last_lsn) {
+    evidence.targets[1].is_recent = true;
+    get_report(backup).role = get_reports(backup)[1].role = ReplicaRole::waiting;
+    get_report(backup).revision = get_entry().revision;
+    get_report(backup).last_position.lsn = last_lsn;
+  }
+};
+
+TEST_F(UnconfirmedExclusionTest, ProofNeedsThePeersReportOfTheCurrentRevision) {
+  request_proof_by_hosts();
+  EXPECT_FALSE(run_policy(5s));
+  EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("target-1 to compare logs"),
+            std::string::npos);
+  start_backup(log_end.lsn);
+  --get_report(backup).revision;
+  EXPECT_FALSE(run_policy(5s));
+  ++get_report(backup).revision;
+  ASSERT_TRUE(run_policy());
+  expect_only_replica(primary, 2);
+}
+
+TEST_F(UnconfirmedExclusionTest, PeerWithALongerLogIsInSyncAgain) {
+  request_proof_by_hosts();
+  start_backup(log_end.lsn + 1);
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().in_sync, (std::vector{primary, backup}));
+  EXPECT_EQ(get_entry().primary_incarnation, Incarnation{});
+  EXPECT_TRUE(get_entry().unconfirmed_exclusions.empty());
+}
+
+TEST_F(UnconfirmedExclusionTest, ConfirmationRaisesTheFloorAndEndsTheWaitForThePeer) {
+  const uint64_t revision = get_entry().revision;
+  get_report(primary).revision = revision;
+  get_report(primary).last_position.lsn = get_report(primary).committed_position.lsn = 120;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().committed_floor.lsn, 120U);
+  EXPECT_EQ(get_entry().revision, revision);
+  request_proof_by_hosts();
   ASSERT_TRUE(run_policy());
   expect_only_replica(primary, 2);
 }

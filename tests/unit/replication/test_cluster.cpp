@@ -64,10 +64,15 @@ void TestCluster::set_writing(bool is_writing) {
   }
 }
 
-void TestCluster::force_primary(size_t target) {
+Monitor& TestCluster::wait_for_idle_leader() {
   const auto can_propose = [](Monitor* monitor) { return monitor->get_consensus().can_propose(); };
-  ASSERT_TRUE(wait_until([&] { return std::ranges::any_of(monitors_, can_propose); }));
-  Monitor& leader = **std::ranges::find_if(monitors_, can_propose);
+  const bool has_leader = wait_until([&] { return std::ranges::any_of(monitors_, can_propose); });
+  FENCEVOL_CHECK(has_leader, "no monitor can propose a view");
+  return **std::ranges::find_if(monitors_, can_propose);
+}
+
+void TestCluster::force_primary(size_t target) {
+  Monitor& leader = wait_for_idle_leader();
   Result<Decision> decision = decide_forced_primary(
       leader.get_view(), leader.collect_current_evidence(), static_cast<TargetId>(target));
   ASSERT_TRUE(decision) << decision.error().message;
