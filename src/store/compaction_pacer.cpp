@@ -42,7 +42,7 @@ Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
   }
 }
 
-// I18: the log waits for space only beyond the margin, so the two never wait for each other.
+// I18: a log that waits for space clears `is_log_backlogged`, so the two never wait for each other.
 bool CompactionPacer::should_defer_to_log() const {
   return context_.is_log_backlogged &&
          context_.pool.get_deficit() <

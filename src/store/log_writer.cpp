@@ -106,6 +106,7 @@ void LogWriter::write_next_batch() {
   Batch& batch = batches_.front();
   if (!assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
+    context_.is_log_backlogged = false;  // I18: only compaction can end this wait.
     return;
   }
   batch.metadata.marks = handler_.get_commit_marks();

@@ -148,7 +148,7 @@ TEST_F(CompactorTest, WaitsUntilTheLogHasNoBacklog) {
   EXPECT_TRUE(wait_until_victim_is_moved());
 }
 
-// I18: a log that waits for space keeps its backlog until compaction has freed a segment.
+// Compaction resumes before the log has to wait for space.
 TEST_F(CompactorTest, IgnoresTheBacklogOnceTheMarginIsUsedUp) {
   release_segments_until_deficit(1);
   context_->is_log_backlogged = true;
@@ -183,6 +183,27 @@ TEST_F(CompactorTest, LogReportsABacklogOnlyWhileMuchDataWaits) {
   }
   ASSERT_TRUE(simulator_.run_until([&] { return recorder.backlog_flags.size() == 4; }));
   EXPECT_EQ(recorder.backlog_flags, (std::vector<bool>{true, true, false, false}));
+}
+
+// I18: a shard's state can need more segments than are free at the limit of the deferral.
+TEST_F(CompactorTest, DoesNotDeferToALogThatWaitsForSpace) {
+  const uint32_t deficit = layout_.get_compaction_margin() * 3 / 4;
+  release_segments_until_deficit(deficit - 1);  // The first batch takes one segment.
+  ShardState large_state;
+  for (uint16_t host_index = 0; host_index < 640; ++host_index) {
+    large_state.hosts[HostId{host_index}].slots.resize(1024);
+  }
+  BacklogRecorder recorder(*context_);
+  LogWriter log(*context_, recorder);
+  log.append_entry(metadata_shard, InstallEntry{}, {});
+  log.append_entry(metadata_shard, std::move(large_state), {});
+  log.append_entry(metadata_shard, InstallEntry{}, {});
+  simulator_.run_for(1s);
+  ASSERT_EQ(recorder.backlog_flags, std::vector<bool>{true});
+  ASSERT_EQ(shared_.pool.get_deficit(), deficit);
+
+  ASSERT_NO_FATAL_FAILURE(start_compaction());
+  EXPECT_TRUE(wait_until_victim_is_moved());
 }
 
 }  // namespace
