@@ -1,4 +1,4 @@
-// How long the requests of random clients wait when a target falls silent, in simulated time.
+// How long the requests of random clients wait when a target stalls, in simulated time.
 #include <gtest/gtest.h>
 
 #include "simulation/workload.h"
@@ -8,7 +8,26 @@ namespace {
 
 constexpr uint64_t seed_count = 8;
 
-Duration measure_longest_stall(uint64_t seed) {
+void silence_target(ClusterNode& target, uint64_t variant) {
+  if (variant % 2 == 0) {
+    target.process->pause_process();
+  } else {
+    target.machine.cut_power();
+  }
+}
+
+void pause_data_thread(ClusterNode& target, uint64_t variant) {
+  std::vector<SimulatedLoop*> data_loops;
+  for (const auto& loop : target.process->get_loops()) {
+    if (loop->get_name().find("shard-group") != std::string::npos) {
+      data_loops.push_back(loop.get());
+    }
+  }
+  ASSERT_FALSE(data_loops.empty());
+  data_loops[variant % data_loops.size()]->pause_loop();
+}
+
+Duration measure_longest_stall(uint64_t seed, void (*inject_fault)(ClusterNode&, uint64_t)) {
   ClusterConfig config = make_cluster_config(3, 2, 4);
   for (NodeConfig& target : config.targets) {
     target.settings.target.store_size = gibibyte;
@@ -24,12 +43,7 @@ Duration measure_longest_stall(uint64_t seed) {
   simulator.run_for(2s + seed * 37 % 500 * 1ms);
   workload.start_burst(600);
   simulator.run_for(seed % 7 * 1ms);
-  ClusterNode& target = cluster.get_node(Role::target, seed % 2);
-  if (seed / 2 % 2 == 0) {
-    target.process->pause_process();
-  } else {
-    target.machine.cut_power();
-  }
+  inject_fault(cluster.get_node(Role::target, seed % 2), seed / 2);
   simulator.run_for(20s);
   EXPECT_TRUE(simulator.run_task(workload.stop_clients(30s)));
   EXPECT_FALSE(cluster.find_violation());
@@ -44,7 +58,15 @@ Duration measure_longest_stall(uint64_t seed) {
 
 TEST(FailoverStall, SilentTargetDelaysNoRequestMuchLongerThanTheTimeout) {
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
-    EXPECT_LT(measure_longest_stall(seed), Settings{}.target_timeout + 200ms) << seed;
+    EXPECT_LT(measure_longest_stall(seed, silence_target), Settings{}.target_timeout + 200ms)
+        << seed;
+  }
+}
+
+TEST(FailoverStall, StuckDataThreadAddsOneLeaseTimeout) {
+  const Duration limit = Settings{}.lease_timeout + Settings{}.target_timeout + 300ms;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    EXPECT_LT(measure_longest_stall(seed, pause_data_thread), limit) << seed;
   }
 }
 
