@@ -11,7 +11,7 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t slot_magic = 0x4e4f4d4c4f564e46;  // "FNVOLMON"
-constexpr uint32_t format_version = 1;
+constexpr uint32_t format_version = 2;
 constexpr uint64_t slot_size = 2 * mebibyte;
 constexpr uint32_t slot_count = 2;
 // Above every lease_timeout that a configuration can set.
@@ -51,7 +51,8 @@ bool is_well_formed(const View& view) {
       return std::ranges::count(shard.replicas, target) == 1;
     };
     return std::ranges::all_of(shard.replicas, is_target) && is_replica(shard.primary) &&
-           !shard.in_sync.empty() && std::ranges::all_of(shard.in_sync, is_replica);
+           !shard.in_sync.empty() && std::ranges::all_of(shard.in_sync, is_replica) &&
+           std::ranges::all_of(shard.unconfirmed_exclusions, is_replica);
   };
   return view.max_lease_timeout >= 0s && view.max_lease_timeout <= max_stored_lease_timeout &&
          std::ranges::all_of(view.shards, is_valid_shard) &&

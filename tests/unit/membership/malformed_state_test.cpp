@@ -35,12 +35,13 @@ TEST(MalformedStateTest, ValidViewIsLoaded) {
 
 TEST(MalformedStateTest, ViewWithAnInvalidTargetIsNotLoaded) {
   constexpr TargetId unknown_target{2};
-  std::vector views(5, make_valid_view());
+  std::vector views(6, make_valid_view());
   views[0].shards[0].primary = unknown_target;
   views[1].shards[0].replicas.back() = unknown_target;
   views[2].shards[0].replicas.back() = TargetId{0};
   views[3].shards[0].in_sync.push_back(unknown_target);
   views[4].shards[0].in_sync.clear();
+  views[5].shards[0].unconfirmed_exclusions.push_back(unknown_target);
   for (size_t index = 0; index < views.size(); ++index) {
     EXPECT_FALSE(is_view_loaded(views[index])) << "index=" << index;
   }

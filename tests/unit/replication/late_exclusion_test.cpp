@@ -71,6 +71,18 @@ TEST_P(LateExclusion, CommitThatAnOldCopyLacksIsRecoveredFromTheExcludedPeer) {
   cluster_.verify_replicas();
 }
 
+// The current disk of target 0 could have later commits still, so only an operator may replace it.
+TEST_P(LateExclusion, OldCopyThatIsKnownToBeStaleWaitsUntilThePeerIsForced) {
+  ASSERT_TRUE(append_record());
+  cluster_.run_for(300ms);  // The commit mark becomes durable on target 1.
+  ASSERT_NO_FATAL_FAILURE(cut_power_and_commit_exclusion());
+  cluster_.start_target(1);
+  cluster_.run_for(30s);
+  ASSERT_EQ(get_oracle().service, nullptr);
+  cluster_.force_primary(1);
+  cluster_.verify_replicas();
+}
+
 TEST_P(LateExclusion, UncommittedRecordOfTheExcludedPeerNeedsNoOperator) {
   get_disk(0).set_conditions({.is_stalled = true});
   ASSERT_FALSE(append_record());
