@@ -118,6 +118,16 @@ commit in both when the list is not filled, and also when only the withdrawal is
 now includes stalled follower disks: 6,000 seeds from 25,000,001 passed, and 39 of them withdrew an exclusion.
 `failover.pml` cannot show this bug, because it assumes that some node knows the newest commit.
 
+A model-labelled review, independent of the author, found no schedule that defeats the fix. It added
+`RandomLateExclusion`, which follows a late exclusion with random restarts, power cuts and partitions.
+Without the fix 7 of its 30 seeds fail; with it 5,000 pass.
+
+- A peer whose resync has begun is never taken back with its partial copy: it has committed its base, which
+  exposes any shorter disk as stale.
+- The peer's commit mark is durable after 20 to 40 ms, and then exposes an old disk too. That shard waits for
+  the current disk or for `force` of the peer. The withdrawal covers only the commits after the last mark.
+- The stored view's validation ignored the new list, and `monitor.state` had kept its format version.
+
 ## Two targets waited for each other
 
 - Symptom: seeds 7800232, 8301816 and 8418250 at 4361cb4 never served a shard again. No data was lost.

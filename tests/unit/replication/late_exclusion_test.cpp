@@ -1,42 +1,55 @@
 // I16: the monitors commit an exclusion only after both targets have committed further records.
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "simulator/environment.h"
 #include "test_cluster.h"
 
 namespace fencevol {
 namespace {
+
+// The leader proposes the exclusion of a paused target, which then resumes. That view commits only
+// after set_follower_disk_conditions({}).
+class LateExclusionCluster : public TestCluster {
+ public:
+  LateExclusionCluster(uint64_t seed, size_t excluded_target) : TestCluster({.seed = seed}) {
+    EXPECT_TRUE(wait_for_commits());
+    set_writing(false);
+    run_for(10s);  // The floors become current, so the next proposal is the exclusion.
+    leader_ = &wait_for_idle_leader();
+    set_follower_disk_conditions({.is_stalled = true});
+    get_process(excluded_target).pause_process();
+    EXPECT_TRUE(wait_until([&] { return !leader_->get_consensus().can_propose(); }));
+    get_process(excluded_target).resume_process();
+    run_for(200ms);
+  }
+
+  const View& get_proposed_view() const { return *leader_->get_consensus().get_accepted_view(); }
+  SimulatedDisk& get_disk(size_t target) { return get_machine(target).get_disk(); }
+
+  void set_follower_disk_conditions(const DiskConditions& conditions) {
+    const std::vector<NodeConfig>& monitors = get_simulator().get_cluster_config().monitors;
+    for (size_t index = 0; index < monitors.size(); ++index) {
+      if (index != to_integer(leader_->get_id())) {
+        get_simulator().get_machine(monitors[index].name).get_disk().set_conditions(conditions);
+      }
+    }
+  }
+
+ private:
+  const Monitor* leader_ = nullptr;
+};
 
 // The parameter is the shard that receives those records. Target 0 is kept; it is the primary of
 // shard 0 and the backup of shard 1.
 class LateExclusion : public testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(cluster_.wait_for_commits());
-    cluster_.set_writing(false);
-    cluster_.run_for(10s);  // The floors become current, so the next proposal is the exclusion.
-    const Monitor& leader = cluster_.wait_for_idle_leader();
-    leader_ = leader.get_id();
-    set_follower_disk_conditions({.is_stalled = true});
-    cluster_.get_process(1).pause_process();
-    ASSERT_TRUE(cluster_.wait_until([&] { return !leader.get_consensus().can_propose(); }));
-    ASSERT_EQ(leader.get_consensus().get_accepted_view()->shards[GetParam()].in_sync.size(), 1U);
-    cluster_.get_process(1).resume_process();
-    cluster_.run_for(200ms);
-    old_disk_ = get_disk(0).take_snapshot();
+    ASSERT_EQ(cluster_.get_proposed_view().shards[GetParam()].in_sync.size(), 1U);
   }
 
-  SimulatedDisk& get_disk(size_t target) { return cluster_.get_machine(target).get_disk(); }
   ShardOracle& get_oracle() { return cluster_.get_oracle(GetParam()); }
-
-  void set_follower_disk_conditions(const DiskConditions& conditions) {
-    Simulator& simulator = cluster_.get_simulator();
-    const std::vector<NodeConfig>& monitors = simulator.get_cluster_config().monitors;
-    for (size_t index = 0; index < monitors.size(); ++index) {
-      if (index != to_integer(leader_)) {
-        simulator.get_machine(monitors[index].name).get_disk().set_conditions(conditions);
-      }
-    }
-  }
 
   // Returns whether the record has committed.
   bool append_record() {
@@ -50,18 +63,17 @@ class LateExclusion : public testing::TestWithParam<size_t> {
   void cut_power_and_commit_exclusion() {
     cluster_.get_machine(0).cut_power();
     cluster_.get_machine(1).cut_power();
-    get_disk(0).set_conditions({});
-    get_disk(0).restore_snapshot(old_disk_);
-    set_follower_disk_conditions({});
+    cluster_.get_disk(0).set_conditions({});
+    cluster_.get_disk(0).restore_snapshot(old_disk_);
+    cluster_.set_follower_disk_conditions({});
     cluster_.start_target(0);
     cluster_.run_for(30s);
     ASSERT_EQ(cluster_.get_entry(GetParam()).in_sync, std::vector{TargetId{0}});
     ASSERT_EQ(get_oracle().service, nullptr);
   }
 
-  TestCluster cluster_;
-  MonitorId leader_{};
-  DiskSnapshot old_disk_;
+  LateExclusionCluster cluster_{/*seed=*/1, /*excluded_target=*/1};
+  const DiskSnapshot old_disk_ = cluster_.get_disk(0).take_snapshot();
 };
 
 TEST_P(LateExclusion, CommitThatAnOldCopyLacksIsRecoveredFromTheExcludedPeer) {
@@ -84,7 +96,7 @@ TEST_P(LateExclusion, OldCopyThatIsKnownToBeStaleWaitsUntilThePeerIsForced) {
 }
 
 TEST_P(LateExclusion, UncommittedRecordOfTheExcludedPeerNeedsNoOperator) {
-  get_disk(0).set_conditions({.is_stalled = true});
+  cluster_.get_disk(0).set_conditions({.is_stalled = true});
   ASSERT_FALSE(append_record());
   ASSERT_NO_FATAL_FAILURE(cut_power_and_commit_exclusion());
   cluster_.start_target(1);
@@ -93,7 +105,7 @@ TEST_P(LateExclusion, UncommittedRecordOfTheExcludedPeerNeedsNoOperator) {
 
 TEST_P(LateExclusion, EmptyDiskOfTheExcludedPeerNeedsNoOperator) {
   ASSERT_NO_FATAL_FAILURE(cut_power_and_commit_exclusion());
-  get_disk(1).erase_files();
+  cluster_.get_disk(1).erase_files();
   cluster_.start_target(1);
   cluster_.verify_replicas();
 }
@@ -106,6 +118,82 @@ TEST_P(LateExclusion, OverrideEndsTheWaitForTheExcludedPeer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, LateExclusion, testing::Values(0, 1));
+
+void inject_random_fault(LateExclusionCluster& cluster, Random& random,
+                         std::set<size_t>& stopped_targets) {
+  const size_t target = random.draw_index(2);
+  if (stopped_targets.erase(target) != 0) {
+    cluster.start_target(target);
+    return;
+  }
+  switch (random.draw_index(7)) {
+    case 0:
+      cluster.kill_target(target);
+      stopped_targets.insert(target);
+      break;
+    case 1:
+      cluster.get_machine(target).cut_power();
+      stopped_targets.insert(target);
+      break;
+    case 2:
+      cluster.get_network().cut_both_links(cluster.get_machine(0), cluster.get_machine(1));
+      break;
+    case 3:
+      cluster.set_follower_disk_conditions({.is_stalled = true});
+      break;
+    default:
+      cluster.set_follower_disk_conditions({});
+      cluster.get_network().heal_all_links();
+  }
+}
+
+void run_random_schedule(uint64_t seed) {
+  Random random(seed);
+  const size_t excluded_target = random.draw_index(2);
+  const size_t kept_target = 1 - excluded_target;
+  LateExclusionCluster cluster(seed, excluded_target);
+  SimulatedDisk& disk = cluster.get_disk(kept_target);
+  cluster.set_writing(true);
+  cluster.run_for(random.draw_duration(0ms, 60ms));
+  const DiskSnapshot old_disk = disk.take_snapshot();
+  disk.set_conditions({.is_stalled = random.draw_chance(0.3)});
+  cluster.run_for(random.draw_duration(0ms, random.draw_one_of({3ms, 40ms})));
+
+  cluster.get_machine(kept_target).cut_power();
+  cluster.get_network().isolate_machine(cluster.get_machine(excluded_target));
+  disk.set_conditions({});
+  const bool has_old_disk = random.draw_chance(0.7);
+  if (has_old_disk) {
+    disk.restore_snapshot(old_disk);
+  }
+  cluster.set_follower_disk_conditions({});
+  std::set stopped_targets{kept_target};
+  for (uint64_t fault_count = random.draw_index(14); fault_count > 0; --fault_count) {
+    inject_random_fault(cluster, random, stopped_targets);
+    cluster.run_for(random.draw_duration(0ms, random.draw_one_of({300ms, 2500ms})));
+  }
+
+  cluster.set_follower_disk_conditions({});
+  cluster.get_network().heal_all_links();
+  for (const size_t target : stopped_targets) {
+    cluster.start_target(target);
+  }
+  if (has_old_disk && !cluster.wait_for_commits(40s)) {
+    cluster.force_primary(excluded_target);
+  }
+  cluster.set_writing(false);
+  cluster.verify_replicas();
+}
+
+// FENCEVOL_FIRST_SEED and FENCEVOL_SEED_COUNT select other seeds.
+TEST(RandomLateExclusion, LosesNoCommitAndNeedsAnOperatorOnlyForAnOldDisk) {
+  const uint64_t first_seed = read_environment("FENCEVOL_FIRST_SEED", 1);
+  const uint64_t seed_count = read_environment("FENCEVOL_SEED_COUNT", 30);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_random_schedule(seed);
+  }
+}
 
 }  // namespace
 }  // namespace fencevol
