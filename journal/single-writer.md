@@ -147,3 +147,30 @@ has a third single-writer disk whose clients share two hosts.
 | 2,000 simulator seeds | 22,760 takeovers, 8,920 refusals and 6,300 barriers; no failure |
 | Without the local drain | A first scenario, which swept the delay of a racing write, still passed. With that write stalled by a paused lock holder, two scenarios fail |
 | The long run with 4 hosts, for 120 s | No violation |
+
+## A failed write outdated a read (an error in the test)
+
+- Symptom: seed 24848881 at a524d52 reported a refused first write as a failure without cause.
+- Cause: the checker took the time of a write's error reply as the last time at which it can take effect.
+  The refusal was right. Temporary log lines, with an unchanged trace hash, showed this order:
+
+| Time (s) | Event |
+|---|---|
+| 12.6035 | The primary appends a direct write of host-0 to block 255. The backup is paused, so it does not commit. |
+| 12.9955 | host-0 learns that it is being fenced, and fails that write. |
+| 13.2387 | A client of host-2 reads the committed version. Its open began at 12.62, before the writer's connection closed, so I7 does not apply. |
+| 13.3031 | The backup is excluded, and the write commits. |
+| 13.3036 | The client's first write finds that the block's checksum has changed, and is refused. |
+| 14.1048 | The epoch of host-0 is bumped, so P3 holds. |
+
+- Wrong guess: that the client had inherited the stale state of one that its host had refused at 12.61 s.
+
+| Option | Why not, or why |
+|---|---|
+| The host withholds the error until the write's outcome is known | No promise needs it, and a host that is being fenced may never learn the outcome. |
+| Any failed write justifies a refusal until the epoch bump | It would accept refusals that are caused by nothing: stale clients keep sending writes. |
+| Some later read must have returned the write | Nobody need read the block again, so the false alarm would only become rarer. |
+| Only a write that was running at the fence, and that covers a cell which the client read with another value before the bump and the next open | Built, also in the checker of the fault suite, which had the same error. |
+
+The simulator's checker also became stricter. A write without an answer used to justify every later
+refusal on its disk, and now does so only for reads before the epoch bump and the next open.

@@ -176,6 +176,23 @@ def add_takeovers(facts: SessionFacts, others: list[SessionFacts]) -> None:
     facts.add_commit(facts.takeover_time, facts.takeover_time)
 
 
+def find_late_overwrite(writer: SessionFacts, reader: SessionFacts) -> Request | None:
+    """Returns a write that failed at a fence, and may have committed after a read of its cells."""
+    failures = [request for request in writer.session.requests if request.result == "EIO"]
+    failure_time = min((request.end for request in failures), default=math.inf)
+    deadline = min(writer.fence_time, writer.reopen_time)
+    if deadline == math.inf or not any(fence.start <= failure_time for fence in writer.fences):
+        return None
+    reads = [r for r in reader.session.requests if r.kind == "read" and r.start < deadline]
+    for write in (r for r in failures if r.kind in WRITE_KINDS and r.start < failure_time):
+        written_values = dict(enumerate(write.values, write.first_cell))
+        for read in reads:
+            cells = enumerate(read.values, read.first_cell)
+            if any(written_values.get(cell, value) != value for cell, value in cells):
+                return write
+    return None
+
+
 def add_outdated_reads(facts: SessionFacts, others: list[SessionFacts]) -> None:
     """The first write may be refused if another client has written since the first read."""
     read_start = next((r.start for r in facts.session.requests if r.kind == "read"), math.inf)
@@ -184,5 +201,8 @@ def add_outdated_reads(facts: SessionFacts, others: list[SessionFacts]) -> None:
     for other in others:
         writes = (r for r in other.session.requests if r.kind in WRITE_KINDS)
         start = next((write.start for write in writes if write.end > read_start), math.inf)
+        late_write = find_late_overwrite(other, facts)
+        if late_write is not None:
+            start = min(start, late_write.start)
         stale_time = max(start, facts.write_start)
         facts.earliest_stale_time = min(facts.earliest_stale_time, stale_time)

@@ -231,6 +231,22 @@ def test_single_writer_refuses_a_first_write_only_after_an_outdated_read():
     assert find_refusal_promises(overwrite_time=3) == {"availability"}
 
 
+def test_single_writer_refuses_a_first_write_after_a_failed_write_has_committed():
+    def find_refusal_promises(read_start=49.6, read_value=0, cell=0, flush_result=SUCCESS):
+        flush = make_flush(48.6, result=flush_result)
+        write = make_write(49.2, 1, duration=0.2, result="EIO", first_cell=cell)
+        old = make_session("a", flush, write, disk="single-writer")
+        read = make_read(read_start, read_value)
+        new = make_session("b", read, make_write(52, 2, result="EIO"), disk="single-writer")
+        return find_promises(old, new, fences=[FENCE])
+
+    assert not find_refusal_promises()
+    assert find_refusal_promises(read_start=51) == {"availability"}
+    assert find_refusal_promises(read_value=1) == {"availability"}
+    assert find_refusal_promises(cell=1) == {"availability"}
+    assert find_refusal_promises(flush_result="EIO") == {"availability"}
+
+
 @pytest.mark.parametrize(("cell", "expected"), [(0, {"single-writer"}), (1, set())])
 def test_single_writer_takeover_follows_an_outdated_read(cell, expected):
     writes = [make_write(1, 1), make_write(7, 2, first_cell=cell)]

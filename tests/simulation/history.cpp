@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 
 namespace fencevol {
@@ -32,6 +33,20 @@ std::string format_value(CellValue value) {
          : value == corrupt_value ? "corrupt data"
          : value == foreign_value ? "data of another disk or offset"
                                   : fmt::format("#{}", value);
+}
+
+Duration History::compute_latest_effect_time(const OperationRecord& write) const {
+  if (write.outcome == Outcome::success || write.outcome == Outcome::no_space) {
+    return write.end_time;
+  }
+  Duration time = get_epoch(write).end_time;
+  for (const ConnectionRecord& later : connections) {
+    if (later.connect_time > connections[write.connection].close_time &&
+        later.outcome == Outcome::success && clients[later.client].disk == get_client(write).disk) {
+      time = std::min(time, later.answer_time);
+    }
+  }
+  return time;
 }
 
 std::string History::describe_operation(size_t index) const {

@@ -99,6 +99,8 @@ struct History {
   const EpochRecord& get_epoch(const OperationRecord& operation) const {
     return epochs[get_epoch_index(operation)];
   }
+  // P3 and I7 bound a write that failed or has no answer: by the epoch bump and by the next open.
+  Duration compute_latest_effect_time(const OperationRecord& write) const;
 
   std::string describe_operation(size_t index) const;
   std::string describe_connection(size_t index) const;

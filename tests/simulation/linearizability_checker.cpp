@@ -52,19 +52,8 @@ std::vector<WriteFacts> compute_write_facts(const History& history) {
         (operation.is_fua || operation.end_time < last_flush_starts[{connection.epoch, disk}] ||
          last_successful_epochs[connection.client] > connection.epoch ||
          takeover_time < std::min(epoch.fencing_time, epoch.end_time));
-    Duration latest_effect_time = operation.end_time;
-    if (operation.outcome != Outcome::success && operation.outcome != Outcome::no_space) {
-      // P3 and I7 bound a write without an answer: by the epoch bump and by the next open.
-      latest_effect_time = epoch.end_time;
-      for (const ConnectionRecord& later : history.connections) {
-        if (later.connect_time > connection.close_time && later.outcome == Outcome::success &&
-            history.clients[later.client].disk == disk) {
-          latest_effect_time = std::min(latest_effect_time, later.answer_time);
-        }
-      }
-    }
-    latest_effect_time =
-        std::min(latest_effect_time, std::max(takeover_time, operation.start_time));
+    const Duration latest_effect_time = std::min(history.compute_latest_effect_time(operation),
+                                                 std::max(takeover_time, operation.start_time));
     facts.push_back({latest_effect_time, epoch.is_fenced && !is_saved});
   }
   return facts;

@@ -207,6 +207,62 @@ TEST_F(Checkers, ErrorNeedsACause) {
   EXPECT_EQ(find_broken_promise(), "none");
 }
 
+// Host 0 fails a write at 3 s because it is being fenced, and its epoch bump is at 8 s. The client
+// of host 1 reads those cells in between, and its first write is refused.
+class RefusedTakeover : public Checkers {
+ protected:
+  RefusedTakeover() {
+    history.disks[0].policy_request_time = history.disks[0].policy_start_time = 0s;
+    history.clients[1].start_time = 1s;
+    history.connections[1].connect_time = history.connections[1].answer_time = 1s;
+    fence_first_host(8);
+    history.epochs[0].fencing_time = 2s;
+    add_request(OperationKind::write, 0, 1, 3, Outcome::failure);
+    add_read(1, 5, 6, zero_value);
+    add_request(OperationKind::write, 1, 7, 9, Outcome::failure);
+    EXPECT_EQ(find_broken_promise(), "none");
+  }
+
+  OperationRecord& get_failed_write() { return history.operations[0]; }
+  OperationRecord& get_read() { return history.operations[1]; }
+};
+
+TEST_F(RefusedTakeover, NeedsAReadBeforeTheEpochBump) {
+  history.epochs[0].end_time = 4s;
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
+TEST_F(RefusedTakeover, NeedsAReadBeforeTheNextOpen) {
+  history.connections[0].close_time = 3s;
+  connect_client(1, 1, 4);
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
+TEST_F(RefusedTakeover, NeedsAReadOfTheWrittenCells) {
+  get_failed_write().cells = {2, 4};
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
+TEST_F(RefusedTakeover, NeedsAReadThatDidNotReturnTheWrite) {
+  get_read().values = {0, 0};
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
+TEST_F(RefusedTakeover, IsNotCausedByAWriteOfAStaleClient) {
+  get_failed_write().kind = OperationKind::read;
+  add_request(OperationKind::write, 0, 4, 4, Outcome::failure);
+  std::ranges::sort(history.operations, {}, &OperationRecord::start_time);
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
+TEST_F(RefusedTakeover, IsCausedByAnUnansweredWriteOnlyBeforeTheEpochBump) {
+  get_failed_write().outcome = Outcome::unanswered;
+  get_failed_write().end_time = never;
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.epochs[0].end_time = 4s;
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
 TEST_F(Checkers, FenceNeedsAFaultOfThatHost) {
   fence_first_host(3);
   history.hosts[0].disruptions = {{4s, 5s}};
