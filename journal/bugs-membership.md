@@ -133,3 +133,27 @@ Seven rules were removed from the code, one at a time.
 - Cause: a primary that has paused for a hand-over still reports the role `primary`. The outage was seen
   only if most hosts found it unreachable. In one seed two of four did, and in the other one of five.
 - Fix: a requested hand-over is an outage by itself.
+
+## The run forced the target with the older log (an error in the test)
+
+- Symptom: seed 24179432 at a524d52 never served shards 0 and 6 again, although the run had forced target-0.
+- Cause: target-0's disk stalled, and target-1 lost its disk 40 µs before the failover was committed. Its
+  old copy was taken during the stall, so it had uncommitted records that target-0 lacked: shard 0 ended
+  at LSN 185 against 178, and shard 6 at 79 against 78. The marker exposed shard 6 as old, which blocked
+  the other shards. The override took shards 2 and 4, whose logs were equal, and left out the newer logs
+  as designed. The run assumed that the peer of an old disk always has the newer data.
+- Wrong guesses: that the run's conditions had suppressed the override, or that the override had failed.
+- What the product lacked: the documented remedy was to force the target with the newer data, but only
+  `status --json` showed which one that is. The documents also suggested repeating the command, which
+  discards the newer logs.
+
+| Option | Why not, or why |
+|---|---|
+| The override also takes a shard that its marker exposes | The floor lags, so records above it can be saved writes. The old copy has them and the peer does not. |
+| The override chooses the newer log for each shard | It would declare a disk current that the operator did not name. |
+| The run repeats the command | It would discard the newer logs, and hide shards that fail to resume by themselves. |
+| The run forces only the target with the old disk | Enough for this seed, but it loses saved writes if another shard of that disk is behind the peer. |
+| The run forces the peer, and then the old disk | Built. The second command needs a waiting shard that is itself an old copy, and a newer log for every waiting shard. Neither command may lower a floor. |
+
+- Fix: the last option, and a waiting shard's reason now has both log positions. With the new procedure on
+  a524d52 the seed passes every check. `OldDiskWithNewerLog` constructs the state without a seed.

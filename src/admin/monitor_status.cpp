@@ -1,5 +1,7 @@
 #include "admin/monitor_status.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace fencevol {
@@ -75,6 +77,29 @@ TargetStatus describe_target(const Monitor& monitor, const Evidence& evidence, T
   return status;
 }
 
+// While the only in-sync target and its peer both run, an operator can force either one, so the
+// reason shows which log is newer.
+ShardStatus describe_shard(const View& view, const Evidence& evidence, ShardId shard) {
+  if (is_shard_serving(view, evidence, shard)) {
+    return {.is_serving = true};
+  }
+  const ShardEntry& entry = view.get_shard(shard);
+  std::vector<std::string> positions;
+  for (const TargetId replica : entry.replicas) {
+    const TargetEvidence& target = evidence.get_target(replica);
+    const ShardReport* report = target.find_report(shard);
+    if (target.is_recent && report != nullptr) {
+      positions.push_back(fmt::format("{}:{} on {}", report->last_position.epoch,
+                                      report->last_position.lsn, view.get_target(replica).name));
+    }
+  }
+  std::string reason = describe_shard_wait(view, evidence, shard);
+  if (entry.in_sync.size() == 1 && positions.size() > 1) {
+    reason += fmt::format("; the log ends at {}", fmt::join(positions, " and at "));
+  }
+  return {.waiting_reason = std::move(reason)};
+}
+
 std::vector<std::string> list_warnings(const View& view, const Evidence& evidence) {
   std::vector<std::string> warnings;
   for (const Heartbeat* joiner : evidence.joiners) {
@@ -114,10 +139,7 @@ ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) 
     status.targets.push_back(describe_target(monitor, evidence, TargetId{index}));
   }
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
-    const ShardId shard{index};
-    status.shards.push_back(is_shard_serving(view, evidence, shard)
-                                ? ShardStatus{.is_serving = true}
-                                : ShardStatus{false, describe_shard_wait(view, evidence, shard)});
+    status.shards.push_back(describe_shard(view, evidence, ShardId{index}));
   }
   return status;
 }

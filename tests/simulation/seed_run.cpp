@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "simulation/application_workload.h"
 #include "simulation/final_checks.h"
+#include "simulation/operator_override.h"
 
 namespace fencevol {
 namespace {
@@ -158,44 +159,10 @@ class SeedRun {
   }
 
   Task<Status> recover_cluster() {
-    Status status = co_await cluster_.wait_until_healthy(recovery_timeout);
-    if (!status && co_await override_stale_target()) {
-      status = co_await cluster_.wait_until_healthy(recovery_timeout);
-    }
+    Status status = co_await recover_with_overrides(faults_, recovery_timeout);
     co_await faults_.sleep_until_burst(10ms);
     co_await cluster_.sleep(200ms);
     co_return status;
-  }
-
-  // A target can lose its disk just as the monitors make it the only in-sync copy. It has then
-  // committed nothing alone, but the cluster must wait for the operator and say why (I16).
-  Task<bool> override_stale_target() {
-    const ClusterNode* stale = faults_.stale_nodes[Role::target];
-    const Result<ClusterStatus> status = co_await cluster_.fetch_status();
-    if (stale == nullptr || !status || !status->has_quorum) {
-      co_return false;
-    }
-    for (size_t shard = 0; shard < status->shards.size(); ++shard) {
-      const bool is_stale_alone =
-          status->view.shards[shard].in_sync == std::vector{static_cast<TargetId>(stale->index)};
-      if (!status->shards[shard].is_serving &&
-          (!is_stale_alone || status->shards[shard].waiting_reason.empty())) {
-        co_return false;
-      }
-    }
-    const std::string& name = cluster_.get_node(Role::target, 1 - stale->index).get_name();
-    faults_.record_fault("operator_override", name);
-    const auto shards =
-        co_await force_primary(cluster_.get_controller_loop(), cluster_.get_config(), name);
-    co_await cluster_.sleep(10ms);
-    for (const ShardId shard : shards.value_or(std::vector<ShardId>{})) {
-      if (cluster_.get_observer().get_view().get_shard(shard).committed_floor.lsn <
-          status->view.get_shard(shard).committed_floor.lsn) {
-        cluster_.report_violation(
-            {"P1", fmt::format("the override discarded committed records of shard {}", shard)});
-      }
-    }
-    co_return shards.has_value();
   }
 
   Task<Status> cycle_power() {

@@ -1,0 +1,84 @@
+// The operator's overrides when the old disk has the newer log of a shard.
+#include "simulation/operator_override.h"
+#include "simulation/tests/scenario.h"
+
+namespace fencevol {
+namespace {
+
+// target-1 loses its disk just as it becomes the only in-sync target. The old copy lacks an
+// uncommitted write, which the marker exposes, but has an earlier one that target-0 lacks.
+class OldDiskWithNewerLog : public Scenario {
+ protected:
+  void SetUp() override {
+    Scenario::SetUp();
+    Client& writer = open_client(0);
+    saved_value = save_blocks(writer, 0, 3);
+    simulator.run_for(2s);
+    get_target(0).machine.get_disk().set_conditions({.is_stalled = true});
+    send_request(writer, OperationKind::write, CellRange::make_blocks(0), true);
+    simulator.run_for(100ms);
+    const DiskSnapshot old_disk = get_target(1).machine.get_disk().take_snapshot();
+    last_write = send_request(writer, OperationKind::write, CellRange::make_blocks(1), true);
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return cluster.get_observer().get_view().shards[0].in_sync == std::vector{stale}; }));
+    get_target(1).process->kill_process();
+    get_target(1).machine.get_disk().restore_snapshot(old_disk);
+    get_target(0).machine.cut_power();
+    get_target(0).machine.get_disk().set_conditions({});
+    cluster.start_node(get_target(0));
+    cluster.start_node(get_target(1));
+    simulator.run_for(5s);
+  }
+
+  void force_target(size_t index) {
+    ASSERT_TRUE(simulator.run_task(force_primary(
+        cluster.get_controller_loop(), cluster.get_config(), get_target(index).get_name())));
+  }
+
+  static constexpr TargetId stale{1};
+  CellValue saved_value = 0;
+  PendingRequest last_write;
+};
+
+TEST_F(OldDiskWithNewerLog, StatusShowsWhereBothLogsEnd) {
+  const ClusterStatus status = fetch_status();
+  for (const TargetStatus& target : status.targets) {
+    for (const ShardReport& report : target.shards) {
+      const ShardStatus& shard = status.shards.at(to_integer(report.shard));
+      const std::string expected = fmt::format("{}:{} on {}", report.last_position.epoch,
+                                               report.last_position.lsn, target.name);
+      EXPECT_EQ(shard.waiting_reason.find(expected) == std::string::npos, shard.is_serving)
+          << shard.waiting_reason;
+    }
+  }
+  force_target(1);
+}
+
+TEST_F(OldDiskWithNewerLog, ForcingThePeerAndThenTheOldDiskLosesNothing) {
+  const CellValue last_value = get_last_value();
+  Workload workload(cluster, false);
+  FaultContext faults(cluster, workload);
+  faults.stale_nodes[Role::target] = &get_target(1);
+  ASSERT_TRUE(simulator.run_task(recover_with_overrides(faults, 10s)));
+  EXPECT_EQ(faults.fault_log.size(), 2U);
+  EXPECT_EQ(wait_for_answer(last_write), Outcome::success);
+  Client& reader = open_client(1);
+  EXPECT_EQ(read_block(reader, 1), last_value);
+  EXPECT_EQ(read_block(reader, 2), saved_value);
+}
+
+TEST_F(OldDiskWithNewerLog, SecondOverrideNeedsAnOldCopyAndOnlyNewerLogs) {
+  EXPECT_FALSE(may_force_stale_target(fetch_status(), stale));
+  force_target(0);
+  simulator.run_for(3s);
+  ClusterStatus status = fetch_status();
+  EXPECT_TRUE(may_force_stale_target(status, stale));
+  for (ShardReport& report : status.targets[1].shards) {
+    report.waiting_reason = "the disk holds an old copy of another shard";
+  }
+  EXPECT_FALSE(may_force_stale_target(status, stale));
+  force_target(1);
+}
+
+}  // namespace
+}  // namespace fencevol
