@@ -174,3 +174,5 @@ has a third single-writer disk whose clients share two hosts.
 
 The simulator's checker also became stricter. A write without an answer used to justify every later
 refusal on its disk, and now does so only for reads before the epoch bump and the next open.
+With a defect injected into a524d52 that refuses takeovers after an unchanged read of three blocks, the old
+checker failed 20 of seeds 1 to 300, and the new one those 20 and 30 more. Without a defect, 20,000 seeds passed.
