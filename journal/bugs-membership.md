@@ -157,3 +157,6 @@ Seven rules were removed from the code, one at a time.
 
 - Fix: the last option, and a waiting shard's reason now has both log positions. With the new procedure on
   a524d52 the seed passes every check. `OldDiskWithNewerLog` constructs the state without a seed.
+- A model-labelled check, independent of the author, found the procedure as strict as before. The first
+  override has the same conditions, and neither override excuses a lost write. A shard that should have
+  resumed by itself still fails the seed, because the second override needs an old copy.

@@ -176,3 +176,7 @@ The simulator's checker also became stricter. A write without an answer used to 
 refusal on its disk, and now does so only for reads before the epoch bump and the next open.
 With a defect injected into a524d52 that refuses takeovers after an unchanged read of three blocks, the old
 checker failed 20 of seeds 1 to 300, and the new one those 20 and 30 more. Without a defect, 20,000 seeds passed.
+
+A model-labelled check, independent of the author, confirmed the error: the linearizability checker already
+let such a write take effect until the epoch bump, so the two checks contradicted each other. Only the
+justification of a refusal has changed; no check of returned data has.
