@@ -70,7 +70,6 @@ The replay of a fenced host's journal was thought to be a fourth path; see space
   complete messages kept its last ping valid, and none was complete for 1.5 s.
 - Fix: the arrival of part of a message counts too. A host that stops within a message sends nothing
   more, and is fenced as before.
-- Open, with or without that fix: a reclaim counts as progress, so a host that keeps reconnecting is
+- With or without that fix, a reclaim counted as progress, so a host that kept reconnecting was
   never reported. With 64 KiB/s, a write of 256 KiB and a reset every second, a waiter was still blocked
-  after 120 simulated seconds. A limit on the sessions since the last ping would cover only this
-  direction, not a large reply that never arrives, so it was not built.
+  after 120 simulated seconds. [repeated-resets.md](repeated-resets.md) has the later fix.

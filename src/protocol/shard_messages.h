@@ -28,6 +28,9 @@ struct Hello {
 // The host answers with its ReclaimLocks and one ReclaimDone, resends, then sends new work (I10).
 struct Welcome {};
 
+// Precedes the Welcome if the host's sessions keep ending in the middle of the same transfer.
+struct StallNotice {};
+
 struct Ping {
   bool is_established = false;  // The host has held its lease for fence_timeout.
   bool is_progressing = false;  // Whatever it owes an answer for is moving, or waits for a primary.
@@ -212,9 +215,9 @@ struct HostMessage {
 };
 
 // A connection belongs to one shard epoch, so these need not name it.
-using PrimaryMessage =
-    std::variant<Welcome, Pong, LockGrant, LockRecall, ReadReply, CommitNotice, CreditGrant,
-                 CreditRecall, DirectReply, AdvisoryReply, Probe, ProbeAnswer, MetadataSpaceReply>;
+using PrimaryMessage = std::variant<Welcome, Pong, LockGrant, LockRecall, ReadReply, CommitNotice,
+                                    CreditGrant, CreditRecall, DirectReply, AdvisoryReply, Probe,
+                                    ProbeAnswer, MetadataSpaceReply, StallNotice>;
 
 // The host's end of a session. Messages are dropped while it is down; each sender repeats what it
 // still needs when the next session starts.

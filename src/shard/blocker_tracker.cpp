@@ -18,8 +18,17 @@ void BlockerTracker::record_ping(HostId host, const Ping& ping, TimePoint now) {
     history.established_since = now;
   }
   history.last_ping_time = now;
-  history.is_progressing = ping.is_progressing;
   if (ping.is_progressing) {
+    history.last_progress_time = now;
+    history.stuck_since.reset();
+  } else if (!history.stuck_since) {
+    history.stuck_since = now;
+  }
+}
+
+void BlockerTracker::record_reclaim(HostId host, TimePoint now) {
+  PingHistory& history = pings_[host];
+  if (!history.stuck_since || history.last_ping_time - *history.stuck_since < stall_timeout_) {
     history.last_progress_time = now;
   }
 }
@@ -54,7 +63,7 @@ BlockerTracker::Blockers BlockerTracker::classify_hosts(std::set<HostId> awaited
   for (const HostId host : awaited) {
     const TimePoint since = awaited_since_.try_emplace(host, now).first->second;
     PingHistory& history = pings_[host];
-    if (std::exchange(history.has_new_message, false) && history.is_progressing) {
+    if (std::exchange(history.has_new_message, false) && !history.stuck_since) {
       history.last_progress_time = now;
     }
     if (now - std::max(since, history.last_progress_time) >= fence_timeout_) {

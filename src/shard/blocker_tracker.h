@@ -17,10 +17,12 @@ class BlockerTracker {
     std::set<HostId> unresponsive;
   };
 
-  explicit BlockerTracker(Duration fence_timeout) : fence_timeout_(fence_timeout) {}
+  BlockerTracker(Duration fence_timeout, Duration stall_timeout)
+      : fence_timeout_(fence_timeout), stall_timeout_(stall_timeout) {}
 
   void record_ping(HostId host, const Ping& ping, TimePoint now);
-  void record_progress(HostId host, TimePoint now) { pings_[host].last_progress_time = now; }
+  // A reclaim is progress, unless all pings of the host have denied progress for stall_timeout.
+  void record_reclaim(HostId host, TimePoint now);
   // A ping waits behind the host's earlier messages, which after a failover can take seconds to
   // process. While those keep arriving, the host's last ping remains valid.
   void record_message(HostId host) {
@@ -47,11 +49,12 @@ class BlockerTracker {
     TimePoint last_ping_time;
     TimePoint last_progress_time;
     std::optional<TimePoint> established_since;
-    bool is_progressing = true;    // According to its last ping.
-    bool has_new_message = false;  // Since the last classify_hosts().
+    std::optional<TimePoint> stuck_since;  // Empty if its last ping reported progress.
+    bool has_new_message = false;          // Since the last classify_hosts().
   };
 
   Duration fence_timeout_;
+  Duration stall_timeout_;
   std::map<HostId, PingHistory> pings_;
   std::map<HostId, TimePoint> awaited_since_;
 };

@@ -11,8 +11,10 @@ Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
     return make_error(ErrorCode::protocol_violation, "host {} reads extent {} without a lock", host,
                       request.blocks.extent);
   }
+  ++pending_read_counts_[host];
   log_.read(request.blocks, [this, host, session_number = session_numbers_[host],
                              id = request.id](const Result<BlockData>& contents) {
+    --pending_read_counts_[host];
     if (session_numbers_[host] == session_number) {
       sender_.send_message(host, ReadReply{id, contents});
     }
@@ -36,6 +38,11 @@ Status CachedIo::handle_zero(HostIdentity host, const ZeroRequest& request) {
     return make_error(ErrorCode::protocol_violation, "host {} zeroes no block", host.host);
   }
   return append_record(host, request.sequence, ZeroBlocks{request.blocks}, {});
+}
+
+bool CachedIo::has_pending_read(HostId host) const {
+  const auto found = pending_read_counts_.find(host);
+  return found != pending_read_counts_.end() && found->second > 0;
 }
 
 void CachedIo::on_commit() {

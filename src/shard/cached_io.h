@@ -18,6 +18,7 @@ class CachedIo {
   Status handle_write(HostIdentity host, WriteRequest& request);
   Status handle_zero(HostIdentity host, const ZeroRequest& request);
 
+  bool has_pending_read(HostId host) const;
   // No reply to an earlier request of `host` is sent afterwards.
   void cancel_requests(HostId host) { ++session_numbers_[host]; }
   // Acknowledges the writes that have committed.
@@ -40,6 +41,7 @@ class CachedIo {
   SpaceAccount* space_;
   HostSender& sender_;
   boost::unordered_flat_map<HostId, uint64_t> session_numbers_;
+  boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
   std::deque<PendingWrite> pending_writes_;
 };
 

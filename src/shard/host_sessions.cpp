@@ -106,6 +106,10 @@ Status HostSessions::start_session(uint64_t peer_id, Peer& peer, const HostMessa
   close_session(host.host);
   session = {host.epoch, hello->session_number, peer_id, &peer};
   peer.host = host.host;
+  if (delegate_.is_stalled(host.host)) {
+    increment_counter<"shard.stalled_session">();
+    peer.connection->send(StallNotice{});
+  }
   peer.connection->send(Welcome{});
   delegate_.on_session_start(host);
   return {};

@@ -11,6 +11,7 @@
 #include "shard/host_fencer.h"
 #include "shard/host_sessions.h"
 #include "shard/metadata_space.h"
+#include "shard/stall_detector.h"
 
 namespace fencevol {
 namespace {
@@ -40,7 +41,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         fencer_(
             context, shard, log, [this] { direct_.append_batch(); },
             [this] { report_timer_->start(0ns); }),
-        blockers_(context.node.settings.fence_timeout),
+        blockers_(context.node.settings.fence_timeout, context.node.settings.idle_fence_timeout),
+        stalls_(context.node.settings.idle_fence_timeout),
         start_timer_(context.loop.create_timer([this] { start_serving(); })),
         tick_timer_(context.loop.create_timer([this] { run_tick(); })),
         report_timer_(context.loop.create_timer([this] { send_report(); })),
@@ -142,20 +144,22 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     }
   }
 
+  uint64_t get_served_count() const {
+    return locks_.get_served_count() + advisory_locks_.get_served_count();
+  }
+
   void drop_host(HostIdentity host) {
-    const auto count_served = [this] {
-      return locks_.get_served_count() + advisory_locks_.get_served_count();
-    };
-    const uint64_t served_count = count_served();
+    const uint64_t served_count = get_served_count();
     host_epochs_.erase(host.host);
     end_wait_for_reclaim(host.host);
     sessions_.close_session(host.host);
     fencer_.forget_host(host.host);
+    stalls_.forget_host(host.host);
     space_.set_credit(host.host, 0);
     locks_.drop_host(host.host);
     advisory_locks_.drop_host(host.host);
     update_suspension();
-    if (count_served() != served_count && log_.get_state().is_fenced(host.host, host.epoch)) {
+    if (get_served_count() != served_count && log_.get_state().is_fenced(host.host, host.epoch)) {
       increment_counter<"shard.grant_after_fence">();
       context_.events.record_event("first_grant", view_->find_host(host.host)->name,
                                    fmt::format("shard {} served the requests that waited for "
@@ -173,8 +177,13 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return false;
   }
 
-  void resume_input() {
+  void restart_host_timers() {
     blockers_.restart_timers();
+    stalls_.restart_timers();
+  }
+
+  void resume_input() {
+    restart_host_timers();
     if (is_accepting_messages()) {
       sessions_.resume_input();
     }
@@ -214,13 +223,18 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return {};
   }
 
+  bool is_stalled(HostId host) const override { return stalls_.is_stalled(host); }
+
   void on_session_start(HostIdentity host) override {
+    stalls_.start_session(host.host, context_.loop.get_time());
     host_epochs_[host.host] = host.epoch;
     direct_.append_batch();  // The duplicate check must see what the last session has executed.
     locks_.start_reclaim(host.host);
   }
 
   void on_session_end(HostId host) override {
+    stalls_.end_session(host, host_epochs_.size(), cached_io_.has_pending_read(host),
+                        context_.loop.get_time());
     cached_io_.cancel_requests(host);
     direct_.cancel_requests(host);
     space_.cancel_requests(host);
@@ -229,11 +243,22 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     advisory_locks_.cancel_requests(host);
   }
 
-  void on_partial_message(HostId host) override { blockers_.record_message(host); }
+  void on_partial_message(HostId host) override {
+    stalls_.record_partial_message(host);
+    record_input(host);
+  }
+
+  // Input that only repeats a stalled transfer does not keep the host's last ping valid.
+  void record_input(HostId host) {
+    if (!stalls_.is_resend_stalled(host)) {
+      blockers_.record_message(host);
+    }
+  }
 
   Status on_message(HostIdentity identity, HostMessageBody& body) override {
     const HostId host = identity.host;
-    blockers_.record_message(host);
+    stalls_.record_message(host, body);
+    record_input(host);
     Status status;
     std::visit(
         Overloaded{
@@ -266,7 +291,9 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   }
 
   Status reclaim_locks(HostId host, ReclaimLocks& reclaim) {
-    blockers_.record_progress(host, context_.loop.get_time());
+    if (!stalls_.is_stalled(host)) {
+      blockers_.record_reclaim(host, context_.loop.get_time());
+    }
     for (RegionLock& lock : reclaim.locks) {
       const RegionIndex region = lock.region;
       if (region >= max_region_count || !lock.rights.is_valid() ||
@@ -281,6 +308,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   }
 
   void finish_reclaim(HostId host, const ReclaimDone& reclaim) {
+    const uint64_t served_count = get_served_count();
     space_.set_credit(host, reclaim.credit);
     direct_.reclaim_writes(reclaim.direct_writes);
     locks_.finish_reclaim(host);
@@ -288,6 +316,11 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     advisory_locks_.reclaim_locks(host, reclaim.advisory_locks);
     end_wait_for_reclaim(host);
     update_suspension();
+    // A reclaim releases the locks that it omits.
+    if (get_served_count() != served_count) {
+      stalls_.record_progress(host);
+      record_input(host);
+    }
   }
 
   Status request_lock(HostId host, const LockRequest& request) {
@@ -339,7 +372,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     const TimePoint now = context_.loop.get_time();
     const bool was_delayed = now - std::exchange(last_tick_time_, now) > 5 * tick_interval;
     if (was_delayed || !is_accepting_messages()) {
-      blockers_.restart_timers();
+      restart_host_timers();
     } else {
       sessions_.check_connections(silent_connection_timeout);
     }
@@ -402,6 +435,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   DirectExecutor direct_;
   HostFencer fencer_;
   BlockerTracker blockers_;
+  StallDetector stalls_;
   std::unique_ptr<Timer> start_timer_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> report_timer_;

@@ -99,6 +99,7 @@ HostShardReport PrimarySession::get_report() const {
 }
 
 void PrimarySession::connect() {
+  has_stall_notice_ = false;
   connection_ping_count_ = 0;
   connection_ = std::make_unique<Connection<PrimaryMessage, HostMessage>>(
       open_stream(*primary_address_),
@@ -129,6 +130,8 @@ void PrimarySession::handle_message(const PrimaryMessage& message) {
   connection_ping_count_ = 0;
   if (std::holds_alternative<Pong>(message)) {
     retry_delay_ = {};
+  } else if (std::holds_alternative<StallNotice>(message)) {
+    has_stall_notice_ = true;
   } else if (std::holds_alternative<Welcome>(message)) {
     is_established_ = true;
     delegate_.on_session_start();

@@ -35,6 +35,7 @@ class PrimarySession final : public PrimarySender {
   void stop();
 
   uint64_t get_session_number() const { return session_number_; }
+  bool has_stall_notice() const { return has_stall_notice_; }
   HostShardReport get_report() const;
 
  private:
@@ -55,6 +56,7 @@ class PrimarySession final : public PrimarySender {
   LogPosition committed_position_;
   uint64_t session_number_ = 0;
   bool is_established_ = false;
+  bool has_stall_notice_ = false;  // On the current connection.
   Duration retry_delay_{};
   // Time is counted in pings, so that a pause of this process is not taken for silence.
   int unanswered_ping_count_ = 0;

@@ -213,6 +213,10 @@ bool ShardClient::has_pending_requests() const {
 
 // I10: the reclaim precedes the resends, and both precede new requests.
 void ShardClient::on_session_start() {
+  was_stalled_at_session_start_ =
+      session_.has_stall_notice() && !has_reply_ &&
+      (loader_.has_pending_reads() || pipeline_.has_uncommitted_writes());
+  has_reply_ = false;
   locks_.send_reclaim();
   session_.send_message(ReclaimDone{credit_.get_total(),
                                     advisory_locks_.list_granted_locks(),
@@ -230,9 +234,12 @@ void ShardClient::on_session_start() {
 }
 
 void ShardClient::on_message(const PrimaryMessage& message) {
+  has_reply_ |= std::holds_alternative<ReadReply>(message) ||
+                std::holds_alternative<CommitNotice>(message) ||
+                std::holds_alternative<DirectReply>(message);
   std::visit(
       Overloaded{[](const Welcome&) {},  // Handled by the session.
-                 [](const Pong&) {},
+                 [](const Pong&) {}, [](const StallNotice&) {},
                  [&](const LockGrant& grant) {
                    locks_.handle_grant(grant);
                    delegate_.on_grant();

@@ -46,6 +46,8 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   // Starts the write-back that is due and returns excess credit. Called periodically.
   void run_maintenance();
   bool has_pending_requests() const;
+  // The primary has reported a stall, and neither this session nor the last has had a reply.
+  bool is_stalled() const { return was_stalled_at_session_start_ && !has_reply_; }
 
   PrimarySession& get_session() { return session_; }
   LockClient& get_locks() { return locks_; }
@@ -93,6 +95,8 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   ShardReader reader_;
   std::map<BlockIndex, Callback<bool>> space_requests_;
   std::set<BlockIndex> admitted_blocks_;  // A new primary must set their space aside again.
+  bool was_stalled_at_session_start_ = false;
+  bool has_reply_ = false;  // To a read, a write or a direct operation, in this session.
 };
 
 }  // namespace fencevol

@@ -259,6 +259,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
       has_recalls |= shard->get_locks().has_pending_recalls();
       is_waiting |= shard->has_pending_requests();
       is_stuck |= shard->has_pending_requests() && !shard->get_session().get_report().is_reachable;
+      is_stuck |= shard->is_stalled();
     }
     const Duration held_duration = lease_->get_held_duration(context_.loop.get_time());
     const bool owes_answer = has_recalls || unanswered_probe_count_ > 0;

@@ -43,6 +43,9 @@ class MemoryLog final : public PrimaryLog {
 
   void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override {
     ++read_count;
+    if (are_reads_stalled) {
+      return;
+    }
     if (blocks.mask.intersects(corrupt_blocks)) {
       done(make_error(ErrorCode::corruption, "a block of extent {} is corrupt", blocks.extent));
       return;
@@ -132,7 +135,8 @@ class MemoryLog final : public PrimaryLog {
   uint64_t peer_capacity = UINT64_MAX;  // Limits the quota, but not the unassigned block count.
   bool is_quota_frozen = false;
   uint64_t read_count = 0;
-  BlockMask corrupt_blocks;  // Of every extent.
+  bool are_reads_stalled = false;  // Such a read never completes.
+  BlockMask corrupt_blocks;        // Of every extent.
 
  private:
   void commit_tail() {

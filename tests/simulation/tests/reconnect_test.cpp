@@ -1,0 +1,116 @@
+#include "simulation/tests/scenario.h"
+
+namespace fencevol {
+namespace {
+
+class RepeatedResets : public Scenario {
+ protected:
+  RepeatedResets() {
+    network.get_options().min_buffer_size = network.get_options().max_buffer_size = 8 * kibibyte;
+  }
+
+  // A write of 64 blocks takes 4 s at 64 KiB/s. Zero removes the limit.
+  void limit_upload(size_t host, uint64_t bytes_per_second) {
+    for (const ClusterNode* target : cluster.get_nodes(Role::target)) {
+      network.get_link(get_host(host).machine, target->machine).conditions.bytes_per_second =
+          bytes_per_second;
+    }
+  }
+
+  // Resets the connections between `hosts` and reset_targets once a second, for at most `timeout`.
+  void reset_until_answered(const std::vector<size_t>& hosts, const PendingRequest& request,
+                            Duration timeout) {
+    for (Duration elapsed{}; elapsed < timeout && !request->has_value(); elapsed += 1s) {
+      for (const size_t host : hosts) {
+        for (const ClusterNode* target : reset_targets) {
+          network.reset_connections(get_host(host).machine, target->machine);
+        }
+      }
+      simulator.run_for(1s);
+    }
+  }
+
+  // Returns a first write of host 1, which needs a map lock on the metadata shard. Host 0 has
+  // pinned that lock for a read, which is queued behind its large write on a data shard.
+  PendingRequest start_write_behind_map_lock() {
+    Client& holder = open_client(0);
+    Client& waiter = open_client(1);
+    save_blocks(waiter, 100);
+    write_blocks(holder, 0, 64);
+    limit_upload(0, 64 * kibibyte);
+    send_request(holder, OperationKind::flush);
+    simulator.run_for(10ms);
+    send_request(holder, OperationKind::read, CellRange::make_blocks(100));
+    simulator.run_for(10ms);
+    return send_request(waiter, OperationKind::write, CellRange::make_blocks(blocks_per_extent));
+  }
+
+  std::vector<ClusterNode*> reset_targets = cluster.get_nodes(Role::target);
+};
+
+TEST_F(RepeatedResets, HolderIsFencedAndItsWaiterServed) {
+  Client& holder = open_client(0);
+  Client& waiter = open_client(1);
+  const CellValue saved_value = save_blocks(holder, 0, 64);
+  write_blocks(holder, 0, 64);
+  limit_upload(0, 64 * kibibyte);
+  const PendingRequest read =
+      send_request(waiter, OperationKind::read, CellRange::make_blocks(0, 64));
+  reset_until_answered({0}, read, 15s);
+  EXPECT_EQ(count_fences(), 0);
+
+  allow_fence(0);
+  reset_until_answered({0}, read, 4s);
+  ASSERT_EQ(*read, Outcome::success);
+  EXPECT_EQ(count_fences(), 1);
+  EXPECT_EQ(read_block(waiter, 0), saved_value);
+  limit_upload(0, 0);
+}
+
+TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherTarget) {
+  // Target 1 is the primary of the second disk's data, and target 0 that of the metadata.
+  disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
+  reset_targets = {&get_target(1)};
+  const PendingRequest write = start_write_behind_map_lock();
+  reset_until_answered({0}, write, 15s);
+  EXPECT_FALSE(write->has_value());
+
+  allow_fence(0);
+  reset_until_answered({0}, write, 4s);
+  ASSERT_EQ(*write, Outcome::success);
+  EXPECT_EQ(count_fences(), 1);
+  limit_upload(0, 0);
+}
+
+// The reclaims on the metadata shard count as progress for another idle_fence_timeout.
+TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherShardThatIsResetToo) {
+  const PendingRequest write = start_write_behind_map_lock();
+  reset_until_answered({0}, write, 30s);
+  EXPECT_FALSE(write->has_value());
+
+  allow_fence(0);
+  reset_until_answered({0}, write, 4s);
+  ASSERT_EQ(*write, Outcome::success);
+  EXPECT_EQ(count_fences(), 1);
+  limit_upload(0, 0);
+}
+
+TEST_F(RepeatedResets, OfAllHostsFenceNobody) {
+  Client& holder = open_client(0);
+  Client& waiter = open_client(1);
+  save_blocks(holder, 0, 64);
+  const CellValue value = write_blocks(holder, 0, 64);
+  limit_upload(0, 64 * kibibyte);
+  const PendingRequest read =
+      send_request(waiter, OperationKind::read, CellRange::make_blocks(0, 64));
+  reset_until_answered({0, 1, 2}, read, 60s);
+  EXPECT_FALSE(read->has_value());
+
+  EXPECT_EQ(wait_for_answer(read), Outcome::success);
+  EXPECT_EQ(count_fences(), 0);
+  EXPECT_EQ(read_block(waiter, 0), value);
+  limit_upload(0, 0);
+}
+
+}  // namespace
+}  // namespace fencevol
