@@ -54,3 +54,9 @@ to between 100 and 600 KiB/s in one direction. Each row is 400 seeds.
 The five seeds fence the slow host with the same trace hash before this change, and are open. All have a
 reset at least every 64 ms and an upload of at most 151 KiB/s. Probably not even the reclaim arrives, so
 that the primary sees a silent host while the others get their pings through. This was not traced.
+
+## A host that reset its own session
+
+`PrimarySession` counted only complete messages, and reconnected after 4 s without one. A reply that took
+longer was therefore requested for ever, with no fault but a slow link. Found by reading; a reply of 256 KiB
+at 16 KiB/s reproduces it. Part of a message now counts, as it does on the primary.

@@ -110,6 +110,8 @@ void PrimarySession::connect() {
         }
         disconnect();
       });
+  // On a slow link, one reply can take longer than silence_timeout.
+  connection_->set_partial_frame_handler([this] { record_input(); });
   connection_->send({identity_.epoch, epoch_,
                      Hello{context_.cluster.cluster_id, shard_, identity_.host, ++session_number_,
                            committed_position_}});
@@ -125,9 +127,13 @@ void PrimarySession::disconnect() {
   }
 }
 
-void PrimarySession::handle_message(const PrimaryMessage& message) {
+void PrimarySession::record_input() {
   unanswered_ping_count_ = 0;
   connection_ping_count_ = 0;
+}
+
+void PrimarySession::handle_message(const PrimaryMessage& message) {
+  record_input();
   if (std::holds_alternative<Pong>(message)) {
     retry_delay_ = {};
   } else if (std::holds_alternative<StallNotice>(message)) {

@@ -44,6 +44,7 @@ class PrimarySession final : public PrimarySender {
   void set_standby_addresses(const View& view);
   void open_standby_streams();
   void disconnect();
+  void record_input();
   void handle_message(const PrimaryMessage& message);
   void check_liveness();
 

@@ -118,6 +118,13 @@ TEST_F(Reconnect, AHolderWhoseReadReplyNeverArrivesIsReported) {
   expect_holder_reported(500ms, 18s);
 }
 
+TEST_F(Reconnect, AHostKeepsItsSessionWhileOneReplyArrivesFor16Seconds) {
+  const auto read = start_slow_read();
+  network.get_link(target->get_machine(), get_host_machine(0)).conditions.bytes_per_second =
+      large_size / 16;
+  expect_completion_without_report(read);
+}
+
 TEST_F(Reconnect, AFewResetsReportNobody) {
   const auto write = start_blocked_write();
   EXPECT_FALSE(repeat_resets(3s, 24s));
