@@ -65,7 +65,7 @@ void LockMaster::release_lock(HostId host, const ExtentLock& lock) {
       }
       return recall.rights.is_empty();
     });
-    process_queue(lock.extent);
+    retry_extent(lock.extent);  // A burst of releases scans the queue once.
   }
 }
 

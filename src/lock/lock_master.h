@@ -47,6 +47,7 @@ class LockMaster {
   // Calls `execute` once no host, `host` included, holds a right that conflicts with `mode`. If it
   // returns false it keeps its position in the queue, and is called again after retry_extent().
   void request_direct(HostId host, const BlockSet& blocks, LockMode mode, Function<bool()> execute);
+  // The waiters are served as after retry_extent().
   void release_lock(HostId host, const ExtentLock& lock);
   // Examines the extent's waiters again, at the loop's next batching point.
   void retry_extent(ExtentIndex extent);

@@ -33,6 +33,7 @@ class LockMasterTest : public testing::Test, public LockMaster::Delegate {
 
   void answer_recall(HostId host) {
     master.release_lock(host, sender.take_message<LockRecall>(host).value().lock);
+    simulator.run_for(1ms);
   }
 
   bool reclaim_lock(HostId host, const ExtentLock& lock) {
