@@ -11,9 +11,10 @@ namespace {
 
 constexpr uint32_t batch_transaction_size =
     get_transaction_size(2, sizeof(ReservationBatch) + sizeof(GroupBitmap));
-// While a refill waits for a bitmap's lock, a further search starts elsewhere at these intervals.
-constexpr Duration hedge_interval = 10ms;
+// While a refill waits for a bitmap's lock, a further search starts elsewhere at intervals.
+constexpr Duration min_hedge_interval = 10ms;
 constexpr uint32_t hedge_count = 3;
+constexpr Duration search_duration_lifetime = 5s;
 
 // Returns the first clear bit below `group_size`, searching from the word of `start`.
 std::optional<uint32_t> find_free_bit(const GroupBitmap& bitmap, uint32_t start,
@@ -46,9 +47,17 @@ Task<Reservations::FreeGroupResult> Reservations::pin_any_free_group(GroupIndex 
   searches.push_back(pin_next_free_group(start, is_start_full));
   const uint32_t count = std::min(hedge_count, store_.get_geometry().get_groups_per_shard() - 1);
   for (uint32_t number = 1; number <= count; ++number) {
-    searches.push_back(pin_other_free_group(start, number * hedge_interval));
+    searches.push_back(pin_other_free_group(start, number * get_hedge_interval()));
   }
   return race_tasks(std::move(searches));
+}
+
+// If even the fastest search was slow, the primary is overloaded. Further searches would then only
+// take the bitmaps of other hosts, which would search elsewhere in turn.
+Duration Reservations::get_hedge_interval() const {
+  const Duration age = store_.get_context().loop.get_time() - last_search_end_time_;
+  return age < search_duration_lifetime ? std::max(min_hedge_interval, 4 * last_search_duration_)
+                                        : min_hedge_interval;
 }
 
 Task<Reservations::FreeGroupResult> Reservations::pin_other_free_group(GroupIndex start,
@@ -66,6 +75,8 @@ Task<Reservations::FreeGroupResult> Reservations::pin_other_free_group(GroupInde
 // be upgraded.
 Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex start,
                                                                       bool needs_search) {
+  const EventLoop& loop = store_.get_context().loop;
+  const TimePoint start_time = loop.get_time();
   for (GroupIndex group = start;; needs_search = true) {
     if (needs_search) {
       const auto found = co_await find_free_group(group);
@@ -82,6 +93,8 @@ Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex
       co_return forward_error(bitmap);
     }
     if (find_free_bit(bitmap->value, 0, store_.get_geometry().get_group_size(group))) {
+      last_search_end_time_ = loop.get_time();
+      last_search_duration_ = last_search_end_time_ - start_time;
       co_return FreeGroup{group, std::move(*bitmap)};
     }
   }

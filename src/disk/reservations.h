@@ -57,6 +57,7 @@ class Reservations {
   using FreeGroupResult = Result<std::optional<FreeGroup>>;
 
   Task<FreeGroupResult> pin_any_free_group(GroupIndex start, bool is_start_full);
+  Duration get_hedge_interval() const;
   Task<FreeGroupResult> pin_other_free_group(GroupIndex start, Duration delay);
   Task<FreeGroupResult> pin_next_free_group(GroupIndex start, bool needs_search);
   // Returns a group of the shard of `start` with a free extent. Searches cyclically from `start` in
@@ -69,6 +70,9 @@ class Reservations {
   Task<Status> scan_bitmap(GroupIndex group, FreeSpaceScan& scan, uint64_t& version_sum);
 
   MetadataStore& store_;
+  // Of the last search that has pinned a group.
+  TimePoint last_search_end_time_;
+  Duration last_search_duration_{};
 };
 
 }  // namespace fencevol

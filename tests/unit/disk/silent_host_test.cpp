@@ -1,4 +1,5 @@
 // First writes and trims while another host is silent and not fenced yet, in simulated time.
+#include "base/counters.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {
@@ -53,6 +54,24 @@ TEST_F(SilentHost, ARefillDoesNotWaitForItsBitmap) {
   DiskHandle& disk = open_written_disk(writer_host, 1);
   crash_bitmap_holder(open_written_disk(silent_host, 1));
   expect_prompt_first_writes(disk, 1);
+}
+
+TEST_F(SilentHost, ASlowPrimaryIsNotTakenForASilentHolder) {
+  DiskHandle& disk = open_written_disk(writer_host, 1);
+  Simulator& simulator = cluster.simulator;
+  auto& link = simulator.get_network().get_link(simulator.get_machine("target-0"),
+                                                simulator.get_machine("host-2"));
+  const auto normal_conditions =
+      std::exchange(link.conditions, {.min_latency = 50ms, .max_latency = 50ms});
+  ASSERT_TRUE(cluster.write_extents(disk, 1, 39, 1));
+  const uint64_t hedge_count = get_counters()["disk.refill_hedged"];
+  ASSERT_TRUE(cluster.write_extents(disk, 40, 200, 1));
+  EXPECT_EQ(get_counters()["disk.refill_hedged"], hedge_count);
+
+  link.conditions = normal_conditions;
+  simulator.run_for(6s);
+  crash_bitmap_holder(open_written_disk(silent_host, 1));
+  expect_prompt_first_writes(disk, 240);
 }
 
 TEST_F(SilentHost, FirstWritesDoNotWaitForTheLocksOfItsCheck) {
