@@ -50,7 +50,37 @@ In its two runs the link was current when the shard failed over. The leader's lo
 reason is an inference: most hosts got no answer for `target_timeout`. The resync then started only after
 38 and 48 s, probably because a new link is an ordinary stream until its handshake ends. A next attempt
 must answer hosts whose input waits unread, not count that time against them, and prioritize handshakes.
-Until then, the rule under "One silent connection" is what keeps a late thread in sync.
+The rule under "One silent connection" was then all that kept a late thread in sync.
+
+## The second attempt: three causes
+
+Confined to 12 cores, with the stores in memory and a working set of 3 GiB, the prefill got a target
+excluded in four of five runs, each time for "a stalled disk". The versions below add to each other, except
+the last. Other work shared those cores, so the times are rough. Temporary logging gave the maxima.
+
+| Version | Runs with an exclusion | Own disk's stall, ms | Oldest link, ms | Host without a message, ms | Whole run, s |
+|---|---|---|---|---|---|
+| Before (the two runs with logging) | 2 of 2 | 735, 928 | 889, 1,149 | 2,200, 1,000 | 45, 34, partly with one copy |
+| + the receive queue | 0 of 4 | 139 to 285 | 320 to 520 | 1,000 to 1,400 | 40 to 52 |
+| + one scan for a burst of releases | 0 of 5 | 116 to 234 | 268 to 483 | 400 to 1,000 | 24 to 34 |
+| + an adaptive hedge interval | 0 of 3 | 133 to 196 | 342 to 762 | 400 to 600 | 26 to 33 |
+| The same without the receive queue, alternating with it | 0 of 3 | 338 to 427 | 382 to 486 | 800 to 1,400 | 27 to 34 |
+
+- **The receive queue.** The first attempt restarted every stream without a buffer in each iteration, and a
+  multishot receive then took up to 32 buffers. A round of 512 streams could thus be 256 MiB long. Those
+  streams now wait in user space and get one buffer in turn, so a round is 8 MiB. The primary already
+  answers a host whose message is arriving. Nothing changes while a call returns fewer than 64
+  completions, or in a loop without links.
+- **Releases.** With both targets kept, the rate fell to 10 to 25 MB/s for several seconds. A profile had the
+  metadata thread in `LockMaster::process_queue`: each release scanned every waiter of an extent of 256
+  bitmaps against every holder of the region. Releases now share the deferred scan that requests use.
+- **Hedged refills.** `fencevol locks` showed over 1,100 waiters, the oldest for bitmaps and 10 s old. When every
+  lock takes more than 10 ms, each refill starts three searches in random groups, which recall the bitmaps of
+  other hosts. The interval now follows the last successful search. Callbacks fell from 27,000 to 45,000 in
+  a run to 16,000 to 24,000, and the run's time did not change. The cost is that a refill within 5 s of a
+  slow search waits longer for a silent host.
+
+A link can still be 0.8 s late, which the monitors tolerate. That cause was not traced.
 
 ## A backlog as a failure
 

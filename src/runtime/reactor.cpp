@@ -18,6 +18,8 @@ constexpr int max_batching_round_count = 4;
 constexpr int min_short_wait_count = 24;
 // Further small sends to nodes go to worker threads (journal/hot-blocks.md).
 constexpr int max_inline_send_count = 8;
+// In one iteration. The other buffers remain for the streams that have no backlog.
+constexpr int max_queued_receive_count = ReceiveBuffers::buffer_count / 2;
 
 }  // namespace
 
@@ -47,6 +49,12 @@ void ReactorTimer::cancel() {
 void ReactorTimer::start_in_output_phase() {
   if (!is_pending()) {
     reactor_.output_timers_.push_back(*this);
+  }
+}
+
+void ReactorTimer::start_in_receive_queue() {
+  if (!is_pending()) {
+    reactor_.receive_timers_.push_back(*this);
   }
 }
 
@@ -96,6 +104,7 @@ void Reactor::run_iteration() {
       ring_->has_unsubmitted_entries() && !has_failed()) {
     ring_->submit();
   }
+  run_receive_timers();  // Before the output phase, whose multishot receives can take every buffer.
   run_timers(output_timers_);
 }
 
@@ -105,7 +114,7 @@ bool Reactor::try_count_inline_send() {
 
 void Reactor::poll_ring() {
   arm_wakeup();
-  if (batching_timers_.empty() && output_timers_.empty()) {
+  if (batching_timers_.empty() && receive_timers_.empty() && output_timers_.empty()) {
     wait_for_event();
   } else {
     ring_->poll(false);
@@ -218,6 +227,12 @@ void Reactor::run_expired_timers() {
 void Reactor::run_batching_timers() {
   for (int round = 0; round < max_batching_round_count && !batching_timers_.empty(); ++round) {
     run_timers(batching_timers_);
+  }
+}
+
+void Reactor::run_receive_timers() {
+  for (int count = 0; count < max_queued_receive_count && has_queued_receives(); ++count) {
+    receive_timers_.front().expire();
   }
 }
 

@@ -2,7 +2,7 @@
 //
 //   1. one io_uring_enter, which submits and waits   4. zero-delay timers
 //   2. completions                                   5. early submission of disk requests
-//   3. posted callbacks and expired timers           6. stream output
+//   3. posted callbacks and expired timers           6. queued receives, and stream output
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -76,6 +76,8 @@ class ReactorTimer final : public Timer, public UnlinkingListHook, public Unlink
 
   // Unless the timer is pending, makes it expire in the next stream output phase.
   void start_in_output_phase();
+  // Unless the timer is pending, makes it expire when its stream's turn for a receive buffer comes.
+  void start_in_receive_queue();
 
   bool operator<(const ReactorTimer& other) const { return deadline_ < other.deadline_; }
 
@@ -111,6 +113,7 @@ class Reactor {
   void request_early_submission() { is_early_submission_requested_ = true; }
   // Returns false once the loop's own thread has performed its share of this iteration's sends.
   bool try_count_inline_send();
+  bool has_queued_receives() const { return !receive_timers_.empty(); }
 
  private:
   friend class ReactorTimer;
@@ -128,6 +131,7 @@ class Reactor {
   void run_posted_callbacks();
   void run_expired_timers();
   void run_batching_timers();
+  void run_receive_timers();
   void run_timers(TimerList& timers);
 
   const std::atomic<bool>& has_failed_;
@@ -143,6 +147,7 @@ class Reactor {
   boost::intrusive::multiset<ReactorTimer, boost::intrusive::constant_time_size<false>> timers_;
   TimerList batching_timers_;
   TimerList next_batching_timers_;  // They have already run in this iteration.
+  TimerList receive_timers_;
   TimerList output_timers_;
   // Stays armed across iterations, so that a wait does not program a kernel timer.
   Operation timeout_;

@@ -142,9 +142,21 @@ void Ring::poll(bool may_block) {
   // A signal, such as SIGSTOP, ends the wait before deferred completions are posted. Input that
   // arrived during the pause must be seen before the timeouts that expired during it.
   if (blocks && completions_.empty()) {
-    check_enter_result(io_uring_get_events(&ring_));
-    collect_completions();
+    collect_deferred_completions();
   }
+  // Recent kernels run 20 ready requests in a call, in order of arrival. Disk completions and
+  // prioritized input must not wait behind hundreds of streams (journal/false-exclusions.md).
+  if (has_prioritized_input() && completions_.size() >= ReceiveBuffers::buffer_count / 2) {
+    while (collect_deferred_completions()) {
+    }
+  }
+}
+
+bool Ring::collect_deferred_completions() {
+  const size_t previous_count = completions_.size();
+  check_enter_result(io_uring_get_events(&ring_));
+  collect_completions();
+  return completions_.size() != previous_count;
 }
 
 void Ring::collect_completions() {

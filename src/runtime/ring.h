@@ -70,6 +70,7 @@ class Ring {
 
   // Precedes the first receive of that class. Only InputClass::normal is enabled at first.
   Status enable_input_class(InputClass input_class);
+  bool has_prioritized_input() { return get_buffers(InputClass::prioritized).is_registered(); }
 
   // Returns an entry for a request whose completion is ignored.
   io_uring_sqe* get_entry();
@@ -98,6 +99,8 @@ class Ring {
   Ring() = default;
   Status initialize();
   void collect_completions();
+  // Returns whether the kernel had any.
+  bool collect_deferred_completions();
   void wait_for_release(Operation& operation);
   void abandon_operation(Operation& operation);
   ReceiveBuffers& get_buffers(InputClass input_class) {

@@ -46,6 +46,7 @@ SocketStream::SocketStream(Reactor& reactor, std::string peer_name)
                         [this](int, ByteView) { output_timer_.start_in_output_phase(); }),
       connect_timer_(reactor, [this] { connect_local(); }),
       delivery_timer_(reactor, [this] { deliver_input(); }),
+      receive_timer_(reactor, [this] { start_receiving(ReceiveBuffers::buffer_size); }),
       output_timer_(reactor, [this] { run_output_phase(); }) {}
 
 void SocketStream::connect_local() {
@@ -90,10 +91,13 @@ void SocketStream::accept_remote(FileDescriptor socket, const TlsContext& tls,
   output_timer_.start_in_output_phase();
 }
 
-void SocketStream::start_receiving() {
-  if (!receive_.is_pending() && state_ != State::connecting && !close_error_ && !is_input_full()) {
+void SocketStream::start_receiving(std::optional<size_t> size) {
+  if (!receive_.is_pending() && !receive_timer_.is_pending() && state_ != State::connecting &&
+      !close_error_ && !is_input_full()) {
     has_received_since_start_ = false;
-    std::optional<size_t> size = input_account_ ? input_account_->plan_receive() : std::nullopt;
+    if (input_account_) {
+      size = input_account_->plan_receive();
+    }
     if (!size && has_peer_hung_up_) {
       size = ReceiveBuffers::buffer_size;
     }
@@ -102,6 +106,12 @@ void SocketStream::start_receiving() {
       hangup_poll_.start_poll(socket_.get(), POLLRDHUP);
     }
   }
+}
+
+// Beside prioritized streams, remote streams with a backlog take turns of one buffer, so that every
+// peer is heard within one short round.
+bool SocketStream::uses_receive_queue() const {
+  return tls_ && input_class_ == InputClass::normal && reactor_.get_ring().has_prioritized_input();
 }
 
 bool SocketStream::is_input_full() const {
@@ -132,7 +142,12 @@ void SocketStream::handle_receive(int result, ByteView data) {
   }
   has_received_since_start_ = true;
   if (!receive_.is_pending()) {
-    output_timer_.start_in_output_phase();
+    if (data.size() == ReceiveBuffers::buffer_size && reactor_.has_queued_receives() &&
+        uses_receive_queue()) {
+      receive_timer_.start_in_receive_queue();
+    } else {
+      output_timer_.start_in_output_phase();
+    }
   }
 
   const Lifetime::Observer observer(lifetime_);
@@ -162,6 +177,8 @@ void SocketStream::handle_receive(int result, ByteView data) {
 void SocketStream::handle_receive_end(int result) {
   if (result == 0) {
     end_input(make_end_of_stream_error(peer_name_));
+  } else if (result == -ENOBUFS && uses_receive_queue()) {
+    receive_timer_.start_in_receive_queue();
   } else if (result == -ENOBUFS && !has_received_since_start_) {
     // Restarting before the streams that used up the buffers makes all of them take turns.
     start_receiving();

@@ -39,7 +39,9 @@ class SocketStream final : public Stream {
  private:
   enum class State : uint8_t { connecting, awaiting_reply, handshaking, open };
 
-  void start_receiving();
+  // Without `size`, the receive is multishot if the stream's state allows that.
+  void start_receiving(std::optional<size_t> size = std::nullopt);
+  bool uses_receive_queue() const;
   bool is_input_full() const;
   void update_input_account();
   void handle_hangup();
@@ -92,6 +94,7 @@ class SocketStream final : public Stream {
   Operation writability_poll_;
   ReactorTimer connect_timer_;
   ReactorTimer delivery_timer_;
+  ReactorTimer receive_timer_;
   ReactorTimer output_timer_;
   Lifetime lifetime_;
 };

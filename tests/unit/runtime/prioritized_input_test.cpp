@@ -84,5 +84,53 @@ TEST_P(PrioritizedInputTest, DoesNotWaitForATurnBehindOtherStreams) {
 
 INSTANTIATE_TEST_SUITE_P(Transports, PrioritizedInputTest, testing::Bool());
 
+// Many remote streams get a backlog at once, and then the prioritized stream gets one byte.
+class InputBurstTest : public PrioritizedInputTest {
+ public:
+  static constexpr size_t stream_count = 256;
+  static constexpr size_t backlog_size = 128 * kibibyte;  // One send() takes all of it.
+
+  InputBurstTest() {
+    connect_pair(*client_reactor, client, server);
+    server.stream->prioritize_traffic();
+    for (size_t index = 0; index < stream_count; ++index) {
+      connect_pair(*reactor, senders[index], receivers[index]);
+      receivers[index].on_data_hook = [this, index](ByteView input) {
+        received_sizes[index] += input.size();
+        total_size += input.size();
+        return input.size();
+      };
+    }
+    const Bytes data(backlog_size);
+    for (RecordingHandler& sender : senders) {
+      sender.send(data);
+    }
+    run_reactors_until([&] { return total_size != 0; });
+    client.send(Bytes{1});
+  }
+
+  RecordingHandler client;
+  RecordingHandler server;
+  std::deque<RecordingHandler> senders{stream_count};
+  std::deque<RecordingHandler> receivers{stream_count};
+  std::array<size_t, stream_count> received_sizes{};
+  size_t total_size = 0;
+};
+
+TEST_P(InputBurstTest, PrioritizedInputArrivesInTheNextIteration) {
+  const size_t size_at_send = total_size;
+  run_reactors_until([&] { return !server.received.empty(); });
+  EXPECT_LE(total_size - size_at_send, 4 * mebibyte);
+}
+
+TEST_P(InputBurstTest, EveryStreamIsHeardWithinAFewBuffersForEach) {
+  run_reactors_until([&] { return std::ranges::min(received_sizes) != 0; });
+  // A TLS record needs two buffers, and the first 2 MiB precede the turns.
+  EXPECT_LE(total_size, 3 * stream_count * ReceiveBuffers::buffer_size);
+  run_reactors_until([&] { return total_size == stream_count * backlog_size; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Tls, InputBurstTest, testing::Values(true));
+
 }  // namespace
 }  // namespace fencevol
