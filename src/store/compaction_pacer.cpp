@@ -1,6 +1,5 @@
 #include "store/compaction_pacer.h"
 
-#include "base/counters.h"
 #include "runtime/pacing.h"
 
 namespace fencevol {
@@ -11,10 +10,6 @@ constexpr uint32_t paced_read_block_count = 40;
 constexpr uint32_t paced_write_block_count = 48;
 
 constexpr Duration max_counted_io_time = 10ms;
-// The part of the margin that a backlogged log may use up. The rest covers the time until
-// compaction has freed a segment. See journal/slow-disk.md.
-constexpr double max_deferred_margin_fraction = 0.875;
-constexpr Duration deferral_poll_interval = 1ms;
 constexpr Duration slice_time = 20us;
 constexpr int64_t max_slice_count = 64;
 
@@ -35,18 +30,7 @@ uint32_t CompactionPacer::get_write_block_count() const {
 // It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
 Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
   const Duration io_time = std::min(context_.loop.get_time() - start_time, max_counted_io_time);
-  co_await sleep_after_io(context_.loop, io_time, 3 * get_slack());
-  while (should_defer_to_log()) {
-    increment_counter<"store.compaction_deferred">();
-    co_await sleep_for(context_.loop, deferral_poll_interval);
-  }
-}
-
-// I18: a log that waits for space clears `is_log_backlogged`, so the two never wait for each other.
-bool CompactionPacer::should_defer_to_log() const {
-  return context_.is_log_backlogged &&
-         context_.pool.get_deficit() <
-             max_deferred_margin_fraction * context_.layout.get_compaction_margin();
+  return sleep_after_io(context_.loop, io_time, 3 * get_slack());
 }
 
 void CompactionPacer::start_yield(std::coroutine_handle<> task) {

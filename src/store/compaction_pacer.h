@@ -32,7 +32,6 @@ class CompactionPacer {
   // The limits of one read, with its gaps, and of one write.
   uint32_t get_read_block_count() const;
   uint32_t get_write_block_count() const;
-  // Also waits while the log has a backlog, as long as free segments allow that.
   Task<> pause_after_io(TimePoint start_time) const;
 
   // Called after each slice of computation, which takes about 20 us.
@@ -41,7 +40,6 @@ class CompactionPacer {
  private:
   // Falls from 1, when compaction starts, to 0 when half of the margin is used.
   double get_slack() const;
-  bool should_defer_to_log() const;
   void start_yield(std::coroutine_handle<> task);
   void finish_yield();
 

@@ -64,9 +64,6 @@ struct GroupContext {
   LogCache cache;
   SegmentTable segments;
   GroupStatistics statistics;
-  // Whether much data was waiting when the log's last write completed. False while the log waits
-  // for space.
-  bool is_log_backlogged = false;
   std::unique_ptr<StoreFile> file;
 };
 

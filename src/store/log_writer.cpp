@@ -11,8 +11,6 @@ namespace {
 // A batch takes no further entry beyond this metadata size, or beyond one record's worth of data.
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
 constexpr Duration idle_mark_delay = 20ms;
-// This much data arrives during one write only if the disk is too slow for the load.
-constexpr uint32_t backlog_block_count = max_record_block_count / 2;
 
 }  // namespace
 
@@ -106,7 +104,6 @@ void LogWriter::write_next_batch() {
   Batch& batch = batches_.front();
   if (!assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
-    context_.is_log_backlogged = false;  // I18: only compaction can end this wait.
     return;
   }
   batch.metadata.marks = handler_.get_commit_marks();
@@ -206,11 +203,6 @@ void LogWriter::write_range(Location location, ByteView data) {
   });
 }
 
-bool LogWriter::has_backlog() const {
-  return batches_.size() > 1 ||
-         (!batches_.empty() && batches_.front().header.data_block_count >= backlog_block_count);
-}
-
 void LogWriter::finish_batch() {
   Batch batch = std::move(batches_.front());
   batches_.pop_front();
@@ -241,7 +233,6 @@ void LogWriter::finish_batch() {
     }
   }
   buffers_.return_buffer(std::move(batch.buffer));
-  context_.is_log_backlogged = has_backlog();
   if (!batches_.empty()) {
     write_timer_->start_unless_pending(0ns);
   }

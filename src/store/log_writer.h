@@ -62,7 +62,6 @@ class LogWriter {
   // Returns the index in the batch's buffer of the header block.
   uint32_t encode_batch(Batch& batch);
   void write_range(Location location, ByteView data);
-  bool has_backlog() const;
   void finish_batch();
   void on_mark_timeout();
 

@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "base/checksum.h"
-#include "store/log_writer.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {
@@ -27,9 +26,9 @@ class CompactorTest : public testing::Test {
     checkpoints_.emplace(*context_, contents_, [] { return WritePositions{}; });
     compactor_.emplace(*context_, contents_, *checkpoints_);
     shared_.pool.finish_claims(std::vector<bool>(layout_.segment_count), [] {});
-    log_segments_ = allocate_free_segments(SegmentUse::log);
-    victim_ = log_segments_.at(0);
-    destination_ = log_segments_.at(1);
+    const std::vector<SegmentIndex> segments = allocate_free_segments(SegmentUse::log);
+    victim_ = segments.at(0);
+    destination_ = segments.at(1);
     fill_victim();
     // The copy of the victim ends this segment, whose earlier blocks are all garbage.
     context_->segments.set_state(destination_, SegmentState::open);
@@ -45,16 +44,6 @@ class CompactorTest : public testing::Test {
       segments.push_back(shared_.pool.allocate_segments(use, 1).front());
     }
     return segments;
-  }
-
-  void release_segments_until_deficit(uint32_t deficit) {
-    for (; shared_.pool.get_deficit() > deficit; log_segments_.pop_back()) {
-      shared_.pool.release_segments({&log_segments_.back(), 1}, SegmentUse::log);
-    }
-  }
-
-  bool wait_until_victim_is_moved() {
-    return simulator_.run_until([&] { return get_segment_of(0) != victim_; });
   }
 
   void fill_victim() {
@@ -105,7 +94,6 @@ class CompactorTest : public testing::Test {
   GroupContents contents_;
   std::optional<CheckpointWriter> checkpoints_;
   std::optional<Compactor> compactor_;
-  std::vector<SegmentIndex> log_segments_;
   SegmentIndex victim_ = 0;
   SegmentIndex destination_ = 0;
 };
@@ -135,75 +123,6 @@ TEST_F(CompactorTest, DestinationIsNotFreedBetweenTwoSlicesOfTheRelocation) {
 
   EXPECT_EQ(std::ranges::count(run_first_checkpoint(), destination_), 0);
   EXPECT_TRUE(simulator_.run_until([&] { return get_segment_of(last_block) != victim_; }));
-}
-
-TEST_F(CompactorTest, WaitsUntilTheLogHasNoBacklog) {
-  release_segments_until_deficit(layout_.get_compaction_margin() * 3 / 4);
-  context_->is_log_backlogged = true;
-  ASSERT_NO_FATAL_FAILURE(start_compaction());
-  simulator_.run_for(1s);
-  EXPECT_EQ(context_->statistics.compaction_bytes, 0U);
-
-  context_->is_log_backlogged = false;
-  EXPECT_TRUE(wait_until_victim_is_moved());
-}
-
-// Compaction resumes before the log has to wait for space.
-TEST_F(CompactorTest, IgnoresTheBacklogOnceTheMarginIsUsedUp) {
-  release_segments_until_deficit(1);
-  context_->is_log_backlogged = true;
-  ASSERT_NO_FATAL_FAILURE(start_compaction());
-  simulator_.run_for(1s);
-
-  allocate_free_segments(SegmentUse::log);
-  EXPECT_TRUE(wait_until_victim_is_moved());
-}
-
-// Records whether the log had a backlog after each batch.
-struct BacklogRecorder final : LogWriterHandler {
-  explicit BacklogRecorder(const GroupContext& context) : context(context) {}
-
-  std::vector<CommitMark> get_commit_marks() const override { return {}; }
-  void on_entry_durable(LogEntry /*entry*/, std::vector<StoredBlock> /*blocks*/) override {}
-  void on_batch_durable(uint32_t /*block_count*/) override {
-    backlog_flags.push_back(context.is_log_backlogged);
-  }
-
-  const GroupContext& context;
-  std::vector<bool> backlog_flags;
-};
-
-TEST_F(CompactorTest, LogReportsABacklogOnlyWhileMuchDataWaits) {
-  release_segments_until_deficit(0);
-  BacklogRecorder recorder(*context_);
-  LogWriter log(*context_, recorder);
-  for (const uint32_t block_count :
-       {max_record_block_count, 1U, max_record_block_count, 1U}) {  // One batch each.
-    log.append_entry(metadata_shard, InstallEntry{}, Bytes(size_t{block_count} * block_size));
-  }
-  ASSERT_TRUE(simulator_.run_until([&] { return recorder.backlog_flags.size() == 4; }));
-  EXPECT_EQ(recorder.backlog_flags, (std::vector<bool>{true, true, false, false}));
-}
-
-// I18: a shard's state can need more segments than are free at the limit of the deferral.
-TEST_F(CompactorTest, DoesNotDeferToALogThatWaitsForSpace) {
-  const uint32_t deficit = layout_.get_compaction_margin() * 3 / 4;
-  release_segments_until_deficit(deficit - 1);  // The first batch takes one segment.
-  ShardState large_state;
-  for (uint16_t host_index = 0; host_index < 640; ++host_index) {
-    large_state.hosts[HostId{host_index}].slots.resize(1024);
-  }
-  BacklogRecorder recorder(*context_);
-  LogWriter log(*context_, recorder);
-  log.append_entry(metadata_shard, InstallEntry{}, {});
-  log.append_entry(metadata_shard, std::move(large_state), {});
-  log.append_entry(metadata_shard, InstallEntry{}, {});
-  simulator_.run_for(1s);
-  ASSERT_EQ(recorder.backlog_flags, std::vector<bool>{true});
-  ASSERT_EQ(shared_.pool.get_deficit(), deficit);
-
-  ASSERT_NO_FATAL_FAILURE(start_compaction());
-  EXPECT_TRUE(wait_until_victim_is_moved());
 }
 
 }  // namespace
