@@ -103,6 +103,7 @@ Half size, three alternating runs of 4361cb4 and of 1c7d578, on a machine whose 
 The first runs of 60 s near the disk's limit then showed a cost that short runs had hidden: at 72,000 ops/s
 the whole run's p99 is worse than the baseline's (docs/performance.md). The next step is to record the
 disk's latency in the slow seconds, and to try fewer, larger log writes while the disk is slow.
+[slow-disk](slow-disk.md) continues this.
 
 ## What remains
 
