@@ -74,6 +74,8 @@ the last. Other work shared those cores, so the times are rough. Temporary loggi
 - **Releases.** With both targets kept, the rate fell to 10 to 25 MB/s for several seconds. A profile had the
   metadata thread in `LockMaster::process_queue`: each release scanned every waiter of an extent of 256
   bitmaps against every holder of the region. Releases now share the deferred scan that requests use.
+  The lock master's test fixture now runs the loop after a release; a model-labelled check found no
+  assertion weakened by that.
 - **Hedged refills.** `fencevol locks` showed over 1,100 waiters, the oldest for bitmaps and 10 s old. When every
   lock takes more than 10 ms, each refill starts three searches in random groups, which recall the bitmaps of
   other hosts. The interval now follows the last successful search. Callbacks fell from 27,000 to 45,000 in
