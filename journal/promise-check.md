@@ -3,8 +3,7 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
 and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-[the final check](#the-final-check) and [a later one](#the-check-after-the-last-fix) repeated them, and
-[the last one](#the-repeated-check) is of today's code.
+four later checks repeated them, and [the last one](#the-check-of-aed6d1c) is of today's code.
 
 ## Choices
 
@@ -246,7 +245,8 @@ No node crashed. A proxy stalled twice, and no fence needed that excuse. On the 
 31 minutes include three intervals between fault plans, the longest of 102 s; `check` ended with
 0 problems and 7 of 7 equal shards.
 
-**Seed 22857239 is open.** A counter reads 93 after the increments to 94 and 95 were acknowledged. The
+**Seed 22857239 was open at that commit; f3c855c [fixes its cause](bugs-replication.md#a-late-exclusion-hid-the-only-current-copy).**
+A counter reads 93 after the increments to 94 and 95 were acknowledged. The
 times are from its log and from gdb, with an unchanged trace hash:
 
 | Time | Event |
@@ -262,8 +262,45 @@ times are from its log and from gdb, with an unchanged trace hash:
 The final state is the limit that `docs/membership.md` states: the only in-sync target has a copy less
 than 1 s old, every host has stopped, and the other target is down. But the injector replaces a target's
 disk only while the last view that it saw has two in-sync targets for every shard, so the lost writes
-probably had two copies. The likely cause, not verified, is that an exclusion requested at 23.32 committed
+probably had two copies. The likely cause, verified later, is that an exclusion requested at 23.32 committed
 only at 28.40, after replication had resumed. Neither the product nor the checker was changed.
+
+### The check of aed6d1c
+
+Since a524d52 the code has gained the fix of that seed, a fence for a holder whose sessions keep being
+reset, and four changes against false exclusions. Two other seeds had shown errors in the tests, so one
+rule of [both checkers](single-writer.md#a-failed-write-outdated-a-read-an-error-in-the-test) and the
+[simulator's override](bugs-membership.md#the-run-forced-the-target-with-the-older-log-an-error-in-the-test)
+changed before this check.
+
+Another reader who wrote none of the code compared the requirements and the manual with
+`docs/guarantees.md`. The map lacked twelve promises that already had tests. One more had no test, the
+failover of a target with one stuck data thread. It now has one, in which the longest stall is 1.75 s.
+
+All three runs are of aed6d1c, and each ran once. The seeds of the first two were drawn at random.
+
+| Run | Faults and operator actions | Requests | Fences | Without an injected fault | Violations |
+|---|---|--:|--:|--:|---|
+| One machine, 10 cores, 30 minutes, seed 457780 | 685, with 11,471 compaction passes | 5,519,891 | 1,097 | 0 | None |
+| Separate machines, 32 minutes of faults, seed 583602 | 61 power losses, of which 11 hit all but the observer; 49 partitions, of which 17 were one-way; 44 pauses, 9 kills, 4 periods of packet loss, 4 of a slow disk, 4 old disks, 4 machines replaced | 4,063,790 | 384 | 0 | None |
+| Seeds 30,000,001 to 30,100,000 | 2,093,281 | 318,024,740 | 421,901 | 0 | None |
+
+**This range is a tenth of the last two, each of which had one failure.** It would probably miss a bug of
+that rarity. No seed reached `shard.stalled_session`, so the random runs say nothing about the new fence.
+
+On the separate machines, up to three faults overlapped, and four pauses of hosts lasted 30 s. Three of the
+old disks returned from a power loss of every machine. The shim removed `O_DIRECT` in 87 of the 110 starts
+of a server. The load was stopped 11 minutes after the last fault, so only about 2.9 million of its
+requests are from the period with faults. `check` ended with 0 problems and 7 of 7 equal shards, and
+`scrub` had nothing to repair.
+
+No node crashed. The run on one machine had these other outputs:
+
+| Output | Explanation |
+|---|---|
+| 13 hosts were "not ready after 10s". | They were started in two episodes in which both targets were paused, once with all monitors. |
+| One open failed with `EINVAL`. | A client that was already stale reconnected within 4 ms of the start of every host's clean stop. As before, the error is probably libnbd's own. |
+| Proxies stalled 4 times, for up to 0.3 s. | No fence needed that excuse. |
 
 ### Not covered
 

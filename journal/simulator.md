@@ -76,126 +76,128 @@ repeated type name.
   within about 2,500 seeds: the committed floor exposes every copy that is older than the last report.
   Half of the old copies are now taken just before the failure, and seed 46 catches it.
 
-## Coverage of 1,000,000 seeds
+## Coverage of 100,000 seeds
 
-Seeds 22,000,001 to 23,000,000 at a524d52. [promise-check](promise-check.md#the-repeated-check)
-has the one failure among them, and the earlier ranges.
+Seeds 30,000,001 to 30,100,000 at aed6d1c, of which none failed.
+[promise-check](promise-check.md) has the earlier ranges. At aed6d1c this file has the coverage of
+1,000,000 seeds of a524d52, which reached no other path.
 
 ### Paths reached
 
 | counter | total | seeds | counter | total | seeds |
 |---|--:|--:|---|--:|--:|
-| `application.bit_allocated` | 23,341,070 | 360,667 | `nbd.disk_reopened_before_reconnect` | 272,283 | 107,078 |
-| `application.compare_failed` | 13,253,089 | 360,618 | `nbd.exited_client_removed` | 3,592,601 | 434,339 |
-| `application.lock_granted` | 48,741,107 | 360,667 | `nbd.handshake_timeout` | 17,530 | 1,148 |
-| `disk.allocation_waited` | 13,036,595 | 661,090 | `nbd.lock_lost_by_fencing` | 89,218 | 71,257 |
-| `disk.batch_found_empty` | 307,471 | 57,691 | `nbd.lock_wait_cancelled` | 11,891,128 | 360,657 |
-| `disk.check_repeated` | 17 | 17 | `nbd.lock_wait_cancelled_by_close` | 234,432 | 155,849 |
-| `disk.completion_waited_for_lease` | 5,041,801 | 516,495 | `nbd.operation_failed_by_fencing` | 3,987,561 | 468,702 |
-| `disk.early_write_back` | 6,522,401 | 801,543 | `nbd.partial_request_aborted` | 14,754 | 14,104 |
-| `disk.foreign_batch_returned` | 17,063,187 | 876,292 | `nbd.resume_after_clean_restart` | 323,521 | 120,724 |
-| `disk.hole_mapped_concurrently` | 6,015,851 | 874,229 | `nbd.stale_after_foreign_open` | 95,217 | 58,086 |
-| `disk.idle_batch_shrunk` | 4,432 | 4,090 | `nbd.stale_after_lost_epoch` | 6,319,270 | 707,853 |
-| `disk.interrupted_cleanup_finished` | 15,379 | 15,052 | `nbd.stale_after_takeover` | 12,390,338 | 454,487 |
-| `disk.lock_answer_waited_for_lease` | 40,599 | 31,536 | `nbd.stale_client_refused` | 30,786,205 | 814,035 |
-| `disk.lock_released_by_close` | 297,561 | 198,907 | `nbd.superseded_while_disconnected` | 16,313 | 15,791 |
-| `disk.probe_waited_for_client` | 11,665,101 | 985,639 | `replication.acknowledged_during_backlog` | 1,445,971 | 538,229 |
-| `disk.probe_waited_for_revoked_writes` | 534,358 | 252,481 | `replication.background_scrub_completed` | 8,753,514 | 332,540 |
-| `disk.read_barrier` | 3,212,944 | 390,103 | `replication.backup_log_incompatible` | 49,406 | 8,528 |
-| `disk.refill_hedged` | 640,761 | 157,983 | `replication.block_repaired` | 134,587 | 40,509 |
-| `disk.reservation_reclaimed` | 441,656 | 61,000 | `replication.commit_withheld` | 9,255,987 | 236,859 |
-| `disk.shard_full` | 14,635,356 | 122,465 | `replication.hand_over_abandoned` | 212,778 | 149,369 |
-| `disk.superseded_write_refused` | 5,484,521 | 436,867 | `replication.hand_over_requested` | 6,524,990 | 958,194 |
-| `disk.takeover_refused` | 4,506,670 | 438,160 | `replication.link_resumed` | 986,397 | 227,120 |
-| `disk.takeover_waited_for_requests` | 1,517,780 | 333,210 | `replication.link_silent` | 17,096,203 | 690,526 |
-| `disk.volume_full` | 986,395 | 18,233 | `replication.proof_superseded` | 26,241 | 5,866 |
-| `disk.writer_superseded` | 5,116,383 | 420,263 | `replication.proven_by_comparison` | 12,141,025 | 1,000,000 |
-| `disk.writer_takeover` | 11,426,046 | 500,215 | `replication.proven_by_marker` | 7,335,122 | 716,470 |
-| `host.admin_request_failed_by_fencing` | 113,665 | 99,090 | `replication.proven_by_primary` | 412,278 | 216,718 |
-| `host.epoch_ended_by_fencing` | 1,052,048 | 526,766 | `replication.quota_limited_by_peer` | 563,282 | 86,354 |
-| `host.leave_ended_by_fencing` | 62 | 62 | `replication.quota_request_withdrawn` | 2,646 | 2,222 |
-| `lock.enter_direct_mode` | 37,103,623 | 781,656 | `replication.replica_cleared` | 1,487,184 | 322,458 |
-| `lock.evict` | 159,511,995 | 497,201 | `replication.resync_base_lost` | 31 | 31 |
-| `lock.hold` | 72,059,184 | 499,461 | `replication.resync_base_unusable` | 787,915 | 197,077 |
-| `lock.leave_direct_mode` | 28,876,579 | 779,538 | `replication.resync_completed` | 13,256,986 | 964,496 |
-| `lock.recall` | 670,023,041 | 1,000,000 | `replication.resync_forwarded` | 9,395,182 | 426,421 |
-| `membership.address_announced` | 2,002,481 | 190,003 | `replication.resync_interrupted` | 272,581 | 116,212 |
-| `membership.arbitration_waits_for_link` | 9,107,475 | 544,443 | `replication.resync_out_of_space` | 120,283 | 69,528 |
-| `membership.arbitration_waits_for_peer` | 44,942 | 4,179 | `replication.resync_read_superseded` | 465,048 | 212,967 |
-| `membership.campaign` | 3,006,240 | 1,000,000 | `replication.resync_waited_for_space` | 1,753,202 | 128,424 |
-| `membership.excluded_behind` | 305,402 | 165,272 | `replication.scrub_found_corruption` | 115,957 | 32,981 |
-| `membership.excluded_by_arbitration` | 854,597 | 262,472 | `replication.scrub_paused_for_writes` | 248,452 | 12,399 |
-| `membership.excluded_disconnected` | 5,730,543 | 735,878 | `replication.stale_by_marker` | 605,524 | 134,082 |
-| `membership.excluded_drained` | 1,015,547 | 200,267 | `replication.stale_primary_rejected` | 411,492 | 215,624 |
-| `membership.excluded_silent` | 3,445,521 | 607,429 | `replication.store_replaced` | 278,943 | 240,784 |
-| `membership.failover_disk_stall` | 150,069 | 59,079 | `replication.tail_truncated` | 778,554 | 356,238 |
-| `membership.failover_replaced` | 352 | 219 | `shard.duplicate_direct_request` | 1,880,377 | 460,036 |
-| `membership.failover_silent` | 846,292 | 372,319 | `shard.duplicate_write` | 4,362,731 | 739,243 |
-| `membership.failover_unreachable` | 82,336 | 34,301 | `shard.grant_after_fence` | 2,941,298 | 751,479 |
-| `membership.fence_awaited` | 837,845 | 502,383 | `shard.no_metadata_space` | 715,238 | 37,645 |
-| `membership.fence_idle` | 7,228 | 6,631 | `shard.no_space` | 39,872,022 | 149,758 |
-| `membership.fence_requested` | 562,960 | 300,699 | `shard.recall_credit` | 8,442,892 | 378,490 |
-| `membership.fence_restarted` | 2,711,450 | 666,002 | `shard.reclaim_metadata_space` | 791,576 | 219,818 |
-| `membership.fence_unresponsive` | 98,873 | 84,991 | `shard.reconnect` | 6,322,170 | 506,343 |
-| `membership.fenced_by_confirmation` | 485,346 | 285,361 | `shard.reject_host_epoch` | 7,075,576 | 341,306 |
-| `membership.fenced_by_lease_expiry` | 3,731,231 | 831,045 | `shard.reject_shard_epoch` | 949,612 | 102,834 |
-| `membership.hand_over` | 5,521,855 | 957,932 | `shard.resume_fencing` | 466,126 | 89,811 |
-| `membership.hand_over_refused` | 953,067 | 396,827 | `shard.wait_for_frozen_quota` | 2,483,018 | 96,107 |
-| `membership.heartbeat_rejected` | 7,396,740 | 509,561 | `shard.withhold_recovered_write` | 559,547 | 99,212 |
-| `membership.heartbeat_relayed` | 75,460,466 | 999,676 | `store.batch_replayed` | 505,356,611 | 928,592 |
-| `membership.host_epoch_fenced` | 1,052,110 | 526,777 | `store.block_repaired` | 213,363 | 40,509 |
-| `membership.host_epoch_missed` | 1,712 | 1,669 | `store.compaction_pass` | 78,953,295 | 152,094 |
-| `membership.known_commit_saved` | 7,425,500 | 931,545 | `store.compaction_waits_for_space` | 1,527 | 493 |
-| `membership.leader_resigned` | 523,324 | 375,894 | `store.corrupt_block_compacted` | 80,807 | 10,521 |
-| `membership.lease_refused` | 11,103,237 | 328,805 | `store.corrupt_block_read` | 706,003 | 53,658 |
-| `membership.lease_returned` | 3,357,282 | 746,381 | `store.corrupt_checkpoint` | 4,241 | 3,931 |
-| `membership.min_copies_changed` | 848,244 | 292,958 | `store.corrupt_log` | 28,900 | 19,679 |
-| `membership.monitor_disk_empty` | 217,344 | 193,676 | `store.log_waits_for_space` | 18,599 | 2,603 |
-| `membership.monitor_disk_old` | 36,965 | 35,645 | `store.pending_record_truncated` | 767,779 | 72,391 |
-| `membership.monitor_disk_unproven` | 2,300,613 | 660,012 | `store.previous_sweep_trimmed` | 71,034,430 | 152,769 |
-| `membership.monitor_link_replaced` | 1,916,657 | 224,190 | `store.reinitialized` | 278,674 | 240,784 |
-| `membership.monitor_link_timeout` | 40,788,731 | 838,801 | `store.root_copy_rewritten` | 99,851 | 77,125 |
-| `membership.monitor_moved` | 298,012 | 222,402 | `store.superblock_copy_rewritten` | 6,043 | 5,737 |
-| `membership.monitor_paused` | 227,368 | 184,823 | `store.superblock_copy_used` | 3,048 | 1,522 |
-| `membership.monitor_recovered` | 2,510,625 | 715,694 | `store.sweep_finished` | 159,008,844 | 1,000,000 |
-| `membership.monitor_slot_torn` | 72,262 | 53,223 | `store.tail_block_relocated` | 10,857,627 | 149,964 |
-| `membership.monitor_superseded` | 26,693 | 24,966 | `store.tombstone_dropped` | 9,286,693 | 239,115 |
-| `membership.peer_added` | 13,155,992 | 964,496 | `store.torn_batch` | 185,178 | 153,745 |
-| `membership.peer_addition_settled` | 83,315 | 26,156 | `store.unreadable_block` | 118,578 | 23,927 |
-| `membership.peer_address_rejected` | 1,059,393 | 71,567 | `store.write_failed` | 323,135 | 216,103 |
-| `membership.peer_link_replaced` | 45,781 | 29,212 | `transaction.journal_full` | 450,751 | 75,780 |
-| `membership.peer_link_timeout` | 9,679,192 | 695,755 | `transaction.replay_applied_delta` | 11,299,676 | 550,258 |
-| `membership.primary_forced` | 2,799 | 1,036 | `transaction.replay_skipped_delta` | 59,570,165 | 857,695 |
-| `membership.primary_proven_by_hosts` | 1,367,804 | 279,185 | `volume.combine_direct_write` | 7,908,531 | 638,941 |
-| `membership.second_monitor_rejected` | 284,803 | 104,330 | `volume.credit_refused` | 120,602,060 | 678,132 |
-| `membership.second_target_rejected` | 5,346,198 | 364,026 | `volume.flood_window` | 153,020 | 1,536 |
-| `membership.served_loop_stuck` | 111,812 | 98,674 | `volume.probe_outlived_session` | 253,471 | 126,376 |
-| `membership.target_address_rejected` | 2,282,544 | 243,889 | `volume.read_ahead` | 368,047 | 188,375 |
-| `membership.target_machine_registered` | 4,336,008 | 1,000,000 | `volume.recall_queued` | 258,625 | 62,382 |
-| `membership.target_moved` | 337,327 | 249,849 | `volume.resend_write` | 13,239,086 | 935,396 |
-| `membership.volume_grown` | 494,760 | 280,626 | `volume.standby_stream_used` | 35,785,176 | 958,113 |
-| `nbd.client_closed_during_open` | 5,779,773 | 860,240 | `volume.throttle` | 75,068,754 | 522,475 |
-| `nbd.close_timeout` | 20 | 20 | `volume.wait_for_lease` | 9,721,488 | 621,063 |
-| `nbd.close_waited_for_promise` | 12,520 | 11,604 | `volume.write_through` | 174,063,972 | 352,730 |
-| `nbd.closed_client_found_by_probe` | 5,946,888 | 874,488 |  | | |
+| `application.bit_allocated` | 2,343,813 | 36,266 | `nbd.disk_reopened_before_reconnect` | 27,009 | 10,690 |
+| `application.compare_failed` | 1,335,181 | 36,262 | `nbd.exited_client_removed` | 366,002 | 43,522 |
+| `application.lock_granted` | 4,909,366 | 36,266 | `nbd.handshake_timeout` | 1,365 | 100 |
+| `disk.allocation_waited` | 1,302,665 | 65,429 | `nbd.lock_lost_by_fencing` | 8,936 | 7,115 |
+| `disk.batch_found_empty` | 31,096 | 5,730 | `nbd.lock_wait_cancelled` | 1,194,999 | 36,266 |
+| `disk.check_repeated` | 1 | 1 | `nbd.lock_wait_cancelled_by_close` | 23,677 | 15,665 |
+| `disk.completion_waited_for_lease` | 505,199 | 51,634 | `nbd.operation_failed_by_fencing` | 397,295 | 46,777 |
+| `disk.early_write_back` | 645,159 | 79,889 | `nbd.partial_request_aborted` | 1,450 | 1,373 |
+| `disk.foreign_batch_returned` | 1,717,598 | 87,717 | `nbd.resume_after_clean_restart` | 32,248 | 12,056 |
+| `disk.hole_mapped_concurrently` | 602,494 | 87,496 | `nbd.stale_after_foreign_open` | 9,746 | 5,871 |
+| `disk.idle_batch_shrunk` | 442 | 408 | `nbd.stale_after_lost_epoch` | 634,958 | 70,935 |
+| `disk.interrupted_cleanup_finished` | 1,565 | 1,540 | `nbd.stale_after_takeover` | 1,238,313 | 45,483 |
+| `disk.lock_answer_waited_for_lease` | 4,112 | 3,169 | `nbd.stale_client_refused` | 3,086,293 | 81,415 |
+| `disk.lock_released_by_close` | 30,233 | 20,142 | `nbd.superseded_while_disconnected` | 1,678 | 1,631 |
+| `disk.probe_waited_for_client` | 1,170,010 | 98,527 | `replication.acknowledged_during_backlog` | 144,301 | 53,668 |
+| `disk.probe_waited_for_revoked_writes` | 52,931 | 25,112 | `replication.background_scrub_completed` | 884,939 | 33,445 |
+| `disk.read_barrier` | 320,561 | 38,888 | `replication.backup_log_incompatible` | 4,297 | 884 |
+| `disk.refill_hedged` | 60,054 | 15,628 | `replication.block_repaired` | 13,407 | 4,036 |
+| `disk.reservation_reclaimed` | 44,611 | 6,084 | `replication.commit_withheld` | 1,100,142 | 23,751 |
+| `disk.shard_full` | 1,466,269 | 12,250 | `replication.hand_over_abandoned` | 21,203 | 14,949 |
+| `disk.superseded_write_refused` | 547,706 | 43,739 | `replication.hand_over_requested` | 654,193 | 95,788 |
+| `disk.takeover_refused` | 450,205 | 43,863 | `replication.link_resumed` | 98,424 | 22,608 |
+| `disk.takeover_waited_for_requests` | 152,986 | 33,442 | `replication.link_silent` | 1,715,754 | 69,210 |
+| `disk.volume_full` | 99,427 | 1,828 | `replication.proof_superseded` | 2,520 | 577 |
+| `disk.writer_superseded` | 512,604 | 42,175 | `replication.proven_by_comparison` | 1,214,335 | 100,000 |
+| `disk.writer_takeover` | 1,143,265 | 50,007 | `replication.proven_by_marker` | 735,706 | 71,573 |
+| `host.admin_request_failed_by_fencing` | 11,365 | 9,987 | `replication.proven_by_primary` | 40,759 | 21,751 |
+| `host.epoch_ended_by_fencing` | 104,782 | 52,652 | `replication.quota_limited_by_peer` | 57,331 | 8,693 |
+| `host.leave_ended_by_fencing` | 5 | 5 | `replication.quota_raise_interrupted` | 481 | 458 |
+| `lock.enter_direct_mode` | 3,692,578 | 78,159 | `replication.quota_request_withdrawn` | 173 | 152 |
+| `lock.evict` | 15,923,694 | 49,878 | `replication.replica_cleared` | 149,642 | 32,317 |
+| `lock.hold` | 7,071,686 | 50,311 | `replication.resync_base_lost` | 5 | 5 |
+| `lock.leave_direct_mode` | 2,885,717 | 77,960 | `replication.resync_base_unusable` | 79,498 | 19,855 |
+| `lock.recall` | 66,289,989 | 100,000 | `replication.resync_completed` | 1,329,096 | 96,436 |
+| `membership.address_announced` | 197,383 | 18,984 | `replication.resync_forwarded` | 959,947 | 42,770 |
+| `membership.arbitration_waits_for_link` | 912,525 | 54,392 | `replication.resync_interrupted` | 27,120 | 11,702 |
+| `membership.arbitration_waits_for_peer` | 4,625 | 416 | `replication.resync_out_of_space` | 12,143 | 7,048 |
+| `membership.campaign` | 300,626 | 100,000 | `replication.resync_read_superseded` | 46,565 | 21,269 |
+| `membership.excluded_behind` | 31,434 | 16,954 | `replication.resync_waited_for_space` | 174,692 | 12,907 |
+| `membership.excluded_by_arbitration` | 85,067 | 26,291 | `replication.scrub_found_corruption` | 11,498 | 3,287 |
+| `membership.excluded_disconnected` | 574,263 | 73,628 | `replication.scrub_paused_for_writes` | 24,767 | 1,262 |
+| `membership.excluded_drained` | 102,518 | 20,192 | `replication.stale_by_marker` | 60,060 | 13,333 |
+| `membership.excluded_silent` | 345,681 | 60,829 | `replication.stale_primary_rejected` | 41,249 | 21,602 |
+| `membership.exclusion_withdrawn` | 490 | 289 | `replication.store_replaced` | 28,026 | 24,171 |
+| `membership.failover_disk_stall` | 14,616 | 5,735 | `replication.tail_truncated` | 76,747 | 35,439 |
+| `membership.failover_replaced` | 36 | 24 | `shard.duplicate_direct_request` | 191,503 | 46,301 |
+| `membership.failover_silent` | 85,939 | 37,461 | `shard.duplicate_write` | 434,055 | 73,886 |
+| `membership.failover_unreachable` | 7,989 | 3,371 | `shard.grant_after_fence` | 294,222 | 75,274 |
+| `membership.fence_awaited` | 84,230 | 50,506 | `shard.no_metadata_space` | 72,125 | 3,868 |
+| `membership.fence_idle` | 722 | 661 | `shard.no_space` | 4,025,873 | 15,074 |
+| `membership.fence_requested` | 55,819 | 29,984 | `shard.recall_credit` | 853,955 | 38,244 |
+| `membership.fence_restarted` | 271,978 | 66,571 | `shard.reclaim_metadata_space` | 80,104 | 22,087 |
+| `membership.fence_unresponsive` | 9,815 | 8,469 | `shard.reconnect` | 634,798 | 50,523 |
+| `membership.fenced_by_confirmation` | 48,132 | 28,448 | `shard.reject_host_epoch` | 700,801 | 33,899 |
+| `membership.fenced_by_lease_expiry` | 374,243 | 83,283 | `shard.reject_shard_epoch` | 108,609 | 10,534 |
+| `membership.hand_over` | 553,181 | 95,760 | `shard.resume_fencing` | 46,851 | 8,993 |
+| `membership.hand_over_refused` | 95,939 | 39,707 | `shard.wait_for_frozen_quota` | 256,856 | 9,938 |
+| `membership.heartbeat_rejected` | 741,723 | 50,987 | `shard.withhold_recovered_write` | 57,196 | 10,149 |
+| `membership.heartbeat_relayed` | 7,585,784 | 99,972 | `store.batch_replayed` | 50,321,278 | 92,874 |
+| `membership.host_epoch_fenced` | 104,787 | 52,654 | `store.block_repaired` | 21,118 | 4,036 |
+| `membership.host_epoch_missed` | 179 | 171 | `store.compaction_pass` | 7,943,160 | 15,282 |
+| `membership.known_commit_saved` | 704,877 | 92,309 | `store.compaction_waits_for_space` | 162 | 60 |
+| `membership.leader_resigned` | 52,056 | 37,526 | `store.corrupt_block_compacted` | 8,134 | 1,049 |
+| `membership.lease_refused` | 1,110,353 | 32,969 | `store.corrupt_block_read` | 69,770 | 5,305 |
+| `membership.lease_returned` | 336,844 | 74,912 | `store.corrupt_checkpoint` | 486 | 462 |
+| `membership.min_copies_changed` | 85,345 | 29,438 | `store.corrupt_log` | 2,770 | 1,915 |
+| `membership.monitor_disk_empty` | 21,720 | 19,380 | `store.log_waits_for_space` | 1,818 | 261 |
+| `membership.monitor_disk_old` | 3,709 | 3,566 | `store.pending_record_truncated` | 75,499 | 7,071 |
+| `membership.monitor_disk_unproven` | 230,285 | 65,949 | `store.previous_sweep_trimmed` | 7,131,696 | 15,355 |
+| `membership.monitor_link_replaced` | 192,901 | 22,390 | `store.reinitialized` | 28,002 | 24,171 |
+| `membership.monitor_link_timeout` | 4,094,333 | 84,083 | `store.root_copy_rewritten` | 10,021 | 7,689 |
+| `membership.monitor_moved` | 29,725 | 22,197 | `store.superblock_copy_rewritten` | 611 | 573 |
+| `membership.monitor_paused` | 22,921 | 18,733 | `store.superblock_copy_used` | 330 | 164 |
+| `membership.monitor_recovered` | 251,238 | 71,525 | `store.sweep_finished` | 15,987,204 | 100,000 |
+| `membership.monitor_slot_torn` | 7,398 | 5,459 | `store.tail_block_relocated` | 1,088,420 | 15,090 |
+| `membership.monitor_superseded` | 2,648 | 2,493 | `store.tombstone_dropped` | 929,084 | 23,960 |
+| `membership.peer_added` | 1,319,468 | 96,436 | `store.torn_batch` | 18,226 | 15,269 |
+| `membership.peer_addition_settled` | 7,996 | 2,540 | `store.unreadable_block` | 11,753 | 2,340 |
+| `membership.peer_address_rejected` | 108,302 | 7,193 | `store.write_failed` | 32,215 | 21,604 |
+| `membership.peer_link_replaced` | 4,711 | 3,006 | `transaction.journal_full` | 44,877 | 7,572 |
+| `membership.peer_link_timeout` | 975,737 | 69,669 | `transaction.replay_applied_delta` | 1,135,933 | 55,296 |
+| `membership.primary_forced` | 256 | 94 | `transaction.replay_skipped_delta` | 5,969,501 | 85,843 |
+| `membership.primary_proven_by_hosts` | 136,360 | 28,031 | `volume.combine_direct_write` | 830,624 | 64,729 |
+| `membership.second_monitor_rejected` | 27,866 | 10,318 | `volume.credit_refused` | 12,178,357 | 68,117 |
+| `membership.second_target_rejected` | 531,129 | 36,260 | `volume.flood_window` | 21,154 | 191 |
+| `membership.served_loop_stuck` | 11,195 | 9,889 | `volume.probe_outlived_session` | 25,874 | 12,844 |
+| `membership.target_address_rejected` | 233,216 | 24,584 | `volume.read_ahead` | 37,237 | 18,940 |
+| `membership.target_machine_registered` | 433,646 | 100,000 | `volume.recall_queued` | 33,827 | 7,595 |
+| `membership.target_moved` | 33,934 | 25,152 | `volume.resend_write` | 1,322,152 | 93,481 |
+| `membership.volume_grown` | 49,446 | 28,158 | `volume.standby_stream_used` | 3,588,880 | 95,781 |
+| `nbd.client_closed_during_open` | 581,472 | 86,083 | `volume.throttle` | 7,394,441 | 52,032 |
+| `nbd.close_timeout` | 5 | 5 | `volume.wait_for_lease` | 977,910 | 62,140 |
+| `nbd.close_waited_for_promise` | 1,307 | 1,221 | `volume.write_through` | 17,540,634 | 35,506 |
+| `nbd.closed_client_found_by_probe` | 598,136 | 87,484 |  | | |
 
 ### Faults injected
 
 | counter | total | seeds | counter | total | seeds |
 |---|--:|--:|---|--:|--:|
-| `fault.bit_flips` | 178,177 | 119,093 | `fault.kill_after_stop_timeout` | 8,604 | 8,135 |
-| `fault.both_disks_stalled` | 31,750 | 29,598 | `fault.min_copies` | 857,454 | 296,186 |
-| `fault.both_targets_paused` | 32,094 | 29,799 | `fault.new_address` | 671,681 | 384,670 |
-| `fault.brief_pause` | 145,562 | 96,548 | `fault.new_machine` | 232,623 | 202,913 |
-| `fault.clean_restart` | 590,396 | 308,453 | `fault.old_disk` | 361,832 | 282,038 |
-| `fault.clock` | 599,057 | 311,112 | `fault.old_machine` | 7,539 | 7,199 |
-| `fault.cpu_starvation` | 582,911 | 309,789 | `fault.one_way_cut` | 1,081,592 | 552,066 |
-| `fault.cut` | 2,074,679 | 735,972 | `fault.operator_override` | 1,036 | 1,036 |
-| `fault.drain` | 449,599 | 290,296 | `fault.pause` | 860,619 | 429,495 |
-| `fault.empty_disk` | 195,036 | 170,141 | `fault.pause_thread` | 369,119 | 257,705 |
-| `fault.failed_reads` | 44,680 | 39,837 | `fault.power_loss` | 3,688,473 | 803,206 |
-| `fault.failed_writes` | 584,946 | 308,444 | `fault.reset` | 1,200,880 | 311,520 |
-| `fault.fence_command` | 611,902 | 310,559 | `fault.slow_disk` | 347,941 | 226,984 |
-| `fault.final_power_cycle` | 300,632 | 300,632 | `fault.slow_links` | 593,803 | 311,610 |
-| `fault.follower_disks_stalled` | 586,716 | 311,866 | `fault.stalled_disk` | 232,130 | 169,962 |
-| `fault.kill` | 2,916,713 | 631,482 | `fault.volume_growth` | 493,269 | 280,626 |
+| `fault.bit_flips` | 17,560 | 11,940 | `fault.kill_after_stop_timeout` | 861 | 821 |
+| `fault.both_disks_stalled` | 3,169 | 2,952 | `fault.min_copies` | 86,272 | 29,757 |
+| `fault.both_targets_paused` | 3,183 | 2,976 | `fault.new_address` | 67,443 | 38,555 |
+| `fault.brief_pause` | 14,760 | 9,727 | `fault.new_machine` | 23,258 | 20,254 |
+| `fault.clean_restart` | 58,941 | 30,729 | `fault.old_disk` | 35,998 | 28,097 |
+| `fault.clock` | 59,680 | 31,091 | `fault.old_machine` | 727 | 701 |
+| `fault.cpu_starvation` | 57,814 | 30,904 | `fault.one_way_cut` | 108,456 | 55,308 |
+| `fault.cut` | 207,430 | 73,477 | `fault.operator_override` | 94 | 94 |
+| `fault.drain` | 45,120 | 29,249 | `fault.pause` | 86,257 | 43,104 |
+| `fault.empty_disk` | 19,592 | 17,126 | `fault.pause_thread` | 37,150 | 25,846 |
+| `fault.failed_reads` | 4,365 | 3,925 | `fault.power_loss` | 368,712 | 80,387 |
+| `fault.failed_writes` | 58,275 | 30,656 | `fault.reset` | 119,584 | 31,076 |
+| `fault.fence_command` | 60,677 | 30,976 | `fault.slow_disk` | 34,705 | 22,682 |
+| `fault.final_power_cycle` | 30,058 | 30,058 | `fault.slow_links` | 58,861 | 31,160 |
+| `fault.follower_disks_stalled` | 58,579 | 31,416 | `fault.stalled_disk` | 22,974 | 16,928 |
+| `fault.kill` | 293,407 | 63,416 | `fault.volume_growth` | 49,319 | 28,158 |
