@@ -116,6 +116,7 @@ A seed is valid only for the commit that is named with it.
 `LateExclusion` builds the schedule for a kept primary and for a promoted backup. The oracle reports the lost
 commit in both when the list is not filled, and also when only the withdrawal is removed. `--faults old-disks`
 now includes stalled follower disks: 6,000 seeds from 25,000,001 passed, and 39 of them withdrew an exclusion.
+Another 200,000 from 26,000,001 passed at f3c855c.
 `failover.pml` cannot show this bug, because it assumes that some node knows the newest commit.
 
 A model-labelled review, independent of the author, found no schedule that defeats the fix. It added

@@ -82,7 +82,17 @@ the last. Other work shared those cores, so the times are rough. Temporary loggi
   a run to 16,000 to 24,000, and the run's time did not change. The cost is that a refill within 5 s of a
   slow search waits longer for a silent host.
 
-A link can still be 0.8 s late, which the monitors tolerate. That cause was not traced.
+A link can still be 0.8 s late, which the monitors tolerate. That cause was not traced. On all 32 cores,
+four prefills of 4 GiB with the stores in memory then had no exclusion and no fence.
+
+The three changes cost nothing measurable with 64 hosts. These are three alternating runs of 3 to 10 s,
+with the stores in memory. A build ran beside the first "after" run.
+
+| | Before | After |
+|---|---|---|
+| `fleet --working-set 4G` at 150,000 ops/s, saved-write p99 in ms | 7.1, 5.1, 4.1 | 3.5, 5.9, 4.2 |
+| `hot-blocks`, ops/s | 36,800, 30,300, 33,700 | 30,200, 29,400, 36,600 |
+| `flushed-writes` on 2 GiB, ops/s | 229,000, 250,000, 269,000 | 254,000, 239,000, 248,000 |
 
 ## A backlog as a failure
 
