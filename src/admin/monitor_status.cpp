@@ -86,9 +86,7 @@ ShardStatus describe_shard(const View& view, const Evidence& evidence, ShardId s
   const ShardEntry& entry = view.get_shard(shard);
   std::vector<std::string> positions;
   for (const TargetId replica : entry.replicas) {
-    const TargetEvidence& target = evidence.get_target(replica);
-    const ShardReport* report = target.find_report(shard);
-    if (target.is_recent && report != nullptr) {
+    if (const ShardReport* report = evidence.find_recent_report(replica, shard)) {
       positions.push_back(fmt::format("{}:{} on {}", report->last_position.epoch,
                                       report->last_position.lsn, view.get_target(replica).name));
     }

@@ -45,6 +45,18 @@ class RepeatedResets : public Scenario {
     return send_request(waiter, OperationKind::write, CellRange::make_blocks(blocks_per_extent));
   }
 
+  void expect_map_lock_holder_fenced_after(Duration min_wait) {
+    const PendingRequest write = start_write_behind_map_lock();
+    reset_until_answered({0}, write, min_wait);
+    EXPECT_FALSE(write->has_value());
+
+    allow_fence(0);
+    reset_until_answered({0}, write, 4s);
+    ASSERT_EQ(*write, Outcome::success);
+    EXPECT_EQ(count_fences(), 1);
+    limit_upload(0, 0);
+  }
+
   std::vector<ClusterNode*> reset_targets = cluster.get_nodes(Role::target);
 };
 
@@ -71,28 +83,12 @@ TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherTarget) {
   // Target 1 is the primary of the second disk's data, and target 0 that of the metadata.
   disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
   reset_targets = {&get_target(1)};
-  const PendingRequest write = start_write_behind_map_lock();
-  reset_until_answered({0}, write, 15s);
-  EXPECT_FALSE(write->has_value());
-
-  allow_fence(0);
-  reset_until_answered({0}, write, 4s);
-  ASSERT_EQ(*write, Outcome::success);
-  EXPECT_EQ(count_fences(), 1);
-  limit_upload(0, 0);
+  expect_map_lock_holder_fenced_after(15s);
 }
 
 // The reclaims on the metadata shard count as progress for another idle_fence_timeout.
 TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherShardThatIsResetToo) {
-  const PendingRequest write = start_write_behind_map_lock();
-  reset_until_answered({0}, write, 30s);
-  EXPECT_FALSE(write->has_value());
-
-  allow_fence(0);
-  reset_until_answered({0}, write, 4s);
-  ASSERT_EQ(*write, Outcome::success);
-  EXPECT_EQ(count_fences(), 1);
-  limit_upload(0, 0);
+  expect_map_lock_holder_fenced_after(30s);
 }
 
 TEST_F(RepeatedResets, OfAllHostsFenceNobody) {
