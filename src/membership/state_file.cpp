@@ -6,12 +6,12 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/counters.h"
+#include "membership/state_format_2.h"
 
 namespace fencevol {
 namespace {
 
 constexpr uint64_t slot_magic = 0x4e4f4d4c4f564e46;  // "FNVOLMON"
-constexpr uint32_t format_version = 2;
 constexpr uint64_t slot_size = 2 * mebibyte;
 constexpr uint32_t slot_count = 2;
 // Above every lease_timeout that a configuration can set.
@@ -66,19 +66,6 @@ uint32_t compute_checksum(ByteView slot, size_t payload_size) {
 
 }  // namespace
 
-struct StateFile::Slot {
-  ClusterId cluster_id{};
-  std::string monitor_name;
-  uint32_t monitor_count = 0;
-  uint64_t sequence = 0;
-  uint64_t write_id = 0;  // Random, since restored copies can repeat a sequence.
-  Generations generations;
-  uint64_t term = 0;
-  std::optional<MonitorId> vote;
-  uint64_t accepted_term = 0;
-  View view;
-};
-
 std::string StateFile::get_path() const {
   return context_.node.data_directory + "/monitor.state";
 }
@@ -123,9 +110,9 @@ Task<Result<LoadedState>> StateFile::load() {
   if (!status) {
     co_return forward_error(status);
   }
-  std::optional<Slot> newest;
+  std::optional<StoredState> newest;
   for (uint32_t index = 0; index < slot_count; ++index) {
-    Result<std::optional<Slot>> slot = co_await read_slot(index);
+    Result<std::optional<StoredState>> slot = co_await read_slot(index);
     if (!slot) {
       co_return forward_error(slot);
     }
@@ -148,7 +135,7 @@ Task<Result<LoadedState>> StateFile::load() {
   co_return evaluate_slot(std::move(*newest));
 }
 
-LoadedState StateFile::evaluate_slot(Slot slot) {
+LoadedState StateFile::evaluate_slot(StoredState slot) {
   if (slot.cluster_id != context_.cluster.cluster_id || slot.monitor_name != context_.node.name) {
     increment_counter<"membership.monitor_disk_foreign">();
     return {{.condition = DiskCondition::lost},
@@ -181,7 +168,7 @@ Task<Status> StateFile::read_into_buffer(uint64_t offset, size_t size) {
 }
 
 // Returns no slot if it is empty, torn or corrupt.
-Task<Result<std::optional<StateFile::Slot>>> StateFile::read_slot(uint32_t index) {
+Task<Result<std::optional<StoredState>>> StateFile::read_slot(uint32_t index) {
   if (const Status status = co_await read_into_buffer(index * slot_size, header_size); !status) {
     co_return forward_error(status);
   }
@@ -197,12 +184,13 @@ Task<Result<std::optional<StateFile::Slot>>> StateFile::read_slot(uint32_t index
     increment_counter<"membership.monitor_slot_torn">();
     co_return std::nullopt;
   }
-  if (header.version != format_version) {
-    co_return make_error(ErrorCode::invalid_argument, "{} has format version {}; expected {}",
-                         get_path(), header.version, format_version);
+  if (header.version != 2 && header.version != state_format_version) {
+    co_return make_error(ErrorCode::invalid_argument, "{} has format version {}; expected 2 or {}",
+                         get_path(), header.version, state_format_version);
   }
-  std::optional<Slot> slot =
-      decode<Slot>(buffer_.get_bytes().subspan(header_size, header.payload_size));
+  const ByteView payload = buffer_.get_bytes().subspan(header_size, header.payload_size);
+  std::optional<StoredState> slot =
+      header.version == 2 ? decode_state_format_2(payload) : decode<StoredState>(payload);
   if (slot && !is_well_formed(slot->view)) {
     slot.reset();
   }
@@ -210,18 +198,18 @@ Task<Result<std::optional<StateFile::Slot>>> StateFile::read_slot(uint32_t index
 }
 
 Task<Status> StateFile::save(ConsensusState state) {
-  const Slot slot{.cluster_id = context_.cluster.cluster_id,
-                  .monitor_name = context_.node.name,
-                  .monitor_count = static_cast<uint32_t>(context_.cluster.monitors.size()),
-                  .sequence = ++sequence_,
-                  .write_id = context_.loop.get_random() | 1,
-                  .generations = state.generations,
-                  .term = state.term,
-                  .vote = state.vote,
-                  .accepted_term = state.accepted_term,
-                  .view = *state.view};
+  const StoredState slot{.cluster_id = context_.cluster.cluster_id,
+                         .monitor_name = context_.node.name,
+                         .monitor_count = static_cast<uint32_t>(context_.cluster.monitors.size()),
+                         .sequence = ++sequence_,
+                         .write_id = context_.loop.get_random() | 1,
+                         .generations = state.generations,
+                         .term = state.term,
+                         .vote = state.vote,
+                         .accepted_term = state.accepted_term,
+                         .view = *state.view};
   SlotHeader header{.magic = slot_magic,
-                    .version = format_version,
+                    .version = state_format_version,
                     .payload_size = static_cast<uint32_t>(get_encoded_size(slot))};
   FENCEVOL_CHECK(header_size + header.payload_size <= slot_size, "payload_size={}",
                  header.payload_size);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "membership/consensus.h"
+#include "membership/stored_state.h"
 #include "runtime/node_context.h"
 #include "runtime/task.h"
 
@@ -31,13 +32,11 @@ class StateFile {
   Task<Status> save(ConsensusState state);
 
  private:
-  struct Slot;
-
   std::string get_path() const;
   Status open();
-  Task<Result<std::optional<Slot>>> read_slot(uint32_t index);
+  Task<Result<std::optional<StoredState>>> read_slot(uint32_t index);
   Task<Status> read_into_buffer(uint64_t offset, size_t size);
-  LoadedState evaluate_slot(Slot slot);
+  LoadedState evaluate_slot(StoredState slot);
 
   const NodeContext context_;
   std::unique_ptr<VolatileRegion> marker_;

@@ -12,19 +12,15 @@ void ViewHistory::add_view(ViewPointer view) {
       change_versions_[index] = view->version;
     }
   }
+  common_fields_ = *view;
+  common_fields_.hosts = {};
+  common_fields_.events = {};
   view_ = std::move(view);
 }
 
 ViewUpdate ViewHistory::make_update(uint64_t base_version) const {
   ViewUpdate update{.base_version = base_version,
-                    .view = {.cluster_id = view_->cluster_id,
-                             .version = view_->version,
-                             .volume_size = view_->volume_size,
-                             .targets = view_->targets,
-                             .shards = view_->shards,
-                             .max_lease_timeout = view_->max_lease_timeout,
-                             .min_copies = view_->min_copies,
-                             .monitors = view_->monitors},
+                    .view = common_fields_,
                     .host_count = static_cast<uint32_t>(view_->hosts.size())};
   for (uint32_t index = 0; index < update.host_count; ++index) {
     if (change_versions_[index] > base_version) {

@@ -26,6 +26,7 @@ class ViewHistory {
 
  private:
   ViewPointer view_;
+  View common_fields_;                     // What every update carries.
   std::vector<uint64_t> change_versions_;  // Indexed by HostId.
 };
 
