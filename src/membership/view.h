@@ -18,6 +18,12 @@ inline constexpr size_t max_name_size = 200;      // Of a node's name, and of it
 enum class HostState : uint8_t { active, fencing, fenced, stopped };
 
 struct HostEntry {
+  bool has_epoch() const { return state == HostState::active || state == HostState::fencing; }
+  HostEpoch get_last_started_epoch() const {
+    return has_epoch() ? epoch : HostEpoch{to_integer(epoch) - 1};
+  }
+  void revoke_clients() { revoked_epoch = get_last_started_epoch(); }
+
   std::string name;
   std::string address;
   HostState state{};
@@ -26,6 +32,8 @@ struct HostEntry {
   HostEpoch epoch{};
   Incarnation incarnation{};  // The process that is, or last was, active.
   bool is_removed = false;    // Not listed once its epoch has ended. Cleared if it rejoins.
+  // I6: no client of this or an earlier epoch resumes in a later one, even after a clean stop.
+  HostEpoch revoked_epoch{};
   bool operator==(const HostEntry&) const = default;
 };
 
