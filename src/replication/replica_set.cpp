@@ -116,8 +116,11 @@ Task<Status> ReplicaSet::open_existing_store() {
   }
   std::vector<EventLoop*> loops(group_loops_.begin(),
                                 group_loops_.begin() + parameters_.get_group_count());
+  const DurablePositionQuery query_positions = [this](Callback<DurablePositions> done) {
+    tasks_.spawn(find_durable_positions(), std::move(done));
+  };
   Result<std::unique_ptr<Store>> store =
-      co_await open_store(context_, member_->get_target_id(), std::move(loops));
+      co_await open_store(context_, member_->get_target_id(), std::move(loops), query_positions);
   if (!store) {
     co_return forward_error(store);
   }
@@ -125,19 +128,47 @@ Task<Status> ReplicaSet::open_existing_store() {
   co_return {};
 }
 
+Task<> ReplicaSet::wait_for_first_view() {
+  if (!std::exchange(is_subscribed_, true)) {
+    member_->subscribe(context_.loop, [this](ViewPointer view) {
+      if (!first_view_) {
+        first_view_ = std::move(view);
+        start_condition_.notify_all();
+      }
+    });
+  }
+  while (!first_view_) {
+    co_await start_condition_.wait();
+  }
+}
+
+// A marker is written before its position is acknowledged, so no committed floor is higher. A
+// committed record has been durable on every target that is in sync (I12).
+Task<DurablePositions> ReplicaSet::find_durable_positions() {
+  DurablePositions positions(parameters_.shard_groups.size());
+  for (uint32_t shard = 0; shard < positions.size(); ++shard) {
+    const Result<PositionMarker> marker = PositionMarker::open_marker(context_, ShardId{shard});
+    if (const auto marked = marker ? marker->read_position() : std::nullopt) {
+      positions[shard] = marked->position;
+      continue;
+    }
+    if (!first_view_) {
+      log_info("the last batch of the log is torn or damaged; waiting for the monitors' view");
+    }
+    co_await wait_for_first_view();
+    if (shard < first_view_->shards.size() &&
+        first_view_->shards[shard].is_in_sync(member_->get_target_id())) {
+      positions[shard] = first_view_->shards[shard].committed_floor;
+    }
+  }
+  co_return positions;
+}
+
 // I3: an empty store is created only once another target serves every shard.
 Task<Status> ReplicaSet::replace_store(Error cause) {
   log_warning("the store is unusable: {}; waiting until another target serves every shard",
               cause.message);
-  member_->subscribe(context_.loop, [this](ViewPointer view) {
-    if (!first_view_) {
-      first_view_ = std::move(view);
-      start_condition_.notify_all();
-    }
-  });
-  while (!first_view_) {
-    co_await start_condition_.wait();
-  }
+  co_await wait_for_first_view();
   const auto shard_count = static_cast<uint32_t>(first_view_->shards.size());
   std::vector<std::unique_ptr<AbsentReplica>> absent_replicas;
   for (uint32_t shard = 0; shard < shard_count; ++shard) {

@@ -38,6 +38,8 @@ class ReplicaSet {
  private:
   Task<Status> start_replicas();
   Task<Status> open_existing_store();
+  Task<> wait_for_first_view();
+  Task<DurablePositions> find_durable_positions();
   Task<Status> replace_store(Error cause);
   Status start_replica(ShardId shard, EventLoop& loop);
   Status adopt_view(ShardId shard, ViewPointer view);
@@ -50,6 +52,7 @@ class ReplicaSet {
   NodeContext context_;
   ShardServiceConstructor create_factory_;
   std::unique_ptr<TargetMember> member_;
+  bool is_subscribed_ = false;
   ViewPointer first_view_;
   Condition start_condition_;
   StoreParameters parameters_;

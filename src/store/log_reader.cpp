@@ -17,13 +17,26 @@ struct StoredBatch {
   BatchMetadata metadata;
 };
 
+bool is_known_durable(const LogEntry& entry, const DurablePositions& positions) {
+  LogPosition position;
+  if (const auto* record = std::get_if<RecordHeader>(&entry.body)) {
+    position = record->position;
+  } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
+    position = state->position;
+  }
+  const size_t index = to_integer(entry.shard);
+  return position.lsn != 0 && index < positions.size() && position <= positions[index];
+}
+
 class LogReader {
  public:
-  LogReader(GroupContext& context, GroupContents& contents, LogSegments log_segments)
+  LogReader(GroupContext& context, GroupContents& contents, LogSegments log_segments,
+            DurablePositionQuery query_positions)
       : context_(context),
         layout_(context.layout),
         contents_(contents),
-        log_segments_(std::move(log_segments)) {}
+        log_segments_(std::move(log_segments)),
+        query_positions_(std::move(query_positions)) {}
 
   Task<Result<uint64_t>> replay(LogCursor cursor) {
     std::optional<StoredBatch> batch = co_await read_batch(cursor);
@@ -32,8 +45,8 @@ class LogReader {
           cursor.sequence + 1,
           batch->placement.get_next_location(layout_, batch->header.get_block_count())};
       std::optional<StoredBatch> next_batch = co_await read_batch(next_cursor);
-      // Damaged data of an earlier batch is found, block by block, when it is read.
-      if (!next_batch && !co_await has_batch_from(next_cursor) && !co_await is_complete(*batch)) {
+      // Damaged data of a complete batch is found, block by block, when it is read.
+      if (!next_batch && !co_await has_batch_from(next_cursor) && co_await is_torn(*batch)) {
         increment_counter<"store.torn_batch">();
         co_return cursor.sequence;
       }
@@ -123,7 +136,23 @@ class LogReader {
     co_return batch;
   }
 
-  Task<bool> is_complete(const StoredBatch& batch) {
+  // I17: no entry counts as durable before its whole batch is, so one such entry proves the batch.
+  Task<bool> is_torn(const StoredBatch& batch) {
+    if (co_await has_intact_data(batch)) {
+      co_return false;
+    }
+    const DurablePositions positions = co_await await_callback<DurablePositions>(
+        [this](auto done) { query_positions_(std::move(done)); });
+    const bool was_durable = std::ranges::any_of(
+        batch.metadata.entries,
+        [&](const LogEntry& entry) { return is_known_durable(entry, positions); });
+    if (was_durable) {
+      increment_counter<"store.damaged_last_batch_kept">();
+    }
+    co_return !was_durable;
+  }
+
+  Task<bool> has_intact_data(const StoredBatch& batch) {
     for (const auto& blocks :
          batch.placement.locate_blocks(layout_, batch.header, batch.metadata)) {
       for (const StoredBlock& block : blocks) {
@@ -191,6 +220,7 @@ class LogReader {
   const StoreLayout& layout_;
   GroupContents& contents_;
   const LogSegments log_segments_;
+  const DurablePositionQuery query_positions_;
   AlignedBuffer buffer_;
   std::optional<SegmentIndex> buffered_segment_;
 };
@@ -229,8 +259,8 @@ Task<Result<std::vector<LogSegments>>> find_log_segments(StoreFile& file,
 }
 
 Task<Result<uint64_t>> replay_log(GroupContext& context, GroupContents& contents, LogCursor cursor,
-                                  LogSegments log_segments) {
-  LogReader reader(context, contents, std::move(log_segments));
+                                  LogSegments log_segments, DurablePositionQuery query_positions) {
+  LogReader reader(context, contents, std::move(log_segments), std::move(query_positions));
   const uint64_t unreadable_count = context.file->get_unreadable_block_count();
   const Result<uint64_t> sequence = co_await reader.replay(cursor);
   if (context.file->get_unreadable_block_count() > unreadable_count) {

@@ -17,9 +17,10 @@ Task<Result<std::vector<LogSegments>>> find_log_segments(StoreFile& file,
                                                          const Superblock& superblock);
 
 // Applies the batches from `cursor` on to `contents`, closes their segments, and returns the
-// sequence number after the last one. An incomplete last batch is torn, and ignored. Fails with
-// ErrorCode::corruption if a batch is missing although a later one exists (I17).
+// sequence number after the last one. An incomplete last batch is torn, and ignored, unless
+// `query_positions` shows that it was durable. Fails with ErrorCode::corruption if a batch is
+// missing although a later one exists (I17).
 Task<Result<uint64_t>> replay_log(GroupContext& context, GroupContents& contents, LogCursor cursor,
-                                  LogSegments log_segments);
+                                  LogSegments log_segments, DurablePositionQuery query_positions);
 
 }  // namespace fencevol

@@ -6,21 +6,33 @@
 namespace fencevol {
 namespace {
 
+// Returns a callback for any thread that runs `done` on `loop`.
+template <class Value>
+Callback<Value> bind_to_loop(EventLoop& loop, Callback<Value> done) {
+  return [&loop, done = std::move(done)](Value value) mutable {
+    loop.post(
+        [done = std::move(done), value = std::move(value)]() mutable { done(std::move(value)); });
+  };
+}
+
 class GroupedStore final : public Store {
  public:
   GroupedStore(const NodeContext& context, const Superblock& superblock,
-               std::unique_ptr<StoreFile> file, std::vector<EventLoop*> group_loops)
+               std::unique_ptr<StoreFile> file, std::vector<EventLoop*> group_loops,
+               DurablePositionQuery query_positions)
       : context_(context),
         file_(std::move(file)),
         shared_(superblock),
         loops_(std::move(group_loops)),
+        query_positions_(std::move(query_positions)),
         groups_(loops_.size()) {}
 
   Task<Status> open(std::vector<LogSegments> log_segments) {
     Status status = co_await run_on_groups([&](uint32_t group, Callback<Status> done) {
       groups_[group] =
           std::make_shared<ShardGroup>(context_.with_loop(*loops_[group]), shared_, group);
-      groups_[group]->recover(std::move(log_segments[group]), std::move(done));
+      groups_[group]->recover(std::move(log_segments[group]), make_group_query(group),
+                              std::move(done));
     });
     if (!status) {
       static_cast<void>(co_await run_on_groups([this](uint32_t group, Callback<Status> done) {
@@ -70,17 +82,29 @@ class GroupedStore final : public Store {
 
   Task<Status> run_on_group(uint32_t group, const GroupOperation& operation) {
     co_return co_await await_callback<Status>([&](Callback<Status> done) {
-      Callback<Status> post_result = [&loop = context_.loop,
-                                      done = std::move(done)](Status status) mutable {
-        loop.post([done = std::move(done), status = std::move(status)]() mutable { done(status); });
-      };
       loops_[group]->post([group, &operation, lifetime = std::weak_ptr(lifetime_),
-                           post_result = std::move(post_result)]() mutable {
+                           post_result = bind_to_loop(context_.loop, std::move(done))]() mutable {
         if (!lifetime.expired()) {
           operation(group, std::move(post_result));
         }
       });
     });
+  }
+
+  // Returns the form of query_positions_ that is called, and answers, on the loop of `group`.
+  DurablePositionQuery make_group_query(uint32_t group) {
+    return [this, group](Callback<DurablePositions> done) {
+      if (!query_positions_) {
+        done({});
+        return;
+      }
+      context_.loop.post([this, lifetime = std::weak_ptr(lifetime_),
+                          done = bind_to_loop(*loops_[group], std::move(done))]() mutable {
+        if (!lifetime.expired()) {
+          query_positions_(std::move(done));
+        }
+      });
+    };
   }
 
   void notify_groups() {
@@ -97,6 +121,7 @@ class GroupedStore final : public Store {
   std::unique_ptr<StoreFile> file_;
   SharedStoreState shared_;
   const std::vector<EventLoop*> loops_;
+  const DurablePositionQuery query_positions_;
   std::vector<std::shared_ptr<ShardGroup>> groups_;
   const std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
   TaskScope tasks_;
@@ -114,7 +139,8 @@ Task<Result<StoreParameters>> read_store_parameters(NodeContext context) {
 }
 
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
-                                                std::vector<EventLoop*> group_loops) {
+                                                std::vector<EventLoop*> group_loops,
+                                                DurablePositionQuery query_positions) {
   const std::string& path = context.node.store_path;
   auto file = StoreFile::open(context);
   if (!file) {
@@ -147,7 +173,7 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
     co_return forward_error(log_segments);
   }
   auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(*file),
-                                              std::move(group_loops));
+                                              std::move(group_loops), std::move(query_positions));
   const Status status = co_await store->open(std::move(*log_segments));
   if (!status) {
     co_return make_error(status.error().code, "cannot recover store {}: {}", path,

@@ -38,15 +38,17 @@ ShardGroup::~ShardGroup() {
   context_.file.reset();
 }
 
-void ShardGroup::recover(LogSegments log_segments, Callback<Status> done) {
-  tasks_.spawn(run_recovery(std::move(log_segments)), std::move(done));
+void ShardGroup::recover(LogSegments log_segments, DurablePositionQuery query_positions,
+                         Callback<Status> done) {
+  tasks_.spawn(run_recovery(std::move(log_segments), std::move(query_positions)), std::move(done));
 }
 
 void ShardGroup::start(Callback<Status> done) {
   tasks_.spawn(run_start(), std::move(done));
 }
 
-Task<Status> ShardGroup::run_recovery(LogSegments log_segments) {
+Task<Status> ShardGroup::run_recovery(LogSegments log_segments,
+                                      DurablePositionQuery query_positions) {
   auto file = StoreFile::open(node_);
   if (!file) {
     co_return forward_error(file);
@@ -60,8 +62,8 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments) {
   // What the checkpoint refers to is needed until the next one, even if the log supersedes it.
   close_referenced_segments();
   checkpoints_.resume_stream(*root);
-  const Result<uint64_t> sequence =
-      co_await replay_log(context_, contents_, root->log, std::move(log_segments));
+  const Result<uint64_t> sequence = co_await replay_log(
+      context_, contents_, root->log, std::move(log_segments), std::move(query_positions));
   if (!sequence) {
     co_return forward_error(sequence);
   }

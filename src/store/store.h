@@ -1,6 +1,7 @@
 // A target's store: one file or block device, context.node.store_path, that all its shards share.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -57,6 +58,11 @@ class Store {
   virtual StoreStatistics get_statistics() const = 0;
 };
 
+// For each shard, indexed by ShardId, the highest position that is known to have been durable in
+// the store. A shard beyond the end has none.
+using DurablePositions = std::vector<LogPosition>;
+using DurablePositionQuery = std::function<void(Callback<DurablePositions> done)>;
+
 inline constexpr uint64_t min_store_size = 4 * mebibyte;
 inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larger device is unused.
 
@@ -81,7 +87,12 @@ Task<Result<StoreParameters>> read_store_parameters(NodeContext context);
 // checkpoint are damaged; an unreadable block is ErrorCode::io_error instead. After a failure the
 // loops can be used for another attempt. The task is cancelled only under the condition for
 // destroying a Store.
+//
+// A damaged last batch of a log looks like a torn one. Only if there is one, `query_positions` is
+// called, on context.loop; the batch is kept if it has a record that is known to have been durable
+// (I17). Without the query no position is known.
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
-                                                std::vector<EventLoop*> group_loops);
+                                                std::vector<EventLoop*> group_loops,
+                                                DurablePositionQuery query_positions = nullptr);
 
 }  // namespace fencevol

@@ -65,11 +65,16 @@ void StoreHarness::begin_open() {
   std::vector<EventLoop*> loops(parameters.get_group_count());
   std::ranges::generate(loops, [this] { return &process->create_loop("group"); });
   target_ = &process->create_object<Target>();
-  target_->tasks.spawn(open_store(process->get_context(), parameters.target, loops),
-                       [target = target_](Result<std::unique_ptr<Store>> store) {
-                         target->status = store.map(
-                             [&](std::unique_ptr<Store>& value) { target->store.swap(value); });
-                       });
+  const auto query_positions = [this](Callback<DurablePositions> done) {
+    ++position_query_count;
+    done(durable_positions);
+  };
+  target_->tasks.spawn(
+      open_store(process->get_context(), parameters.target, loops, query_positions),
+      [target = target_](Result<std::unique_ptr<Store>> store) {
+        target->status =
+            store.map([&](std::unique_ptr<Store>& value) { target->store.swap(value); });
+      });
 }
 
 Status StoreHarness::open() {

@@ -54,6 +54,8 @@ class StoreHarness {
 
   Simulator simulator;
   StoreParameters parameters;
+  DurablePositions durable_positions;  // The answer to the query of open_store().
+  uint32_t position_query_count = 0;
   SimulatedProcess* process = nullptr;
 
  private:

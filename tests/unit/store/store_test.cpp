@@ -124,6 +124,31 @@ TEST_F(StoreTest, DamagedLastBatchLowersThePosition) {
   EXPECT_EQ(get_data_shard().get_appended_state().position.lsn, 1);
 }
 
+TEST_F(StoreTest, DamagedLastBatchIsKeptOnlyIfItIsKnownToHaveBeenDurable) {
+  write_block(2, 7);
+  write_blocks(data_shard, 1, 3, 100);
+  kill_process();
+  get_file().flip_bit(find_version_offset(102) + 100, 0);
+  const DiskSnapshot snapshot = get_disk().take_snapshot();
+  const LogPosition damaged_position{ShardEpoch{1}, 2};
+
+  durable_positions = {damaged_position, {ShardEpoch{1}, 1}, damaged_position};
+  ASSERT_TRUE(open());
+  EXPECT_EQ(get_data_shard().get_durable_lsn(), 1);
+
+  kill_process();
+  get_disk().restore_snapshot(snapshot);
+  durable_positions = {{}, damaged_position};
+  ASSERT_TRUE(open());
+  ASSERT_TRUE(open());
+  EXPECT_EQ(position_query_count, 2);
+  ASSERT_EQ(get_data_shard().get_durable_lsn(), 2);
+  get_data_shard().commit(2);
+  const ExtentContents contents = read_extent(data_shard, 0);
+  EXPECT_EQ(contents.versions, (VersionMap{{1, 101}, {3, 103}}));
+  EXPECT_EQ(contents.corrupt, BlockMask::make_single(2));
+}
+
 TEST_F(StoreTest, DamagedMetadataBeforeTheLastBatchIsCorruption) {
   for (const Version damaged : {7, 8}) {  // The first batch of a segment, and another.
     ASSERT_TRUE(format(FormatMode::reinitialize));
