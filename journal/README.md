@@ -65,6 +65,7 @@ are history; [docs/](../docs/) describes the present.
 - [benchmark-verifier](benchmark-verifier.md): How the load generator verifies every read
 - [promise-check](promise-check.md): The independent check of the guarantees on real processes
 - [guests](guests.md): Real guests, and what they found
+- [safe-recipes](safe-recipes.md): The manual's recipes as tested code
 - [fuzzing](fuzzing.md): Fuzzing behind the checksums
 - [test-time](test-time.md): The cost of `make test`
 

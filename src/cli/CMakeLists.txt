@@ -1,5 +1,6 @@
 add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_node fencevol_client
-                      nlohmann_json::nlohmann_json PkgConfig::httplib PkgConfig::prometheus)
+                      nlohmann_json::nlohmann_json PkgConfig::archive PkgConfig::httplib
+                      PkgConfig::prometheus)
 
 file(GLOB sources CONFIGURE_DEPENDS program/*.cpp)
 add_executable(fencevol ${sources})

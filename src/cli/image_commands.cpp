@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cli/disk_commands.h"
 #include "cli/image_file.h"
+#include "cli/image_format.h"
 #include "cli/transfer_client.h"
 #include "disk/disk_name.h"
 #include "runtime/concurrency.h"
@@ -55,8 +56,11 @@ class Transfer {
   }
 
   Task<Status> import_image(const SourceImage& image) {
-    const Status status = co_await for_each_index(worker_count, worker_count,
-                                                  [&](uint64_t) { return import_pieces(image); });
+    Status status = co_await for_each_index(worker_count, worker_count,
+                                            [&](uint64_t) { return import_pieces(image); });
+    if (status) {
+      status = co_await run_command(TransferFlush{});  // TransferClose reports no flush error.
+    }
     co_return co_await finish_transfer(status);
   }
 
@@ -209,14 +213,17 @@ Result<SourceImage> open_raw_image(const ImageOptions& options) {
   if (image->get_size() == 0) {
     return make_error(ErrorCode::invalid_argument, "{} is empty", options.path);
   }
-  const auto format = image->detect_format();
+  if (options.is_raw) {
+    return image;
+  }
+  const auto format = detect_container_format(*image);
   if (!format) {
     return forward_error(format);
   }
-  if (*format && !options.is_raw) {
+  if (*format) {
     return make_error(
         ErrorCode::invalid_argument,
-        "{} has the {} format, and only raw images are imported; decompress it or "
+        "the format of {} is {}, and only raw images are imported; unpack it or "
         "run `qemu-img convert -O raw` first, or add --raw to copy its bytes unchanged",
         options.path, **format);
   }

@@ -13,27 +13,6 @@
 namespace fencevol {
 namespace {
 
-using namespace std::string_view_literals;
-
-struct Signature {
-  const char* format;
-  size_t offset;
-  std::string_view bytes;
-};
-
-constexpr std::array signatures{
-    Signature{"qcow2", 0, "QFI\xfb"sv},
-    Signature{"qed", 0, "QED\0"sv},
-    Signature{"vmdk", 0, "KDMV"sv},
-    Signature{"vmdk", 0, "# Disk DescriptorFile"sv},
-    Signature{"vhdx", 0, "vhdxfile"sv},
-    Signature{"vpc", 0, "conectix"sv},
-    Signature{"vdi", 64, "\x7f\x10\xda\xbe"sv},
-    Signature{"gzip", 0, "\x1f\x8b\x08"sv},
-    Signature{"xz", 0, "\xfd\x37zXZ\0"sv},
-    Signature{"zstd", 0, "\x28\xb5\x2f\xfd"sv},
-};
-
 tl::unexpected<Error> make_file_type_error(const std::string& path) {
   return make_error(ErrorCode::invalid_argument, "{} is neither a regular file nor a block device",
                     path);
@@ -83,19 +62,6 @@ Result<SourceImage> SourceImage::open_image(const std::string& path) {
     image.size_ = size;
     return image;
   });
-}
-
-Result<std::optional<std::string>> SourceImage::detect_format() const {
-  return read_range({0, std::min<uint64_t>(size_, block_size)})
-      .map([](const Bytes& head) -> std::optional<std::string> {
-        const std::string_view text(reinterpret_cast<const char*>(head.data()), head.size());
-        for (const Signature& signature : signatures) {
-          if (text.substr(std::min(text.size(), signature.offset)).starts_with(signature.bytes)) {
-            return signature.format;
-          }
-        }
-        return std::nullopt;
-      });
 }
 
 uint64_t SourceImage::skip_hole(uint64_t offset) const {

@@ -1,7 +1,6 @@
 // Raw disk images in files and block devices. All calls block.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -21,9 +20,8 @@ class SourceImage {
  public:
   static Result<SourceImage> open_image(const std::string& path);
 
+  const std::string& get_path() const { return path_; }
   uint64_t get_size() const { return size_; }
-  // Returns the name of the image or compression format whose signature the image has, if any.
-  Result<std::optional<std::string>> detect_format() const;
   // Returns the first offset from `offset` on that is not in a hole, or the size.
   uint64_t skip_hole(uint64_t offset) const;
   Result<Bytes> read_range(ImageRange range) const;
