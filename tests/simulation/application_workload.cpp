@@ -27,9 +27,10 @@ Bytes encode_values(std::initializer_list<uint64_t> values) {
 }  // namespace
 
 Task<Status> ApplicationWorkload::start_applications() {
-  const DiskRecord disk =
-      cluster_.get_history().disks[co_await cluster_.create_disk(0, disk_size, progress_timeout)];
-  if (!disk.is_created) {
+  const size_t index = co_await cluster_.create_disk(0, disk_size, progress_timeout);
+  DiskRecord& disk = cluster_.get_history().disks[index];
+  disk.has_cells = false;
+  if (!disk.is_created()) {
     co_return make_error(ErrorCode::unavailable, "cannot create the applications' disk");
   }
   disk_name_ = disk.name;

@@ -1,5 +1,6 @@
 #include "simulation/cells.h"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -54,6 +55,12 @@ uint64_t get_cell_offset(CellIndex cell) {
 
 uint64_t get_byte_count(CellRange range) {
   return get_cell_offset(range.end) - get_cell_offset(range.begin);
+}
+
+CellIndex count_cells(uint64_t disk_size) {
+  return disk_size / block_size * cells_per_block +
+         (std::ranges::upper_bound(cell_offsets, disk_size % block_size) - cell_offsets.begin()) -
+         1;
 }
 
 Bytes encode_cells(size_t disk, CellRange range, CellValue value) {

@@ -30,6 +30,8 @@ inline constexpr CellValue foreign_value = UINT32_MAX - 2;  // Written to anothe
 // Returns the byte offset of `cell` in its disk.
 uint64_t get_cell_offset(CellIndex cell);
 uint64_t get_byte_count(CellRange range);
+// Returns the number of whole cells in a disk of `disk_size` bytes.
+CellIndex count_cells(uint64_t disk_size);
 
 Bytes encode_cells(size_t disk, CellRange range, CellValue value);
 // `data` has get_byte_count(range) bytes.

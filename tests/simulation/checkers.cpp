@@ -58,8 +58,8 @@ bool is_torn(const History& history, const OperationRecord& read, CellIndex firs
 bool is_opened_elsewhere(const History& history, const ClientRecord& client, Duration time) {
   return std::ranges::any_of(history.connections, [&](const ConnectionRecord& connection) {
     const ClientRecord& other = history.clients[connection.client];
-    return other.disk == client.disk && other.host != client.host &&
-           connection.connect_time <= time;
+    return history.disks[other.disk].name == history.disks[client.disk].name &&
+           other.host != client.host && connection.connect_time <= time;
   });
 }
 
@@ -85,13 +85,36 @@ bool is_outcome_justified(const History& history, Outcome outcome, const ClientR
     case Outcome::no_space:
       return history.is_space_limited;
     case Outcome::not_found:
-      return history.disks[client.disk].is_deletion_requested;
+      return history.disks[client.disk].is_deletion_requested();
     case Outcome::failure:
       return may_be_stale(history, client, time) || may_be_superseded(history, client, time) ||
              may_have_outdated_reads(history, client, time);
     default:
       return true;
   }
+}
+
+bool is_size_possible(const DiskRecord& disk, const ConnectionRecord& connection) {
+  bool is_possible = connection.cell_count == count_cells(disk.size);
+  for (const TruncationRecord& truncation : disk.truncations) {
+    is_possible = is_possible || (truncation.cell_count == connection.cell_count &&
+                                  truncation.start_time <= connection.answer_time &&
+                                  truncation.regrowth_time >= connection.connect_time);
+  }
+  return is_possible;
+}
+
+// Returns whether the disk was certainly smaller than the size in the handshake, at some time
+// between the handshake and `operation`.
+bool is_size_outdated(const History& history, const OperationRecord& operation) {
+  const ConnectionRecord& connection = history.connections[operation.connection];
+  return std::ranges::any_of(
+      history.disks[history.get_client(operation).disk].truncations,
+      [&](const TruncationRecord& truncation) {
+        return truncation.cell_count < connection.cell_count &&
+               (truncation.is_deletion() || connection.answer_time < truncation.start_time) &&
+               truncation.end_time < operation.start_time;
+      });
 }
 
 }  // namespace
@@ -128,6 +151,24 @@ std::optional<Violation> check_block_atomicity(const History& history) {
                             history.describe_operation(read.values[second - read.cells.begin])}};
         }
       }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_disk_sizes(const History& history) {
+  for (size_t index = 0; index < history.connections.size(); ++index) {
+    const ConnectionRecord& connection = history.connections[index];
+    if (connection.outcome == Outcome::success &&
+        !is_size_possible(history.disks[history.clients[connection.client].disk], connection)) {
+      return Violation{"size", fmt::format("an open reported {} cells: {}", connection.cell_count,
+                                           history.describe_connection(index))};
+    }
+  }
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const OperationRecord& operation = history.operations[index];
+    if (operation.outcome == Outcome::success && is_size_outdated(history, operation)) {
+      return report_operation(history, "size", "an open disk was shrunk or deleted", index);
     }
   }
   return std::nullopt;
@@ -223,7 +264,7 @@ std::optional<Violation> check_fences(const History& history) {
 
 std::optional<Violation> check_history(const History& history) {
   for (const auto check : {check_data_origin, check_cell_linearizability, check_block_atomicity,
-                           check_leases, check_stale_clients, check_single_writer,
+                           check_disk_sizes, check_leases, check_stale_clients, check_single_writer,
                            check_takeover_reads, check_errors, check_fences}) {
     if (auto violation = check(history)) {
       return violation;

@@ -8,7 +8,7 @@
 namespace fencevol {
 
 // P1, P2, P5, P6, and the effects of P3, P7 and I7: each cell is linearizable, except that a fenced
-// epoch may lose its unsaved writes from its epoch bump on.
+// epoch may lose its unsaved writes from its epoch bump on. P8: a shrink writes zeros.
 std::optional<Violation> check_cell_linearizability(const History& history);
 
 // P8: a read returns only zeros or what a client wrote to that cell of that disk.
@@ -16,6 +16,10 @@ std::optional<Violation> check_data_origin(const History& history);
 
 // P6: a read never returns a part of a write to a block together with data that the write replaced.
 std::optional<Violation> check_block_atomicity(const History& history);
+
+// An open reports a size that the disk can have had, and no request succeeds on a connection whose
+// size a shrink or a deletion has outdated.
+std::optional<Violation> check_disk_sizes(const History& history);
 
 // P3, P4: a request succeeds only if its host can have held a lease of its epoch during it.
 std::optional<Violation> check_leases(const History& history);

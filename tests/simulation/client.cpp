@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "protocol/geometry.h"
 
 namespace fencevol {
 namespace {
@@ -46,14 +47,16 @@ Task<Outcome> Client::open_disk() {
   });
   ConnectionRecord& connection = history_.connections[index];
   connection.answer_time = get_true_time();
-  connection.outcome = reply.outcome;
-  if (reply.outcome == Outcome::success) {
+  // The handshake does not say which disk of that name was opened.
+  connection.outcome = history_.is_identified_by_name(disk_) ? reply.outcome : Outcome::unanswered;
+  if (connection.outcome == Outcome::success) {
     connection.epoch = find_newest_epoch(history_, host_);
+    connection.cell_count = get_cell_count();
   } else {
     close_socket();
   }
   log_debug("{}", history_.describe_connection(index));
-  co_return reply.outcome;
+  co_return connection.outcome;
 }
 
 void Client::close_socket() {
@@ -82,6 +85,16 @@ Task<Outcome> Client::execute_request(OperationKind kind, CellRange cells, bool 
   }
   log_request(index);
   co_return reply.outcome;
+}
+
+Task<Outcome> Client::read_whole_disk() {
+  Outcome outcome = Outcome::success;
+  for (CellRange cells; cells.end < get_cell_count() && outcome == Outcome::success;) {
+    cells = {cells.end,
+             std::min(cells.end + blocks_per_extent * cells_per_block, get_cell_count())};
+    outcome = co_await execute_request(OperationKind::read, cells);
+  }
+  co_return outcome;
 }
 
 void Client::log_request(size_t index) const {

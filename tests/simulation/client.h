@@ -18,9 +18,13 @@ class Client {
   Task<Outcome> open_disk();
   void close_socket();
   bool is_connected() const { return nbd_.is_open(); }
+  // The size of the disk at the last successful open.
+  CellIndex get_cell_count() const { return count_cells(nbd_.get_export_size()); }
 
   // Returns Outcome::unanswered if the connection is or gets closed.
   Task<Outcome> execute_request(OperationKind kind, CellRange cells = {}, bool is_fua = false);
+  // Reads one extent after another, until a request does not succeed.
+  Task<Outcome> read_whole_disk();
 
   SimulatedProcess& get_process() const { return process_; }
   // The tasks of this scope end with the process.

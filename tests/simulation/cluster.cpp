@@ -2,6 +2,7 @@
 
 #include "admin/host_admin.h"
 #include "base/check.h"
+#include "base/log.h"
 #include "simulation/checkers.h"
 
 namespace fencevol {
@@ -21,6 +22,10 @@ NodeContext make_context(const ClusterNode& node) {
   }
   const auto& file = node.process->create_object<ClusterConfig>(context.cluster);
   return {context.runtime, context.loop, file, file.monitors[node.index], context.events};
+}
+
+std::string describe_result(const Result<std::monostate>& result) {
+  return result ? "success" : result.error().message;
 }
 
 std::string describe_target_problems(const TargetStatus& target) {
@@ -118,13 +123,18 @@ Task<Status> SimulatedCluster::wait_until_healthy(Duration timeout) {
 }
 
 Task<size_t> SimulatedCluster::create_disk(size_t host, uint64_t size, Duration timeout,
-                                           DiskPolicy policy) {
+                                           DiskPolicy policy,
+                                           std::optional<size_t> disk_with_same_name) {
   const size_t disk = history_.disks.size();
-  history_.disks.push_back({fmt::format("disk-{}", disk), size});
+  history_.disks.push_back({disk_with_same_name ? history_.disks[*disk_with_same_name].name
+                                                : fmt::format("disk-{}", disk),
+                            size});
   const Result<std::monostate> result =
       co_await call_host(get_controller_loop(), get_config().hosts[host].address,
                          CreateDisksRequest{{history_.disks[disk].name}, size, policy}, timeout);
-  history_.disks[disk].is_created = result.has_value();
+  history_.disks[disk].creation_time = result ? get_time() : never;
+  log_info("creation of disk {} as {}: {}", disk, history_.disks[disk].name,
+           describe_result(result));
   if (policy == DiskPolicy::single_writer) {
     history_.disks[disk].policy_request_time = history_.disks[disk].policy_start_time = 0s;
   }
@@ -142,15 +152,47 @@ Task<Status> SimulatedCluster::enable_single_writer(size_t host, size_t disk, Du
 }
 
 Task<Status> SimulatedCluster::delete_disk(size_t host, size_t disk, Duration timeout) {
-  history_.disks[disk].is_deletion_requested = true;
+  return record_truncation(disk, 0,
+                           call_host(get_controller_loop(), get_config().hosts[host].address,
+                                     DeleteDisksRequest{{history_.disks[disk].name}}, timeout));
+}
+
+Task<Status> SimulatedCluster::shrink_disk(size_t host, size_t disk, CellIndex cell_count,
+                                           Duration timeout) {
+  return record_truncation(
+      disk, cell_count,
+      call_host(get_controller_loop(), get_config().hosts[host].address,
+                ResizeDiskRequest{history_.disks[disk].name, get_cell_offset(cell_count), true},
+                timeout));
+}
+
+Task<Status> SimulatedCluster::regrow_disk(size_t host, size_t disk, Duration timeout) {
+  const ResizeDiskRequest request{history_.disks[disk].name, history_.disks[disk].size};
   const Result<std::monostate> result =
-      co_await call_host(get_controller_loop(), get_config().hosts[host].address,
-                         DeleteDisksRequest{{history_.disks[disk].name}}, timeout);
-  if (!result) {
-    co_return forward_error(result);
+      co_await call_host(get_controller_loop(), get_config().hosts[host].address, request, timeout);
+  log_info("regrowth of disk {}: {}", disk, describe_result(result));
+  co_return result.map([&](std::monostate) {
+    for (TruncationRecord& truncation : history_.disks[disk].truncations) {
+      if (truncation.end_time != never) {
+        truncation.regrowth_time = std::min(truncation.regrowth_time, get_time());
+      }
+    }
+  });
+}
+
+Task<Status> SimulatedCluster::record_truncation(size_t disk, CellIndex cell_count,
+                                                 Task<Result<std::monostate>> command) {
+  history_.disks[disk].truncations.push_back({cell_count, get_time()});
+  const Result<std::monostate> result = co_await command;
+  log_info("truncation of disk {} at cell {}: {}", disk, format_cell(cell_count),
+           describe_result(result));
+  std::vector<TruncationRecord>& truncations = history_.disks[disk].truncations;
+  if (result) {
+    truncations.back().end_time = get_time();
+  } else if (result.error().code == ErrorCode::busy) {
+    truncations.pop_back();
   }
-  history_.disks[disk].is_deleted = true;
-  co_return Status{};
+  co_return result.map([](std::monostate) {});
 }
 
 Client& SimulatedCluster::start_client(size_t host, size_t disk) {

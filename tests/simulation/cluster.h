@@ -54,11 +54,17 @@ class SimulatedCluster {
   // active with a lease. At the timeout the error says what is missing.
   Task<Status> wait_until_healthy(Duration timeout);
 
-  // Returns the index of the new DiskRecord, also if the creation fails.
+  // Returns the index of the new DiskRecord, also if the creation fails. By default the name is
+  // new.
   Task<size_t> create_disk(size_t host, uint64_t size, Duration timeout,
-                           DiskPolicy policy = DiskPolicy::shared);
+                           DiskPolicy policy = DiskPolicy::shared,
+                           std::optional<size_t> disk_with_same_name = {});
   Task<Status> enable_single_writer(size_t host, size_t disk, Duration timeout);
+  // At most one of the following runs at a time for each disk.
   Task<Status> delete_disk(size_t host, size_t disk, Duration timeout);
+  Task<Status> shrink_disk(size_t host, size_t disk, CellIndex cell_count, Duration timeout);
+  // Grows the disk to the size that it was created with.
+  Task<Status> regrow_disk(size_t host, size_t disk, Duration timeout);
   Client& start_client(size_t host, size_t disk);
 
   // Keeps the first violation that is detected while the cluster runs.
@@ -68,6 +74,8 @@ class SimulatedCluster {
   std::optional<Violation> find_violation();
 
  private:
+  Task<Status> record_truncation(size_t disk, CellIndex cell_count,
+                                 Task<Result<std::monostate>> command);
   void add_nodes(Role role, const std::vector<NodeConfig>& configs);
   void format_node(ClusterNode& node);
   void check_exit(const ClusterNode& node);

@@ -78,36 +78,17 @@ bool is_listed(const std::vector<DiskInfo>& disks, const DiskRecord& disk) {
   return std::ranges::find(disks, disk.name, &DiskInfo::name) != disks.end();
 }
 
-// Returns the runs of blocks of `disk` to which some client sent data.
-std::vector<CellRange> find_written_ranges(const History& history, size_t disk) {
-  std::set<uint64_t> blocks;
-  for (const OperationRecord& operation : history.operations) {
-    if (operation.kind == OperationKind::write && history.get_client(operation).disk == disk) {
-      for (uint64_t block = operation.cells.begin / cells_per_block;
-           block * cells_per_block < operation.cells.end; ++block) {
-        blocks.insert(block);
-      }
-    }
-  }
-  std::vector<CellRange> ranges;
-  for (const uint64_t block : blocks) {
-    const CellRange cells = CellRange::make_blocks(block);
-    if (!ranges.empty() && ranges.back().end == cells.begin && block % 64 != 0) {
-      ranges.back().end = cells.end;
-    } else {
-      ranges.push_back(cells);
-    }
-  }
-  return ranges;
-}
-
-// Runs one request of `kind` for each range, from a new client.
-Task<Status> access_ranges(SimulatedCluster& cluster, size_t host, size_t disk, OperationKind kind,
-                           std::vector<CellRange> ranges) {
+// A new client saves a write to `written_block`, or without it reads the whole disk.
+Task<Status> access_disk(SimulatedCluster& cluster, size_t host, size_t disk,
+                         std::optional<uint64_t> written_block = {}) {
   Client& client = cluster.start_client(host, disk);
   Outcome outcome = co_await client.open_disk();
-  for (size_t index = 0; index < ranges.size() && outcome == Outcome::success; ++index) {
-    outcome = co_await client.execute_request(kind, ranges[index], kind == OperationKind::write);
+  if (outcome == Outcome::success) {
+    Task<Outcome> request =
+        written_block ? client.execute_request(OperationKind::write,
+                                               CellRange::make_blocks(*written_block), true)
+                      : client.read_whole_disk();
+    outcome = co_await request;
   }
   // Leaves the client's callback before its process ends.
   co_await cluster.sleep(0ns);
@@ -158,9 +139,12 @@ Task<Status> check_metadata(SimulatedCluster& cluster) {
   if (!disks) {
     co_return forward_error(disks);
   }
-  for (const DiskRecord& disk : cluster.get_history().disks) {
-    const bool must_exist = disk.is_created && !disk.is_deletion_requested;
-    if (is_listed(*disks, disk) ? disk.is_deleted : must_exist) {
+  const History& history = cluster.get_history();
+  for (size_t index = 0; index < history.disks.size(); ++index) {
+    const DiskRecord& disk = history.disks[index];
+    const bool must_exist = disk.is_created() && !disk.is_deletion_requested();
+    if (history.is_identified_by_name(index) &&
+        (is_listed(*disks, disk) ? disk.get_deletion_time() != never : must_exist)) {
       co_return make_error(ErrorCode::corruption, "the acknowledged {} of {} was lost",
                            must_exist ? "creation" : "deletion", disk.name);
     }
@@ -172,9 +156,9 @@ Task<Status> read_back_disks(SimulatedCluster& cluster, size_t host) {
   const History& history = cluster.get_history();
   std::vector<Task<Status>> reads;
   for (size_t disk = 0; disk < history.disks.size(); ++disk) {
-    if (history.disks[disk].is_created && !history.disks[disk].is_deletion_requested) {
-      reads.push_back(access_ranges(cluster, host, disk, OperationKind::read,
-                                    find_written_ranges(history, disk)));
+    const DiskRecord& record = history.disks[disk];
+    if (record.has_cells && record.is_created() && !record.is_deletion_requested()) {
+      reads.push_back(access_disk(cluster, host, disk));
     }
   }
   co_return co_await run_concurrently(std::move(reads));
@@ -188,19 +172,18 @@ Task<Status> empty_and_reuse_volume(SimulatedCluster& cluster) {
   const size_t host_count = cluster.get_config().hosts.size();
   Status status;
   for (size_t disk = 0; status && disk < cluster.get_history().disks.size(); ++disk) {
-    if (is_listed(*disks, cluster.get_history().disks[disk])) {
+    if (is_listed(*disks, cluster.get_history().disks[disk]) &&
+        cluster.get_history().is_identified_by_name(disk)) {
       status = co_await cluster.delete_disk(disk % host_count, disk, request_timeout);
     }
   }
   const size_t disk = co_await cluster.create_disk(0, extent_size, request_timeout);
   for (size_t host = 0; status && host < host_count; ++host) {
-    status = co_await access_ranges(cluster, host, disk, OperationKind::write,
-                                    std::vector(1, CellRange::make_blocks(host)));
+    status = co_await access_disk(cluster, host, disk, host);
   }
   if (status) {
     // P8: the extent was reused, and the blocks that nobody wrote must be zeros.
-    status = co_await access_ranges(cluster, 0, disk, OperationKind::read,
-                                    std::vector(1, CellRange::make_blocks(0, blocks_per_extent)));
+    status = co_await access_disk(cluster, 0, disk);
   }
   co_return status;
 }

@@ -12,7 +12,7 @@ Task<Status> scrub_targets(SimulatedCluster& cluster);
 Task<Status> compare_replicas(SimulatedCluster& cluster);
 // Runs the metadata check, and compares the list of disks with the acknowledged requests.
 Task<Status> check_metadata(SimulatedCluster& cluster);
-// A new client on `host` reads every block that was ever written, for the history's checkers.
+// New clients on `host` read every block of every disk, for the history's checkers.
 Task<Status> read_back_disks(SimulatedCluster& cluster, size_t host);
 // I18: deletes every disk, and then saves a write to a new one on every host.
 Task<Status> empty_and_reuse_volume(SimulatedCluster& cluster);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 namespace fencevol {
 namespace {
@@ -33,6 +34,23 @@ std::string format_value(CellValue value) {
          : value == corrupt_value ? "corrupt data"
          : value == foreign_value ? "data of another disk or offset"
                                   : fmt::format("#{}", value);
+}
+
+bool DiskRecord::is_deletion_requested() const {
+  return std::ranges::any_of(truncations, &TruncationRecord::is_deletion);
+}
+
+Duration DiskRecord::get_deletion_time() const {
+  Duration time = never;
+  for (const TruncationRecord& truncation : truncations) {
+    time = truncation.is_deletion() ? std::min(time, truncation.end_time) : time;
+  }
+  return time;
+}
+
+bool History::is_identified_by_name(size_t disk) const {
+  return std::ranges::count(disks | std::views::drop(disk), disks[disk].name, &DiskRecord::name) ==
+         1;
 }
 
 Duration History::compute_latest_effect_time(const OperationRecord& write) const {

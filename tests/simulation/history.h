@@ -40,12 +40,28 @@ struct EpochRecord {
   bool is_stop_requested = false;
 };
 
+// A shrink or a deletion that was not refused.
+struct TruncationRecord {
+  bool is_deletion() const { return cell_count == 0; }
+
+  CellIndex cell_count = 0;  // The new size.
+  Duration start_time{};
+  Duration end_time = never;       // Without an acknowledgement it can take effect at any time.
+  Duration regrowth_time = never;  // When a later growth to DiskRecord::size was acknowledged.
+};
+
+// A disk that reuses the name of a deleted one has a record of its own.
 struct DiskRecord {
+  bool is_created() const { return creation_time != never; }
+  bool is_deletion_requested() const;
+  // Returns when the deletion was acknowledged, or `never`.
+  Duration get_deletion_time() const;
+
   std::string name;
   uint64_t size = 0;
-  bool is_created = false;  // The creation was acknowledged.
-  bool is_deletion_requested = false;
-  bool is_deleted = false;  // The deletion was acknowledged.
+  Duration creation_time = never;  // Of the acknowledgement.
+  std::vector<TruncationRecord> truncations;
+  bool has_cells = true;  // False if its writers are not in History::clients.
   // When the single-writer policy was requested, and when that was acknowledged.
   Duration policy_request_time = never;
   Duration policy_start_time = never;
@@ -68,6 +84,7 @@ struct ConnectionRecord {
   Outcome outcome = Outcome::unanswered;
   size_t epoch = 0;  // The host's newest epoch at a successful handshake.
   bool is_closed_by_client = false;
+  CellIndex cell_count = 0;  // The disk size in a successful handshake.
 };
 
 enum class OperationKind : uint8_t { read, write, zero, trim, flush };
@@ -99,6 +116,8 @@ struct History {
   const EpochRecord& get_epoch(const OperationRecord& operation) const {
     return epochs[get_epoch_index(operation)];
   }
+  // Returns whether the name of `disk` cannot belong to another disk now.
+  bool is_identified_by_name(size_t disk) const;
   // P3 and I7 bound a write that failed or has no answer: by the epoch bump and by the next open.
   Duration compute_latest_effect_time(const OperationRecord& write) const;
 

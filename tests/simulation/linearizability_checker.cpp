@@ -10,6 +10,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/units.h"
 #include "simulation/checkers.h"
 #include "simulation/single_writer_checker.h"
 
@@ -60,7 +61,9 @@ std::vector<WriteFacts> compute_write_facts(const History& history) {
 }
 
 struct Group {
-  size_t write = no_index;  // None for the initial zeros.
+  size_t write = no_index;  // None for the initial zeros, and for those of a shrink.
+  const TruncationRecord* shrink = nullptr;
+  Duration write_start_time = Duration::min();
   std::vector<size_t> reads;
   Duration earliest_end = Duration::min();
   Duration latest_start = Duration::min();
@@ -82,9 +85,8 @@ class CellChecker {
         return report_conflict(group, *other);
       }
     }
-    for (const size_t write : zero_writes_) {
-      if (write != no_index && history_.operations[write].outcome == Outcome::success) {
-        const Group group = make_group(write);
+    for (const Group& group : zero_groups_) {
+      if (is_acknowledged(group)) {
         if (const Group* other = find_conflict(group)) {
           return report_conflict(group, *other);
         }
@@ -103,13 +105,20 @@ class CellChecker {
     return read.values[cell_ - read.cells.begin];
   }
 
+  const DiskRecord& get_disk() const {
+    return history_.disks[history_.get_client(history_.operations[operations_.front()]).disk];
+  }
+
+  bool is_acknowledged(const Group& group) const {
+    return group.write != no_index ? history_.operations[group.write].outcome == Outcome::success
+                                   : group.shrink != nullptr && group.shrink->end_time != never;
+  }
+
   Group make_group(size_t write) const {
-    if (write == no_index) {
-      return {};
-    }
     const OperationRecord& operation = history_.operations[write];
     return {
         .write = write,
+        .write_start_time = operation.start_time,
         .earliest_end = facts_[write].latest_effect_time,
         .latest_start = operation.start_time,
         .losing_epoch = facts_[write].may_be_lost ? history_.get_epoch_index(operation) : no_index};
@@ -132,7 +141,15 @@ class CellChecker {
       if (kind == OperationKind::write) {
         groups_.push_back(make_group(index));
       } else if (kind != OperationKind::read) {
-        zero_writes_.push_back(index);
+        zero_groups_.push_back(make_group(index));
+      }
+    }
+    for (const TruncationRecord& truncation : get_disk().truncations) {
+      if (!truncation.is_deletion() && truncation.cell_count <= cell_) {
+        zero_groups_.push_back({.shrink = &truncation,
+                                .write_start_time = truncation.start_time,
+                                .earliest_end = truncation.end_time,
+                                .latest_start = truncation.start_time});
       }
     }
     for (const size_t index : operations_) {
@@ -155,7 +172,7 @@ class CellChecker {
     }
     // A write without success need not have taken effect.
     std::erase_if(groups_, [&](const Group& group) {
-      return group.reads.empty() && history_.operations[group.write].outcome != Outcome::success;
+      return group.reads.empty() && !is_acknowledged(group);
     });
     std::ranges::sort(groups_, {}, &Group::earliest_end);
     for (const Group& group : groups_) {
@@ -171,9 +188,7 @@ class CellChecker {
     if (first.earliest_end >= second.latest_start) {
       return false;
     }
-    if (first.losing_epoch == no_index ||
-        (second.write != no_index &&
-         first.earliest_end < history_.operations[second.write].start_time)) {
+    if (first.losing_epoch == no_index || first.earliest_end < second.write_start_time) {
       return true;
     }
     // I5: only after the epoch bump may another epoch miss a lost write.
@@ -199,8 +214,7 @@ class CellChecker {
 
   std::optional<Violation> check_zero_read(size_t read) const {
     std::optional<std::pair<Group, const Group*>> newest_conflict;
-    for (size_t count = zero_writes_.size(); count > 0; --count) {
-      Group group = make_group(zero_writes_[count - 1]);
+    for (Group group : zero_groups_ | std::views::reverse) {
       if (group.latest_start > history_.operations[read].end_time) {
         continue;
       }
@@ -217,12 +231,14 @@ class CellChecker {
   }
 
   std::string describe_cell() const {
-    const size_t disk = history_.get_client(history_.operations[operations_.front()]).disk;
-    return fmt::format("cell {} of {}", format_cell(cell_), history_.disks[disk].name);
+    return fmt::format("cell {} of {}", format_cell(cell_), get_disk().name);
   }
 
   // Names the promise that fits best; the same history can break several.
   std::string classify_conflict(const Group& older, const Group& newer) const {
+    if (newer.shrink != nullptr) {
+      return "P8";
+    }
     for (const size_t write : {older.write, newer.write}) {
       if (write != no_index && history_.operations[write].outcome != Outcome::success) {
         return history_.get_epoch(history_.operations[write]).is_fenced ? "P3" : "I7";
@@ -244,7 +260,9 @@ class CellChecker {
     const Group& older = is_first_older ? first : second;
     const Group& newer = is_first_older ? second : first;
     const auto name_group = [](const Group& group) {
-      return group.write == no_index ? "the initial zeros" : fmt::format("#{}", group.write);
+      return group.shrink != nullptr   ? "the shrink at " + format_time(group.write_start_time)
+             : group.write == no_index ? "the initial zeros"
+                                       : fmt::format("#{}", group.write);
     };
     Violation violation{classify_conflict(older, newer),
                         fmt::format("{}: the value of {} was read after {} had replaced it",
@@ -289,21 +307,35 @@ class CellChecker {
   const std::vector<size_t>& operations_;
   std::vector<Group> groups_;  // Of the writes of nonzero values, ordered by earliest_end.
   std::vector<Duration> prefix_latest_starts_;
-  std::vector<size_t> zero_writes_{no_index};
+  std::vector<Group> zero_groups_{Group{}};  // Without their reads.
   std::vector<size_t> zero_reads_;
 };
 
 using BlockOperations = std::map<std::pair<size_t, uint64_t>, std::vector<size_t>>;
 
-// Returns the successful reads and all writes of each block, by disk and block index.
+// Returns the successful reads and all writes of each block, by disk and block index. It omits the
+// blocks in which every operation wrote or returned only zeros.
 BlockOperations group_by_block(const History& history) {
   BlockOperations blocks;
+  for (const OperationRecord& operation : history.operations) {
+    const size_t disk = history.get_client(operation).disk;
+    for (CellIndex cell = operation.cells.begin; cell < operation.cells.end; ++cell) {
+      if (operation.kind == OperationKind::write ||
+          (!operation.values.empty() &&
+           operation.values[cell - operation.cells.begin] != zero_value)) {
+        blocks.try_emplace({disk, cell / cells_per_block});
+      }
+    }
+  }
   for (size_t index = 0; index < history.operations.size(); ++index) {
     const OperationRecord& operation = history.operations[index];
     if (operation.kind != OperationKind::read || operation.outcome == Outcome::success) {
-      for (uint64_t block = operation.cells.begin / cells_per_block;
-           block * cells_per_block < operation.cells.end; ++block) {
-        blocks[{history.get_client(operation).disk, block}].push_back(index);
+      const size_t disk = history.get_client(operation).disk;
+      const auto end =
+          blocks.lower_bound({disk, divide_round_up(operation.cells.end, cells_per_block)});
+      for (auto block = blocks.lower_bound({disk, operation.cells.begin / cells_per_block});
+           block != end; ++block) {
+        block->second.push_back(index);
       }
     }
   }

@@ -27,6 +27,7 @@ class NbdClient final : private StreamHandler {
   // Closes the socket without a word. Outstanding requests complete as unanswered.
   void close_socket();
   bool is_open() const { return state_ == State::transmission; }
+  uint64_t get_export_size() const { return export_size_; }
 
  private:
   enum class State : uint8_t { closed, greeting, options, transmission };
@@ -59,6 +60,7 @@ class NbdClient final : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   State state_ = State::closed;
   std::string export_name_;
+  uint64_t export_size_ = 0;
   bool use_structured_replies_ = false;
   std::map<uint64_t, Request> requests_;
   uint64_t next_cookie_ = handshake_cookie + 1;

@@ -3,15 +3,21 @@
 #include <algorithm>
 
 #include "protocol/geometry.h"
+#include "simulation/temporary_disks.h"
 
 namespace fencevol {
 namespace {
 
-constexpr Duration admin_timeout = 15s;
 constexpr Duration max_think_time = 1500ms;
 constexpr Duration supervision_interval = 100ms;
 // A stale client reconnects this many times before it gives up.
 constexpr int max_failed_connection_count = 3;
+
+// Returns the part of `cells` within the client's disk or, if there is none, the disk's last cell.
+CellRange clamp_cells(CellRange cells, const Client& client) {
+  const CellIndex cell_count = client.get_cell_count();
+  return {std::min(cells.begin, cell_count - 1), std::min(cells.end, cell_count)};
+}
 
 }  // namespace
 
@@ -41,8 +47,8 @@ Task<Status> Workload::start_clients() {
     starts.push_back(start_bulk_slot(3, blocks_per_extent));
   }
   const Status status = co_await run_concurrently(std::move(starts));
-  if (random.draw_chance(0.6)) {
-    tasks_.spawn(run_temporary_disks());
+  for (size_t count = random.draw_one_of({0, 1, 1, 2}); count > 0; --count) {
+    tasks_.spawn(run_temporary_disks(cluster_, *this));
   }
   co_return status;
 }
@@ -79,7 +85,8 @@ Task<Status> Workload::stop_clients(Duration timeout) {
 }
 
 Task<std::optional<DiskPlan>> Workload::create_disk(uint64_t max_extent_count, uint64_t max_span,
-                                                    DiskPolicy policy) {
+                                                    DiskPolicy policy,
+                                                    std::optional<size_t> disk_with_same_name) {
   Random& random = cluster_.get_random();
   DiskPlan plan{.extent_count = random.draw_between(2, max_extent_count),
                 .span = random.draw_between(1, max_span),
@@ -88,9 +95,10 @@ Task<std::optional<DiskPlan>> Workload::create_disk(uint64_t max_extent_count, u
                 .zero_probability = random.draw_one_of({0.0, 0.03, 0.1}),
                 .write_probability = random.draw_one_of({0.2, 0.5, 0.7})};
   const size_t host = random.draw_index(cluster_.get_config().hosts.size());
-  plan.disk =
-      co_await cluster_.create_disk(host, plan.extent_count * extent_size, admin_timeout, policy);
-  co_return cluster_.get_history().disks[plan.disk].is_created ? std::optional(plan) : std::nullopt;
+  plan.disk = co_await cluster_.create_disk(host, plan.extent_count * extent_size, admin_timeout,
+                                            policy, disk_with_same_name);
+  co_return cluster_.get_history().disks[plan.disk].is_created() ? std::optional(plan)
+                                                                 : std::nullopt;
 }
 
 Task<Status> Workload::start_slots(size_t slot_count, uint64_t max_extent_count, uint64_t max_span,
@@ -143,7 +151,7 @@ Task<> Workload::enable_single_writer(size_t disk) {
 
 Task<Status> Workload::start_bulk_slot(uint64_t extent_count, uint64_t max_request_block_count) {
   const size_t disk = co_await cluster_.create_disk(0, extent_count * extent_size, admin_timeout);
-  if (!cluster_.get_history().disks[disk].is_created) {
+  if (!cluster_.get_history().disks[disk].is_created()) {
     co_return make_error(ErrorCode::unavailable, "disk creation failed in a healthy cluster");
   }
   tasks_.spawn(run_slot({.disk = {.disk = disk,
@@ -175,7 +183,8 @@ Task<> Workload::supervise_client(SlotPlan plan) {
       .plan = plan.disk,
       .stop_time = cluster_.get_time() +
                    random.draw_duration(plan.max_client_lifetime / 10, plan.max_client_lifetime),
-      .process = &client.get_process()});
+      .process = &client.get_process(),
+      .immediate_request_count = plan.disk.immediate_request_count});
   if (plan.disk.max_initial_read_count > 0) {
     state.initial_read_count = random.draw_between(0, plan.disk.max_initial_read_count);
     start_burst(2 * state.initial_read_count);
@@ -193,26 +202,6 @@ Task<> Workload::supervise_client(SlotPlan plan) {
       }
       state.stop_time = std::min(state.stop_time, cluster_.get_time() + 8s);
       break;
-    }
-  }
-}
-
-Task<> Workload::run_temporary_disks() {
-  Random& random = cluster_.get_random();
-  while (!is_stopping_) {
-    co_await cluster_.sleep(random.draw_duration(1ms, 1s));
-    const std::optional<DiskPlan> disk = co_await create_disk(4, 8);
-    if (!disk || is_stopping_) {
-      continue;
-    }
-    start_burst(20);
-    co_await supervise_client({.disk = *disk, .max_client_lifetime = 2s});
-    for (int attempt = 0; attempt < 3; ++attempt) {
-      const size_t host = random.draw_index(cluster_.get_config().hosts.size());
-      if (co_await cluster_.delete_disk(host, disk->disk, admin_timeout)) {
-        break;
-      }
-      co_await cluster_.sleep(random.draw_duration(1ms, 500ms));
     }
   }
 }
@@ -235,6 +224,9 @@ Task<> Workload::run_client(Client& client, ClientState& state) {
     bool has_failed = outcome == Outcome::failure || outcome == Outcome::not_found;
     if (outcome == Outcome::success) {
       std::vector<Task<Status>> workers;
+      if (random.draw_chance(state.plan.whole_read_probability)) {
+        workers.push_back(read_whole_disk(client, state));
+      }
       for (size_t count = random.draw_between(1, 3); count > 0; --count) {
         workers.push_back(run_requests(client, state));
       }
@@ -257,7 +249,11 @@ Task<Status> Workload::run_requests(Client& client, ClientState& state) {
   Random& random = cluster_.get_random();
   Status status;
   while (client.is_connected() && (status || random.draw_chance(0.5))) {
-    co_await wait_for_turn(state.process->get_main_loop());
+    if (state.immediate_request_count > 0) {
+      --state.immediate_request_count;
+    } else {
+      co_await wait_for_turn(state.process->get_main_loop());
+    }
     if (should_stop(state)) {
       break;
     }
@@ -272,6 +268,16 @@ Task<Status> Workload::run_requests(Client& client, ClientState& state) {
   co_return status;
 }
 
+Task<Status> Workload::read_whole_disk(Client& client, ClientState& state) {
+  // The client's first writes allocate extents meanwhile.
+  co_await sleep_for(state.process->get_main_loop(),
+                     cluster_.get_random().draw_duration(1us, 20ms));
+  if (co_await track_request(state, client.read_whole_disk()) == Outcome::failure) {
+    co_return make_error(ErrorCode::io_error, "the request failed");
+  }
+  co_return Status{};
+}
+
 Task<Outcome> Workload::track_request(ClientState& state, Task<Outcome> request) {
   const auto entry = state.request_start_times.insert(cluster_.get_time());
   const Outcome outcome = co_await request;
@@ -284,17 +290,18 @@ Task<Outcome> Workload::make_random_request(Client& client, ClientState& state) 
   const DiskPlan& plan = state.plan;
   if (state.initial_read_count > 0) {
     --state.initial_read_count;
-    return client.execute_request(OperationKind::read, choose_cells(plan));
+    return client.execute_request(OperationKind::read, clamp_cells(choose_cells(plan), client));
   }
   if (random.draw_chance(plan.flush_probability)) {
     return client.execute_request(OperationKind::flush);
   }
   const bool is_fua = random.draw_chance(plan.flush_probability / 2);
-  CellRange cells = choose_cells(plan);
+  CellRange cells = clamp_cells(choose_cells(plan), client);
   if (random.draw_chance(plan.zero_probability)) {
     if (random.draw_chance(0.3)) {
       const uint64_t extent = random.draw_index(plan.extent_count);
-      cells = CellRange::make_blocks(extent * blocks_per_extent, blocks_per_extent);
+      cells = clamp_cells(CellRange::make_blocks(extent * blocks_per_extent, blocks_per_extent),
+                          client);
     }
     return client.execute_request(random.draw_one_of({OperationKind::zero, OperationKind::trim}),
                                   cells, is_fua);

@@ -8,6 +8,8 @@
 
 namespace fencevol {
 
+inline constexpr Duration admin_timeout = 15s;
+
 // The blocks that clients use: `span` blocks around each of the disk's inner extent boundaries.
 struct DiskPlan {
   size_t disk = 0;
@@ -17,7 +19,15 @@ struct DiskPlan {
   double flush_probability = 0;
   double zero_probability = 0;
   double write_probability = 0;
-  uint64_t max_initial_read_count = 0;  // A client starts with up to this many reads.
+  uint64_t max_initial_read_count = 0;   // A client starts with up to this many reads.
+  uint64_t immediate_request_count = 0;  // A client sends this many without think time.
+  double whole_read_probability = 0;     // For each connection.
+};
+
+struct SlotPlan {
+  DiskPlan disk;
+  std::optional<size_t> preferred_host;
+  Duration max_client_lifetime{};
 };
 
 class Workload {
@@ -34,6 +44,14 @@ class Workload {
   Task<> wait_for_turn(EventLoop& loop);
   // Fails if some client still waits for an answer at the timeout.
   Task<Status> stop_clients(Duration timeout);
+  bool is_stopping() const { return is_stopping_; }
+
+  // Returns nothing unless the creation was acknowledged.
+  Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span,
+                                            DiskPolicy policy = DiskPolicy::shared,
+                                            std::optional<size_t> disk_with_same_name = {});
+  // Starts one client, and returns when it ends, fails, or stalls for too long.
+  Task<> supervise_client(SlotPlan plan);
 
  private:
   struct ClientState {
@@ -42,17 +60,10 @@ class Workload {
     SimulatedProcess* process = nullptr;
     std::multiset<Duration> request_start_times;  // Of the outstanding requests and opens.
     uint64_t initial_read_count = 0;              // That remain.
+    uint64_t immediate_request_count = 0;         // That remain.
     bool has_failed = false;                      // The client got an error, so it may be stale.
   };
 
-  struct SlotPlan {
-    DiskPlan disk;
-    std::optional<size_t> preferred_host;
-    Duration max_client_lifetime{};
-  };
-
-  Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span,
-                                            DiskPolicy policy = DiskPolicy::shared);
   Task<Status> start_slots(size_t slot_count, uint64_t max_extent_count, uint64_t max_span,
                            Duration max_client_lifetime);
   // Several VMs use one single-writer disk, as after a double start or during a migration.
@@ -61,12 +72,11 @@ class Workload {
   Task<Status> start_bulk_slot(uint64_t extent_count, uint64_t max_request_block_count);
   // A slot is a VM: it replaces its client when that ends, fails, or stalls for too long.
   Task<> run_slot(SlotPlan plan);
-  Task<> supervise_client(SlotPlan plan);
-  Task<> run_temporary_disks();
   std::optional<size_t> choose_host(std::optional<size_t> preferred_host);
 
   Task<> run_client(Client& client, ClientState& state);
   Task<Status> run_requests(Client& client, ClientState& state);
+  Task<Status> read_whole_disk(Client& client, ClientState& state);
   Task<Outcome> track_request(ClientState& state, Task<Outcome> request);
   Task<Outcome> make_random_request(Client& client, ClientState& state);
   CellRange choose_cells(const DiskPlan& plan);

@@ -12,7 +12,7 @@ namespace {
 class Checkers : public testing::Test {
  protected:
   Checkers() {
-    history.disks.push_back({"disk"});
+    history.disks.push_back({"disk", get_cell_offset(cells_per_block)});
     for (size_t host = 0; host < 2; ++host) {
       history.hosts.push_back({"host", {Interval{}}, {Interval{}}});
       history.epochs.push_back({.host = host, .epoch = HostEpoch{1}});
@@ -22,7 +22,8 @@ class Checkers : public testing::Test {
   }
 
   size_t connect_client(size_t client, size_t epoch, int time) {
-    history.connections.push_back({client, time * 1s, time * 1s, never, Outcome::success, epoch});
+    history.connections.push_back(
+        {client, time * 1s, time * 1s, never, Outcome::success, epoch, false, cells_per_block});
     return history.connections.size() - 1;
   }
 
@@ -267,6 +268,63 @@ TEST_F(Checkers, FenceNeedsAFaultOfThatHost) {
   fence_first_host(3);
   history.hosts[0].disruptions = {{4s, 5s}};
   EXPECT_EQ(find_broken_promise(), "fencing");
+}
+
+// A disk of one block is shrunk to one cell between 3 s and 4 s, and regrown at 5 s.
+class ShrunkDisk : public Checkers {
+ protected:
+  ShrunkDisk() {
+    history.disks[0].truncations.push_back({1, 3s, 4s, 5s});
+    add_read(connect_client(1, 1, 6), 7, 8, zero_value);
+    get_read().values[0] = old_value;
+    EXPECT_EQ(find_broken_promise(), "none");
+  }
+
+  OperationRecord& get_read() { return history.operations[1]; }
+  TruncationRecord& get_shrink() { return history.disks[0].truncations[0]; }
+
+  const CellValue old_value = add_request(OperationKind::write, 0, 1, 2);
+};
+
+TEST_F(ShrunkDisk, RemovedCellMayReturnItsOldDataOnlyWithoutAnAcknowledgement) {
+  get_read().values[1] = old_value;
+  EXPECT_EQ(find_broken_promise(), "P8");
+  get_shrink().end_time = never;
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+TEST_F(ShrunkDisk, UnacknowledgedShrinkMayNotBeUndone) {
+  get_shrink().end_time = never;
+  add_read(2, 9, 10, old_value);
+  EXPECT_EQ(find_broken_promise(), "P8");
+}
+
+TEST_F(ShrunkDisk, RemainingCellKeepsItsData) {
+  get_read().values[0] = zero_value;
+  EXPECT_EQ(find_broken_promise(), "P2/P6");
+}
+
+TEST_F(ShrunkDisk, UnacknowledgedDeletionMayNotZeroADiskThatStillExists) {
+  get_shrink() = {0, 3s};
+  EXPECT_EQ(find_broken_promise(), "P2/P6");
+}
+
+TEST_F(ShrunkDisk, OpenMayReportTheSmallerSizeOnlyUntilTheRegrowth) {
+  history.connections[connect_client(1, 1, 9)].cell_count = 1;
+  EXPECT_EQ(find_broken_promise(), "size");
+  get_shrink().regrowth_time = never;
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+TEST_F(ShrunkDisk, ConnectionFromBeforeTheShrinkMayNotSucceed) {
+  add_request(OperationKind::flush, 0, 9, 10);
+  EXPECT_EQ(find_broken_promise(), "size");
+}
+
+TEST_F(Checkers, DeletedDiskMayNotBeUsed) {
+  history.disks[0].truncations.push_back({0, 1s, 2s});
+  add_request(OperationKind::flush, connect_client(0, 0, 3), 4, 5);
+  EXPECT_EQ(find_broken_promise(), "size");
 }
 
 TEST(Cells, DecodingDetectsForeignAndCorruptBytes) {

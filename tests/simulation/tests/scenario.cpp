@@ -28,7 +28,7 @@ Scenario::Scenario(uint64_t store_size, size_t host_count)
 void Scenario::SetUp() {
   wait_until_healthy();
   disk = simulator.run_task(cluster.create_disk(0, 4 * gibibyte, 10s));
-  ASSERT_TRUE(history.disks[disk].is_created);
+  ASSERT_TRUE(history.disks[disk].is_created());
 }
 
 void Scenario::TearDown() {
