@@ -2,7 +2,7 @@
  *
  *   cc allocate_bits.c $(pkg-config --cflags --libs fencevol) -pthread -o allocate-bits
  *   fencevol cluster up --dir DIR --hosts 64
- *   fencevol --config DIR/cluster.toml disk create bitmap --size 1M
+ *   fencevol --config DIR/cluster.toml disk create bitmap --size 1M --shared
  *   ./allocate-bits bitmap 100000 DIR/host-{0..63}/nbd.sock
  *
  * One thread stands for the application on each host. It prints "HOST_INDEX BIT_INDEX" for each bit

@@ -114,8 +114,8 @@ class HostClient {
   }
 
   Task<Status> create_named_disk(const std::string& suffix, uint64_t extent_count) {
-    return send_admin_request(
-        CreateDisksRequest{{get_disk_name(suffix)}, extent_count * extent_size});
+    return send_admin_request(CreateDisksRequest{
+        {get_disk_name(suffix)}, extent_count * extent_size, DiskPolicy::single_writer});
   }
 
   Task<Status> delete_named_disk(const std::string& suffix) {

@@ -51,9 +51,13 @@ void ClusterCommands::delete_disks(const std::vector<std::string>& names) const 
   }
 }
 
-void ClusterCommands::create_disks(const std::vector<std::string>& names, uint64_t size) const {
-  run_successfully(make_command(
-      concatenate(concatenate({"disk", "create"}, names), {"--size", std::to_string(size)})));
+void ClusterCommands::create_disks(const std::vector<std::string>& names, uint64_t size,
+                                   bool is_shared) const {
+  std::vector<std::string> arguments{"disk", "create", "--size", std::to_string(size)};
+  if (is_shared) {
+    arguments.emplace_back("--shared");
+  }
+  run_successfully(make_command(concatenate(arguments, names)));
 }
 
 void ClusterCommands::set_target_drained(const std::string& target_name, bool is_drained) const {

@@ -19,7 +19,7 @@ class ClusterCommands {
 
   std::set<std::string> list_disks() const;
   void delete_disks(const std::vector<std::string>& names) const;
-  void create_disks(const std::vector<std::string>& names, uint64_t size) const;
+  void create_disks(const std::vector<std::string>& names, uint64_t size, bool is_shared) const;
   void set_target_drained(const std::string& target_name, bool is_drained) const;
 
   Json fetch_status() const;

@@ -34,13 +34,14 @@ FleetOptions make_fleet_options(const SessionOptions& options) {
 // carry load keep their data. Every other disk starts empty.
 void recreate_disks(const ClusterCommands& commands, const std::string& name_prefix,
                     const FleetState& state, bool is_reused) {
-  std::map<uint64_t, std::vector<std::string>> new_names_by_size;
+  // By size, and by whether the policy is `shared`.
+  std::map<std::pair<uint64_t, bool>, std::vector<std::string>> new_names;
   std::set<std::string> obsolete_names = commands.list_disks();
   std::erase_if(obsolete_names,
                 [&](const std::string& name) { return !name.starts_with(name_prefix); });
   const auto add_disk = [&](const std::string& name, uint64_t size, bool is_retained) {
     if (!is_retained) {
-      new_names_by_size[size].push_back(name);
+      new_names[{size, name == state.shared_disk_name}].push_back(name);
     } else if (obsolete_names.erase(name) == 0) {
       throw SetupError("disk {} of the state file does not exist; remove that file", name);
     }
@@ -53,8 +54,8 @@ void recreate_disks(const ClusterCommands& commands, const std::string& name_pre
     add_disk(state.shared_disk_name, state.shared_disk_size, is_reused);
   }
   commands.delete_disks({obsolete_names.begin(), obsolete_names.end()});
-  for (const auto& [size, names] : new_names_by_size) {
-    commands.create_disks(names, size);
+  for (const auto& [options, names] : new_names) {
+    commands.create_disks(names, options.first, options.second);
   }
 }
 

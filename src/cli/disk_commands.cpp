@@ -71,9 +71,17 @@ Task<Status> rename_disk(AdminContext context, std::string name, std::string new
   return send_change(context, RenameDiskRequest{std::move(name), std::move(new_name)}, timeout);
 }
 
-Task<Status> set_disk_policy(AdminContext context, std::string name, DiskPolicy policy,
-                             Duration timeout) {
-  return send_change(context, SetDiskPolicyRequest{std::move(name), policy}, timeout);
+Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> names,
+                             DiskPolicy policy, Duration timeout) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    const SetDiskPolicyRequest request{names[index], policy};
+    if (const Status status = co_await send_change(context, request, timeout); !status) {
+      co_return add_error_context(fmt::format("cannot set the policy of '{}', after {} of {} disks",
+                                              names[index], index, names.size()),
+                                  status);
+    }
+  }
+  co_return {};
 }
 
 Task<Status> release_disk(AdminContext context, std::string name, Duration timeout) {

@@ -34,7 +34,7 @@ typedef enum fencevol_status {
    * was in progress may or may not take effect. */
   FENCEVOL_ERROR_CONNECTION = 9, /* The host is not running, or closed the connection. */
   FENCEVOL_ERROR_PROTOCOL = 10,  /* The socket does not belong to a compatible host. */
-  FENCEVOL_ERROR_STALE = 11,     /* The host was fenced. Only a new process can open the disk. */
+  FENCEVOL_ERROR_STALE = 11,     /* Fenced or superseded. Only a new process can open the disk. */
   FENCEVOL_ERROR_LOCK_LOST = 12  /* The handle failed while it held a lock. */
 } fencevol_status;
 

@@ -68,7 +68,8 @@ void WriterPermit::track_writer(WriterState& state) {
 
 tl::unexpected<Error> WriterPermit::make_superseded_error() const {
   return make_error(ErrorCode::stale,
-                    "the disk has the single-writer policy, and {}; stop this client",
+                    "the disk has the single-writer policy, and {}; stop this client. A disk that "
+                    "several processes write needs `fencevol disk set NAME --shared`",
                     state_->get_stale_reason());
 }
 

@@ -48,6 +48,12 @@ def disk(shared_cluster):
     return shared_cluster.create_disk()
 
 
+@pytest.fixture
+def shared_disk(shared_cluster):
+    """As `disk`, with the policy that lets several clients write."""
+    return shared_cluster.create_disk(is_shared=True)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_call(item):
     """Kills the test's clusters at TEST_TIMEOUT, which ends every blocked client call."""

@@ -205,10 +205,10 @@ class Cluster:
     def run_failing_cli(self, *arguments: Argument) -> str:
         return run_failing_command(FENCEVOL, "--config", self.config_path, *arguments)
 
-    def create_disk(self, size: int = 64 * MIB) -> str:
+    def create_disk(self, size: int = 64 * MIB, is_shared: bool = False) -> str:
         """Creates a disk with a new name, and returns the name."""
         name = f"disk-{next(self._disk_numbers)}"
-        self.run_cli("disk", "create", name, "--size", size)
+        self.run_cli("disk", "create", name, "--size", size, *(["--shared"] if is_shared else []))
         return name
 
     def get_status(self) -> Any:

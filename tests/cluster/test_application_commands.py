@@ -42,7 +42,7 @@ def is_running(pid):
 
 
 def test_lock_passes_on_the_exit_status(cluster):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     for command, expected_status in [
         (["true"], 0),
         (["sh", "-c", "exit 42"], 42),
@@ -56,7 +56,7 @@ def test_lock_passes_on_the_exit_status(cluster):
 
 
 def test_lock_conflicts(cluster):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     with hold_lock(cluster.hosts[0], disk, "--shared", "--offset", "1M", "--length", "4K"):
         for options, expected_status in [
             (["--try"], 75),
@@ -71,7 +71,7 @@ def test_lock_conflicts(cluster):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
 def test_command_ends_with_fencevol(cluster, signal_number):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     with hold_lock(cluster.hosts[0], disk) as (process, pid):
         process.send_signal(signal_number)
         process.wait(DEFAULT_TIMEOUT)
@@ -81,7 +81,7 @@ def test_command_ends_with_fencevol(cluster, signal_number):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
 def test_command_is_killed_before_the_lock_passes_on(cluster, signal_number):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     with hold_lock(cluster.hosts[0], disk) as (process, pid):
         cluster.hosts[0].send_signal(signal_number)
         cluster.run_cli("lock", "--host", "host-1", disk, "--", "test", "!", "-e", f"/proc/{pid}")
@@ -119,7 +119,7 @@ def test_invalid_arguments(shared_cluster, disk, arguments, message):
 
 
 def test_locks_shows_application_locks_and_hot_ranges(cluster):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     hot_offset = 5 * MIB + 8192
     is_stopping = threading.Event()
 
@@ -152,7 +152,7 @@ def test_locks_shows_application_locks_and_hot_ranges(cluster):
 def test_locks_shows_who_waits_for_a_paused_host(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["fence_timeout=10min", "idle_fence_timeout=10min"])
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     with Disk(cluster.hosts[0], disk) as holder, Disk(cluster.hosts[1], disk) as waiter:
         holder.write_bytes(2 * MIB, b"dirty")
         waiter.read_bytes(8 * MIB, 1)

@@ -37,9 +37,22 @@ def wait_for_waiters(cluster, count):
     wait_until(has_waiters, f"{count} application locks wait")
 
 
-def test_io_and_atomic_operations(shared_cluster, disk):
+def test_second_writer_of_a_single_writer_disk_is_told_to_share_it(shared_cluster, disk):
     hosts = shared_cluster.hosts
     with Disk(hosts[0], disk) as first, Disk(hosts[1], disk) as second:
+        lock = first.acquire_lock(0, 1)
+        with pytest.raises(LibraryError):
+            second.acquire_lock(0, 1, timeout_ms=NO_WAIT)
+        first.release_lock(lock)
+        assert not second.assign_bit(0, True)
+        with raises_status("STALE", "--shared"):
+            first.assign_bit(1, True)
+        assert second.read_bytes(0, 1) == b"\x01"
+
+
+def test_io_and_atomic_operations(shared_cluster, shared_disk):
+    hosts = shared_cluster.hosts
+    with Disk(hosts[0], shared_disk) as first, Disk(hosts[1], shared_disk) as second:
         data = os.urandom(3 * MIB + 5)
         first.write_bytes(MIB - 3, data)
         assert second.read_bytes(MIB - 3, len(data)) == data
@@ -78,7 +91,7 @@ def test_invalid_arguments_leave_the_handle_usable(host, disk):
 
 
 def test_lock_modes_timeouts_and_limit(cluster):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     with Disk(cluster.hosts[0], disk) as first, Disk(cluster.hosts[1], disk) as second:
         shared = first.acquire_lock(0, 100, is_shared=True)
         second.release_lock(second.acquire_lock(50, 100, is_shared=True, timeout_ms=NO_WAIT))
@@ -102,7 +115,7 @@ def test_lock_modes_timeouts_and_limit(cluster):
 def test_release_commits_the_writes(unstarted_cluster, release):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=[*LONG_LEASE, "host.dirty_timeout=1h"])
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     with Disk(cluster.hosts[0], disk) as writer, Disk(cluster.hosts[1], disk) as reader:
         lock = writer.acquire_lock(0, 1)
         writer.write_bytes(MIB, b"unflushed")
@@ -113,7 +126,7 @@ def test_release_commits_the_writes(unstarted_cluster, release):
 
 
 def test_waiter_delays_nothing_and_gets_no_host_fenced(cluster):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     epochs = get_epochs(cluster)
     with Disk(cluster.hosts[0], disk) as holder, Disk(cluster.hosts[1], disk) as waiter:
         holder.acquire_lock(0, 1)
@@ -134,7 +147,7 @@ def test_waiter_delays_nothing_and_gets_no_host_fenced(cluster):
 
 @pytest.mark.parametrize("fault", ["fence", "kill", "stop", "pause"])
 def test_holder_learns_of_the_loss_before_the_next_grant(cluster, fault):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     host = cluster.hosts[0]
     with Disk(host, disk) as holder, Disk(cluster.hosts[1], disk) as waiter:
         holder.acquire_lock(0, 1)
@@ -161,7 +174,7 @@ def test_holder_learns_of_the_loss_before_the_next_grant(cluster, fault):
 
 
 def test_no_update_is_lost_across_failovers(cluster):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     is_stopping = threading.Event()
     counts = [0] * 6
 
@@ -211,7 +224,7 @@ def test_no_update_is_lost_across_failovers(cluster):
 def test_64_hosts_allocate_no_bit_twice_across_failovers(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=64, store_size="256M", settings=LONG_LEASE)
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     bit_count = 64000
     sockets = [host.socket_path for host in cluster.hosts]
     command = [BIN_DIRECTORY / "allocate-bits", disk, str(bit_count), *sockets]

@@ -19,10 +19,10 @@ from harness import KIB, MIB
 
 
 @pytest.fixture
-def handles(shared_cluster, disk):
+def handles(shared_cluster, shared_disk):
     """One connection to the same disk on each host."""
     with contextlib.ExitStack() as stack:
-        yield [stack.enter_context(open_disk(host, disk)) for host in shared_cluster.hosts]
+        yield [stack.enter_context(open_disk(host, shared_disk)) for host in shared_cluster.hosts]
 
 
 # The small range becomes hot, and the large one changes hands in parts. Both span two extents.
@@ -106,7 +106,7 @@ def test_new_disk_reads_zeros_where_a_deleted_disk_had_data(unstarted_cluster):
     size = 96 * MIB
     expected = (b"\1" + bytes(MIB - 1)) * (size // MIB)
     for round_index in range(4):
-        disk = cluster.create_disk(size)
+        disk = cluster.create_disk(size, is_shared=True)
         writer_host, reader_host = cluster.hosts[::1 if round_index % 2 == 0 else -1]
         with open_disk(writer_host, disk) as writer, open_disk(reader_host, disk) as reader:
             for offset in range(0, size, MIB):

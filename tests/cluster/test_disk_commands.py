@@ -49,7 +49,7 @@ def test_info_shows_the_allocation_and_the_hosts(shared_cluster):
         handle.pwrite(b"c", 9 * GIB)
         info = get_disk_info(shared_cluster, disk)
         assert info["allocated_size"] == 2 * MIB + 1
-        assert (info["size"], info["policy"]) == (9 * GIB + 1, "shared")
+        assert (info["size"], info["policy"]) == (9 * GIB + 1, "single-writer")
         assert (info["open_hosts"], info["unreachable_hosts"]) == (["host-0", "host-2"], [])
         assert "host-0, host-2" in shared_cluster.run_cli("disk", "info", disk)
     assert get_disk_info(shared_cluster, disk)["open_hosts"] == []

@@ -13,12 +13,34 @@ BLOCK_SIZE = 4 * KIB
 
 
 def create_single_writer_disk(cluster, name):
-    cluster.run_cli("disk", "create", name, "--size", "64M", "--single-writer")
+    cluster.run_cli("disk", "create", name, "--size", "64M")
     return name
 
 
 def get_disk_info(cluster, name):
     return json.loads(cluster.run_cli("disk", "info", name, "--json"))
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_policy"),
+    [([], "single-writer"), (["--single-writer"], "single-writer"), (["--shared"], "shared")],
+)
+def test_policy_of_new_and_imported_disks(shared_cluster, tmp_path, options, expected_policy):
+    created, imported, image = f"created {options}", f"imported {options}", tmp_path / "image"
+    image.write_bytes(b"a" * BLOCK_SIZE)
+    shared_cluster.run_cli("disk", "create", created, "--size", "1M", *options)
+    shared_cluster.run_cli("disk", "import", imported, image, *options)
+    for disk in (created, imported):
+        assert get_disk_info(shared_cluster, disk)["policy"] == expected_policy
+
+
+def test_set_changes_several_disks_and_stops_at_an_error(shared_cluster):
+    disks = [shared_cluster.create_disk(is_shared=True) for _ in range(3)]
+    command = ["disk", "set", "--single-writer", "--"]
+    message = shared_cluster.run_failing_cli(*command, *disks[:2], "missing", disks[2])
+    assert "'missing', after 2 of 4 disks" in message
+    policies = [get_disk_info(shared_cluster, disk)["policy"] for disk in disks]
+    assert policies == ["single-writer", "single-writer", "shared"]
 
 
 def test_migration_moves_the_writer_and_the_source_stays_stale(cluster):
@@ -144,7 +166,8 @@ def test_block_status_counts_as_a_read(shared_cluster):
             newer.pwrite(b"b", 0)
 
 
-def test_policy_changes_while_the_disk_is_open(shared_cluster, disk):
+def test_policy_changes_while_the_disk_is_open(shared_cluster):
+    disk = shared_cluster.create_disk(is_shared=True)
     first, second, third = shared_cluster.hosts
     with open_disk(first, disk) as oldest, open_disk(second, disk) as newer:
         newer.pwrite(b"a", 0)

@@ -30,7 +30,7 @@ def fence_host(cluster, host):
 
 
 def test_qemu_is_stale_after_a_host_crash(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     with QemuClient(host, disk, reconnect_delay=1) as client:
         assert client.run_request("write -f -P 1 0 4k")
         assert client.run_request("write -P 2 4k 4k")
@@ -42,7 +42,7 @@ def test_qemu_is_stale_after_a_host_crash(cluster):
 
 
 def test_qemu_is_stale_after_fencing_and_a_later_clean_restart(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     with QemuClient(host, disk, reconnect_delay=1) as client:
         assert client.run_request("write -f -P 1 0 4k")
         fence_host(cluster, host)
@@ -54,7 +54,7 @@ def test_qemu_is_stale_after_fencing_and_a_later_clean_restart(cluster):
 
 
 def test_paused_host_applies_nothing_after_the_vm_restarted_elsewhere(cluster):
-    (old_host, new_host), disk = cluster.hosts, cluster.create_disk()
+    (old_host, new_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     with QemuClient(old_host, disk, reconnect_delay=1) as client:
         assert client.run_request("write -P 1 0 1M")
         old_host.pause_process()
@@ -67,7 +67,8 @@ def test_paused_host_applies_nothing_after_the_vm_restarted_elsewhere(cluster):
 
 
 def test_staleness_is_limited_to_the_disks_that_were_open(cluster):
-    host, open_name, closed_name = cluster.hosts[0], cluster.create_disk(), cluster.create_disk()
+    host = cluster.hosts[0]
+    open_name, closed_name = (cluster.create_disk(is_shared=True) for _ in range(2))
     with open_disk(host, closed_name) as handle:
         handle.pwrite(b"closed", 0)
     with open_disk(host, open_name) as handle:
@@ -83,7 +84,7 @@ def test_staleness_is_limited_to_the_disks_that_were_open(cluster):
 
 
 def test_qemu_continues_after_clean_restarts(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     with QemuClient(host, disk, reconnect_delay=DEFAULT_TIMEOUT) as client:
         for pattern in (1, 2):
             assert client.run_request(f"write -P {pattern} 0 2M")
@@ -94,7 +95,7 @@ def test_qemu_continues_after_clean_restarts(cluster):
 
 
 def test_shared_disk_survives_a_rolling_restart(cluster):
-    disk = cluster.create_disk()
+    disk = cluster.create_disk(is_shared=True)
     with (
         QemuClient(cluster.hosts[0], disk, reconnect_delay=DEFAULT_TIMEOUT) as first,
         QemuClient(cluster.hosts[1], disk, reconnect_delay=DEFAULT_TIMEOUT) as second,
@@ -107,7 +108,7 @@ def test_shared_disk_survives_a_rolling_restart(cluster):
 
 
 def test_qemu_is_stale_if_another_host_opened_the_disk_during_a_clean_stop(cluster):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     with QemuClient(host, disk, reconnect_delay=1) as client:
         assert client.run_request("write -P 1 0 4k")
         host.stop_process()
@@ -128,7 +129,7 @@ def restart_host_of_idle_qemu(cluster, host, disk):
 
 
 def test_idle_qemu_keeps_its_disk_and_can_migrate_after_a_clean_restart(cluster):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     cluster.run_cli("disk", "set", disk, "--single-writer")
     with QemuClient(host, disk, reconnect_delay=DEFAULT_TIMEOUT) as source:
         assert source.run_request("write -P 1 0 4k")
@@ -142,7 +143,7 @@ def test_idle_qemu_keeps_its_disk_and_can_migrate_after_a_clean_restart(cluster)
 
 
 def test_disk_that_an_idle_qemu_has_detached_can_be_released_and_deleted(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     # QEMU reconnects for a last flush unless the disk is read-only or has no reconnect delay.
     with QemuClient(host, disk, reconnect_delay=1, is_read_only=True) as client:
         restart_host_of_idle_qemu(cluster, host, disk)
@@ -155,7 +156,7 @@ def test_disk_that_an_idle_qemu_has_detached_can_be_released_and_deleted(cluster
 
 @pytest.mark.parametrize("has_foreign_open", [False, True])
 def test_released_client_is_treated_as_during_a_clean_stop(cluster, has_foreign_open):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     with QemuClient(host, disk, reconnect_delay=1 if has_foreign_open else 100) as client:
         assert client.run_request("write -P 1 0 4k")
         restart_host_of_idle_qemu(cluster, host, disk)
@@ -171,7 +172,7 @@ def test_released_client_is_treated_as_during_a_clean_stop(cluster, has_foreign_
 
 @pytest.mark.parametrize("is_single_writer", [False, True])
 def test_idle_qemu_is_stale_after_its_vm_restarted_elsewhere(cluster, is_single_writer):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     if is_single_writer:
         cluster.run_cli("disk", "set", disk, "--single-writer")
     with QemuClient(host, disk, reconnect_delay=1) as client:
@@ -186,7 +187,7 @@ def test_idle_qemu_is_stale_after_its_vm_restarted_elsewhere(cluster, is_single_
 
 
 def test_client_stays_stale_across_cluster_down_and_up(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     with open_disk(host, disk):
         fence_host(cluster, host)
     cluster.stop_cluster()

@@ -39,7 +39,7 @@ def create_disks(run_cli: Callable[..., str], host_names: Sequence[str]) -> list
     """Returns the disks that are read back at the end."""
     disks = [*map(get_private_disk, host_names), SHARED_DISK, *SINGLE_WRITER_DISKS]
     for disk in [*disks, APPLICATION_DISK]:
-        policy = ["--single-writer"] if disk in SINGLE_WRITER_DISKS else []
+        policy = [] if disk in SINGLE_WRITER_DISKS else ["--shared"]
         run_cli("disk", "create", disk.name, "--size", disk.extent_count * MIB, *policy)
     return [*disks, DiskLayout(APPLICATION_DISK.name, 1, APPLICATION_DISK.cell_count)]
 

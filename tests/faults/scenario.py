@@ -70,7 +70,9 @@ class Scenario:
         settings = ["host.cache_size=4M", "target.cache_size=1M", *settings]
         self.start_nodes_of_new_cluster(has_proxies, volume_size, store_size, settings)
         for disk in self.disks:
-            self.cluster.run_cli("disk", "create", disk.name, "--size", disk.extent_count * MIB)
+            # Shared, so that only fencing stops the clients of a lost host.
+            size = disk.extent_count * MIB
+            self.cluster.run_cli("disk", "create", disk.name, "--size", size, "--shared")
 
     def start_nodes_of_new_cluster(
         self, has_proxies: bool, volume_size: str, store_size: str, settings: Sequence[str]

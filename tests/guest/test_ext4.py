@@ -27,7 +27,7 @@ def initramfs(directory):
 
 @pytest.fixture
 def disk(cluster, directory):
-    cluster.run_cli("disk", "create", "vm", "--size", DISK_SIZE, "--single-writer")
+    cluster.run_cli("disk", "create", "vm", "--size", DISK_SIZE)
     image = create_sparse_file(directory / "new.img", DISK_SIZE)
     run_system_program("mkfs.ext4", "-q", image)
     upload_image(image, cluster.hosts[0], "vm")

@@ -23,7 +23,7 @@ def test_source_writes_after_the_destination_has_started(
     image = directory / "image"
     creation_options = f"size=32M{key_option}" + (",iter-time=10" if key_option else "")
     run_command("qemu-img", "create", *SECRET, "-f", image_format, "-o", creation_options, image)
-    cluster.run_cli("disk", "create", "vm", "--size", "64M", "--single-writer")
+    cluster.run_cli("disk", "create", "vm", "--size", "64M")
     upload_image(image, cluster.hosts[0], "vm")
 
     def get_options(host):

@@ -58,7 +58,7 @@ def test_two_guests_share_an_ocfs2_file_system(cluster, guests, directory):
     programs = [find_program("mount.ocfs2"), find_program("ocfs2_hb_ctl")]
     programs.append(TEST_PROGRAM_DIRECTORY / "file_load")
     initramfs = build_initramfs(directory / "initramfs", programs)
-    disk = cluster.create_disk(DISK_SIZE)
+    disk = cluster.create_disk(DISK_SIZE, is_shared=True)
     image = create_sparse_file(directory / "new.img", DISK_SIZE)
     options = ["--quiet", "--force", "--block-size", "4K", "--node-slots", "2", "-J", "size=8M"]
     run_system_program("mkfs.ocfs2", *options, image)

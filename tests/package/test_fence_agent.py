@@ -35,7 +35,7 @@ def test_metadata_lists_parameters_and_actions(agent_path):
 
 @pytest.mark.parametrize("action", ["off", "reboot"])
 def test_client_of_a_fenced_host_cannot_write(cluster, run_agent, action):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     with QemuClient(host, disk, reconnect_delay=1) as client:
         assert client.run_request("write -f -P 1 0 4k")
         assert run_agent(action, nodename="hv1", port=host.name).returncode == 0

@@ -59,11 +59,10 @@ class DiskGroup final : public CommandGroup {
     rename.add_option("NEW_NAME", new_name_)->required();
 
     CLI::App& set = line_.add_admin_command(
-        disk, "set", "Change the policy of a disk, which may be open",
-        [this](AdminContext context) {
-          return set_disk_policy(context, name_, get_policy(), line_.get_timeout());
+        disk, "set", "Change the policy of disks, which may be open", [this](AdminContext context) {
+          return set_disk_policy(context, names_, get_policy(), line_.get_timeout());
         });
-    set.add_option("NAME", name_)->required();
+    set.add_option("NAME", names_)->required();
     add_policy_flags(set);
     set.parse_complete_callback([this] {
       if (!is_single_writer_ && !is_shared_) {
@@ -122,14 +121,17 @@ class DiskGroup final : public CommandGroup {
   }
 
   void add_policy_flags(CLI::App& command) {
-    CLI::Option* single_writer = command.add_flag(
-        "--single-writer", is_single_writer_, "A process's first write makes older writers stale");
-    command.add_flag("--shared", is_shared_, "Any number of processes can write")
+    CLI::Option* single_writer =
+        command.add_flag("--single-writer", is_single_writer_,
+                         "One process writes at a time, as a VM needs; the default for a new disk");
+    command
+        .add_flag("--shared", is_shared_,
+                  "Any number of processes can write, as a cluster file system needs")
         ->excludes(single_writer);
   }
 
   DiskPolicy get_policy() const {
-    return is_single_writer_ ? DiskPolicy::single_writer : DiskPolicy::shared;
+    return is_shared_ ? DiskPolicy::shared : DiskPolicy::single_writer;
   }
 
   CommandLine& line_;
