@@ -68,6 +68,8 @@ void add_host_details(const ClusterStatus& status, std::vector<std::string>& det
       details.push_back(fmt::format(
           "{} is being fenced, which waits for a commit on every shard and the end of its lease",
           host.name));
+    } else if (status.view.hosts[index].is_held) {
+      details.push_back(describe_hold(host.name));
     } else if (host.state == HostState::active && !host.has_lease && status.has_quorum) {
       details.push_back(fmt::format(
           "{} has no lease{}", host.name,

@@ -73,6 +73,7 @@ struct HostReadiness {
   HostEpoch epoch{};           // Zero while there is none.
   uint64_t connection_count = 0;
   uint64_t stale_client_count = 0;
+  bool is_held = false;
 };
 
 // Answered at once, in every state.

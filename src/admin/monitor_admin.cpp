@@ -227,6 +227,11 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
   co_return co_await request_change(loop, cluster, DrainChange{*target, is_drained}, timeout);
 }
 
+Task<Result<std::vector<std::string>>> set_host_hold(EventLoop& loop, const ClusterConfig& cluster,
+                                                     HoldChange change, Duration timeout) {
+  return request_change(loop, cluster, std::move(change), timeout);
+}
+
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster,
                            std::string monitor_name) {
   const Result<const NodeConfig*> monitor = find_node(cluster, NodeRole::monitor, monitor_name);

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "membership/host_hold.h"
 #include "membership/reconfiguration.h"
 #include "membership/reports.h"
 #include "protocol/channels.h"
@@ -79,8 +80,8 @@ struct GetClusterStatus {};
 
 // Response: the events that this monitor recorded. View changes are recorded by the leader. The
 // kinds are "joined", "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion",
-// "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "leader" and
-// "monitor_recovery".
+// "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "hold", "unfence",
+// "leader" and "monitor_recovery".
 struct GetMonitorEvents {};
 
 // To the leader. Response: the host's new epoch, once the view has ended `host.epoch`.
@@ -108,7 +109,7 @@ struct DrainChange {
   bool is_drained = false;
 };
 
-using OperatorChange = std::variant<ConfigChange, DrainChange>;
+using OperatorChange = std::variant<ConfigChange, DrainChange, HoldChange>;
 
 // To the leader. Response: a description of each change, once the view is committed.
 struct ReconfigureRequest {
@@ -142,7 +143,7 @@ Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterC
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
                                    std::string host_name, Duration timeout = 60s);
 
-// Both retry across leader changes, and return a description of each change that they made.
+// These retry across leader changes, and return a description of each change that they made.
 // Commits the values of `desired` that the view holds. `cluster` only locates the monitors.
 Task<Result<std::vector<std::string>>> apply_config(EventLoop& loop, const ClusterConfig& cluster,
                                                     DesiredConfig desired, bool accepts_data_loss,
@@ -152,6 +153,9 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
                                                           const ClusterConfig& cluster,
                                                           std::string target_name, bool is_drained,
                                                           Duration timeout);
+// Returns when the request is committed; the fence of an active host completes afterwards.
+Task<Result<std::vector<std::string>>> set_host_hold(EventLoop& loop, const ClusterConfig& cluster,
+                                                     HoldChange change, Duration timeout);
 
 // Operator overrides of I16. They lose committed state if the disk is in fact stale.
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name);

@@ -122,6 +122,10 @@ class RequestHandler {
                         change.is_drained);
   }
 
+  Result<Decision> decide_change(const HoldChange& change) {
+    return decide_hold(monitor_->get_view(), change);
+  }
+
   // Requires can_propose().
   Task<Status> commit_decision(Decision decision) {
     const uint64_t version = decision.view.version;

@@ -85,7 +85,9 @@ void add_cluster_nodes(MetricSet& metrics, const ClusterStatus& status) {
     metrics.add_gauge("fencevol_cluster_target_in_sync", "1 if it has every shard's current data.",
                       target.state == TargetState::in_sync, labels);
   }
-  for (const HostStatus& host : status.hosts) {
+  for (const HostEntry& host : status.view.hosts) {
+    metrics.add_gauge("fencevol_cluster_host_held", "1 if the host cannot rejoin until `unfence`.",
+                      host.is_held, {{"host", host.name}});
     for (const HostState state :
          {HostState::active, HostState::fencing, HostState::fenced, HostState::stopped}) {
       metrics.add_gauge("fencevol_cluster_host_state", "1 for the state that the host is in.",

@@ -59,7 +59,9 @@ Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
     return call_host(context.loop, host.address, HostReadinessRequest{}, query_timeout);
   });
   for (size_t index = 0; index < hosts.size() && reason.empty(); ++index) {
-    reason = describe_unready_host(hosts[index], answers[index]);
+    if (!status->view.is_host_held(hosts[index].name)) {
+      reason = describe_unready_host(hosts[index], answers[index]);
+    }
   }
   co_return reason;
 }
@@ -72,8 +74,13 @@ Task<std::string> probe_listener(EventLoop& loop, const LocalNode& node) {
 }
 
 Task<std::string> probe_host(EventLoop& loop, const NodeConfig& host) {
-  co_return describe_unready_host(host, co_await call_host(loop, get_bound_address(host),
-                                                           HostReadinessRequest{}, query_timeout));
+  const auto readiness =
+      co_await call_host(loop, get_bound_address(host), HostReadinessRequest{}, query_timeout);
+  if (readiness && readiness->is_held) {
+    print_note(readiness->waiting_reason);
+    co_return "";
+  }
+  co_return describe_unready_host(host, readiness);
 }
 
 // Fails with ErrorCode::timeout if `probe` keeps returning a reason.

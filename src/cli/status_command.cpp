@@ -86,7 +86,7 @@ Json convert_target(const View& view, const TargetStatus& target) {
   return entry;
 }
 
-Json convert_host(const HostStatus& host) {
+Json convert_host(const HostStatus& host, const HostEntry& entry) {
   Json unreachable_shards = Json::array();
   for (size_t index = 0; index < host.report.shards.size(); ++index) {
     if (!host.report.shards[index].is_reachable) {
@@ -95,6 +95,7 @@ Json convert_host(const HostStatus& host) {
   }
   return {{"name", host.name},
           {"state", get_state_name(host.state)},
+          {"is_held", entry.is_held},
           {"epoch", host.epoch},
           {"has_lease", host.has_lease},
           {"silence_ms", host.silence / 1ms},
@@ -175,10 +176,9 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
     output["shards"].push_back(convert_shard(status, index));
   }
   for (size_t index = 0; index < status.hosts.size(); ++index) {
-    const HostStatus& host = status.hosts[index];
-    if (!status.view.hosts[index].is_removed || host.state == HostState::active ||
-        host.state == HostState::fencing) {
-      output["hosts"].push_back(convert_host(host));
+    const HostEntry& entry = status.view.hosts[index];
+    if (!entry.is_removed || entry.has_epoch() || entry.is_held) {
+      output["hosts"].push_back(convert_host(status.hosts[index], entry));
     }
   }
   return output;
@@ -236,6 +236,7 @@ void print_status_text(const Json& status) {
                                    reason});
   print_section(status["hosts"], {{"HOST", "name"},
                                   state,
+                                  {"HELD", "is_held"},
                                   epoch,
                                   lease,
                                   {"LOCKS", "lock_count"},

@@ -41,6 +41,7 @@ class HeartbeatHostMember final : public HostMember {
 
  private:
   void handle_view(const ViewPointer& view) {
+    observer_.on_hold_state(view->is_host_held(context_.node.name));
     if (identity_) {
       const HostEntry* entry = view->find_host(identity_->host);
       if (entry != nullptr && entry->epoch == identity_->epoch &&

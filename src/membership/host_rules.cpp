@@ -92,7 +92,7 @@ class HostRules {
         break;
       case HostState::fenced:
       case HostState::stopped:
-        if (successor != nullptr) {
+        if (successor != nullptr && !entry.is_held) {
           start_epoch(round_.draft.edit_view().hosts[index], *successor);
           round_.timers.join_times[index] = evidence_.now;
         }

@@ -125,7 +125,7 @@ std::vector<std::string> MemberRegistry::list_unheard_addresses(const View& view
     add_if_unheard(get_incarnation(TargetId{index}), view.targets[index].address);
   }
   for (const HostEntry& host : view.hosts) {
-    if (!host.is_removed) {
+    if (!host.is_removed && !host.address.empty()) {
       add_if_unheard(host.incarnation, host.address);
     }
   }

@@ -4,6 +4,11 @@
 
 namespace fencevol {
 
+bool View::is_host_held(std::string_view name) const {
+  return std::ranges::any_of(
+      hosts, [name](const HostEntry& host) { return host.is_held && host.name == name; });
+}
+
 bool View::is_in_any_sync_set(TargetId target) const {
   return std::ranges::any_of(
       shards, [target](const ShardEntry& entry) { return entry.is_in_sync(target); });

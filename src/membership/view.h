@@ -34,6 +34,7 @@ struct HostEntry {
   bool is_removed = false;    // Not listed once its epoch has ended. Cleared if it rejoins.
   // I6: no client of this or an earlier epoch resumes in a later one, even after a clean stop.
   HostEpoch revoked_epoch{};
+  bool is_held = false;  // It starts no epoch; see host_hold.h.
   bool operator==(const HostEntry&) const = default;
 };
 
@@ -92,6 +93,7 @@ struct View {
   const ShardEntry& get_shard(ShardId shard) const { return shards.at(to_integer(shard)); }
   const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
   bool has_min_copies(ShardId shard) const { return get_shard(shard).in_sync.size() >= min_copies; }
+  bool is_host_held(std::string_view name) const;
   bool is_in_any_sync_set(TargetId target) const;
   // Whether `target` is in sync for every shard of which it is a replica.
   bool is_fully_in_sync(TargetId target) const;

@@ -87,7 +87,7 @@ void ClientConnection::log_client_error(const Error& error) {
 size_t ClientConnection::consume_input(ByteView data) {
   size_t consumed = 0;
   if (handshake_ && state_ == State::serving) {
-    consumed = handshake_->consume_input(data, server_.disks);
+    consumed = handshake_->consume_input(data, server_.disks, server_.refusal);
     // Empty `data` follows a finished option or a sent reply: the client's turn starts then.
     if ((consumed > 0 || data.empty()) && state_ == State::serving) {
       timeout_timer_->start(server_.limits.handshake_timeout);

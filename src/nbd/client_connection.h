@@ -25,6 +25,7 @@ struct ServerState {
   RequestPools pools;
   TrafficTable traffic;
   std::unique_ptr<PendingReconnects> pending_reconnects;
+  std::optional<Error> refusal;
 };
 
 class ClientConnection final : private StreamHandler, private ConnectionControl {
@@ -33,7 +34,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   ClientConnection(ServerState& server, std::unique_ptr<Stream> stream,
                    const Result<ProcessIdentity>& client, Callback<> on_finished);
 
-  void on_epoch_start() { schedule_progress(); }
+  void resume_handshake() { schedule_progress(); }
   // Called after Volume::close(). An open disk stays attached, and fails every request (I6).
   void on_epoch_end();
   // Closes the connection in such a way that the client can reconnect to the next host process.

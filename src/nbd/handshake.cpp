@@ -73,7 +73,8 @@ Handshake::Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& 
   socket_.send_bytes({get_wire_bytes(Greeting{.handshake_flags = handshake_flags})});
 }
 
-size_t Handshake::consume_input(ByteView data, DiskManager* disks) {
+size_t Handshake::consume_input(ByteView data, DiskManager* disks,
+                                const std::optional<Error>& refusal) {
   size_t consumed = 0;
   if (state_ == State::client_flags) {
     consumed += consume_client_flags(data);
@@ -83,7 +84,7 @@ size_t Handshake::consume_input(ByteView data, DiskManager* disks) {
     consumed += consume_option(data.subspan(consumed));
   }
   if (option_ && !is_running_option()) {
-    start_option(disks);
+    start_option(disks, refusal);
   }
   return consumed;
 }
@@ -143,7 +144,7 @@ size_t Handshake::consume_option(ByteView data) {
   return size;
 }
 
-void Handshake::start_option(DiskManager* disks) {
+void Handshake::start_option(DiskManager* disks, const std::optional<Error>& refusal) {
   const uint32_t type = option_->type;
   if (type == option_set_meta_context) {
     allocation_export_.reset();  // Also if the option fails.
@@ -159,6 +160,8 @@ void Handshake::start_option(DiskManager* disks) {
     case option_go:
       if (disks != nullptr) {
         tasks_.spawn(run_disk_option(*disks));
+      } else if (refusal) {
+        end_with_error(*refusal);
       }
       return;
     case option_abort:

@@ -20,7 +20,7 @@ class Handshake {
 
   // Handles the start of `data` and returns its length. `disks` is null while the host has no
   // epoch; an option that needs it waits for a later call.
-  size_t consume_input(ByteView data, DiskManager* disks);
+  size_t consume_input(ByteView data, DiskManager* disks, const std::optional<Error>& refusal);
   bool is_accepting_input() const;
 
   bool is_waiting_for_client() const { return !option_ && !result_; }
@@ -44,7 +44,7 @@ class Handshake {
   size_t consume_client_flags(ByteView data);
   size_t consume_skipped_data(ByteView data);
   size_t consume_option(ByteView data);
-  void start_option(DiskManager* disks);
+  void start_option(DiskManager* disks, const std::optional<Error>& refusal);
   void refuse_long_option();
 
   void enable_structured_replies();

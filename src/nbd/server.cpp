@@ -41,7 +41,7 @@ void Server::on_epoch_start(DiskManager& disks) {
   state_.disks = &disks;
   state_.pending_reconnects->on_epoch_start(disks);
   for (const auto& [id, connection] : connections_) {
-    connection->on_epoch_start();
+    connection->resume_handshake();
   }
 }
 
@@ -51,6 +51,13 @@ void Server::on_epoch_end() {
   state_.pending_reconnects->on_epoch_end();
   for (const auto& [id, connection] : connections_) {
     connection->on_epoch_end();
+  }
+}
+
+void Server::set_refusal(std::optional<Error> refusal) {
+  state_.refusal = std::move(refusal);
+  for (const auto& [id, connection] : connections_) {
+    connection->resume_handshake();
   }
 }
 

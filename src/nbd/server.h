@@ -19,6 +19,8 @@ class Server {
   void on_epoch_start(DiskManager& disks);
   // Call it after Volume::close(). Destroys every DiskHandle; their clients become stale (I6).
   void on_epoch_end();
+  // While `refusal` is set, handshakes fail with it instead of waiting for an epoch.
+  void set_refusal(std::optional<Error> refusal);
 
   // Stops accepting connections and requests, and calls `done` from the event loop once the started
   // requests are answered and every connection and DiskHandle is closed.

@@ -4,6 +4,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "disk/disk_manager.h"
+#include "membership/host_hold.h"
 #include "membership/member.h"
 #include "nbd/server.h"
 #include "node/node.h"
@@ -90,6 +91,18 @@ class HostNode final : public Node, private HostMemberObserver {
     }
   }
 
+  void on_hold_state(bool is_held) override {
+    if (std::exchange(is_held_, is_held) == is_held) {
+      return;
+    }
+    std::optional<Error> refusal;
+    if (is_held) {
+      refusal = Error{ErrorCode::stale, describe_hold(context_.node.name)};
+      log_warning("{}", refusal->message);
+    }
+    nbd_server_->set_refusal(std::move(refusal));
+  }
+
   void destroy_epoch() {
     report_timer_->cancel();
     volume_->close();
@@ -110,9 +123,12 @@ class HostNode final : public Node, private HostMemberObserver {
   HostReadiness get_readiness() {
     HostReadiness readiness{.epoch = volume_ ? volume_->get_identity().epoch : HostEpoch{},
                             .connection_count = nbd_server_->get_connection_count(),
-                            .stale_client_count = nbd_server_->count_stale_clients()};
+                            .stale_client_count = nbd_server_->count_stale_clients(),
+                            .is_held = is_held_};
     if (is_stopping_) {
       readiness.waiting_reason = "the host is stopping";
+    } else if (is_held_) {
+      readiness.waiting_reason = describe_hold(context_.node.name);
     } else if (!volume_) {
       readiness.waiting_reason = "the host waits for the monitors to grant an epoch";
     } else if (!volume_->is_lease_held()) {
@@ -176,6 +192,7 @@ class HostNode final : public Node, private HostMemberObserver {
   const TimePoint start_time_ = context_.loop.get_time();
   std::unique_ptr<Timer> report_timer_;
   bool is_stopping_ = false;
+  bool is_held_ = false;
   Condition component_stopped_;  // Its shut_down() has completed, or the epoch has ended.
   TaskScope tasks_;
 };

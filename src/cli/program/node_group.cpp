@@ -1,4 +1,5 @@
 // The options of the commands that set up, run and maintain nodes.
+#include "cli/hold_commands.h"
 #include "cli/local_config.h"
 #include "cli/maintenance_commands.h"
 #include "cli/node_process.h"
@@ -32,14 +33,7 @@ class NodeGroup final : public CommandGroup {
       command.add_option("NODE", name_, "The node's name in the configuration");
       line_.add_set_option(command);
     }
-    CLI::App& fence = line_.add_admin_command(
-        *line_.get_root().get_subcommand("host"), "fence",
-        "Fence a host, which drops its unflushed writes, and return once it is fenced",
-        [this](AdminContext context) {
-          return fence_host_by_name(context, name_, line_.get_timeout());
-        });
-    fence.add_option("NODE", name_)->required();
-    line_.add_timeout_option(fence, 1min);
+    add_fence_commands(*line_.get_root().get_subcommand("host"));
 
     CLI::App& force = line_.add_admin_command(
         line_.get_root(), "force", "Declare the disk of a waiting monitor or target current",
@@ -48,6 +42,29 @@ class NodeGroup final : public CommandGroup {
     force.add_flag("--accept-data-loss")
         ->description("Saved writes are lost if the disk is not current")
         ->required();
+  }
+
+  void add_fence_commands(CLI::App& host) {
+    CLI::App& fence = line_.add_admin_command(
+        host, "fence",
+        "Fence a host, which drops its unflushed writes, and return once it is fenced",
+        [this](AdminContext context) {
+          return is_held_ ? change_host_hold(context, {name_, true, requester_name_},
+                                             line_.get_timeout())
+                          : fence_host_by_name(context, name_, line_.get_timeout());
+        });
+    CLI::App& unfence = line_.add_admin_command(
+        host, "unfence", "Let a held host rejoin", [this](AdminContext context) {
+          return change_host_hold(context, {name_, false, requester_name_}, line_.get_timeout());
+        });
+    for (CLI::App* command : {&fence, &unfence}) {
+      command->add_option("NODE", name_)->required();
+      command->add_option("--requester", requester_name_, "Fail if this host is itself held")
+          ->type_name("NODE");
+      line_.add_timeout_option(*command, 1min);
+    }
+    fence.get_option("--requester")
+        ->needs(fence.add_flag("--hold", is_held_, "Keep the host fenced until `host unfence`"));
   }
 
   void add_setup_commands() {
@@ -159,6 +176,8 @@ class NodeGroup final : public CommandGroup {
   std::string name_;
   std::vector<std::string> names_;
   std::string key_path_;
+  std::string requester_name_;
+  bool is_held_ = false;
   bool accepts_data_loss_ = false;
 };
 
