@@ -109,6 +109,20 @@ MUTATIONS = (
         WRONG_DATA + ("consistency",),
     ),
     Mutation(
+        "P8-reused-extents-not-zeroed",
+        "src/disk/metadata_store.cpp",
+        "tasks.push_back(zero_blocks(geometry.get_address(extent), BlockMask::make_full()));",
+        "static_cast<void>(geometry.get_address(extent));",
+        ("P8",),
+    ),
+    Mutation(
+        "P8-growth-exposes-old-data",
+        "src/disk/disk_maintenance.cpp",
+        "discard_range(entry->id, entry->size,",
+        "discard_range(entry->id, round_up(entry->size, block_size),",
+        ("P8",),
+    ),
+    Mutation(
         "I13-direct-resend-runs-again",
         "src/shard/direct_executor.cpp",
         "log_.get_state().find_duplicate(id)",
