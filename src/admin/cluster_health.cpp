@@ -29,6 +29,11 @@ void add_target_details(const ClusterStatus& status, const TargetStatus& target,
         fmt::format("{} is down, and silent for {} s", target.name, target.silence / 1s));
     return;
   }
+  const std::string store_detail = fmt::format("{}: {}", target.name, target.store.problem);
+  if (!target.store.problem.empty() &&
+      std::ranges::count(status.shards, store_detail, &ShardStatus::waiting_reason) == 0) {
+    details.push_back(store_detail);
+  }
   if (target.state == TargetState::draining || target.state == TargetState::drained) {
     details.push_back(fmt::format("{0} is {1}; `fencevol target undrain {0}` returns it to service",
                                   target.name, get_state_name(target.state)));

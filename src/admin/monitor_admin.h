@@ -51,6 +51,7 @@ struct TargetStatus {
   bool has_lease = false;
   Duration silence{};
   std::vector<ShardReport> shards;  // The last reports; empty if there are none.
+  StoreReport store;
 };
 
 struct ShardStatus {
@@ -80,8 +81,8 @@ struct GetClusterStatus {};
 
 // Response: the events that this monitor recorded. View changes are recorded by the leader. The
 // kinds are "joined", "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion",
-// "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "hold", "unfence",
-// "leader" and "monitor_recovery".
+// "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "store_lost", "hold",
+// "unfence", "leader" and "monitor_recovery".
 struct GetMonitorEvents {};
 
 // To the leader. Response: the host's new epoch, once the view has ended `host.epoch`.

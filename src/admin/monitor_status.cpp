@@ -69,10 +69,15 @@ TargetStatus describe_target(const Monitor& monitor, const Evidence& evidence, T
                       .has_lease = target.has_lease(),
                       .silence = get_silence(monitor, target, evidence.now),
                       .shards = {target.get_reports().begin(), target.get_reports().end()}};
+  if (const StoreReport* store = target.find_store_report()) {
+    status.store = *store;
+  }
   if (view.get_target(id).is_drained) {
     status.state = view.is_in_any_sync_set(id) ? TargetState::draining : TargetState::drained;
   } else if (target.is_recent) {
-    status.state = is_in_sync(view, target, id) ? TargetState::in_sync : TargetState::resyncing;
+    status.state = is_in_sync(view, target, id) && status.store.state != StoreState::lost
+                       ? TargetState::in_sync
+                       : TargetState::resyncing;
   }
   return status;
 }
@@ -84,6 +89,15 @@ ShardStatus describe_shard(const View& view, const Evidence& evidence, ShardId s
     return {.is_serving = true};
   }
   const ShardEntry& entry = view.get_shard(shard);
+  // The other reasons would follow from this one, and their remedies can lose data.
+  for (const TargetId target : entry.in_sync) {
+    const StoreReport* store = evidence.get_target(target).find_store_report();
+    if (store != nullptr && store->is_unusable() &&
+        (store->state != StoreState::blank || target == entry.primary)) {
+      return {.waiting_reason =
+                  fmt::format("{}: {}", view.get_target(target).name, store->problem)};
+    }
+  }
   std::vector<std::string> positions;
   for (const TargetId replica : entry.replicas) {
     if (const ShardReport* report = evidence.find_recent_report(replica, shard)) {

@@ -70,12 +70,19 @@ struct CheckJournalRequest {
   HostIdentity host;
 };
 
+struct SalvageStoreResponse {};
+// To a target without a usable store: opens what can be recovered, and discards the rest.
+struct SalvageStoreRequest {
+  using Response = SalvageStoreResponse;
+};
+
 using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
-                 LockReportRequest, CheckJournalRequest>;
+                 LockReportRequest, CheckJournalRequest, SalvageStoreRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
-                 TargetStatisticsResponse, LockReportResponse, CheckJournalResponse>;
+                 TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,
+                 SalvageStoreResponse>;
 
 // Sends `request` to the target at `address` (HOST:PORT) and returns its answer.
 template <class Request>

@@ -57,6 +57,10 @@ Answer answer_request(ReplicaSet& replicas, LockReportRequest request) {
   });
 }
 
+Answer answer_request(ReplicaSet& replicas, SalvageStoreRequest /*request*/) {
+  co_return (co_await replicas.salvage_store()).map([] { return SalvageStoreResponse{}; });
+}
+
 Answer list_events(const EventLog& events) {
   co_return TargetEventsResponse{events.get_events()};
 }

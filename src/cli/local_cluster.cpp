@@ -104,6 +104,18 @@ Task<Status> check_availability(AdminContext context) {
   co_return make_error(ErrorCode::unavailable, "the cluster does not serve");
 }
 
+// A target that still answers so long after SIGTERM has failed Node::check_may_stop().
+bool is_refusing_to_stop(const LocalCluster& cluster, const LocalNode& node) {
+  const auto probe = [](AdminContext context, std::string address) -> Task<Status> {
+    co_return (co_await fetch_node_events(context.loop, NodeRole::target, address))
+        .map([](const auto&) {});
+  };
+  return node.get_role() == NodeRole::target &&
+         run_admin_command(*cluster.config, [&](AdminContext context) {
+           return probe(context, node.get_config().address);
+         });
+}
+
 Status stop_nodes(const LocalCluster& cluster, const std::vector<LocalNode>& nodes) {
   send_signal_to_all(nodes, SIGTERM);
   const TimePoint deadline = read_boot_clock() + shutdown_timeout;
@@ -111,6 +123,11 @@ Status stop_nodes(const LocalCluster& cluster, const std::vector<LocalNode>& nod
          run_admin_command(*cluster.config, check_availability)) {
   }
   for (const LocalNode& node : nodes) {
+    if (node.is_running() && is_refusing_to_stop(cluster, node) &&
+        !wait_for_exit({node}, unavailable_stop_timeout)) {
+      return make_error(ErrorCode::busy, "{} refuses to stop; see `fencevol status`",
+                        node.get_config().name);
+    }
     if (node.is_running()) {
       print_note(
           fmt::format("killing {}, which did not stop{}", node.get_config().name,

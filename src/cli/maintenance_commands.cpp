@@ -7,6 +7,7 @@
 
 #include "admin/monitor_admin.h"
 #include "base/config_loader.h"
+#include "cli/store_salvage.h"
 
 namespace fencevol {
 namespace {
@@ -116,6 +117,9 @@ Task<Status> force_node(AdminContext context, std::string name) {
   if (node->role == NodeRole::monitor) {
     const Status status = co_await force_monitor(context.loop, context.cluster, name);
     co_return status.map([&name] { fmt::print("{} accepts its state as current\n", name); });
+  }
+  if (const Status status = co_await salvage_store_if_needed(context, *node->config); !status) {
+    co_return status;
   }
   const auto shards = co_await force_primary(context.loop, context.cluster, name);
   co_return shards.map([&name](const std::vector<ShardId>& forced_shards) {

@@ -136,7 +136,9 @@ Status run_node(const ClusterConfig& cluster, NodeReference node) {
   });
   std::unique_ptr<Node> running_node;
   runtime.handle_termination_signals([&] {
-    if (!shutdown_timer->is_pending()) {
+    if (const Status status = running_node->check_may_stop(); !status) {
+      log_error("refusing to stop: {}", status.error().message);
+    } else if (!shutdown_timer->is_pending()) {
       shutdown_timer->start(shutdown_timeout);
       ::alarm((shutdown_timeout + exit_timeout) / 1s);
       running_node->shut_down([&runtime] { runtime.stop(); });

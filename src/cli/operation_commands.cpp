@@ -63,6 +63,13 @@ Task<Status> drain_target(AdminContext context, std::string name, Duration timeo
   while (true) {
     const Result<ClusterStatus> status =
         co_await fetch_cluster_status(context.loop, context.cluster);
+    for (const TargetStatus& other : status.value_or(ClusterStatus{}).targets) {
+      if (other.store.state == StoreState::lost && other.name != name) {
+        co_return make_error(ErrorCode::busy,
+                             "the drain of {} is cancelled: the store of {} is lost", name,
+                             other.name);
+      }
+    }
     const std::string reason = status ? describe_drain_wait(*status, name) : status.error().message;
     if (reason.empty()) {
       fmt::print(

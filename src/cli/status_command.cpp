@@ -69,7 +69,8 @@ Json convert_target(const View& view, const TargetStatus& target) {
              {"state", get_state_name(target.state)},
              {"has_lease", target.has_lease},
              {"silence_ms", target.silence / 1ms},
-             {"waiting_reason", waiting == target.shards.end() ? "" : waiting->waiting_reason}};
+             {"waiting_reason",
+              waiting == target.shards.end() ? target.store.problem : waiting->waiting_reason}};
   for (const char* key :
        {"live_bytes", "uncommitted_bytes", "resync_copied_bytes", "resync_remaining_bytes"}) {
     uint64_t total = 0;

@@ -41,6 +41,10 @@ struct TargetEvidence : MemberEvidence {
   const TargetHeartbeat* find_heartbeat() const {
     return heartbeat != nullptr ? heartbeat->find_target() : nullptr;
   }
+  // Returns null unless the target is running.
+  const StoreReport* find_store_report() const {
+    return is_recent ? &find_heartbeat()->store : nullptr;
+  }
   std::span<const ShardReport> get_reports() const;
   const ShardReport* find_report(ShardId shard) const;
   Duration get_disk_stall() const;

@@ -46,6 +46,7 @@ struct TargetHeartbeat {
   std::vector<ShardReport> shards;
   std::string address;
   BootId boot_id{};
+  StoreReport store;
 };
 
 struct Heartbeat {

@@ -73,6 +73,8 @@ class TargetMember {
   virtual void subscribe(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
   // A change of `role`, `change` or `fencing` is sent at once, the rest with the next heartbeat.
   virtual void set_shard_report(ShardReport report) = 0;
+  // StoreState::unavailable withdraws the shard reports.
+  virtual void set_store_report(StoreReport report) = 0;
 };
 
 std::unique_ptr<TargetMember> create_target_member(const NodeContext& context);

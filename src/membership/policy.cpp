@@ -137,6 +137,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     round.draft.edit_view().max_lease_timeout = settings.lease_timeout;
   }
   register_target_machines(round);
+  apply_store_rules(round);
   apply_host_rules(round);
   confirm_exclusions(round);
   const bool has_lost_views = find_lost_view_evidence(view, evidence).has_value();  // I16

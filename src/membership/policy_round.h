@@ -47,6 +47,7 @@ struct PolicyRound {
 // Returns whether every shard serves and commits.
 bool update_outage_timers(PolicyRound& round);
 void apply_host_rules(PolicyRound& round);
+void apply_store_rules(PolicyRound& round);
 void apply_shard_rules(PolicyRound& round, ShardId shard);
 
 }  // namespace fencevol

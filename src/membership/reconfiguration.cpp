@@ -164,6 +164,11 @@ class Reconfiguration {
 
 Status check_may_drain(const View& view, const Evidence& evidence, TargetId target) {
   const std::string& name = view.get_target(target).name;
+  for (const TargetEntry& other : view.targets) {
+    if (other.is_store_lost && other.name != name) {
+      return make_error(ErrorCode::busy, "the store of {} is lost", other.name);
+    }
+  }
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     const ShardEntry& entry = view.shards[index];
     const size_t copy_count = std::ranges::count_if(entry.in_sync, [&](TargetId other) {

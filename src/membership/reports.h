@@ -71,7 +71,7 @@ struct ShardReport {
   uint64_t revision = 0;  // Of the ShardEntry that the target has adopted.
   // `backup`: in sync and proven current, so the monitors may promote it. `primary`: serving.
   ReplicaRole role{};
-  bool has_store = true;      // A target without a usable store adopts no view.
+  bool has_store = true;      // False for StoreState::blank. Such a target adopts no view.
   LogPosition last_position;  // Durable on this target.
   LogPosition committed_position;
   // A primary has had records without commit progress for this long; zero otherwise.
@@ -88,6 +88,21 @@ struct ShardReport {
   uint64_t resync_copied_bytes = 0;
   uint64_t resync_remaining_bytes = 0;
   Duration resync_duration{};  // Since the start of the running resync.
+};
+
+enum class StoreState : uint8_t {
+  unavailable,  // Not open. It may hold the newest log, so the target sends no ShardReport.
+  blank,        // It holds nothing.
+  open,
+  lost,  // Open, but a restart would not find it.
+};
+
+struct StoreReport {
+  bool is_unusable() const { return !problem.empty() && state != StoreState::lost; }
+
+  StoreState state{};
+  std::string problem;      // For `status`. Empty if the store is open, or is being opened.
+  std::string mount_point;  // Of an open store.
 };
 
 struct HostShardReport {

@@ -26,7 +26,7 @@ class TargetHealth {
   bool is_in_backoff(TargetId target) const;
 
   // For both ranks, the target with the greater value is kept.
-  std::tuple<bool, bool, bool, bool> rank_health(TargetId target) const;
+  std::tuple<bool, bool, bool, bool, bool> rank_health(TargetId target) const;
   // The same for every shard, so that a cut between two targets leaves all data on one of them.
   std::tuple<int64_t, int64_t, int64_t> rank_preference(TargetId target) const;
 

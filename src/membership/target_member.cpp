@@ -73,6 +73,19 @@ class HeartbeatTargetMember final : public TargetMember {
     });
   }
 
+  void set_store_report(StoreReport report) override {
+    client_.edit_content([&report](HeartbeatClient::Content& content) {
+      auto& heartbeat = std::get<TargetHeartbeat>(content.member);
+      if (report.state == StoreState::unavailable) {
+        heartbeat.shards.clear();
+      }
+      const bool is_urgent =
+          report.state == StoreState::lost && heartbeat.store.state != report.state;
+      heartbeat.store = std::move(report);
+      return is_urgent;
+    });
+  }
+
  private:
   const TargetId target_;
   const BootId boot_id_;

@@ -20,16 +20,21 @@ bool View::is_fully_in_sync(TargetId target) const {
   });
 }
 
+bool View::is_leaving(TargetId target) const {
+  const TargetEntry& entry = get_target(target);
+  return entry.is_drained ||
+         (entry.is_store_lost && !std::ranges::all_of(targets, &TargetEntry::is_store_lost));
+}
+
 TargetId View::get_preferred_primary(ShardId shard) const {
   const std::vector<TargetId>& replicas = get_shard(shard).replicas;
-  const auto found = std::ranges::find_if(
-      replicas, [this](TargetId target) { return !get_target(target).is_drained; });
+  const auto found =
+      std::ranges::find_if(replicas, [this](TargetId target) { return !is_leaving(target); });
   return found != replicas.end() ? *found : replicas.front();
 }
 
 bool View::is_out_of_service(TargetId target) const {
-  return get_target(target).is_drained &&
-         std::ranges::count(shards, target, &ShardEntry::primary) == 0;
+  return is_leaving(target) && std::ranges::count(shards, target, &ShardEntry::primary) == 0;
 }
 
 }  // namespace fencevol

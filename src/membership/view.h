@@ -47,6 +47,9 @@ struct TargetEntry {
   // every earlier proof of a disk: a marker cannot know what another machine has acknowledged.
   BootId boot_id{};
   uint64_t generation = 0;
+  bool is_store_lost = false;  // See StoreState::lost.
+  // Where its store was last open. A missing store is not replaced while that is not mounted.
+  std::string store_mount_point;
 };
 
 struct MonitorEntry {
@@ -97,9 +100,11 @@ struct View {
   bool is_in_any_sync_set(TargetId target) const;
   // Whether `target` is in sync for every shard of which it is a replica.
   bool is_fully_in_sync(TargetId target) const;
-  // Returns the first replica that is not drained.
+  // Whether `target` is drained, or has lost its store while another target has not.
+  bool is_leaving(TargetId target) const;
+  // Returns the first replica that is not leaving.
   TargetId get_preferred_primary(ShardId shard) const;
-  // Whether `target` is drained and the primary of no shard, so that it is kept out of sync.
+  // Whether `target` is leaving and the primary of no shard, so that it is kept out of sync.
   bool is_out_of_service(TargetId target) const;
 
   ClusterId cluster_id{};

@@ -16,6 +16,8 @@ class Node {
  public:
   virtual ~Node() = default;
 
+  // Fails if the end of the process would destroy data.
+  virtual Status check_may_stop() { return {}; }
   // Starts a clean stop, and calls `done` on the main loop when the process may exit.
   virtual void shut_down(Callback<> done) = 0;
   virtual Task<Result<NodeStatistics>> collect_statistics() = 0;

@@ -21,6 +21,7 @@ class TargetNode final : public Node {
     }
   }
 
+  Status check_may_stop() override { return replicas_.check_may_stop(); }
   void shut_down(Callback<> done) override { replicas_.shut_down(std::move(done)); }
 
   Task<Result<NodeStatistics>> collect_statistics() override {

@@ -5,19 +5,17 @@
 namespace fencevol {
 
 AbsentReplica::AbsentReplica(const NodeContext& context, ShardId shard, TargetMember& member,
-                             const std::string& cause, Callback<> on_replaceable)
+                             bool is_blank, Callback<> on_replaceable)
     : context_(context),
       shard_(shard),
       member_(member),
+      is_blank_(is_blank),
       on_replaceable_(std::move(on_replaceable)),
       server_([this](PeerConnectionId id, PeerRequest& request) { on_request(id, request); },
               [](PeerConnectionId) {}) {
-  member_.set_shard_report(
-      {.shard = shard,
-       .role = ReplicaRole::waiting,
-       .has_store = false,
-       .waiting_reason = fmt::format(
-           "no usable store ({}); waiting until another target serves every shard", cause)});
+  if (is_blank) {
+    member_.set_shard_report({.shard = shard, .role = ReplicaRole::waiting, .has_store = false});
+  }
 }
 
 Status AbsentReplica::start_listening() {
@@ -36,12 +34,17 @@ void AbsentReplica::on_request(PeerConnectionId id, const PeerRequest& request) 
     server_.send_reply(id, forward_error(status));
     return;
   }
+  if (probe != nullptr && !is_blank_) {
+    server_.send_reply(
+        id, make_error(ErrorCode::unavailable, "{} cannot read its store", context_.node.name));
+    return;
+  }
   const ShardEntry& entry = sender.view.get_shard(shard_);
   server_.send_reply(id, ReplicaStatus{.incarnation = member_.get_incarnation(),
                                        .revision = entry.revision,
                                        .disk = DiskState::absent});
-  if (hello != nullptr && !is_in_sync(entry, member_.get_target_id())) {
-    is_replaceable_ = true;
+  if (hello != nullptr && !is_in_sync(entry, member_.get_target_id()) &&
+      !std::exchange(is_replaceable_, true)) {
     on_replaceable_();
   }
 }

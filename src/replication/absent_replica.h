@@ -9,10 +9,11 @@ namespace fencevol {
 
 class AbsentReplica {
  public:
-  // `cause` says why the store is unusable. `on_replaceable` is called whenever is_replaceable()
-  // is confirmed, and must not destroy the replica.
-  AbsentReplica(const NodeContext& context, ShardId shard, TargetMember& member,
-                const std::string& cause, Callback<> on_replaceable);
+  // Unless it `is_blank`, the store may hold the newest log, so the replica reports no position to
+  // the monitors or to a recovering peer. `on_replaceable` is called when is_replaceable() becomes
+  // true, and must not destroy the replica.
+  AbsentReplica(const NodeContext& context, ShardId shard, TargetMember& member, bool is_blank,
+                Callback<> on_replaceable);
 
   Status start_listening();
   // A running primary has shown a view in which this target is not in sync, so the damaged store
@@ -25,6 +26,7 @@ class AbsentReplica {
   NodeContext context_;
   ShardId shard_;
   TargetMember& member_;
+  bool is_blank_;
   Callback<> on_replaceable_;
   bool is_replaceable_ = false;
   PeerServer server_;

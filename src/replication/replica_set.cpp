@@ -1,26 +1,9 @@
 #include "replication/replica_set.h"
 
-#include "base/counters.h"
-#include "base/log.h"
-#include "replication/absent_replica.h"
-
 namespace fencevol {
 namespace {
 
 constexpr Duration shutdown_timeout = 2s;
-
-// Consecutive data shards prefer different primaries, so each pair goes to one group: every thread
-// then has as many primaries as backups.
-StoreParameters make_store_parameters(const ClusterConfig& cluster, TargetId target,
-                                      uint32_t data_shard_count) {
-  const auto pair_count = static_cast<uint32_t>(divide_round_up(data_shard_count, 2));
-  const uint32_t group_count = std::clamp(pair_count, 1U, std::max(cluster.shard_group_count, 1U));
-  StoreParameters parameters{cluster.cluster_id, target, {group_count - 1}};
-  for (uint32_t index = 0; index < data_shard_count; ++index) {
-    parameters.shard_groups.push_back(index / 2 % group_count);
-  }
-  return parameters;
-}
 
 template <class Value>
 std::vector<Value> collect_present_values(std::vector<std::optional<Value>> results) {
@@ -62,6 +45,7 @@ ReplicaSet::ReplicaSet(const NodeContext& context, ShardServiceConstructor creat
     : context_(context),
       create_factory_(std::move(create_factory)),
       member_(create_target_member(context)),
+      opener_(context, *member_),
       stop_timer_(context.loop.create_timer([this] {
         if (on_stopped_) {
           std::exchange(on_stopped_, nullptr)();
@@ -74,20 +58,14 @@ ReplicaSet::ReplicaSet(const NodeContext& context, ShardServiceConstructor creat
   });
 }
 
-EventLoop& ReplicaSet::get_loop(ShardId shard) const {
-  return *group_loops_[parameters_.shard_groups[to_integer(shard)]];
-}
-
 Task<Status> ReplicaSet::start_replicas() {
-  Status status = co_await open_existing_store();
-  if (!status && (status.error().code == ErrorCode::not_found ||
-                  status.error().code == ErrorCode::corruption)) {
-    status = co_await replace_store(status.error());
+  Result<std::unique_ptr<Store>> store = co_await opener_.wait_for_store();
+  if (!store) {
+    co_return forward_error(store);
   }
-  if (!status) {
-    co_return status;
-  }
-  replicas_.resize(parameters_.shard_groups.size());
+  store_ = std::move(*store);
+  watcher_.emplace(context_, *member_, *store_);
+  replicas_.resize(opener_.get_shard_count());
   shard_conditions_.emplace(replicas_.size());
   for (uint32_t index = 0; index < replicas_.size(); ++index) {
     const ShardId shard{index};
@@ -100,99 +78,8 @@ Task<Status> ReplicaSet::start_replicas() {
   co_return {};
 }
 
-Task<Status> ReplicaSet::open_existing_store() {
-  Result<StoreParameters> parameters = co_await read_store_parameters(context_);
-  if (!parameters) {
-    co_return forward_error(parameters);
-  }
-  parameters_ = std::move(*parameters);
-  while (group_loops_.size() < parameters_.get_group_count()) {
-    EventLoop& loop =
-        context_.runtime.create_loop(fmt::format("shard-group-{}", group_loops_.size()));
-    loop.post([&loop, poll_time = context_.node.settings.target.poll_time] {
-      loop.set_poll_time(poll_time);
-    });
-    group_loops_.push_back(&loop);
-  }
-  std::vector<EventLoop*> loops(group_loops_.begin(),
-                                group_loops_.begin() + parameters_.get_group_count());
-  const DurablePositionQuery query_positions = [this](Callback<DurablePositions> done) {
-    tasks_.spawn(find_durable_positions(), std::move(done));
-  };
-  Result<std::unique_ptr<Store>> store =
-      co_await open_store(context_, member_->get_target_id(), std::move(loops), query_positions);
-  if (!store) {
-    co_return forward_error(store);
-  }
-  store_ = std::move(*store);
-  co_return {};
-}
-
-Task<> ReplicaSet::wait_for_first_view() {
-  if (!std::exchange(is_subscribed_, true)) {
-    member_->subscribe(context_.loop, [this](ViewPointer view) {
-      if (!first_view_) {
-        first_view_ = std::move(view);
-        start_condition_.notify_all();
-      }
-    });
-  }
-  while (!first_view_) {
-    co_await start_condition_.wait();
-  }
-}
-
-// A marker is written before its position is acknowledged, so no committed floor is higher. A
-// committed record has been durable on every target that is in sync (I12).
-Task<DurablePositions> ReplicaSet::find_durable_positions() {
-  DurablePositions positions(parameters_.shard_groups.size());
-  for (uint32_t shard = 0; shard < positions.size(); ++shard) {
-    const Result<PositionMarker> marker = PositionMarker::open_marker(context_, ShardId{shard});
-    if (const auto marked = marker ? marker->read_position() : std::nullopt) {
-      positions[shard] = marked->position;
-      continue;
-    }
-    if (!first_view_) {
-      log_info("the last batch of the log is torn or damaged; waiting for the monitors' view");
-    }
-    co_await wait_for_first_view();
-    if (shard < first_view_->shards.size() &&
-        first_view_->shards[shard].is_in_sync(member_->get_target_id())) {
-      positions[shard] = first_view_->shards[shard].committed_floor;
-    }
-  }
-  co_return positions;
-}
-
-// I3: an empty store is created only once another target serves every shard.
-Task<Status> ReplicaSet::replace_store(Error cause) {
-  log_warning("the store is unusable: {}; waiting until another target serves every shard",
-              cause.message);
-  co_await wait_for_first_view();
-  const auto shard_count = static_cast<uint32_t>(first_view_->shards.size());
-  std::vector<std::unique_ptr<AbsentReplica>> absent_replicas;
-  for (uint32_t shard = 0; shard < shard_count; ++shard) {
-    if (!is_replica(first_view_->shards[shard], member_->get_target_id())) {
-      continue;
-    }
-    absent_replicas.push_back(std::make_unique<AbsentReplica>(
-        context_, ShardId{shard}, *member_, cause.message,
-        [this] { context_.loop.post([this] { start_condition_.notify_all(); }); }));
-    if (Status status = absent_replicas.back()->start_listening(); !status) {
-      co_return status;
-    }
-  }
-  while (!std::ranges::all_of(absent_replicas, &AbsentReplica::is_replaceable)) {
-    co_await start_condition_.wait();
-  }
-  absent_replicas.clear();
-
-  increment_counter<"replication.store_replaced">();
-  context_.events.record_event("store_replaced", context_.node.name, cause.message);
-  const Status status = co_await format_store(
-      context_, make_store_parameters(context_.cluster, member_->get_target_id(), shard_count - 1),
-      FormatMode::reinitialize);
-  co_return status ? co_await open_existing_store() : status;
+Task<Status> ReplicaSet::salvage_store() {
+  co_return store_ ? Status() : co_await opener_.salvage_store();
 }
 
 Status ReplicaSet::start_replica(ShardId shard, EventLoop& loop) {
@@ -257,14 +144,26 @@ Task<Result<std::vector<Value>>> ReplicaSet::call_replicas(Operation operation) 
 }
 
 Task<Result<std::vector<ReplicaComparison>>> ReplicaSet::compare_replicas() {
+  if (const Status status = add_error_context(context_.node.name, check_store()); !status) {
+    std::vector<ReplicaComparison> comparisons(replicas_.size());
+    for (uint32_t index = 0; index < comparisons.size(); ++index) {
+      comparisons[index] = {
+          ShardId{index}, ComparisonOutcome::different, {}, status.error().message};
+    }
+    co_return comparisons;
+  }
   const auto results = co_await call_replicas<std::optional<ReplicaComparison>>(
       [](Replica& replica, auto done) { replica.compare_replicas(std::move(done)); });
   co_return results.map(collect_present_values<ReplicaComparison>);
 }
 
 Task<Result<std::vector<ScrubReport>>> ReplicaSet::scrub_replicas() {
-  return call_replicas<ScrubReport>(
+  if (const Status status = check_store(); !status) {
+    co_return forward_error(status);
+  }
+  auto reports = co_await call_replicas<ScrubReport>(
       [](Replica& replica, auto done) { replica.scrub_now(std::move(done)); });
+  co_return check_store().and_then([&] { return std::move(reports); });
 }
 
 Task<Result<std::vector<ReplicaStatistics>>> ReplicaSet::collect_statistics() {

@@ -4,7 +4,8 @@
 #include <functional>
 
 #include "replication/replica.h"
-#include "store/store.h"
+#include "replication/store_opener.h"
+#include "replication/store_watcher.h"
 
 namespace fencevol {
 
@@ -23,6 +24,10 @@ class ReplicaSet {
 
   // Hands the shards over or drains them. Calls `done` after a bounded time in any case.
   void shut_down(Callback<> done);
+  // See StoreWatcher::check_may_stop().
+  Status check_may_stop() { return watcher_ ? watcher_->check_may_stop() : Status(); }
+  // See StoreOpener::salvage_store(). Does nothing if the store is open.
+  Task<Status> salvage_store();
 
   // These fail with ErrorCode::unavailable until the store is open.
   Task<Result<std::vector<ReplicaComparison>>> compare_replicas();
@@ -37,13 +42,10 @@ class ReplicaSet {
 
  private:
   Task<Status> start_replicas();
-  Task<Status> open_existing_store();
-  Task<> wait_for_first_view();
-  Task<DurablePositions> find_durable_positions();
-  Task<Status> replace_store(Error cause);
+  Status check_store() { return watcher_ ? watcher_->check_store() : Status(); }
   Status start_replica(ShardId shard, EventLoop& loop);
   Status adopt_view(ShardId shard, ViewPointer view);
-  EventLoop& get_loop(ShardId shard) const;
+  EventLoop& get_loop(ShardId shard) const { return opener_.get_loop(shard); }
 
   // Runs `operation(replica, done)` for every shard on that shard's loop.
   template <class Value, class Operation>
@@ -52,12 +54,9 @@ class ReplicaSet {
   NodeContext context_;
   ShardServiceConstructor create_factory_;
   std::unique_ptr<TargetMember> member_;
-  bool is_subscribed_ = false;
-  ViewPointer first_view_;
-  Condition start_condition_;
-  StoreParameters parameters_;
-  std::vector<EventLoop*> group_loops_;
+  StoreOpener opener_;
   std::unique_ptr<Store> store_;
+  std::optional<StoreWatcher> watcher_;
   std::optional<ShardConditions> shard_conditions_;
   FailBackGate fail_back_gate_;
   std::vector<std::unique_ptr<Replica>> replicas_;  // Each element belongs to its shard's loop.

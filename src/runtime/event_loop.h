@@ -83,6 +83,12 @@ class Runtime {
   // Durably creates a zero-filled, preallocated file and its parent directories. Fails with
   // ErrorCode::already_exists if `path` exists.
   virtual Status create_file(const std::string& path, uint64_t size) = 0;
+  // Fails if `path`, which does not exist, may yet appear: it is a dangling link, a device, or
+  // below `mount_point` while that is not mounted.
+  virtual Status check_file_location(const std::string& /*path*/,
+                                     const std::string& /*mount_point*/) const {
+    return {};
+  }
   // Maps the region at `path`, creating it and its parent directories if necessary.
   virtual Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                                       size_t size) = 0;

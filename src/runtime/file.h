@@ -3,6 +3,8 @@
 
 #include <cstdlib>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/callback.h"
@@ -47,6 +49,12 @@ enum class WriteMode : uint8_t {
   durable,
 };
 
+// The mark of a file system, a partition table, LUKS, swap, LVM or RAID.
+struct DeviceSignature {
+  std::string type;
+  uint64_t offset = 0;
+};
+
 // Operations run concurrently and complete in any order, always from the event loop, and transfer
 // all bytes or fail. A buffer stays valid until its completion. Destruction waits for operations
 // in flight and drops their callbacks without calling them, so a callback may own its buffer.
@@ -61,6 +69,18 @@ class File {
   virtual void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) = 0;
   virtual void sync(Callback<Status> done) = 0;
+
+  // The following functions block.
+
+  // Fails unless opening the path again would yield this file in its full size: with
+  // ErrorCode::not_found if the file has no name left, so that closing it destroys its data, and
+  // with ErrorCode::corruption if it has shrunk.
+  virtual Status check_identity() const = 0;
+  virtual std::string get_mount_point() const { return "/"; }
+  virtual Result<std::vector<DeviceSignature>> find_signatures() const { return {}; }
+  // Extends a regular file to at least `min_size` bytes, and makes sure that no overwrite needs
+  // further space. Fails with ErrorCode::invalid_argument if its file system cannot promise that.
+  virtual Status reserve_space(uint64_t /*min_size*/) { return {}; }
 };
 
 // Shared memory, backed by a file in a runtime directory. A store into it survives the death of

@@ -1,5 +1,7 @@
 #include "runtime/ring_file.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +10,9 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "runtime/device_signatures.h"
+#include "runtime/file_space.h"
+#include "runtime/mount_points.h"
 
 namespace fencevol {
 namespace {
@@ -53,7 +58,65 @@ class RingFile final : public File {
     add_request({IORING_OP_FSYNC, 0, {}, IORING_FSYNC_DATASYNC}, std::move(done));
   }
 
+  Status check_identity() const override {
+    struct stat opened {};
+    if (::fstat(file_->descriptor.get(), &opened) != 0) {
+      return make_system_error("cannot inspect", path_);
+    }
+    if (S_ISREG(opened.st_mode) && opened.st_nlink == 0) {
+      return make_error(ErrorCode::not_found,
+                        "{} was deleted or replaced, and its data exists only as /proc/{}/fd/{}",
+                        path_, ::getpid(), file_->descriptor.get());
+    }
+    // A device that is removed has the size 0.
+    if (const off_t size = ::lseek(file_->descriptor.get(), 0, SEEK_END);
+        std::cmp_less(size, size_)) {
+      return make_error(ErrorCode::corruption, "{} has shrunk from {} to {} bytes", path_, size_,
+                        size);
+    }
+    struct stat named {};
+    if (::stat(path_.c_str(), &named) != 0 || make_file_key(named) != make_file_key(opened)) {
+      return make_error(ErrorCode::unavailable,
+                        "{} no longer names the file or device that was opened", path_);
+    }
+    return {};
+  }
+
+  std::string get_mount_point() const override { return find_mount_point(path_); }
+
+  Result<std::vector<DeviceSignature>> find_signatures() const override {
+    if (size_ == 0) {
+      return {};
+    }
+    return run_buffered<std::vector<DeviceSignature>>(O_RDONLY, [this](const FileDescriptor& file) {
+      return probe_signatures(file.get(), path_);
+    });
+  }
+
+  Status reserve_space(uint64_t min_size) override {
+    if (file_->device_claim) {
+      return {};
+    }
+    return run_buffered<void>(O_RDWR, [&](const FileDescriptor& file) {
+      return reserve_file_space(file, path_, min_size).map([&] {
+        size_ = std::max(size_, min_size);
+      });
+    });
+  }
+
  private:
+  // Calls `operation` with a descriptor that accepts unaligned I/O, and drops what that has cached.
+  template <class Value, class Operation>
+  Result<Value> run_buffered(int flags, Operation operation) const {
+    const std::string link = fmt::format("/proc/self/fd/{}", file_->descriptor.get());
+    return add_error_context(path_, open_descriptor(link, flags))
+        .and_then([&](const FileDescriptor& file) {
+          Result<Value> result = operation(file);
+          ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+          return result;
+        });
+  }
+
   struct Transfer {
     int opcode = 0;
     uint64_t offset = 0;
@@ -139,11 +202,16 @@ class RingFile final : public File {
   Reactor& reactor_;
   const std::shared_ptr<LockedFile> file_;
   const std::string path_;
-  const uint64_t size_;
+  uint64_t size_;
   std::list<Request> requests_;
 };
 
 }  // namespace
+
+FileKey make_file_key(const struct stat& attributes) {
+  return S_ISBLK(attributes.st_mode) ? FileKey(attributes.st_rdev, 0)
+                                     : FileKey(attributes.st_dev, attributes.st_ino);
+}
 
 std::unique_ptr<File> create_ring_file(Reactor& reactor, std::shared_ptr<LockedFile> file,
                                        std::string path, uint64_t size) {

@@ -2,10 +2,15 @@
 #pragma once
 
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "runtime/reactor.h"
 
 namespace fencevol {
+
+// The file system and the inode, or a block device's number and 0.
+using FileKey = std::pair<dev_t, ino_t>;
+FileKey make_file_key(const struct stat& attributes);
 
 // An open file that holds an exclusive flock, shared by the Files of all loops.
 struct LockedFile {

@@ -9,6 +9,8 @@
 #include <thread>
 
 #include "base/check.h"
+#include "runtime/file_space.h"
+#include "runtime/mount_points.h"
 
 namespace fencevol {
 
@@ -78,8 +80,14 @@ Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::
     return make_system_error("cannot get the size of", path);
   }
   const bool is_device = S_ISBLK(attributes.st_mode);
-  const FileKey key =
-      is_device ? FileKey(attributes.st_rdev, 0) : FileKey(attributes.st_dev, attributes.st_ino);
+  if (is_device && size == 0) {
+    return make_system_error("cannot open", path, ENOMEDIUM);
+  }
+  if (!is_device && !S_ISREG(attributes.st_mode)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} is neither a regular file nor a block device", path);
+  }
+  const FileKey key = make_file_key(attributes);
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<LockedFile> locked_file = files_[key].lock();
   if (!locked_file) {
@@ -112,10 +120,15 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
   const std::string partial_path = path + ".partial";
   ::unlink(partial_path.c_str());
   Status status =
-      create_directories(directory)
+      check_location_is_attached(path, "/")
+          .and_then([&] { return create_directories(directory); })
           .and_then([&] { return check_free_space(directory, size); })
           .and_then([&] { return open_for_direct_io(partial_path, O_WRONLY | O_CREAT | O_TRUNC); })
-          .and_then([&](const FileDescriptor& file) { return allocate_file(file, path, size); });
+          .and_then([&](const FileDescriptor& file) {
+            return disable_copy_on_write(file, path).and_then([&] {
+              return allocate_file(file, path, size);
+            });
+          });
   if (status && ::link(partial_path.c_str(), path.c_str()) != 0) {
     status = make_system_error("cannot create", path);
   }

@@ -18,9 +18,6 @@ class FileTable {
   Result<std::unique_ptr<File>> open_file(Reactor& reactor, const std::string& path);
 
  private:
-  // The file system and the inode, or a block device's number and 0.
-  using FileKey = std::pair<dev_t, ino_t>;
-
   std::mutex mutex_;
   std::map<FileKey, std::weak_ptr<LockedFile>> files_;
 };

@@ -14,6 +14,7 @@
 #include "base/log.h"
 #include "runtime/acceptor.h"
 #include "runtime/mapped_region.h"
+#include "runtime/mount_points.h"
 #include "runtime/network.h"
 #include "runtime/process.h"
 #include "runtime/socket_stream.h"
@@ -121,6 +122,10 @@ class UringRuntime final : public SystemRuntime {
 
   Status create_file(const std::string& path, uint64_t size) override {
     return create_zeroed_file(path, size);
+  }
+  Status check_file_location(const std::string& path,
+                             const std::string& mount_point) const override {
+    return check_location_is_attached(path, mount_point);
   }
   Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                               size_t size) override {

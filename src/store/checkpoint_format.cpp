@@ -4,14 +4,15 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "store/parity.h"
 
 namespace fencevol {
 namespace {
 
 struct PageHeader {
   uint32_t checksum = 0;
-  uint16_t payload_size = 0;
-  uint16_t is_last = 0;
+  uint16_t payload_size = 0;  // Of a parity page: ChunkPage::last_payload_size.
+  ChunkPageKind kind{};
 };
 static_assert(sizeof(PageHeader) + page_payload_size == block_size);
 static_assert(sizeof(StoredBlock) == 8 && sizeof(BlockMask) == 32);
@@ -82,8 +83,34 @@ ExtentEntry restore_extent_entry(const ExtentSnapshot& snapshot) {
   return entry;
 }
 
+Location CheckpointRoot::locate_page(const StoreLayout& layout, StreamPosition position) const {
+  const uint64_t index = position / layout.segment_block_count - begin / layout.segment_block_count;
+  return layout.get_start(segments[index]) + position % layout.segment_block_count;
+}
+
+uint32_t count_chunk_pages(size_t chunk_size) {
+  return divide_round_up(chunk_size, page_payload_size) + 1;
+}
+
+void encode_chunk_page(ByteView chunk, uint32_t index, PageAddress start, MutableByteView block) {
+  const size_t offset = index * page_payload_size;
+  if (offset >= chunk.size()) {
+    encode_page({compute_parity(chunk, page_payload_size), ChunkPageKind::parity,
+                 chunk.size() + page_payload_size - offset},
+                start, block);
+    return;
+  }
+  const ByteView remaining = chunk.subspan(offset);
+  encode_page(remaining.size() > page_payload_size
+                  ? ChunkPage{remaining.first(page_payload_size), ChunkPageKind::inner}
+                  : ChunkPage{remaining, ChunkPageKind::last},
+              {start.nonce, start.group, start.position + index}, block);
+}
+
 void encode_page(const ChunkPage& page, const PageAddress& address, MutableByteView block) {
-  const PageHeader header{0, static_cast<uint16_t>(page.payload.size()), page.is_last};
+  const size_t size =
+      page.kind == ChunkPageKind::parity ? page.last_payload_size : page.payload.size();
+  const PageHeader header{0, static_cast<uint16_t>(size), page.kind};
   uint8_t* padding = copy_bytes(page.payload, encode_into(block.data(), header));
   std::fill(padding, block.data() + block.size(), 0);
   encode_into(block.data(), compute_page_checksum(block, address));
@@ -95,7 +122,10 @@ std::optional<ChunkPage> decode_page(ByteView block, const PageAddress& address)
       header.payload_size > page_payload_size) {
     return std::nullopt;
   }
-  return ChunkPage{block.subspan(sizeof(PageHeader), header.payload_size), header.is_last != 0};
+  const ByteView payload = block.subspan(sizeof(PageHeader));
+  return header.kind == ChunkPageKind::parity
+             ? ChunkPage{payload, header.kind, header.payload_size}
+             : ChunkPage{payload.first(header.payload_size), header.kind};
 }
 
 }  // namespace fencevol

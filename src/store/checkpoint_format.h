@@ -87,6 +87,8 @@ struct SweepState {
 };
 
 struct CheckpointRoot {
+  Location locate_page(const StoreLayout& layout, StreamPosition position) const;
+
   StoreNonce nonce{};
   uint32_t group = 0;
   uint64_t generation = 0;
@@ -98,21 +100,34 @@ struct CheckpointRoot {
   Location compaction_location = no_location;  // Where compaction continues to write.
 };
 
-// The stream is written in chunks of whole operations, each divided into pages of one block.
+// The stream is written in chunks of whole operations. Each is divided into pages of one block,
+// followed by their parity.
+enum class ChunkPageKind : uint16_t {
+  inner,
+  last_without_parity,  // Of format version 1.
+  last,
+  parity,
+};
+
 struct ChunkPage {
   ByteView payload;
-  bool is_last = false;
+  ChunkPageKind kind{};
+  size_t last_payload_size = 0;  // Of a parity page: the payload size of the page before it.
 };
 
 inline constexpr size_t page_payload_size = block_size - 8;
 
-// Identifies a page; its checksum covers this.
+// Identifies a page; its checksum covers this. A parity page has the address of its chunk's first
+// page, so it is never applied to other pages.
 struct PageAddress {
   StoreNonce nonce{};
   uint32_t group = 0;
   StreamPosition position = 0;
 };
 
+uint32_t count_chunk_pages(size_t chunk_size);
+// Encodes the page with `index` of the chunk whose first page has the address `start`.
+void encode_chunk_page(ByteView chunk, uint32_t index, PageAddress start, MutableByteView block);
 void encode_page(const ChunkPage& page, const PageAddress& address, MutableByteView block);
 std::optional<ChunkPage> decode_page(ByteView block, const PageAddress& address);
 

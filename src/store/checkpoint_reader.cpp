@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "store/checkpoint_chunk.h"
 #include "store/checksummed_value.h"
+#include "store/chunk_assembler.h"
 #include "store/recovery_validation.h"
 
 namespace fencevol {
@@ -93,10 +94,7 @@ class StreamReader {
 
   void start_read(AlignedBuffer buffer) {
     const StoreLayout& layout = context_.layout;
-    const SegmentIndex segment = root_.segments[next_position_ / layout.segment_block_count -
-                                                root_.begin / layout.segment_block_count];
-    const Location location =
-        layout.get_start(segment) + next_position_ % layout.segment_block_count;
+    const Location location = root_.locate_page(layout, next_position_);
     const auto piece = pieces_.emplace_back(std::make_shared<Piece>());
     piece->block_count = std::min<uint64_t>(
         {piece_block_count_, layout.count_remaining_blocks(location), root_.end - next_position_});
@@ -124,25 +122,32 @@ Task<Result<CheckpointRoot>> load_checkpoint(GroupContext& context, GroupContent
     co_return root;
   }
   StreamReader reader(context, *root);
-  Bytes chunk;
+  ChunkAssembler assembler({context.nonce, context.group, root->begin});
   for (StreamPosition position = root->begin; position < root->end;) {
     for (ByteView pages = co_await reader.read_pages(); !pages.empty();
          pages = pages.subspan(block_size), ++position) {
-      const auto page =
-          decode_page(pages.first(block_size), {context.nonce, context.group, position});
-      if (page) {
-        chunk.insert(chunk.end(), page->payload.begin(), page->payload.end());
-      }
-      if (!page ||
-          (page->is_last && !apply_chunk(chunk, position, *root, context.layout, contents))) {
+      const bool is_valid = assembler.add_page(pages.first(block_size)) &&
+                            (assembler.is_complete() ? apply_chunk(assembler.get_chunk(), position,
+                                                                   *root, context.layout, contents)
+                                                     : position + 1 < root->end);
+      if (!is_valid) {
         increment_counter<"store.corrupt_checkpoint">();
         co_return make_error(ErrorCode::corruption,
-                             "page {} of the checkpoint of group {} is damaged", position,
-                             context.group);
+                             "the checkpoint of group {} is damaged at or before page {}",
+                             context.group, position);
       }
-      if (page->is_last) {
-        chunk.clear();
+      if (!assembler.is_complete()) {
+        continue;
       }
+      if (const std::optional<StreamPosition> damaged = assembler.get_damaged_position()) {
+        increment_counter<"store.checkpoint_page_rewritten">();
+        const Status status = co_await context.file->try_write_blocks(
+            root->locate_page(context.layout, *damaged), assembler.encode_damaged_page());
+        if (!status) {
+          co_return forward_error(status);
+        }
+      }
+      assembler.start_next_chunk();
     }
   }
   std::ranges::for_each(contents, &ShardContents::finish_loading);

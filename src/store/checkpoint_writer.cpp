@@ -14,8 +14,9 @@ constexpr size_t sweep_slice_cost = 1024;
 constexpr Duration sweep_slice_interval = 50us;
 
 constexpr uint32_t pages_per_write = 64;
-// Slightly less than one write, because the last operation of a chunk ends beyond this size.
-constexpr size_t full_chunk_size = (pages_per_write - 1) * page_payload_size;
+// One write also holds the parity, and the last operation of the chunk, which ends beyond this
+// size.
+constexpr size_t full_chunk_size = (pages_per_write - 2) * page_payload_size;
 
 // A checkpoint is due when a restart would replay this much of the log.
 uint64_t get_max_replay_block_count(const StoreLayout& layout) {
@@ -96,7 +97,7 @@ size_t CheckpointWriter::append_operation(const CheckpointOperation& operation) 
 
 CheckpointWriter::Chunk& CheckpointWriter::seal_chunk() {
   Chunk& chunk = sealed_chunks_.emplace_back(sealed_end_, std::exchange(open_chunk_, {}));
-  sealed_end_ += divide_round_up(chunk.bytes.size(), page_payload_size);
+  sealed_end_ += count_chunk_pages(chunk.bytes.size());
   open_chunk_.reserve(pages_per_write * page_payload_size);
   return chunk;
 }
@@ -187,7 +188,7 @@ void CheckpointWriter::begin_checkpoint() {
         static_cast<int64_t>(append_operation({shard.get_shard(), shard.make_summary()}));
   }
   Chunk& chunk = seal_chunk();
-  sweep_.due_bytes += sweep_ratio * block_size;  // For the padding of the last page.
+  sweep_.due_bytes += sweep_ratio * 2 * block_size;  // For the padding and the parity.
   if (sweep_.is_active) {
     marks_.push_back({sealed_end_, sweep_.shard_index, sweep_.next_extent});
     trim_previous_sweep();
@@ -236,8 +237,8 @@ Task<> CheckpointWriter::write_chunks() {
 
 Task<> CheckpointWriter::write_chunk(const Chunk& chunk) {
   const StoreLayout& layout = context_.layout;
-  ByteView remaining = chunk.bytes;
-  for (StreamPosition position = chunk.position; !remaining.empty();) {
+  const StreamPosition end = chunk.position + count_chunk_pages(chunk.bytes.size());
+  for (StreamPosition position = chunk.position; position < end;) {
     const uint64_t segment_index = position / layout.segment_block_count - first_segment_number_;
     while (segment_index >= segments_.size()) {
       const auto allocated = context_.pool.allocate_segments(SegmentUse::checkpoint, 1);
@@ -252,11 +253,10 @@ Task<> CheckpointWriter::write_chunk(const Chunk& chunk) {
         layout.get_start(segments_[segment_index]) + position % layout.segment_block_count;
     const uint32_t max_count = std::min(pages_per_write, layout.count_remaining_blocks(location));
     uint32_t count = 0;
-    for (; count < max_count && !remaining.empty(); ++count, ++position) {
-      const ByteView payload = remaining.first(std::min(remaining.size(), page_payload_size));
-      remaining = remaining.subspan(payload.size());
-      encode_page({payload, remaining.empty()}, {context_.nonce, context_.group, position},
-                  get_blocks(page_buffer_, count, 1));
+    for (; count < max_count && position < end; ++count, ++position) {
+      encode_chunk_page(chunk.bytes, position - chunk.position,
+                        {context_.nonce, context_.group, chunk.position},
+                        get_blocks(page_buffer_, count, 1));
     }
     context_.statistics.checkpoint_bytes += count * block_size;
     co_await context_.file->write_blocks(location, get_blocks(page_buffer_, 0, count));

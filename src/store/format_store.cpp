@@ -1,7 +1,7 @@
 #include "base/counters.h"
 #include "store/checkpoint_format.h"
 #include "store/checksummed_value.h"
-#include "store/store.h"
+#include "store/store_ownership.h"
 
 namespace fencevol {
 namespace {
@@ -26,48 +26,41 @@ Result<StoreLayout> make_layout(const std::string& path, uint64_t size,
   return layout;
 }
 
-Result<std::unique_ptr<StoreFile>> open_or_create_file(const NodeContext& context,
-                                                       const StoreParameters& parameters) {
-  auto file = StoreFile::open(context);
-  if (file || file.error().code != ErrorCode::not_found) {
-    return file;
-  }
+Status create_store_file(const NodeContext& context, const StoreParameters& parameters) {
   const uint64_t size = context.node.settings.target.store_size;
-  if (const auto layout = make_layout(context.node.store_path, size, parameters); !layout) {
-    return forward_error(layout);
-  }
-  if (const Status status = context.runtime.create_file(context.node.store_path, size); !status) {
-    return forward_error(status);
-  }
-  return StoreFile::open(context);
+  return make_layout(context.node.store_path, size, parameters).and_then([&](const StoreLayout&) {
+    return context.runtime.create_file(context.node.store_path, size);
+  });
 }
 
-Status check_may_overwrite(const Result<Superblock>& existing, const std::string& path,
-                           const StoreParameters& parameters, FormatMode mode) {
-  if (existing) {
-    const StoreParameters& owner = existing->parameters;
-    if (mode == FormatMode::reinitialize && owner.cluster_id == parameters.cluster_id &&
-        owner.target == parameters.target) {
-      return {};
+// Returns whether `file` is a damaged store of the owner in `parameters`.
+Task<Result<bool>> check_may_overwrite(StoreFile& file, StoreParameters parameters,
+                                       FormatMode mode) {
+  const Result<Superblock> existing =
+      co_await identify_store(file, {parameters.cluster_id, parameters.target});
+  if (existing || existing.error().code == ErrorCode::corruption) {
+    if (mode == FormatMode::reinitialize) {
+      co_return !existing;
     }
-    return make_error(ErrorCode::already_exists,
-                      "store {} is already formatted for target {} of cluster {:016x}", path,
-                      owner.target, to_integer(owner.cluster_id));
+    co_return make_error(ErrorCode::already_exists,
+                         "store {} is already formatted for target {} of cluster {:016x}",
+                         file.get_path(), parameters.target, to_integer(parameters.cluster_id));
   }
-  const ErrorCode code = existing.error().code;
-  if (code == ErrorCode::io_error) {
-    return forward_error(existing);
+  if (existing.error().code == ErrorCode::not_found) {
+    co_return (co_await check_range_is_blank(file, 0, file.get_size())).map([] { return false; });
   }
-  if (code == ErrorCode::not_found ||
-      (code == ErrorCode::corruption && mode == FormatMode::reinitialize)) {
-    return {};
+  if (existing.error().code == ErrorCode::io_error) {
+    co_return forward_error(existing);
   }
-  return make_error(ErrorCode::already_exists, "refusing to overwrite data: {}",
-                    existing.error().message);
+  co_return make_error(ErrorCode::already_exists, "{}", existing.error().message);
 }
 
-// The roots carry the new nonce, so an interrupted format leaves a store that fails to open.
+// The superblock comes first, so an interrupted format leaves a store whose owner is known. The
+// roots carry the new nonce, so that store fails to open.
 Task<Status> write_empty_store(StoreFile& file, Superblock superblock) {
+  if (const Status status = co_await repair_superblock(file, superblock); !status) {
+    co_return status;
+  }
   const StoreLayout& layout = superblock.layout;
   for (uint32_t group = 0; group < layout.group_count; ++group) {
     for (uint32_t copy = 0; copy < root_copy_count; ++copy) {
@@ -77,12 +70,6 @@ Task<Status> write_empty_store(StoreFile& file, Superblock superblock) {
       if (!status) {
         co_return status;
       }
-    }
-  }
-  for (Location copy = 0; copy < superblock_copy_count; ++copy) {
-    const Status status = co_await file.try_write_blocks(copy, encode_superblock(superblock));
-    if (!status) {
-      co_return status;
     }
   }
   co_return Status{};
@@ -96,15 +83,27 @@ uint32_t StoreParameters::get_group_count() const {
 
 Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode) {
   const std::string& path = context.node.store_path;
-  const auto file = open_or_create_file(context, parameters);
+  auto file = StoreFile::open(context);
+  const bool is_new = !file && file.error().code == ErrorCode::not_found;
+  if (is_new) {
+    file =
+        create_store_file(context, parameters).and_then([&] { return StoreFile::open(context); });
+  }
   if (!file) {
     co_return forward_error(file);
   }
-  const Result<Superblock> existing = co_await read_superblock(**file, path);
-  if (const Status status = check_may_overwrite(existing, path, parameters, mode); !status) {
-    co_return status;
+  const Result<bool> is_damaged =
+      is_new ? Result<bool>(false) : co_await check_may_overwrite(**file, parameters, mode);
+  if (!is_damaged) {
+    co_return forward_error(is_damaged);
   }
-  const Result<StoreLayout> layout = make_layout(path, (*file)->get_size(), parameters);
+  // An empty file gets the configured size, and so does a store that was truncated.
+  const bool has_own_size = !*is_damaged && (*file)->get_size() != 0;
+  const Result<StoreLayout> layout =
+      (*file)
+          ->get_file()
+          .reserve_space(has_own_size ? 0 : context.node.settings.target.store_size)
+          .and_then([&] { return make_layout(path, (*file)->get_size(), parameters); });
   if (!layout) {
     co_return forward_error(layout);
   }

@@ -1,7 +1,7 @@
 // Grows a store that is not open. Only the segment count in the superblock changes.
 #include "base/units.h"
 #include "store/log_reader.h"
-#include "store/superblock.h"
+#include "store/store_ownership.h"
 
 namespace fencevol {
 namespace {
@@ -30,12 +30,8 @@ Result<StoreLayout> make_grown_layout(const std::string& path, StoreLayout layou
 // batches with the store's nonce. Recovery would take those for the continuation of the log (I17).
 Task<Status> check_added_segments(StoreFile& file, std::string path, StoreLayout old_layout,
                                   Superblock grown) {
-  const Result<std::vector<LogSegments>> groups = co_await find_log_segments(file, grown);
-  if (!groups) {
-    co_return forward_error(groups);
-  }
-  for (const LogSegments& segments : *groups) {
-    for (const auto& [sequence, segment] : segments) {
+  for (const LogSegments& segments : co_await find_log_segments(file, grown)) {
+    for (const auto& [sequence, segment] : segments.by_sequence) {
       if (segment >= old_layout.segment_count) {
         co_return make_error(ErrorCode::invalid_argument,
                              "store {} has a log of an earlier growth at offset {}; fill it with "
@@ -44,7 +40,9 @@ Task<Status> check_added_segments(StoreFile& file, std::string path, StoreLayout
       }
     }
   }
-  co_return Status{};
+  co_return add_error_context(
+      fmt::format("the space from offset {} on is not blank", old_layout.get_size()),
+      co_await check_range_is_blank(file, old_layout.get_size(), grown.layout.get_size()));
 }
 
 // Requires that both copies are intact, so that an interruption leaves one of them.
@@ -79,13 +77,10 @@ Task<Result<uint64_t>> grow_store(NodeContext context, std::optional<uint64_t> s
   if (!file) {
     co_return forward_error(file);
   }
-  const Result<Superblock> superblock = co_await read_superblock(**file, path);
+  const Result<Superblock> superblock =
+      co_await identify_store(**file, StoreOwner::make_for_node(context));
   if (!superblock) {
     co_return forward_error(superblock);
-  }
-  if (superblock->parameters.cluster_id != context.cluster.cluster_id) {
-    co_return make_error(ErrorCode::invalid_argument, "store {} belongs to cluster {:016x}", path,
-                         to_integer(superblock->parameters.cluster_id));
   }
   const Result<StoreLayout> layout = make_grown_layout(
       path, superblock->layout,

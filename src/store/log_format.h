@@ -1,6 +1,6 @@
 // The stored form of a group's log: a sequence of batches, each written durably at once.
 //
-//   batch = BatchHeader, continuation segments, BatchMetadata, padding to a block, data blocks
+//   batch = BatchHeader, continuation segments, BatchMetadata, BatchParity, padding, data blocks
 //
 // A batch that starts a segment is preceded by a block with a second copy of its header. A batch
 // that is larger than a segment starts one, and continues in the segments that it lists.
@@ -63,7 +63,7 @@ struct BatchHeader {
   uint32_t group = 0;
   uint64_t sequence = 0;
   uint32_t continuation_count = 0;
-  uint32_t metadata_size = 0;
+  uint32_t metadata_size = 0;  // Includes the BatchParity.
   uint32_t data_block_count = 0;
   uint32_t metadata_checksum = 0;  // Of the continuation segments and the metadata.
 };
@@ -83,6 +83,10 @@ struct LogCursor {
 
 // The locations of the blocks of one batch.
 struct BatchPlacement {
+  // Returns the offset of the BatchMetadata from the header.
+  size_t get_metadata_offset() const {
+    return batch_header_size + continuations.size() * sizeof(SegmentIndex);
+  }
   Location get_location(const StoreLayout& layout, uint32_t block_index) const;
   // Returns the location that the next batch may use, if any.
   Location get_next_location(const StoreLayout& layout, uint32_t block_count) const;
@@ -93,6 +97,15 @@ struct BatchPlacement {
 
   Location start = no_location;
   std::vector<SegmentIndex> continuations;
+};
+
+// Restores any one block of the previous batch's description: its bytes from the header to the end
+// of the BatchMetadata. The first batch of a process, and those of format version 1, have none.
+struct BatchParity {
+  BatchPlacement placement;
+  uint32_t description_size = 0;
+  uint32_t description_checksum = 0;
+  Bytes parity;  // Of the description's blocks.
 };
 
 }  // namespace fencevol

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/counters.h"
+#include "store/parity.h"
 #include "store/recovery_validation.h"
 
 namespace fencevol {
@@ -15,7 +16,24 @@ struct StoredBatch {
   BatchHeader header;
   BatchPlacement placement;
   BatchMetadata metadata;
+  std::optional<BatchParity> previous_parity;
 };
+
+// `bytes` are verified, and start with the header.
+std::optional<StoredBatch> decode_metadata(StoredBatch batch, ByteView bytes) {
+  Decoder decoder(bytes.subspan(batch.placement.get_metadata_offset()));
+  if (!decoder.read(batch.metadata) || !is_valid_metadata(batch.metadata, batch.header)) {
+    return std::nullopt;
+  }
+  if (BatchParity parity; decoder.read(parity)) {
+    batch.previous_parity = std::move(parity);
+  }
+  return batch;
+}
+
+LogPosition get_durable_position(const DurablePositions& positions, ShardId shard) {
+  return to_integer(shard) < positions.size() ? positions[to_integer(shard)] : LogPosition{};
+}
 
 bool is_known_durable(const LogEntry& entry, const DurablePositions& positions) {
   LogPosition position;
@@ -24,19 +42,18 @@ bool is_known_durable(const LogEntry& entry, const DurablePositions& positions) 
   } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
     position = state->position;
   }
-  const size_t index = to_integer(entry.shard);
-  return position.lsn != 0 && index < positions.size() && position <= positions[index];
+  return position.lsn != 0 && position <= get_durable_position(positions, entry.shard);
 }
 
 class LogReader {
  public:
   LogReader(GroupContext& context, GroupContents& contents, LogSegments log_segments,
-            DurablePositionQuery query_positions)
+            StoreRecoveryOptions options)
       : context_(context),
         layout_(context.layout),
         contents_(contents),
         log_segments_(std::move(log_segments)),
-        query_positions_(std::move(query_positions)) {}
+        options_(std::move(options)) {}
 
   Task<Result<uint64_t>> replay(LogCursor cursor) {
     std::optional<StoredBatch> batch = co_await read_batch(cursor);
@@ -48,7 +65,7 @@ class LogReader {
       // Damaged data of a complete batch is found, block by block, when it is read.
       if (!next_batch && !co_await has_batch_from(next_cursor) && co_await is_torn(*batch)) {
         increment_counter<"store.torn_batch">();
-        co_return cursor.sequence;
+        break;
       }
       if (const Status status = apply_batch(std::move(*batch)); !status) {
         co_return forward_error(status);
@@ -56,24 +73,52 @@ class LogReader {
       batch = std::move(next_batch);
       cursor = next_cursor;
     }
-    if (co_await has_batch_after(cursor)) {
+    const Status status = options_.accepts_data_loss ? Status() : co_await check_log_end(cursor);
+    co_return status.map([&] { return cursor.sequence; });
+  }
+
+ private:
+  Task<Status> check_log_end(LogCursor cursor) {
+    const bool has_later_batch = co_await has_batch_after(cursor);
+    if (has_later_batch && log_segments_.read_status) {
       // I17: only the last batch can be torn.
       increment_counter<"store.corrupt_log">();
       co_return make_error(ErrorCode::corruption,
                            "batch {} of the log of group {} is damaged, but a later batch exists",
                            cursor.sequence, context_.group);
     }
-    co_return cursor.sequence;
+    if (!has_later_batch && !log_segments_.read_status && co_await has_all_durable_records()) {
+      increment_counter<"store.unreadable_block_ignored">();
+      co_return Status{};
+    }
+    co_return log_segments_.read_status;
   }
 
- private:
+  Task<DurablePositions> query_positions() {
+    co_return co_await await_callback<DurablePositions>(
+        [this](auto done) { options_.query_positions(std::move(done)); });
+  }
+
+  Task<bool> has_all_durable_records() {
+    const DurablePositions positions = co_await query_positions();
+    co_return std::ranges::all_of(contents_, [&](const ShardContents& shard) {
+      const LogPosition last = shard.get_tail().empty() ? shard.get_committed_state().position
+                                                        : shard.get_tail().back().header.position;
+      return last >= get_durable_position(positions, shard.get_shard());
+    });
+  }
+
   // Returns the blocks from `location` to the end of its segment, valid until the next call.
   Task<ByteView> read_to_segment_end(Location location) {
     const SegmentIndex segment = layout_.get_segment(location);
     if (segment != buffered_segment_) {
+      const uint64_t unreadable_count = context_.file->get_unreadable_block_count();
       buffer_ = co_await context_.file->read_blocks(layout_.get_start(segment),
                                                     layout_.segment_block_count);
       buffered_segment_ = segment;
+      if (context_.file->get_unreadable_block_count() > unreadable_count) {
+        log_segments_.read_status = context_.file->make_read_error();
+      }
     }
     co_return get_blocks(buffer_, location - layout_.get_start(segment),
                          layout_.count_remaining_blocks(location));
@@ -90,25 +135,63 @@ class LogReader {
     if (cursor.location != no_location) {
       starts.push_back(cursor.location);
     }
-    if (const auto found = log_segments_.find(cursor.sequence); found != log_segments_.end()) {
+    if (const auto found = log_segments_.by_sequence.find(cursor.sequence);
+        found != log_segments_.by_sequence.end()) {
       starts.push_back(layout_.get_start(found->second) + 1);
     }
     return starts;
   }
 
-  // Returns the batch if its header and metadata are intact.
+  // Returns the batch if its description is intact, or can be restored from the next batch.
   Task<std::optional<StoredBatch>> read_batch(LogCursor cursor) {
     for (const Location start : get_possible_starts(cursor)) {
-      const auto header = decode_own_header(co_await read_to_segment_end(start));
-      if (header && header->sequence == cursor.sequence) {
-        co_return co_await read_metadata({*header, {start}});
+      if (auto batch = co_await read_intact_batch(start, cursor.sequence)) {
+        co_return batch;
+      }
+    }
+    const std::optional<Location> next_start = co_await find_header(cursor, cursor.sequence + 1);
+    const auto next =
+        next_start ? co_await read_intact_batch(*next_start, cursor.sequence + 1) : std::nullopt;
+    co_return next && next->previous_parity ? co_await restore_batch(*next->previous_parity)
+                                            : std::nullopt;
+  }
+
+  Task<std::optional<StoredBatch>> restore_batch(const BatchParity& parity) {
+    if (!is_valid_parity(parity, layout_)) {
+      co_return std::nullopt;
+    }
+    const Bytes damaged = co_await read_batch_prefix(parity.placement, parity.description_size);
+    for (size_t offset = 0; offset < damaged.size(); offset += block_size) {
+      Bytes description = damaged;
+      restore_piece(description, offset, parity.parity);
+      const std::optional<BatchHeader> header = decode_own_header(description);
+      if (header && compute_crc32c(description) == parity.description_checksum &&
+          header->continuation_count == parity.placement.continuations.size() &&
+          is_valid_placement(parity.placement, *header, layout_)) {
+        increment_counter<"store.batch_restored">();
+        co_return decode_metadata({*header, parity.placement}, description);
       }
     }
     co_return std::nullopt;
   }
 
-  Task<std::optional<StoredBatch>> read_metadata(StoredBatch batch) {
-    const ByteView first_block = co_await read_to_segment_end(batch.placement.start);
+  Task<Bytes> read_batch_prefix(const BatchPlacement& placement, size_t size) {
+    Bytes bytes;
+    for (uint32_t index = 0; bytes.size() < size; ++index) {
+      const ByteView block = co_await read_to_segment_end(placement.get_location(layout_, index));
+      bytes.insert(bytes.end(), block.begin(), block.begin() + block_size);
+    }
+    bytes.resize(size);
+    co_return bytes;
+  }
+
+  Task<std::optional<StoredBatch>> read_intact_batch(Location start, uint64_t sequence) {
+    const ByteView first_block = co_await read_to_segment_end(start);
+    const std::optional<BatchHeader> header = decode_own_header(first_block);
+    if (!header || header->sequence != sequence) {
+      co_return std::nullopt;
+    }
+    StoredBatch batch{*header, {start}};
     Decoder decoder(first_block.first(block_size).subspan(batch_header_size));
     for (uint32_t index = 0; index < batch.header.continuation_count; ++index) {
       SegmentIndex& segment = batch.placement.continuations.emplace_back();
@@ -119,21 +202,12 @@ class LogReader {
     if (!is_valid_placement(batch.placement, batch.header, layout_)) {
       co_return std::nullopt;
     }
-    Bytes bytes;
-    for (uint32_t index = 0; index < batch.header.get_metadata_block_count(); ++index) {
-      const ByteView block =
-          co_await read_to_segment_end(batch.placement.get_location(layout_, index));
-      bytes.insert(bytes.end(), block.begin(), block.begin() + block_size);
-    }
-    const size_t list_size = batch.header.continuation_count * sizeof(SegmentIndex);
-    const ByteView covered =
-        ByteView(bytes).subspan(batch_header_size, list_size + batch.header.metadata_size);
-    if (compute_crc32c(covered) != batch.header.metadata_checksum ||
-        !Decoder(covered.subspan(list_size)).read(batch.metadata) ||
-        !is_valid_metadata(batch.metadata, batch.header)) {
+    const Bytes bytes = co_await read_batch_prefix(
+        batch.placement, batch.placement.get_metadata_offset() + header->metadata_size);
+    if (compute_crc32c(ByteView(bytes).subspan(batch_header_size)) != header->metadata_checksum) {
       co_return std::nullopt;
     }
-    co_return batch;
+    co_return decode_metadata(std::move(batch), bytes);
   }
 
   // I17: no entry counts as durable before its whole batch is, so one such entry proves the batch.
@@ -141,8 +215,7 @@ class LogReader {
     if (co_await has_intact_data(batch)) {
       co_return false;
     }
-    const DurablePositions positions = co_await await_callback<DurablePositions>(
-        [this](auto done) { query_positions_(std::move(done)); });
+    const DurablePositions positions = co_await query_positions();
     const bool was_durable = std::ranges::any_of(
         batch.metadata.entries,
         [&](const LogEntry& entry) { return is_known_durable(entry, positions); });
@@ -166,23 +239,29 @@ class LogReader {
   }
 
   // Whether any header shows that the batch at `cursor`, or a later one, was started.
-  Task<bool> has_batch_from(LogCursor cursor) { return find_header(cursor, cursor.sequence); }
-  Task<bool> has_batch_after(LogCursor cursor) { return find_header(cursor, cursor.sequence + 1); }
+  Task<bool> has_batch_from(LogCursor cursor) {
+    co_return (co_await find_header(cursor, cursor.sequence)).has_value();
+  }
+  Task<bool> has_batch_after(LogCursor cursor) {
+    co_return (co_await find_header(cursor, cursor.sequence + 1)).has_value();
+  }
 
-  Task<bool> find_header(LogCursor cursor, uint64_t min_sequence) {
-    if (log_segments_.lower_bound(min_sequence) != log_segments_.end()) {
-      co_return true;
-    }
+  // Returns the start of the first batch from `cursor` on that has at least `min_sequence`.
+  Task<std::optional<Location>> find_header(LogCursor cursor, uint64_t min_sequence) {
     for (const Location start : get_possible_starts(cursor)) {
       const ByteView bytes = co_await read_to_segment_end(start);
       for (size_t offset = 0; offset < bytes.size(); offset += block_size) {
         const auto header = decode_own_header(bytes.subspan(offset));
         if (header && header->sequence >= min_sequence) {
-          co_return true;
+          co_return start + offset / block_size;
         }
       }
     }
-    co_return false;
+    const auto found = log_segments_.by_sequence.lower_bound(min_sequence);
+    if (found == log_segments_.by_sequence.end()) {
+      co_return std::nullopt;
+    }
+    co_return layout_.get_start(found->second) + 1;
   }
 
   Status apply_batch(StoredBatch batch) {
@@ -219,16 +298,15 @@ class LogReader {
   GroupContext& context_;
   const StoreLayout& layout_;
   GroupContents& contents_;
-  const LogSegments log_segments_;
-  const DurablePositionQuery query_positions_;
+  LogSegments log_segments_;  // Its read_status also covers the reads of the replay.
+  const StoreRecoveryOptions options_;
   AlignedBuffer buffer_;
   std::optional<SegmentIndex> buffered_segment_;
 };
 
 }  // namespace
 
-Task<Result<std::vector<LogSegments>>> find_log_segments(StoreFile& file,
-                                                         const Superblock& superblock) {
+Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblock& superblock) {
   constexpr uint32_t segments_per_read = 128;
   const StoreLayout& layout = superblock.layout;
   std::vector<LogSegments> groups(layout.group_count);
@@ -245,13 +323,15 @@ Task<Result<std::vector<LogSegments>>> find_log_segments(StoreFile& file,
     const uint64_t unreadable_count = file.get_unreadable_block_count();
     buffer = co_await await_callback<AlignedBuffer>(
         [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
-    if (file.get_unreadable_block_count() - unreadable_count >= header_copy_count) {
-      co_return file.make_read_error();
+    if (file.get_unreadable_block_count() > unreadable_count) {
+      for (LogSegments& group : groups) {
+        group.read_status = file.make_read_error();
+      }
     }
     for (uint32_t index = 0; index < block_count; ++index) {
       const auto header = decode_batch_header(get_blocks(buffer, index, 1), superblock.nonce);
       if (header && header->group < layout.group_count) {
-        groups[header->group][header->sequence] = first + index / header_copy_count;
+        groups[header->group].by_sequence[header->sequence] = first + index / header_copy_count;
       }
     }
   }
@@ -259,14 +339,9 @@ Task<Result<std::vector<LogSegments>>> find_log_segments(StoreFile& file,
 }
 
 Task<Result<uint64_t>> replay_log(GroupContext& context, GroupContents& contents, LogCursor cursor,
-                                  LogSegments log_segments, DurablePositionQuery query_positions) {
-  LogReader reader(context, contents, std::move(log_segments), std::move(query_positions));
-  const uint64_t unreadable_count = context.file->get_unreadable_block_count();
-  const Result<uint64_t> sequence = co_await reader.replay(cursor);
-  if (context.file->get_unreadable_block_count() > unreadable_count) {
-    co_return context.file->make_read_error();
-  }
-  co_return sequence;
+                                  LogSegments log_segments, StoreRecoveryOptions options) {
+  LogReader reader(context, contents, std::move(log_segments), std::move(options));
+  co_return co_await reader.replay(cursor);
 }
 
 }  // namespace fencevol

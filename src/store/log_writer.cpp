@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/counters.h"
+#include "store/parity.h"
 
 namespace fencevol {
 namespace {
@@ -102,6 +103,10 @@ void LogWriter::write_next_batch() {
     return;
   }
   Batch& batch = batches_.front();
+  if (!last_parity_.empty()) {
+    batch.previous_parity = std::exchange(last_parity_, {});
+    batch.header.metadata_size += batch.previous_parity.size();
+  }
   if (!assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
     return;
@@ -179,6 +184,8 @@ uint32_t LogWriter::encode_batch(Batch& batch) {
     end = encode_into(end, continuation);
   }
   end = encode_into(end, batch.metadata);
+  const ByteView description(output.data(), end);
+  end = copy_bytes(batch.previous_parity, end);
   std::fill(end, output.data() + output.size(), 0);
 
   header.nonce = context_.nonce;
@@ -186,6 +193,9 @@ uint32_t LogWriter::encode_batch(Batch& batch) {
   header.sequence = cursor_.sequence;
   header.metadata_checksum = compute_crc32c({begin, end});
   encode_batch_header(header, output);
+  last_parity_ =
+      encode(BatchParity{batch.placement, static_cast<uint32_t>(description.size()),
+                         compute_crc32c(description), compute_parity(description, block_size)});
   if (batch.placement.start != cursor_.location) {
     const MutableByteView copy = get_blocks(batch.buffer.memory, header_index - 1, 1);
     std::ranges::fill(copy, 0);

@@ -52,6 +52,7 @@ class LogWriter {
     BatchBuffer buffer;
     BatchHeader header;
     BatchMetadata metadata;
+    Bytes previous_parity;  // An encoded BatchParity.
     BatchPlacement placement;
     std::vector<Callback<>> waiters;
   };
@@ -69,6 +70,7 @@ class LogWriter {
   LogWriterHandler& handler_;
   BatchBufferPool buffers_;
   LogCursor cursor_;
+  Bytes last_parity_;  // Of the last batch that was written, until the next one takes it.
   std::deque<Batch> batches_;
   uint32_t active_write_count_ = 0;  // For the first batch.
   TimePoint write_start_time_;

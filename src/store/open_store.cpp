@@ -1,10 +1,12 @@
 #include "base/check.h"
 #include "store/segment_prewriter.h"
 #include "store/shard_group.h"
-#include "store/store.h"
+#include "store/store_ownership.h"
 
 namespace fencevol {
 namespace {
+
+constexpr Duration superblock_check_interval = 1s;
 
 // Returns a callback for any thread that runs `done` on `loop`.
 template <class Value>
@@ -19,19 +21,20 @@ class GroupedStore final : public Store {
  public:
   GroupedStore(const NodeContext& context, const Superblock& superblock,
                std::unique_ptr<StoreFile> file, std::vector<EventLoop*> group_loops,
-               DurablePositionQuery query_positions)
+               StoreRecoveryOptions options)
       : context_(context),
         file_(std::move(file)),
         shared_(superblock),
         loops_(std::move(group_loops)),
-        query_positions_(std::move(query_positions)),
+        options_(std::move(options)),
         groups_(loops_.size()) {}
 
   Task<Status> open(std::vector<LogSegments> log_segments) {
     Status status = co_await run_on_groups([&](uint32_t group, Callback<Status> done) {
       groups_[group] =
           std::make_shared<ShardGroup>(context_.with_loop(*loops_[group]), shared_, group);
-      groups_[group]->recover(std::move(log_segments[group]), make_group_query(group),
+      groups_[group]->recover(std::move(log_segments[group]),
+                              {make_group_query(group), options_.accepts_data_loss},
                               std::move(done));
     });
     if (!status) {
@@ -45,6 +48,7 @@ class GroupedStore final : public Store {
     shared_.pool.finish_claims(file_->find_unwritten_segments(layout), [this] { notify_groups(); });
     status = co_await run_on_groups(
         [this](uint32_t group, Callback<Status> done) { groups_[group]->start(std::move(done)); });
+    tasks_.spawn(watch_superblocks());
     tasks_.spawn(prewrite_segments(context_.loop, *file_, layout, shared_.pool,
                                    [this] { return get_statistics().log_write_count; }));
     co_return status;
@@ -67,7 +71,32 @@ class GroupedStore final : public Store {
     return statistics;
   }
 
+  Status check_presence() override {
+    Status status = integrity_.and_then([this] { return file_->get_file().check_identity(); });
+    // Later writes can restore the size of a truncated file, but not its data.
+    if (!status && status.error().code == ErrorCode::corruption) {
+      integrity_ = status;
+    }
+    return status;
+  }
+
+  std::string get_mount_point() const override { return file_->get_file().get_mount_point(); }
+
  private:
+  Task<> watch_superblocks() {
+    const StoreParameters& owner = shared_.superblock.parameters;
+    while (integrity_) {
+      co_await sleep_for(context_.loop, superblock_check_interval);
+      const uint64_t unreadable_count = file_->get_unreadable_block_count();
+      const AlignedBuffer blocks = co_await file_->read_blocks(0, superblock_copy_count);
+      if (file_->get_unreadable_block_count() == unreadable_count &&
+          !is_owner_recognizable(blocks.get_bytes(), {owner.cluster_id, owner.target})) {
+        integrity_ = make_error(ErrorCode::corruption, "the superblocks of {} were overwritten",
+                                file_->get_path());
+      }
+    }
+  }
+
   using GroupOperation = Function<void(uint32_t group, Callback<Status> done) const>;
 
   // Runs `operation` on the loops of all groups in parallel, and returns the first error.
@@ -91,17 +120,17 @@ class GroupedStore final : public Store {
     });
   }
 
-  // Returns the form of query_positions_ that is called, and answers, on the loop of `group`.
+  // Returns the form of the query that is called, and answers, on the loop of `group`.
   DurablePositionQuery make_group_query(uint32_t group) {
     return [this, group](Callback<DurablePositions> done) {
-      if (!query_positions_) {
+      if (!options_.query_positions) {
         done({});
         return;
       }
       context_.loop.post([this, lifetime = std::weak_ptr(lifetime_),
                           done = bind_to_loop(*loops_[group], std::move(done))]() mutable {
         if (!lifetime.expired()) {
-          query_positions_(std::move(done));
+          options_.query_positions(std::move(done));
         }
       });
     };
@@ -119,9 +148,10 @@ class GroupedStore final : public Store {
 
   NodeContext context_;
   std::unique_ptr<StoreFile> file_;
+  Status integrity_;
   SharedStoreState shared_;
   const std::vector<EventLoop*> loops_;
-  const DurablePositionQuery query_positions_;
+  const StoreRecoveryOptions options_;
   std::vector<std::shared_ptr<ShardGroup>> groups_;
   const std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
   TaskScope tasks_;
@@ -134,13 +164,14 @@ Task<Result<StoreParameters>> read_store_parameters(NodeContext context) {
   if (!file) {
     co_return forward_error(file);
   }
-  const Result<Superblock> superblock = co_await read_superblock(**file, context.node.store_path);
+  const Result<Superblock> superblock =
+      co_await identify_store(**file, StoreOwner::make_for_node(context));
   co_return superblock.map(&Superblock::parameters);
 }
 
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
                                                 std::vector<EventLoop*> group_loops,
-                                                DurablePositionQuery query_positions) {
+                                                StoreRecoveryOptions options) {
   const std::string& path = context.node.store_path;
   auto file = StoreFile::open(context);
   if (!file) {
@@ -150,31 +181,24 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   if (const Status status = co_await (*file)->try_sync(); !status) {
     co_return forward_error(status);
   }
-  const Result<Superblock> superblock = co_await read_superblock(**file, path);
+  const Result<Superblock> superblock =
+      co_await identify_store(**file, {context.cluster.cluster_id, target});
   if (!superblock) {
     co_return forward_error(superblock);
   }
-  const StoreParameters& owner = superblock->parameters;
-  if (owner.cluster_id != context.cluster.cluster_id || owner.target != target) {
-    co_return make_error(
-        ErrorCode::invalid_argument,
-        "store {} belongs to target {} of cluster {:016x}, not to target {} of cluster {:016x}",
-        path, owner.target, to_integer(owner.cluster_id), target,
-        to_integer(context.cluster.cluster_id));
+  FENCEVOL_CHECK(group_loops.size() == superblock->layout.group_count, "loops={} groups={}",
+                 group_loops.size(), superblock->layout.group_count);
+  if (const Status status = (*file)->get_file().reserve_space(0); !status) {
+    co_return forward_error(status);
   }
-  FENCEVOL_CHECK(group_loops.size() == owner.get_group_count(), "loops={} groups={}",
-                 group_loops.size(), owner.get_group_count());
   // No segment may be used while a copy of the superblock lacks it.
   if (const Status status = co_await repair_superblock(**file, *superblock); !status) {
     co_return forward_error(status);
   }
   auto log_segments = co_await find_log_segments(**file, *superblock);
-  if (!log_segments) {
-    co_return forward_error(log_segments);
-  }
   auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(*file),
-                                              std::move(group_loops), std::move(query_positions));
-  const Status status = co_await store->open(std::move(*log_segments));
+                                              std::move(group_loops), std::move(options));
+  const Status status = co_await store->open(std::move(log_segments));
   if (!status) {
     co_return make_error(status.error().code, "cannot recover store {}: {}", path,
                          status.error().message);

@@ -52,6 +52,11 @@ bool is_valid_entry(const LogEntry& entry) {
       entry.body);
 }
 
+uint64_t count_available_blocks(const BatchPlacement& placement, const StoreLayout& layout) {
+  return layout.count_remaining_blocks(placement.start) +
+         placement.continuations.size() * layout.segment_block_count;
+}
+
 }  // namespace
 
 bool is_valid_location(Location location, const StoreLayout& layout) {
@@ -80,8 +85,19 @@ bool is_valid_operation(const CheckpointOperation& operation, const ShardContent
 bool is_valid_placement(const BatchPlacement& placement, const BatchHeader& header,
                         const StoreLayout& layout) {
   return uint64_t{header.get_metadata_block_count()} + header.data_block_count <=
-         layout.count_remaining_blocks(placement.start) +
-             placement.continuations.size() * layout.segment_block_count;
+         count_available_blocks(placement, layout);
+}
+
+bool is_valid_parity(const BatchParity& parity, const StoreLayout& layout) {
+  const BatchPlacement& placement = parity.placement;
+  return is_valid_location(placement.start, layout) &&
+         std::ranges::all_of(
+             placement.continuations,
+             [&](SegmentIndex segment) { return segment < layout.segment_count; }) &&
+         parity.description_size >= placement.get_metadata_offset() &&
+         count_blocks_for_bytes(parity.description_size) <=
+             count_available_blocks(placement, layout) &&
+         parity.parity.size() == std::min<size_t>(parity.description_size, block_size);
 }
 
 bool is_valid_metadata(const BatchMetadata& metadata, const BatchHeader& header) {

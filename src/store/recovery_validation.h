@@ -17,6 +17,7 @@ bool is_valid_operation(const CheckpointOperation& operation, const ShardContent
 bool is_valid_placement(const BatchPlacement& placement, const BatchHeader& header,
                         const StoreLayout& layout);
 // Whether each entry has the data blocks that it needs, and `header` has their sum.
+bool is_valid_parity(const BatchParity& parity, const StoreLayout& layout);
 bool is_valid_metadata(const BatchMetadata& metadata, const BatchHeader& header);
 
 // Whether the tail of `shard` reaches `lsn`, and its records up to there follow one another.

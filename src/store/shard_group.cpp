@@ -38,17 +38,16 @@ ShardGroup::~ShardGroup() {
   context_.file.reset();
 }
 
-void ShardGroup::recover(LogSegments log_segments, DurablePositionQuery query_positions,
+void ShardGroup::recover(LogSegments log_segments, StoreRecoveryOptions options,
                          Callback<Status> done) {
-  tasks_.spawn(run_recovery(std::move(log_segments), std::move(query_positions)), std::move(done));
+  tasks_.spawn(run_recovery(std::move(log_segments), std::move(options)), std::move(done));
 }
 
 void ShardGroup::start(Callback<Status> done) {
   tasks_.spawn(run_start(), std::move(done));
 }
 
-Task<Status> ShardGroup::run_recovery(LogSegments log_segments,
-                                      DurablePositionQuery query_positions) {
+Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOptions options) {
   auto file = StoreFile::open(node_);
   if (!file) {
     co_return forward_error(file);
@@ -63,7 +62,7 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments,
   close_referenced_segments();
   checkpoints_.resume_stream(*root);
   const Result<uint64_t> sequence = co_await replay_log(
-      context_, contents_, root->log, std::move(log_segments), std::move(query_positions));
+      context_, contents_, root->log, std::move(log_segments), std::move(options));
   if (!sequence) {
     co_return forward_error(sequence);
   }

@@ -15,8 +15,7 @@ class ShardGroup final : private LogWriterHandler {
   ~ShardGroup() override;
 
   // Loads the checkpoint, replays the log, and claims the group's segments.
-  void recover(LogSegments log_segments, DurablePositionQuery query_positions,
-               Callback<Status> done);
+  void recover(LogSegments log_segments, StoreRecoveryOptions options, Callback<Status> done);
   // Called once all groups have recovered. The shards are usable when `done` runs.
   void start(Callback<Status> done);
   void on_pool_change();
@@ -26,7 +25,7 @@ class ShardGroup final : private LogWriterHandler {
   void add_statistics(StoreStatistics& total) const;
 
  private:
-  Task<Status> run_recovery(LogSegments log_segments, DurablePositionQuery query_positions);
+  Task<Status> run_recovery(LogSegments log_segments, StoreRecoveryOptions options);
   Task<Status> run_start();
   void close_referenced_segments();
   Status claim_segments(const CheckpointRoot& root);

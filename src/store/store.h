@@ -21,10 +21,10 @@ struct StoreParameters {
 };
 
 enum class FormatMode : uint8_t {
-  // Fails with ErrorCode::already_exists unless the path is absent or starts with 1 MiB of zeros.
+  // Fails with ErrorCode::already_exists unless the path is absent or blank.
   preserve_data,
   // Turns a missing, blank or unrecoverable store into an empty replica. Still fails with
-  // ErrorCode::already_exists if an intact superblock names another cluster or target.
+  // ErrorCode::already_exists if it is not recognizably a store of this target.
   reinitialize,
 };
 
@@ -56,12 +56,27 @@ class Store {
   virtual ShardStore& get_shard(ShardId shard) = 0;
   // Thread-safe.
   virtual StoreStatistics get_statistics() const = 0;
+
+  // The following functions are for the loop that opened the store.
+
+  // Fails like File::check_identity(), and with ErrorCode::corruption if another program has
+  // overwritten the superblocks. That code is permanent.
+  virtual Status check_presence() = 0;
+  virtual std::string get_mount_point() const = 0;
 };
 
 // For each shard, indexed by ShardId, the highest position that is known to have been durable in
 // the store. A shard beyond the end has none.
 using DurablePositions = std::vector<LogPosition>;
 using DurablePositionQuery = std::function<void(Callback<DurablePositions> done)>;
+
+struct StoreRecoveryOptions {
+  // A damaged or unreadable end of a log looks like a torn or an absent batch. Only then is this
+  // called, on context.loop, to tell them apart (I17). Without it no position is known.
+  DurablePositionQuery query_positions;
+  // Ends a log before a batch that cannot be recovered, instead of failing.
+  bool accepts_data_loss = false;
+};
 
 inline constexpr uint64_t min_store_size = 4 * mebibyte;
 inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larger device is unused.
@@ -77,22 +92,20 @@ Task<Status> format_store(NodeContext context, StoreParameters parameters, Forma
 Task<Result<uint64_t>> grow_store(NodeContext context, std::optional<uint64_t> size,
                                   Function<Status()> extend_file);
 
-// Fails with ErrorCode::not_found if the store is missing or blank, and with ErrorCode::corruption
-// if no copy of the superblock is intact.
+// Fails with ErrorCode::not_found if the path does not exist, and otherwise like identify_store().
 Task<Result<StoreParameters>> read_store_parameters(NodeContext context);
 
+// Gives a store that has no intact superblock one with `parameters`. Nothing in such a store names
+// its owner, so only an operator may order this.
+Task<Status> restore_superblock(NodeContext context, StoreParameters parameters);
+
 // Recovers each group on its loop; `group_loops` has get_group_count() elements, and may include
-// context.loop. Fails like read_store_parameters(); with ErrorCode::invalid_argument if the store
-// belongs to another cluster or target; and with ErrorCode::corruption if durable records or the
-// checkpoint are damaged; an unreadable block is ErrorCode::io_error instead. After a failure the
-// loops can be used for another attempt. The task is cancelled only under the condition for
-// destroying a Store.
-//
-// A damaged last batch of a log looks like a torn one. Only if there is one, `query_positions` is
-// called, on context.loop; the batch is kept if it has a record that is known to have been durable
-// (I17). Without the query no position is known.
+// context.loop. Fails like read_store_parameters() and File::reserve_space(), and with
+// ErrorCode::corruption if durable records or the checkpoint are damaged beyond repair; that is
+// ErrorCode::io_error if a block is unreadable. After a failure the loops can be used for another
+// attempt. The task is cancelled only under the condition for destroying a Store.
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
                                                 std::vector<EventLoop*> group_loops,
-                                                DurablePositionQuery query_positions = nullptr);
+                                                StoreRecoveryOptions options = {});
 
 }  // namespace fencevol

@@ -42,6 +42,8 @@ class StoreFile {
   StoreFile(const NodeContext& context, std::unique_ptr<File> file)
       : context_(context), file_(std::move(file)) {}
 
+  File& get_file() const { return *file_; }
+  const std::string& get_path() const { return context_.node.store_path; }
   uint64_t get_size() const { return file_->get_size(); }
   // Returns, for each segment, whether any part of it has never been written.
   std::vector<bool> find_unwritten_segments(const StoreLayout& layout) const;

@@ -10,6 +10,12 @@ namespace fencevol {
 // structures from those of an earlier format, and from anything that a tenant writes as data.
 enum class StoreNonce : uint64_t {};
 
+// Precedes the superblock. Every structure of version 1 is valid in version 2.
+struct StoreFormatTag {
+  uint64_t magic = 0x45524f5453564546;  // "FEVSTORE"
+  uint32_t version = 2;
+};
+
 struct Superblock {
   StoreParameters parameters;
   StoreNonce nonce{};
@@ -18,12 +24,12 @@ struct Superblock {
 
 AlignedBuffer encode_superblock(const Superblock& superblock);
 
-// Fails as described for read_store_parameters(), and with ErrorCode::invalid_argument for another
-// format version.
-Task<Result<Superblock>> read_superblock(StoreFile& file, std::string path);
+// Fails with ErrorCode::not_found if no copy is intact, with ErrorCode::io_error if that may be due
+// to a read error, and with ErrorCode::invalid_argument for an unsupported format version.
+Task<Result<Superblock>> read_superblock(StoreFile& file);
 
 // Rewrites each copy that differs from `superblock`, which read_superblock() has returned: one that
-// is damaged, or that an interrupted growth has left with another size.
+// is damaged or of an older version, or that an interrupted growth has left with another size.
 Task<Status> repair_superblock(StoreFile& file, Superblock superblock);
 
 }  // namespace fencevol

@@ -184,10 +184,12 @@ def test_store_on_a_block_device_grows_with_the_device(unstarted_cluster):
         disk = cluster.create_disk(128 * MIB)
         run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 16M")
         with backing_file.open("ab") as file:
-            file.write(b"\xff" * (192 * MIB))  # The added space of a device need not be blank.
+            file.write(b"\xff" * (192 * MIB))
         resize_loop_device(device, backing_file, 256 * MIB)
         assert "in use" in cluster.run_failing_cli("target", "grow", device_target.name)
         device_target.stop_process()
+        assert "not blank" in cluster.run_failing_cli("target", "grow", device_target.name)
+        run_command("blkdiscard", "--zeroout", "--force", "--offset", 64 * MIB, device)
         assert "has 256M" in cluster.run_cli("target", "grow", device_target.name)
         device_target.start_process()
         cluster.run_cli("wait")

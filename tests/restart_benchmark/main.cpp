@@ -139,7 +139,7 @@ Task<Status> fill_store(NodeContext context, std::vector<EventLoop*> loops, Opti
     co_return status;
   }
   const auto file = StoreFile::open(context).value();
-  SharedStoreState shared((co_await read_superblock(*file, options.path)).value());
+  SharedStoreState shared((co_await read_superblock(*file)).value());
   const StoreLayout& layout = shared.superblock.layout;
   write_segment_starts(options.path, layout);
   // The last 80% of the segments stand for the data.

@@ -32,6 +32,14 @@ class SimulatedFile final : public File {
                                                      : get_size();
   }
 
+  Status check_identity() const override {
+    const auto is_this_file = [this](const auto& entry) { return entry.second == image_; };
+    if (std::ranges::none_of(disk_.files_, is_this_file)) {
+      return make_error(ErrorCode::not_found, "the file was deleted or replaced");
+    }
+    return {};
+  }
+
   void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) override {
     check_range(offset, buffer);
     submit_request({.kind = Kind::read, .offset = offset, .buffer = buffer}, std::move(done));
@@ -138,7 +146,8 @@ class SimulatedFile final : public File {
   void apply_operation(Operation& operation) {
     operation.is_executed = true;
     const Request& request = operation.request;
-    if (get_random().draw_chance(get_failure_probability(request.kind))) {
+    if (get_random().draw_chance(get_failure_probability(request.kind)) ||
+        !image_->is_readable(request.offset, request.buffer.size())) {
       fail_operation(operation);
     } else if (request.kind == Kind::read) {
       image_->read_bytes(request.offset, request.buffer);

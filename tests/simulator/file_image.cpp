@@ -17,6 +17,8 @@ void FileImage::read_bytes(uint64_t offset, MutableByteView buffer) const {
 }
 
 void FileImage::write_pages(uint64_t offset, ByteView data, WriteMode mode) {
+  unreadable_offsets_.erase(unreadable_offsets_.lower_bound(offset),
+                            unreadable_offsets_.lower_bound(offset + data.size()));
   ++write_count_;
   for (size_t position = 0; position < data.size(); position += file_alignment) {
     const uint64_t page_index = (offset + position) / file_alignment;

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "runtime/file.h"
@@ -34,6 +35,12 @@ class FileImage {
   // `offset` and the size of `data` are multiples of file_alignment.
   void write_pages(uint64_t offset, ByteView data, WriteMode mode);
   void flip_bit(uint64_t offset, unsigned bit_index);
+  // Reads of the page at `offset` fail until it is written, as on a disk with a bad sector.
+  void make_unreadable(uint64_t offset) { unreadable_offsets_.insert(offset); }
+  bool is_readable(uint64_t offset, size_t size) const {
+    return unreadable_offsets_.lower_bound(offset) ==
+           unreadable_offsets_.lower_bound(offset + size);
+  }
   // Returns the offsets of the pages that are not all zeros, in ascending order.
   std::vector<uint64_t> list_nonzero_pages() const;
 
@@ -61,6 +68,7 @@ class FileImage {
   uint64_t write_count_ = 0;
   uint64_t written_end_ = 0;
   boost::unordered_flat_map<uint64_t, Page> pages_;
+  std::set<uint64_t> unreadable_offsets_;
   // For each page with unsynced writes: its durable version, then the later ones.
   std::map<uint64_t, std::vector<Version>> unsynced_versions_;
 };

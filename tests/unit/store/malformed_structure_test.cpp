@@ -69,8 +69,9 @@ class MalformedStructureTest : public testing::Test, public StoreHarness {
     restore_disk();
     CheckpointRoot root = read_root();
     Bytes page(block_size);
-    encode_page({encode(CheckpointOperation{shard, std::move(body)}), true},
-                {root.nonce, 0, root.end}, page);
+    encode_page(
+        {encode(CheckpointOperation{shard, std::move(body)}), ChunkPageKind::last_without_parity},
+        {root.nonce, 0, root.end}, page);
     write_blocks(layout_.get_start(root.segments.back()) + root.end++, page);
     return open_with_root(root);
   }

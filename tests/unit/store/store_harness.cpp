@@ -69,12 +69,12 @@ void StoreHarness::begin_open() {
     ++position_query_count;
     done(durable_positions);
   };
-  target_->tasks.spawn(
-      open_store(process->get_context(), parameters.target, loops, query_positions),
-      [target = target_](Result<std::unique_ptr<Store>> store) {
-        target->status =
-            store.map([&](std::unique_ptr<Store>& value) { target->store.swap(value); });
-      });
+  target_->tasks.spawn(open_store(process->get_context(), parameters.target, loops,
+                                  {query_positions, accepts_data_loss}),
+                       [target = target_](Result<std::unique_ptr<Store>> store) {
+                         target->status = store.map(
+                             [&](std::unique_ptr<Store>& value) { target->store.swap(value); });
+                       });
 }
 
 Status StoreHarness::open() {

@@ -64,7 +64,8 @@ TEST_F(StoreTest, FormatRefusesToOverwriteAStore) {
 TEST_F(StoreTest, FormatRefusesToOverwriteOtherData) {
   kill_process();
   get_file().write_pages(0, Bytes(2 * block_size), WriteMode::durable);
-  EXPECT_EQ(get_open_error(), ErrorCode::corruption);
+  EXPECT_EQ(get_open_error(), ErrorCode::unavailable);
+  EXPECT_EQ(format(FormatMode::reinitialize).error().code, ErrorCode::already_exists);
   EXPECT_EQ(format().error().code, ErrorCode::already_exists);
 }
 
@@ -149,16 +150,18 @@ TEST_F(StoreTest, DamagedLastBatchIsKeptOnlyIfItIsKnownToHaveBeenDurable) {
   EXPECT_EQ(contents.corrupt, BlockMask::make_single(2));
 }
 
-TEST_F(StoreTest, DamagedMetadataBeforeTheLastBatchIsCorruption) {
+TEST_F(StoreTest, DamagedMetadataOfTwoBatchesBeforeTheLastIsCorruption) {
   for (const Version damaged : {7, 8}) {  // The first batch of a segment, and another.
     ASSERT_TRUE(format(FormatMode::reinitialize));
     ASSERT_TRUE(open());
-    for (const Version version : {7, 8, 9}) {
+    for (const Version version : {7, 8, 9, 10}) {
       write_block(version, version);
     }
     kill_process();
-    get_file().write_pages(find_version_offset(damaged) - block_size, Bytes(block_size),
-                           WriteMode::durable);
+    for (const Version version : {damaged, damaged + 1}) {
+      get_file().write_pages(find_version_offset(version) - block_size, Bytes(block_size),
+                             WriteMode::durable);
+    }
     EXPECT_EQ(get_open_error(), ErrorCode::corruption) << "damaged=" << damaged;
   }
 }
@@ -258,6 +261,7 @@ TEST_F(StoreTest, ReadErrorsDoNotShortenTheLog) {
   write_block(1, 7);
   write_block(2, 8);
   for (int attempt = 0; attempt < 300; ++attempt) {
+    durable_positions = {{}, get_data_shard().get_appended_state().position};
     get_disk().set_conditions({.read_failure_probability = 0.01 * (attempt % 30)});
     if (const Status status = open()) {
       ASSERT_EQ(get_data_shard().get_durable_lsn(), 2 + attempt);

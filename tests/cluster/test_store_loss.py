@@ -1,0 +1,118 @@
+"""The store disappears under a running target."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from harness import MIB, wait_until
+from loop_device import attach_loop_device, resize_loop_device
+from store_files import (
+    assert_written_disk_is_intact,
+    create_sparse_file,
+    create_written_disk,
+    get_store_path,
+    stop_second_target,
+    wait_for_reason,
+    write_bytes_at,
+)
+
+LOSSES = {
+    "unlinked": lambda path: path.unlink(),
+    "replaced": lambda path: shutil.copy(path, path.with_name("copy")).rename(path),
+    "renamed": lambda path: path.rename(path.with_name("other")),
+    "truncated": lambda path: os.truncate(path, 0),
+    "overwritten": lambda path: write_bytes_at(path, 0, bytes(MIB)),
+}
+
+
+def wait_for_exit(target):
+    wait_until(lambda: target.get_pid() is None, f"{target.name} has exited")
+    assert "its store is lost" in target.read_log().splitlines()[-1]
+
+
+def assert_stop_is_refused(target):
+    target.send_signal(signal.SIGTERM)
+    wait_until(lambda: "refusing to stop" in target.read_log() or not target.get_pid(), "a refusal")
+    assert target.get_pid() is not None
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_target_whose_store_is_lost_leaves_its_shards_to_its_peer(cluster, loss):
+    target = cluster.targets[0]
+    disk = create_written_disk(cluster)
+    LOSSES[loss](get_store_path(target))
+    wait_for_exit(target)
+    assert cluster.get_status()["health"] == "degraded"
+    assert cluster.list_events("store_lost")
+    get_store_path(target).unlink(missing_ok=True)
+    target.start_process()
+    assert_written_disk_is_intact(cluster, disk)
+
+
+def test_target_notices_that_its_device_has_shrunk(unstarted_cluster):
+    cluster = unstarted_cluster
+    image = create_sparse_file(cluster.scratch_directory / "image", 64 * MIB)
+    with attach_loop_device(image) as device:
+        cluster.start_cluster(settings=[f"target-1:store_path={device}"])
+        resize_loop_device(device, image, 48 * MIB)
+        wait_for_exit(cluster.targets[1])
+        assert cluster.get_status()["health"] == "degraded"
+
+
+def test_only_current_copy_is_kept_until_the_peer_has_it(cluster):
+    target, peer = cluster.targets
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    get_store_path(target).unlink()
+    assert_stop_is_refused(target)
+    wait_for_reason(cluster, target, f"/proc/{target.get_pid()}/fd/")
+    peer.start_process()
+    wait_for_exit(target)
+    target.start_process()
+    assert_written_disk_is_intact(cluster, disk)
+
+
+def test_loss_of_the_only_current_store_cancels_the_drain_of_the_peer(cluster):
+    target, peer = cluster.targets
+    cluster.run_cli("target", "drain", peer.name)
+    disk = create_written_disk(cluster)
+    get_store_path(target).unlink()
+    wait_for_exit(target)
+    target.start_process()
+    assert_written_disk_is_intact(cluster, disk)
+
+
+def test_data_survives_the_loss_of_both_stores(cluster):
+    first, second = cluster.targets
+    disk = create_written_disk(cluster)
+    # The monitors learn of both losses together, so neither target leaves.
+    for monitor in cluster.monitors:
+        monitor.pause_process()
+    for target in cluster.targets:
+        get_store_path(target).unlink()
+    wait_until(lambda: all("is lost" in node.read_log() for node in cluster.targets), "both notice")
+    for monitor in cluster.monitors:
+        monitor.resume_process()
+    wait_until(lambda: len(cluster.list_events("store_lost")) >= 2, "the monitors know")
+    assert cluster.wait_for_health("degraded")
+    for command in (["check"], ["scrub"], ["target", "drain", second.name]):
+        assert "is lost" in cluster.run_failing_cli(*command)
+    assert_stop_is_refused(first)
+    second.restart_process()
+    wait_for_exit(first)
+    first.start_process()
+    assert_written_disk_is_intact(cluster, disk)
+
+
+def test_renamed_store_counts_again_once_it_is_renamed_back(cluster):
+    target, peer = cluster.targets
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    renamed_path = LOSSES["renamed"](get_store_path(target))
+    wait_for_reason(cluster, target, "no longer names")
+    renamed_path.rename(get_store_path(target))
+    wait_until(lambda: not cluster.get_node_status(target)["waiting_reason"], "the store is back")
+    peer.start_process()
+    assert_written_disk_is_intact(cluster, disk)
