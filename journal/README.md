@@ -65,6 +65,7 @@ are history; [docs/](../docs/) describes the present.
 - [benchmark-verifier](benchmark-verifier.md): How the load generator verifies every read
 - [promise-check](promise-check.md): The independent check of the guarantees on real processes
 - [guests](guests.md): Real guests, and what they found
+- [host-hold](host-hold.md): A fence that lasts, tried under a real Pacemaker
 - [safe-recipes](safe-recipes.md): The manual's recipes as tested code
 - [fuzzing](fuzzing.md): Fuzzing behind the checksums
 - [test-time](test-time.md): The cost of `make test`
@@ -80,4 +81,5 @@ are history; [docs/](../docs/) describes the present.
 - [review-space](review-space.md): A second reading of late fixes, and an audit of crash consistency
 - [review-audit](review-audit.md): A second reading of the changes before the final audit
 - [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
+- [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes
 - [audit-structure](audit-structure.md): The layout, duplicates, dead code and the manual

@@ -25,7 +25,7 @@ endforeach()
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/fencevol)
 install(FILES prometheus/fencevol-alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/fencevol)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 add_subdirectory(systemd)
 
 set(CPACK_GENERATOR DEB)

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/checksum.h"
 #include "base/units.h"
 #include "cli/disk_commands.h"
 #include "cli/image_file.h"
@@ -64,20 +65,37 @@ class Transfer {
     co_return co_await finish_transfer(status);
   }
 
-  Task<Status> export_image(const DestinationImage& image) {
-    Status status;
-    while (status && position_ < size_) {
-      const auto runs = co_await client_.run_command(TransferAllocation{position_});
-      if (!runs) {
-        status = forward_error(runs);
-        break;
+  Task<Status> export_image(const DestinationImage& image, bool allows_changes) {
+    Status status = co_await read_disk(&image);
+    if (status && !allows_changes) {
+      const uint64_t exported_digest = digest_;
+      status = co_await read_disk(nullptr);
+      if (status && digest_ != exported_digest) {
+        status = make_error(ErrorCode::busy,
+                            "it changed during the export; stop or pause its writer, or add "
+                            "--allow-changes to accept an inconsistent image");
       }
-      status = co_await export_runs(image, *runs);
     }
     co_return co_await finish_transfer(status);
   }
 
  private:
+  // Sets digest_, and writes the data to `image` unless that is null.
+  Task<Status> read_disk(const DestinationImage* image) {
+    position_ = 0;
+    digest_ = 0;
+    progress_prefix_ = image != nullptr ? "" : "verified ";
+    Status status;
+    while (status && position_ < size_) {
+      const auto runs = co_await client_.run_command(TransferAllocation{position_});
+      if (!runs) {
+        co_return forward_error(runs);
+      }
+      status = co_await export_runs(image, *runs);
+    }
+    co_return status;
+  }
+
   Task<Status> import_pieces(const SourceImage& image) {
     while (position_ < size_) {
       const uint64_t data_offset = image.skip_hole(position_);
@@ -119,13 +137,13 @@ class Transfer {
     co_return status;
   }
 
-  Task<Status> export_runs(const DestinationImage& image, const std::vector<AllocationRun>& runs) {
+  Task<Status> export_runs(const DestinationImage* image, const std::vector<AllocationRun>& runs) {
+    const bool reads_holes = image != nullptr && !image->is_sparse();
     std::vector<ImageRange> pieces;
     uint64_t end = position_;
     for (const AllocationRun& run : runs) {
       uint64_t offset = std::exchange(end, end + run.length);
-      for (; offset < end && (run.is_allocated || !image.is_sparse());
-           offset += max_transfer_length) {
+      for (; offset < end && (run.is_allocated || reads_holes); offset += max_transfer_length) {
         pieces.push_back({offset, std::min<uint64_t>(max_transfer_length, end - offset)});
       }
     }
@@ -137,12 +155,22 @@ class Transfer {
     co_return status;
   }
 
-  Task<Status> export_piece(const DestinationImage& image, ImageRange piece) {
+  Task<Status> export_piece(const DestinationImage* image, ImageRange piece) {
     const Result<Bytes> data = co_await client_.run_command(
         TransferRead{piece.offset, static_cast<uint32_t>(piece.length)});
+    if (!data) {
+      co_return forward_error(data);
+    }
+    // The sum depends neither on the order of the pieces nor on whether holes are read.
+    for (const ImageRange& run : find_nonzero_runs(*data)) {
+      digest_ += (2 * (piece.offset + run.offset) + 1) *
+                 compute_crc64(ByteView(*data).subspan(run.offset, run.length));
+    }
+    if (image == nullptr) {
+      co_return {};
+    }
     data_bytes_ += piece.length;
-    co_return data.and_then(
-        [&](const Bytes& bytes) { return image.write_range(piece.offset, bytes); });
+    co_return image->write_range(piece.offset, *data);
   }
 
   template <class Command>
@@ -181,9 +209,9 @@ class Transfer {
 
   void print_progress(std::string_view line_end) const {
     const uint64_t elapsed_ms = std::max<int64_t>((loop_.get_time() - start_time_) / 1ms, 1);
-    fmt::print(stderr, "{}{}% of {}, {} of data, {}/s{}", is_terminal_ ? "\r\x1b[K" : "",
-               100 * position_ / std::max<uint64_t>(size_, 1), format_rounded_size(size_),
-               format_rounded_size(data_bytes_),
+    fmt::print(stderr, "{}{}{}% of {}, {} of data, {}/s{}", is_terminal_ ? "\r\x1b[K" : "",
+               progress_prefix_, 100 * position_ / std::max<uint64_t>(size_, 1),
+               format_rounded_size(size_), format_rounded_size(data_bytes_),
                format_rounded_size(data_bytes_ * 1000 / elapsed_ms), line_end);
   }
 
@@ -197,6 +225,8 @@ class Transfer {
   uint64_t size_ = 0;
   uint64_t position_ = 0;  // The pieces before it have been started.
   uint64_t data_bytes_ = 0;
+  uint64_t digest_ = 0;
+  std::string_view progress_prefix_;
   uint64_t next_flush_bytes_ = flush_interval_bytes;
 };
 
@@ -283,7 +313,8 @@ Task<Status> import_disk(AdminContext context, ImageOptions options, DiskPolicy 
     status = (co_await transfer.open_disk(temporary_name, true)).map([](const DiskInfo&) {});
   }
   if (status) {
-    status = co_await transfer.import_image(*image);
+    status =
+        (co_await transfer.import_image(*image)).and_then([&] { return image->check_unchanged(); });
   }
   if (status) {
     status = co_await rename_disk(context, temporary_name, options.disk_name, timeout);
@@ -314,7 +345,9 @@ Task<Status> export_disk(AdminContext context, ImageOptions options, Duration ti
         "warning: disk '{}' is open on {}; the image is not a snapshot if a client writes",
         options.disk_name, users.hosts.front()));
   }
-  status = (co_await transfer.export_image(image)).and_then([&] { return image.commit_image(); });
+  status = (co_await transfer.export_image(image, options.allows_changes)).and_then([&] {
+    return image.commit_image();
+  });
   co_return add_error_context(fmt::format("cannot export disk '{}'", options.disk_name), status);
 }
 

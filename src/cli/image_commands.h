@@ -10,8 +10,9 @@ struct ImageOptions {
   std::string path;
   std::string host_name;  // If it is empty, the first ready host.
   bool is_quiet = false;
-  bool is_raw = false;         // Import: ignore the signature of another format.
-  bool may_overwrite = false;  // Export.
+  bool is_raw = false;          // Import: ignore the signature of another format.
+  bool may_overwrite = false;   // Export.
+  bool allows_changes = false;  // Export: omit the second pass, which detects concurrent writes.
 };
 
 // `timeout` bounds the wait for each answer of the host. Neither command leaves an incomplete disk

@@ -45,8 +45,8 @@ std::vector<ImageRange> find_nonzero_runs(ByteView data) {
 }
 
 Result<SourceImage> SourceImage::open_image(const std::string& path) {
-  // Without O_NONBLOCK, opening a FIFO would wait for a writer.
-  Result<FileDescriptor> file = open_descriptor(path, O_RDONLY | O_NONBLOCK);
+  // Without O_NONBLOCK, opening a FIFO would wait for a writer. O_EXCL refuses a mounted device.
+  Result<FileDescriptor> file = open_descriptor(path, O_RDONLY | O_NONBLOCK | O_EXCL);
   if (!file) {
     return forward_error(file);
   }
@@ -60,6 +60,7 @@ Result<SourceImage> SourceImage::open_image(const std::string& path) {
     image.path_ = path;
     image.file_ = std::move(*file);
     image.size_ = size;
+    image.modification_time_ = attributes.st_mtim;
     return image;
   });
 }
@@ -88,6 +89,18 @@ Result<Bytes> SourceImage::read_range(ImageRange range) const {
     done += count;
   }
   return data;
+}
+
+Status SourceImage::check_unchanged() const {
+  struct stat attributes {};
+  if (::fstat(file_.get(), &attributes) != 0) {
+    return make_system_error("cannot read the attributes of", path_);
+  }
+  if (attributes.st_mtim.tv_sec != modification_time_.tv_sec ||
+      attributes.st_mtim.tv_nsec != modification_time_.tv_nsec) {
+    return make_error(ErrorCode::busy, "the file changed during the import; stop its writer first");
+  }
+  return {};
 }
 
 DestinationImage::~DestinationImage() {

@@ -1,6 +1,7 @@
 // Raw disk images in files and block devices. All calls block.
 #pragma once
 
+#include <ctime>
 #include <vector>
 
 #include "base/bytes.h"
@@ -25,11 +26,14 @@ class SourceImage {
   // Returns the first offset from `offset` on that is not in a hole, or the size.
   uint64_t skip_hole(uint64_t offset) const;
   Result<Bytes> read_range(ImageRange range) const;
+  // Fails if the file was written since open_image().
+  Status check_unchanged() const;
 
  private:
   std::string path_;
   FileDescriptor file_;
   uint64_t size_ = 0;
+  timespec modification_time_{};
 };
 
 // A file is written under a temporary name, which commit() renames and destruction removes.

@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 import pytest
 
 from clients import QemuClient, run_qemu_io
-from harness import DEFAULT_TIMEOUT, run_command, wait_until
+from harness import DEFAULT_TIMEOUT, run_command, run_failing_command, wait_until
 
 
 @pytest.fixture
@@ -59,6 +59,25 @@ def test_status_follows_the_fence_of_a_paused_host(cluster, agent_path, run_agen
     assert run_agent("status", plug="host-1").returncode == 0
 
 
+@pytest.mark.parametrize("action", ["off", "reboot"])
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["active", "stopped"])
+def test_host_stays_off_until_on(cluster, run_agent, action, is_stopped):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    if is_stopped:
+        host.stop_process()
+    assert run_agent("status", plug=host.name).returncode == 0
+    assert run_agent(action, plug=host.name).returncode == 0
+    cluster.reopen_cluster()
+    assert "held" in run_failing_command("qemu-io", "-c", "write 0 4k", host.get_uri(disk))
+    assert run_agent("status", plug=host.name).returncode == 2
+    for refused_action, plug in [(action, "host-1"), ("on", host.name)]:
+        result = run_agent(refused_action, plug=plug, requester=host.name)
+        assert result.returncode == 1 and "itself fenced" in result.stderr
+    assert run_agent("on", plug=host.name).returncode == 0
+    assert run_agent("status", plug=host.name).returncode == 0
+    run_qemu_io(host, disk, "write 0 4k")
+
+
 def test_agent_fails_without_a_quorum(cluster, run_agent):
     for monitor in cluster.monitors[:2]:
         monitor.kill_process()
@@ -71,6 +90,7 @@ def test_agent_fails_without_a_quorum(cluster, run_agent):
 def test_bad_parameters_fail_with_status_1(run_agent):
     for action, parameters, message in [
         ("off", {"plug": "host-9"}, "host-9"),
+        ("off", {"plug": "host-0", "requester": "host-9"}, "host-9"),
         ("status", {"plug": "host-9"}, "host-9"),
         ("status", {}, "plug"),
         ("status", {"plug": "host-0", "timeout": "soon"}, "timeout"),

@@ -111,6 +111,8 @@ class DiskGroup final : public CommandGroup {
                       "Copy the bytes even if FILE has another format, such as qcow2");
     exporter.add_flag("--overwrite", image_options_.may_overwrite,
                       "Replace an existing file, or write to a block device");
+    exporter.add_flag("--allow-changes", image_options_.allows_changes,
+                      "Read the disk only once, and succeed even if a client writes to it");
   }
 
   void add_size_option(CLI::App& command) {
