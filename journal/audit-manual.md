@@ -20,11 +20,14 @@ or give a wrong answer with exit status 0? [safe-recipes](safe-recipes.md) has t
 For the export, a second pass only for open disks was rejected. No single query tells whether a disk was
 written: a client can be in the middle of its open, on an unreachable host, or resume from a clean stop
 without a new open. Refusing all open disks would forbid the backup of a paused VM. A block that changes
-and changes back between its two reads goes unnoticed.
+and changes back between its two reads goes unnoticed. An export of 256 MiB took 1.47, 1.71 and 1.46 s,
+and with `--allow-changes` 0.91, 0.80 and 1.07 s, in alternating runs on a busy machine.
 
 ## Found harmless
 
 - A `runtime_directory` on a real disk: its regions carry the kernel's boot id.
+- A wrong guess: that an idle stale guest could be live-migrated, and take its disk back as a new process.
+  QEMU 7.2 flushes at the end of every migration, so the migration fails.
 - The timeouts, windows and cache sizes: unsafe combinations are refused, and the rest cost only time.
 - `--overwrite`, `--shrink`, `--raw`, `force` and a lower `min_copies` each need an explicit flag.
 
@@ -34,7 +37,6 @@ None of these was reproduced.
 
 | Path | Why it remains |
 |---|---|
-| A stale guest that has written nothing since its last flush is live-migrated, and the destination takes the disk from the VM's running successor | The destination is a new process, and NBD carries nothing that ties it to its source |
-| A client reconnects from a new process, through a forking proxy or `nbd-client`, after it has lost unflushed writes | The same: P7 is per process |
+| A client reconnects from a new process, through a forking proxy or `nbd-client`, after it has lost unflushed writes | NBD carries nothing that ties the new process to the old one |
 | `qemu-img` or `nbdcopy` reads a disk that is being written | It needs snapshots |
 | A node in a VM is suspended without `CLOCK_BOOTTIME` advancing, and then serves cached reads | Leases need a clock |
