@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/units.h"
+#include "bench/load/peer_process.h"
 #include "bench/metadata/metadata_load.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/tool/disk_roofline.h"
@@ -321,6 +322,9 @@ int report_error(const char* prefix, const std::exception& error, int exit_statu
 int main(int argument_count, char** argument_values) {
   using namespace fencevol::bench;
   try {
+    if (argument_count == 4 && argument_values[1] == peer_process_command) {
+      return run_peer_process(argument_values[2], argument_values[3]);
+    }
     fencevol::raise_resource_limits();
     install_interrupt_handlers();
     return run_command_line(argument_count, argument_values);

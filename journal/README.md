@@ -35,6 +35,7 @@ are history; [docs/](../docs/) describes the present.
 - [disk-images](disk-images.md): Import, export and rename
 - [stale-clients](stale-clients.md): Recognizing the clients that lost writes
 - [single-writer](single-writer.md): The single-writer policy, and takeovers after outdated reads
+- [second-starts](second-starts.md): Single-writer by default, and telling a second start from a migration
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves
 - [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients
 - [host-memory](host-memory.md): A host's memory beyond its cache

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t max_in_flight_count = 128;
 constexpr uint64_t max_in_flight_bytes = 2 * mebibyte;
 constexpr uint32_t recovery_depth = 32;
+// A management system ends the source of a migration soon after the destination runs.
+constexpr Duration source_exit_delay = 100ms;
 
 }  // namespace
 
@@ -24,9 +26,11 @@ Client::Client(ClientContext& context, ClientOptions options, DiskModel& model,
 std::unique_ptr<VerifiedConnection> Client::connect_to(uint32_t host_index, Callback<> on_open) {
   on_open_ = std::move(on_open);
   VerifiedConnection::Handler& handler = *this;
+  // This process stays stale on a host where it was superseded.
+  const bool is_new_process = connection_ != nullptr;
   return std::make_unique<VerifiedConnection>(context_.loop, host_index,
                                               context_.socket_paths[host_index], options_.disk_name,
-                                              model_, handler);
+                                              model_, handler, is_new_process);
 }
 
 void Client::open_disk(Callback<> done) {
@@ -142,6 +146,10 @@ void Client::send_queued_operations(TimePoint now) {
 
 void Client::on_complete(const Operation& operation, TimePoint send_time, bool is_cold) {
   const TimePoint now = context_.loop.get_time();
+  if (is_source_connected_ &&
+      (operation.command == Command::write || now - pause_start_time_ > source_exit_delay)) {
+    disconnect_source();
+  }
   // Blocked writes go first, or new writes to the same block would starve them.
   send_queued_operations(now);
   switch (operation.origin) {
@@ -223,6 +231,7 @@ void Client::submit_batch_operation(TimePoint now) {
 
 void Client::migrate_to(uint32_t host_index, const SectorRange& hottest_block) {
   FENCEVOL_CHECK(can_migrate());
+  disconnect_source();
   state_ = State::opening_destination;
   hottest_block_ = hottest_block;
   destination_ = connect_to(host_index, [this] {
@@ -244,7 +253,7 @@ void Client::advance_migration(TimePoint now) {
     pause_start_time_ = now;
   } else if (state_ == State::flushing_source) {
     state_ = State::resuming;
-    connection_->disconnect();
+    is_source_connected_ = true;
     previous_connection_ = std::exchange(connection_, std::move(destination_));
     host_index_ = connection_->get_host_index();
     model_.record_host_change();
@@ -253,6 +262,12 @@ void Client::advance_migration(TimePoint now) {
   } else if (state_ == State::resuming) {
     state_ = State::running;
     record_latency(LatencyClass::migration_pause, now - pause_start_time_);
+  }
+}
+
+void Client::disconnect_source() {
+  if (std::exchange(is_source_connected_, false)) {
+    previous_connection_->disconnect();
   }
 }
 
@@ -290,6 +305,10 @@ void Client::restart_on(uint32_t host_index, Callback<> done) {
 
 void Client::on_failure(VerifiedConnection& connection, VerifiedConnection::FailureKind kind,
                         const std::string& message) {
+  if (&connection == previous_connection_.get()) {
+    is_source_connected_ = false;  // It has no request, and its host may be lost.
+    return;
+  }
   const bool is_wrong_answer = kind == VerifiedConnection::FailureKind::wrong_answer;
   if (is_host_loss_expected_ && !is_wrong_answer && context_.has_host_loss_begun) {
     state_ = State::host_lost;

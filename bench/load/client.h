@@ -104,6 +104,7 @@ class Client final : private VerifiedConnection::Handler {
   void submit_batch_operation(TimePoint now);
   void send_control(VerifiedConnection& connection, Command command, const SectorRange& range);
   void advance_migration(TimePoint now);
+  void disconnect_source();
 
   ClientContext& context_;
   ClientOptions options_;
@@ -116,8 +117,9 @@ class Client final : private VerifiedConnection::Handler {
 
   std::unique_ptr<VerifiedConnection> connection_;
   std::unique_ptr<VerifiedConnection> destination_;
-  // Kept because a connection cannot be destroyed from its own handler.
+  // The source of the last migration. The destination's first write takes the disk from it.
   std::unique_ptr<VerifiedConnection> previous_connection_;
+  bool is_source_connected_ = false;
   Callback<> on_open_;
 
   std::deque<Operation> queue_;

@@ -25,11 +25,24 @@ uint16_t encode_command(Command command) {
 }  // namespace
 
 NbdConnection::NbdConnection(EventLoop& loop, const std::string& socket_path,
-                             std::string export_name, Handler& handler)
-    : stream_(loop.connect_local(socket_path)),
-      export_name_(std::move(export_name)),
-      handler_(handler) {
-  stream_->set_handler(*this);
+                             std::string export_name, Handler& handler, bool is_new_process)
+    : export_name_(std::move(export_name)), handler_(handler) {
+  if (is_new_process) {
+    peer_process_.emplace(loop, socket_path, [this](Result<std::unique_ptr<Stream>> stream) {
+      attach_stream(std::move(stream));
+    });
+  } else {
+    attach_stream(loop.connect_local(socket_path));
+  }
+}
+
+void NbdConnection::attach_stream(Result<std::unique_ptr<Stream>> stream) {
+  if (!stream) {
+    on_close(stream.error());
+  } else if (phase_ != Phase::closed) {
+    stream_ = std::move(*stream);
+    stream_->set_handler(*this);
+  }
 }
 
 NbdConnection::SentRequest NbdConnection::send_request(Command command, const SectorRange& range) {

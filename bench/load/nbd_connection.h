@@ -1,17 +1,19 @@
 // An NBD client: fixed newstyle handshake, NBD_OPT_GO, simple replies.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "bench/load/block_connection.h"
+#include "bench/load/peer_process.h"
 
 namespace fencevol::bench {
 
 class NbdConnection final : public BlockConnection, private StreamHandler {
  public:
   NbdConnection(EventLoop& loop, const std::string& socket_path, std::string export_name,
-                Handler& handler);
+                Handler& handler, bool is_new_process = false);
 
   SentRequest send_request(Command command, const SectorRange& range) override;
   Slot send_trim(const SectorRange& range);
@@ -30,6 +32,7 @@ class NbdConnection final : public BlockConnection, private StreamHandler {
     uint32_t read_size = 0;
   };
 
+  void attach_stream(Result<std::unique_ptr<Stream>> stream);
   size_t on_data(ByteView data) override;
   void on_close(const Error& error) override;
 
@@ -41,6 +44,7 @@ class NbdConnection final : public BlockConnection, private StreamHandler {
   SentRequest send_command(uint16_t command, uint16_t flags, const SectorRange& range);
   void append_bytes(ByteView bytes);
 
+  std::optional<PeerProcess> peer_process_;
   std::unique_ptr<Stream> stream_;
   std::string export_name_;
   Handler& handler_;

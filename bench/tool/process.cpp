@@ -1,47 +1,27 @@
 #include "bench/tool/process.h"
 
-#include <spawn.h>
 #include <sys/mman.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <iterator>
 #include <sstream>
 
 #include "base/posix.h"
 #include "bench/load/failure_log.h"
+#include "bench/load/spawn.h"
 
 namespace fencevol::bench {
 
 ProgramResult run_program(const std::vector<std::string>& arguments) {
-  std::vector<char*> argument_pointers;
-  argument_pointers.reserve(arguments.size() + 1);
-  for (const std::string& argument : arguments) {
-    argument_pointers.push_back(const_cast<char*>(argument.c_str()));
-  }
-  argument_pointers.push_back(nullptr);
-
   // Files, because a daemon that the program starts could keep a pipe open.
   const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
   const FileDescriptor error_output(memfd_create("error-output", MFD_CLOEXEC));
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, error_output.get(), STDERR_FILENO);
-  // A child that held the clients' sockets would keep their connections open.
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  pid_t pid = 0;
-  const int error = posix_spawnp(&pid, argument_pointers[0], &actions, nullptr,
-                                 argument_pointers.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    throw SetupError("cannot run {}: {}", arguments[0], std::strerror(error));
+  const Result<pid_t> pid = spawn_program(
+      arguments, {{STDOUT_FILENO, output.get()}, {STDERR_FILENO, error_output.get()}});
+  if (!pid) {
+    throw SetupError("{}", pid.error().message);
   }
-  int status = 0;
-  while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {
-  }
-  return {.exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status),
+  return {.exit_status = wait_for_exit_status(*pid),
           .output = read_text_file(fmt::format("/proc/self/fd/{}", output.get())).value_or(""),
           .error_output =
               read_text_file(fmt::format("/proc/self/fd/{}", error_output.get())).value_or("")};

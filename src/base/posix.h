@@ -25,6 +25,7 @@ class FileDescriptor {
   ~FileDescriptor();
 
   int get() const { return value_; }
+  int release() { return std::exchange(value_, -1); }
   explicit operator bool() const { return value_ >= 0; }
 
  private:

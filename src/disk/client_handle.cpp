@@ -28,6 +28,10 @@ ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo 
       });
 }
 
+void ClientHandle::admit_client(ClientTraits traits, Callback<Status> done) {
+  run_task(permit_.admit_client(traits), std::move(done));
+}
+
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
   volume_.record_read(*write_state_.group);
   if (permit_.is_read_tracked(offset, output.size())) {
@@ -220,6 +224,7 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
 void ClientHandle::finish_close() {
   io_.flush(write_state_, [this] {
     locks_.release_all_locks();
+    permit_.release_claims();
     reference_->release();
     volume_.wait_for_lease(std::move(on_closed_));
   });

@@ -20,6 +20,7 @@ class ClientHandle final : public DiskHandle {
 
   const DiskInfo& get_info() const override { return info_; }
   void track_writer(WriterState& state) override { permit_.track_writer(state); }
+  void admit_client(ClientTraits traits, Callback<Status> done) override;
 
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;

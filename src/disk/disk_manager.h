@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/client_traits.h"
 #include "disk/read_set.h"
 #include "volume/volume.h"
 
@@ -33,8 +34,13 @@ struct DiskDescription {
 // What the single-writer policy knows about one client process and one disk. It is part of the
 // client registry's format.
 struct WriterState {
+  static constexpr uint32_t refused_by_claim = 2;  // A value of `is_superseded`.
+
   // Requires `is_superseded`.
   std::string_view get_stale_reason() const {
+    if (is_superseded == refused_by_claim) {
+      return "a VM or another writer was using it when this client wrote";
+    }
     return reads.is_outdated != 0 ? "another client has changed the disk since this client read it"
                                   : "a newer client has written to it";
   }
@@ -70,6 +76,8 @@ class DiskHandle {
   // Makes the handle share `state` with the client's other handles. Call it before any operation.
   // `state` is all zeros for a new client, and outlives the handle.
   virtual void track_writer(WriterState& state) = 0;
+  // Call it after track_writer(), as the first operation. Fails for the second start of a VM.
+  virtual void admit_client(ClientTraits traits, Callback<Status> done) = 0;
 
   virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;

@@ -8,12 +8,11 @@
 namespace fencevol {
 namespace {
 
-constexpr size_t sector_size = 512;
 constexpr size_t max_entry_length = size_t{1} << 20;
 constexpr std::array<uint8_t, 4> qcow2_magic{'Q', 'F', 'I', 0xfb};
 
 bool is_first_sector(uint64_t offset, size_t length) {
-  return offset == 0 && length <= sector_size;
+  return offset == 0 && length <= ReadSet::sector_size;
 }
 
 bool is_qcow2_header(ByteView content) {

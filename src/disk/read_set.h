@@ -11,6 +11,8 @@ namespace fencevol {
 
 // Part of the client registry's format; all zeros is the empty set.
 struct ReadSet {
+  static constexpr size_t sector_size = 512;
+
   struct Entry {
     bool operator==(const Entry&) const = default;
 

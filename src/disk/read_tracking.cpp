@@ -11,6 +11,10 @@ bool WriterPermit::is_tracking_reads() const {
 
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
 Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
+  // QEMU reads the guest's first sector before the guest runs, wherever the format stores it.
+  if (output.size() == ReadSet::sector_size && std::exchange(is_geometry_probe_expected_, false)) {
+    co_return co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
+  }
   while (true) {
     const bool is_tracked = is_read_tracked(offset, output.size());
     const bool has_barrier = state_->reads.barrier_revision != 0;
@@ -48,6 +52,10 @@ Task<Status> WriterPermit::commit_read_barrier() {
   // A barrier of the client's other connection may already cover reads.
   if (state_->reads.barrier_revision == 0) {
     state_->reads.barrier_revision = record->revision;
+  }
+  // The barrier is the instant of the snapshot, so the earlier reads must still be current.
+  if (traits_.needs_snapshot) {
+    co_return co_await validate_reads();
   }
   co_return {};
 }

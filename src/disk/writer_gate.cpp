@@ -52,14 +52,16 @@ WriterPermit::WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Refe
     : gate_(std::move(gate)),
       position_(gate_->permits_.insert(gate_->permits_.end(), this)),
       reference_(reference),
-      own_state_{.open_number = open_number} {}
+      own_state_{.open_number = open_number},
+      revision_at_open_(gate_->record_.revision) {}
 
 WriterPermit::~WriterPermit() {
   gate_->permits_.erase(position_);
 }
 
 void WriterPermit::track_writer(WriterState& state) {
-  if (state.open_number == 0) {
+  is_new_client_ = state.open_number == 0;
+  if (is_new_client_) {
     state.open_number = own_state_.open_number;
   }
   state_ = &state;
@@ -67,10 +69,12 @@ void WriterPermit::track_writer(WriterState& state) {
 }
 
 tl::unexpected<Error> WriterPermit::make_superseded_error() const {
+  const std::string_view hint = traits_.needs_snapshot
+                                    ? "Stop the writer, or freeze it for a copy of its disk"
+                                    : shared_policy_hint;
   return make_error(ErrorCode::stale,
-                    "the disk has the single-writer policy, and {}; stop this client. A disk that "
-                    "several processes write needs `fencevol disk set NAME --shared`",
-                    state_->get_stale_reason());
+                    "the disk has the single-writer policy, and {}; stop this client. {}",
+                    state_->get_stale_reason(), hint);
 }
 
 // The wait does not count as an operation. It can depend on another host's answer, which can depend
@@ -78,6 +82,9 @@ tl::unexpected<Error> WriterPermit::make_superseded_error() const {
 Task<Status> WriterPermit::acquire() {
   finish_operation();
   Status status = co_await wait_for_permission();
+  if (!status) {
+    gate_->release_stale_claims();
+  }
   start_operation();
   co_return status;
 }
@@ -99,6 +106,7 @@ Task<Status> WriterPermit::wait_for_permission() {
     }
   }
   state_->has_written = 1;
+  add_claim(ClaimKind::writer);
   co_return {};
 }
 
@@ -107,9 +115,13 @@ Task<Status> WriterPermit::wait_for_permission() {
 // earlier writer running if the takeover is refused; the second one decides, because that writer
 // has stopped.
 Task<Status> WriterPermit::take_over_disk() {
+  if (Status status = co_await check_claims(); !status) {
+    co_return status;
+  }
   if (Status status = co_await validate_reads(); !status) {
     co_return status;
   }
+  add_claim(ClaimKind::writer);  // Before the earlier writer releases its claim.
   WriterTable& table = gate_->table_;
   const uint64_t barrier_revision = is_tracking_reads() ? state_->reads.barrier_revision : 0;
   const Result<WriterRecord> record =
@@ -150,11 +162,27 @@ Task<Status> WriterPermit::run_header_update(Task<Status> update) {
   co_return status;
 }
 
+bool WriterPermit::has_lost_snapshot() const {
+  const WriterRecord& record = gate_->record_;
+  if (traits_.is_booted_vm()) {
+    return record.get_foreign_revision(state_->open_number) > revision_at_open_;
+  }
+  return traits_.needs_snapshot &&
+         record.has_passed_barrier(state_->open_number, state_->reads.barrier_revision);
+}
+
 void WriterPermit::update_staleness() {
-  if (state_->has_written != 0 && !is_stale() && gate_->is_superseded(*state_)) {
+  if ((state_->has_written != 0 || traits_.is_vm) && !is_stale() && gate_->is_superseded(*state_)) {
     increment_counter<"disk.writer_superseded">();
     log_warning("a writer of disk {} is stale: a newer client has written", gate_->disk_id_);
     state_->is_superseded = 1;
+  } else if (is_tracking_reads() && !is_stale() && has_lost_snapshot()) {
+    increment_counter<"disk.reader_outdated">();
+    state_->reads.is_outdated = 1;
+    state_->is_superseded = 1;
+  }
+  if (is_stale()) {
+    release_claims();
   }
   may_write_ = may_write_ && !is_stale() && !gate_->is_superseded(*state_);
 }
@@ -212,6 +240,15 @@ void WriterGate::mark_writers_stale() {
   for (WriterPermit* permit : permits_) {
     permit->state_->is_superseded |= permit->state_->has_written;
     permit->may_write_ = false;
+  }
+  release_stale_claims();
+}
+
+void WriterGate::release_stale_claims() {
+  for (WriterPermit* permit : permits_) {
+    if (permit->is_stale()) {
+      permit->release_claims();
+    }
   }
 }
 

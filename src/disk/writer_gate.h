@@ -8,17 +8,23 @@
 // The takeover is refused if the client's earlier reads are out of date. Its first reads are
 // compared by content. For the others it commits a read barrier, which revokes every permission to
 // write, so that any later write of another client shows in the header.
+//
+// A client that cannot be a migration takes over only if no older writer or VM is connected.
 #pragma once
 
 #include <list>
 #include <map>
 
 #include "disk/catalog.h"
+#include "disk/client_claims.h"
 #include "disk/open_disk_table.h"
 
 namespace fencevol {
 
 class WriterGate;
+
+constexpr std::string_view shared_policy_hint =
+    "A disk that several processes write needs `fencevol disk set NAME --shared`";
 
 // The gates of the disks that this host has open.
 class WriterTable {
@@ -57,6 +63,9 @@ class WriterPermit {
 
   // As DiskHandle::track_writer().
   void track_writer(WriterState& state);
+  // As DiskHandle::admit_client(). Call it within an operation.
+  Task<Status> admit_client(ClientTraits traits);
+  void release_claims() { claims_ = {}; }
 
   bool may_write() const { return may_write_; }
   bool is_stale() const { return state_->is_superseded != 0; }
@@ -92,10 +101,18 @@ class WriterPermit {
   // Runs `update` unless another one is running; then it only waits for that one.
   Task<Status> run_header_update(Task<Status> update);
   Task<Status> take_over_disk();
+  // Returns whether a client that has not written needs what another one may have overwritten.
+  bool has_lost_snapshot() const;
   void update_staleness();
   // Requires is_stale(). Completes when the handle's writes have ended and are committed.
   void drain_writes(Callback<> done);
   void flush_stale_writes();
+
+  // In client_admission.cpp.
+  // Makes the client stale if its first write would displace a client that it may not displace.
+  Task<Status> check_claims();
+  Task<bool> has_blocking_claim(ClaimKind kind);
+  void add_claim(ClaimKind kind);
 
   // In read_tracking.cpp.
   bool is_tracking_reads() const;
@@ -109,6 +126,11 @@ class WriterPermit {
   OpenDiskTable::Reference& reference_;
   WriterState own_state_;
   WriterState* state_ = &own_state_;
+  const uint64_t revision_at_open_;  // Of the WriterRecord.
+  std::array<std::shared_ptr<ClientClaims::Claim>, claim_kinds.size()> claims_;
+  ClientTraits traits_;
+  bool is_new_client_ = false;  // This is the client's first connection.
+  bool is_geometry_probe_expected_ = false;
   bool may_write_ = false;
   bool is_updating_header_ = false;  // For a takeover or a read barrier.
   Condition header_updated_;
@@ -137,11 +159,13 @@ class WriterGate {
   bool is_superseded(const WriterState& state) const;
   bool has_revoked_writes() const;
   void mark_writers_stale();
+  void release_stale_claims();
   void drain_stale_writers(Callback<> done);
 
   WriterTable& table_;
   const uint64_t disk_id_;
   WriterRecord record_;
+  ClientClaims claims_{table_.volume_, disk_id_};
   std::list<WriterPermit*> permits_;
   Condition revoked_writes_finished_;
 };

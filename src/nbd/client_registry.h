@@ -46,6 +46,9 @@ class ClientRegistry {
   WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
   size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
+  ClientTraits get_client_traits(const ProcessIdentity& client) const {
+    return classify_client(runtime_.get_process_arguments(client));
+  }
   bool has_suspended_clients() const;
   // Returns those whose disk is among `disks`, under the name that they would reconnect to.
   std::vector<SuspendedClient> list_suspended_clients(const std::vector<DiskInfo>& disks) const;

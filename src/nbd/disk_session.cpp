@@ -69,11 +69,17 @@ Task<Status> DiskSession::restore_writer_state(std::optional<WriterState> earlie
     state = {earlier_state->open_number, earlier_state->has_written, earlier_state->is_superseded};
   }
   handle_->track_writer(state);
-  const Status status = registry_.check_client(*client_, disk);
+  Status status = registry_.check_client(*client_, disk);
+  if (status) {
+    status = co_await await_callback<Status>([&](auto done) {
+      handle_->admit_client(registry_.get_client_traits(*client_), std::move(done));
+    });
+  } else {
+    increment_counter<"nbd.superseded_while_disconnected">();
+  }
   if (status) {
     recorder_.attach_disk(disk);
   } else {
-    increment_counter<"nbd.superseded_while_disconnected">();
     co_await close_disk(CloseReason::disconnect);
   }
   co_return status;

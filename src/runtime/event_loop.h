@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/callback.h"
 #include "base/time.h"
@@ -64,6 +65,9 @@ class EventLoop {
   virtual Result<std::unique_ptr<Listener>> listen_local(const std::string& path,
                                                          AcceptHandler on_accept) = 0;
 
+  // Takes ownership of `descriptor`, a nonblocking Unix socket that is connected to `path`.
+  virtual std::unique_ptr<Stream> adopt_local_socket(int descriptor, const std::string& path) = 0;
+
   // Fails with ErrorCode::not_found if `path` does not exist. Several loops may open one file.
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path) = 0;
 };
@@ -93,6 +97,9 @@ class Runtime {
   virtual Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                                       size_t size) = 0;
   virtual bool is_process_alive(const ProcessIdentity& process) const = 0;
+
+  // Returns the command line of `process`; empty if it cannot be read.
+  virtual std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const = 0;
 
   // Ends the process with a failure status, for faults that it cannot continue after, such as a
   // failed sync. The call returns; no loop runs another callback after its current one.

@@ -41,4 +41,13 @@ bool is_process_running(const ProcessIdentity& process) {
   return current ? *current == process : current.error().code != ErrorCode::not_found;
 }
 
+std::vector<std::string> read_process_arguments(const ProcessIdentity& process) {
+  const Result<std::string> text = read_text_file(fmt::format("/proc/{}/cmdline", process.pid));
+  // Tested after the read, because another process may have taken the pid.
+  if (!text || !is_process_running(process)) {
+    return {};
+  }
+  return absl::StrSplit(*text, '\0', absl::SkipEmpty());
+}
+
 }  // namespace fencevol

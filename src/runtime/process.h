@@ -11,4 +11,7 @@ Result<ProcessIdentity> read_process_identity(uint32_t pid);
 // A process that exists but cannot be inspected counts as running.
 bool is_process_running(const ProcessIdentity& process);
 
+// As Runtime::get_process_arguments().
+std::vector<std::string> read_process_arguments(const ProcessIdentity& process);
+
 }  // namespace fencevol

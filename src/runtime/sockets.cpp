@@ -166,11 +166,15 @@ Result<FileDescriptor> listen_on_unix_socket(const std::string& path) {
 }
 
 Result<FileDescriptor> connect_to_unix_socket(const std::string& path) {
+  return connect_to_unix_socket(create_socket(AF_UNIX), path);
+}
+
+Result<FileDescriptor> connect_to_unix_socket(Result<FileDescriptor> socket,
+                                              const std::string& path) {
   const Result<UnixAddress> address = make_unix_address(path);
   if (!address) {
     return forward_error(address);
   }
-  Result<FileDescriptor> socket = create_socket(AF_UNIX);
   if (socket &&
       ::connect(socket->get(), address->address.get_pointer(), address->address.size) != 0) {
     const int error_number = errno;

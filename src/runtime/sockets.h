@@ -28,5 +28,8 @@ std::string get_peer_address(int socket);
 Result<FileDescriptor> listen_on_unix_socket(const std::string& path);
 // Fails with ErrorCode::busy while the listener's backlog is full.
 Result<FileDescriptor> connect_to_unix_socket(const std::string& path);
+// The same for an existing `socket`.
+Result<FileDescriptor> connect_to_unix_socket(Result<FileDescriptor> socket,
+                                              const std::string& path);
 
 }  // namespace fencevol

@@ -60,6 +60,11 @@ class SystemLoop final : public EventLoop {
     stream->connect_local();
     return stream;
   }
+  std::unique_ptr<Stream> adopt_local_socket(int descriptor, const std::string& path) override {
+    auto stream = std::make_unique<SocketStream>(reactor_, path);
+    stream->accept_local(FileDescriptor(descriptor));
+    return stream;
+  }
   Result<std::unique_ptr<Listener>> listen_local(const std::string& path,
                                                  AcceptHandler on_accept) override {
     return create_local_listener(reactor_, path, std::move(on_accept));
@@ -133,6 +138,10 @@ class UringRuntime final : public SystemRuntime {
   }
   bool is_process_alive(const ProcessIdentity& process) const override {
     return is_process_running(process);
+  }
+
+  std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const override {
+    return read_process_arguments(process);
   }
 
   void exit_with_error(const Error& error) override {

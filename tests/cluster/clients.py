@@ -68,6 +68,15 @@ def run_qemu_io(host: Node, disk: str, *commands: str) -> None:
     run_command("qemu-io", "-f", "raw", *options, host.get_uri(disk))
 
 
+def is_request_successful(command: str, output: str) -> bool:
+    """Returns False if qemu-io's `output` of a read or write `command` shows an I/O error."""
+    assert "Pattern verification failed" not in output, f"{command}: {output}"
+    if "failed:" in output:
+        return False
+    assert "bytes at offset" in output, f"{command}: {output}"
+    return True
+
+
 class RawClient(contextlib.AbstractContextManager["RawClient"]):
     """Sends exactly the bytes that it is given, and uses simple replies."""
 
@@ -143,12 +152,7 @@ class QemuClient(contextlib.AbstractContextManager["QemuClient"]):
         """Runs a read or write command, and returns False if it ends with an I/O error."""
         assert self.process.stdin is not None
         self.process.stdin.write(f"{command}\n".encode())
-        output = self._read_until_prompt()
-        assert "Pattern verification failed" not in output, f"{command}: {output}"
-        if "failed:" in output:
-            return False
-        assert "bytes at offset" in output, f"{command}: {output}"
-        return True
+        return is_request_successful(command, self._read_until_prompt())
 
     def detach_disk(self) -> None:
         """Closes the disk, as a hot-unplug does. The process keeps running."""

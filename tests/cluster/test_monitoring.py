@@ -83,7 +83,7 @@ def test_top_attributes_the_load_to_its_host_and_disk(cluster):
 
 
 def test_every_node_serves_valid_and_documented_metrics(shared_cluster, host):
-    shared_cluster.run_cli("disk", "create", UNUSUAL_NAME, "--size", "1M")
+    shared_cluster.run_cli("disk", "create", UNUSUAL_NAME, "--size", "1M", "--shared")
     with open_disk(host, UNUSUAL_NAME) as handle:
         for _ in range(3):
             handle.pwrite(bytes(KIB), 0)

@@ -44,6 +44,19 @@ def test_scenario(unstarted_cluster, name):
     assert phases["recovered"]["completed_count"] > 0
 
 
+def test_fleet_migrations_take_over_from_a_connected_source(cluster):
+    options = "--disks 4 --working-set 4M --rate 1000 --first-write-rate 0 --migration-rate 20"
+    command = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *options.split()]
+    run_command(*command, "--warmup", 0, "--duration", 3)
+    policies = [
+        json.loads(cluster.run_cli("disk", "info", disk["name"], "--json"))["policy"]
+        for disk in json.loads(cluster.run_cli("disk", "list", "--json"))
+    ]
+    assert sorted(policies) == ["shared"] + ["single-writer"] * 4
+    # With more takeovers than disks, some disk has returned to a host where it was superseded.
+    assert sum(host.read_log().count("a newer client has written") for host in cluster.hosts) > 4
+
+
 def draw_plot(kind, directory, *extract_arguments):
     """Returns the text of the plot's extract and of its SVG file."""
     extract_path, svg_path = directory / f"{kind}.extract", directory / f"{kind}.svg"

@@ -8,6 +8,7 @@ import pytest
 
 from clients import QemuClient, open_disk, run_qemu_io
 from harness import KIB, wait_until
+from library import Disk
 
 BLOCK_SIZE = 4 * KIB
 
@@ -190,6 +191,10 @@ def test_atomic_operation_counts_as_a_write(shared_cluster):
     disk = create_single_writer_disk(shared_cluster, "atomic")
     with open_disk(shared_cluster.hosts[0], disk) as older:
         older.pwrite(b"a", 0)
-        shared_cluster.run_cli("bit", "set", disk, 0, "--host", "host-1")
+        message = shared_cluster.run_failing_cli("bit", "set", disk, 0, "--host", "host-1")
+        assert "--shared" in message
+        older.flush()
+        with Disk(shared_cluster.hosts[1], disk) as newer:
+            newer.assign_bit(0, True)
         with pytest.raises(nbd.Error):
             older.flush()

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from harness import Node, wait_until
+from harness import Node, run_failing_command, wait_until
 from image import KERNEL_PATH
 
 # Only a hang reaches this timeout, also with emulation on two busy cores.
@@ -48,7 +48,12 @@ class Guest:
     """One QEMU process. Its shell is on a serial port, so it needs no network."""
 
     def __init__(
-        self, log_path: Path, initramfs: Path, options: Sequence[str], descriptors: Sequence[int]
+        self,
+        log_path: Path,
+        initramfs: Path,
+        options: Sequence[str],
+        descriptors: Sequence[int],
+        program: str,
     ) -> None:
         self.log_path = log_path
         self._shell, shell_peer = socket.socketpair()
@@ -56,7 +61,7 @@ class Guest:
         # fmt: off
         command = [
             "setpriv", "--pdeathsig", "KILL",
-            "qemu-system-x86_64", "-accel", "tcg,tb-size=128", "-machine", "q35", "-m", MEMORY_SIZE,
+            program, "-accel", "tcg,tb-size=128", "-machine", "q35", "-m", MEMORY_SIZE,
             "-nodefaults", "-no-user-config", "-display", "none", "-no-reboot",
             "-kernel", str(KERNEL_PATH), "-initrd", str(initramfs), "-append", KERNEL_ARGUMENTS,
             "-serial", "stdio",
@@ -114,12 +119,22 @@ class Guest:
                 return reply["return"]
         raise AssertionError(f"QEMU exited during {name}: {self.read_log()}")
 
-    def migrate_to(self, destination: "Guest") -> None:
-        """Live-migrates to a QEMU with `-incoming defer`. This QEMU keeps its disk open."""
+    def start_migration(self, destination: "Guest", bandwidth: int) -> None:
         address = {"uri": f"unix:{destination.log_path.with_suffix('.sock')}"}
         destination.run_monitor_command("migrate-incoming", address)
-        self.run_monitor_command("migrate-set-parameters", {"max-bandwidth": 1 << 30})
+        self.run_monitor_command("migrate-set-parameters", {"max-bandwidth": bandwidth})
         self.run_monitor_command("migrate", address)
+
+    def cancel_migration(self) -> None:
+        self.run_monitor_command("migrate_cancel")
+        wait_until(
+            lambda: bool(self.run_monitor_command("query-migrate")["status"] == "cancelled"),
+            "the migration is cancelled",
+        )
+
+    def migrate_to(self, destination: "Guest") -> None:
+        """Live-migrates to a QEMU with `-incoming defer`. This QEMU keeps its disk open."""
+        self.start_migration(destination, bandwidth=1 << 30)
 
         def has_migrated() -> bool:
             migration = self.run_monitor_command("query-migrate")
@@ -142,6 +157,7 @@ class GuestGroup:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self.program = "qemu-system-x86_64"
         self.guests: list[Guest] = []
 
     def start_guest(
@@ -149,7 +165,7 @@ class GuestGroup:
     ) -> Guest:
         """QEMU inherits the file `descriptors`."""
         log_path = self.directory / f"guest-{len(self.guests)}.log"
-        guest = Guest(log_path, initramfs, options, descriptors)
+        guest = Guest(log_path, initramfs, options, descriptors, self.program)
         self.guests.append(guest)
         return guest
 
@@ -157,6 +173,11 @@ class GuestGroup:
         guest = self.start_guest(initramfs, options)
         guest.wait_for_boot()
         return guest
+
+    def assert_start_is_refused(self, initramfs: Path, options: Sequence[str]) -> None:
+        machine = ["-nodefaults", "-display", "none", "-kernel", str(KERNEL_PATH)]
+        message = run_failing_command(self.program, *machine, "-initrd", initramfs, *options)
+        assert "the single-writer disk is in use" in message, message
 
 
 class FileLoad:

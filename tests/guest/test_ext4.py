@@ -12,6 +12,7 @@ from image import (
     build_initramfs,
     create_sparse_file,
     download_image,
+    find_program,
     run_system_program,
     upload_image,
 )
@@ -38,6 +39,14 @@ def disk(cluster, directory):
 def second_host(request, cluster):
     """The host of a VM's second start. Its first start is on cluster.hosts[0]."""
     return cluster.hosts[request.param]
+
+
+@pytest.fixture
+def unknown_hypervisor(guests, directory):
+    """Renames QEMU, so that the hosts cannot tell a second start from a migration."""
+    link = directory / "hypervisor"
+    link.symlink_to(find_program(guests.program))
+    guests.program = str(link)
 
 
 def start_load(guest):
@@ -147,6 +156,34 @@ def verify_files_after_restart(cluster, guests, initramfs, disk, load):
     check_file_system(cluster, disk)
 
 
+def test_second_start_fails_and_migration_succeeds(cluster, guests, initramfs, disk, second_host):
+    source = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk))
+    load, options = start_load(source), get_disk_options(second_host, disk)
+    guests.assert_start_is_refused(initramfs, options)
+    source.run_monitor_command("stop")
+    guests.assert_start_is_refused(initramfs, options)
+    source.run_monitor_command("cont")
+    load.wait_for_progress()
+    load.stop_process()
+    source.run_command("mount -o remount,ro /mnt")
+    guests.assert_start_is_refused(initramfs, options)
+
+    cancelled = guests.start_guest(initramfs, [*options, "-incoming", "defer"])
+    source.start_migration(cancelled, bandwidth=1 << 20)
+    source.cancel_migration()
+    guests.assert_start_is_refused(initramfs, options)
+    load.guest = guests.start_guest(initramfs, [*options, "-incoming", "defer"])
+    source.migrate_to(load.guest)
+    source.kill_process()
+
+    # No connected client has written, so only the second guest's first write shows the conflict.
+    second_guest = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk))
+    assert_cannot_write(second_guest)
+    load.guest.run_command("mount -o remount,rw /mnt && touch /mnt/file && sync /mnt/file")
+    verify_files_after_restart(cluster, guests, initramfs, disk, load)
+
+
+@pytest.mark.usefixtures("unknown_hypervisor")
 def test_guest_that_is_started_twice_loses_no_file(cluster, guests, initramfs, disk, second_host):
     old_host = cluster.hosts[0]
     old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk))
@@ -167,6 +204,7 @@ def test_guest_that_is_started_twice_loses_no_file(cluster, guests, initramfs, d
     verify_files_after_restart(cluster, guests, initramfs, disk, load)
 
 
+@pytest.mark.usefixtures("unknown_hypervisor")
 def test_second_guest_with_outdated_metadata_cannot_write(
     cluster, guests, initramfs, disk, second_host
 ):
@@ -183,6 +221,7 @@ def test_second_guest_with_outdated_metadata_cannot_write(
     verify_files_after_restart(cluster, guests, initramfs, disk, load)
 
 
+@pytest.mark.usefixtures("unknown_hypervisor")
 def test_second_guest_takes_over_from_a_paused_one(cluster, guests, initramfs, disk, second_host):
     old_guest = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk))
     load = start_load(old_guest)

@@ -13,11 +13,10 @@ DESTINATION_COMMAND = (
 )
 
 
-# LUKS moves the guest's first sector, which must then stay unchanged (docs/disks.md).
-@pytest.mark.parametrize(("image_format", "first_sector"), [("raw", 0), ("qcow2", 0), ("luks", 1)])
+@pytest.mark.parametrize("image_format", ["raw", "qcow2", "luks"])
 @pytest.mark.parametrize("destination_index", [0, 1], ids=["same_host", "other_host"])
 def test_source_writes_after_the_destination_has_started(
-    cluster, guests, directory, image_format, first_sector, destination_index
+    cluster, guests, directory, image_format, destination_index
 ):
     key_option = ",key-secret=secret" if image_format == "luks" else ""
     image = directory / "image"
@@ -41,8 +40,9 @@ def test_source_writes_after_the_destination_has_started(
         initramfs, [*get_options(cluster.hosts[destination_index]), "-incoming", "defer"]
     )
     source.run_command(
-        f"dd if=/dev/urandom of=/dev/vda seek={first_sector} count=1024 conv=fsync"
+        "dd if=/dev/urandom of=/dev/vda count=1024 conv=fsync"
         " && dd if=/dev/vda of=/tmp/expected bs=4096 count=256"
     )
+    guests.assert_start_is_refused(initramfs, get_options(cluster.hosts[destination_index]))
     source.migrate_to(destination)
     destination.run_command(DESTINATION_COMMAND)

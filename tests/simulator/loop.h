@@ -35,6 +35,8 @@ class SimulatedLoop final : public EventLoop {
   Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint,
                                            AcceptHandler on_accept) override;
   std::unique_ptr<Stream> connect_local(const std::string& path) override;
+  // A simulated process has no descriptors.
+  std::unique_ptr<Stream> adopt_local_socket(int, const std::string&) override { abort(); }
   Result<std::unique_ptr<Listener>> listen_local(const std::string& path,
                                                  AcceptHandler on_accept) override;
   Result<std::unique_ptr<File>> open_file(const std::string& path) override;

@@ -24,6 +24,9 @@ class SimulatedProcess final : public Runtime {
                                                               size_t size) override;
   bool is_process_alive(const ProcessIdentity& process) const override;
   void exit_with_error(const Error& error) override;
+  std::vector<std::string> get_process_arguments(const ProcessIdentity&) const override {
+    return {};
+  }
 
   // The context of the main loop. Its node is the one in Simulator::get_cluster_config() that has
   // the machine's name, or else make_node_config() of that name.

@@ -16,6 +16,7 @@ class MemoryDiskManager::Handle final : public DiskHandle {
 
   const DiskInfo& get_info() const override { return disk_.info; }
   void track_writer(WriterState&) override {}
+  void admit_client(ClientTraits, Callback<Status> done) override { done({}); }
 
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override {
     access_range(offset, output.size(), std::move(done), [=, this] {

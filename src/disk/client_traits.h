@@ -1,0 +1,23 @@
+// What the single-writer policy derives from a client's command line. NBD itself does not say
+// whether a client is the destination of a live migration (journal/second-starts.md).
+#pragma once
+
+#include <span>
+#include <string>
+
+namespace fencevol {
+
+// The defaults are those of an unknown program.
+struct ClientTraits {
+  bool operator==(const ClientTraits&) const = default;
+
+  bool is_booted_vm() const { return is_vm && !may_be_migration; }
+
+  bool is_vm = false;            // It relies on the disk's content even before it writes.
+  bool may_be_migration = true;  // If false, it never takes the disk from a connected client.
+  bool needs_snapshot = false;   // Its reads fail once they cannot all be of one instant.
+};
+
+ClientTraits classify_client(std::span<const std::string> arguments);
+
+}  // namespace fencevol

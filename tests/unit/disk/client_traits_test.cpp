@@ -1,0 +1,37 @@
+#include "disk/client_traits.h"
+
+#include <gtest/gtest.h>
+
+namespace fencevol {
+namespace {
+
+ClientTraits classify_arguments(const std::vector<std::string>& arguments) {
+  return classify_client(arguments);
+}
+
+TEST(ClientTraitsTest, OnlyAQemuWithIncomingMayBeAMigration) {
+  for (const char* program : {"qemu-system-aarch64", "/usr/libexec/qemu-kvm", "/usr/bin/kvm"}) {
+    EXPECT_TRUE(classify_arguments({program, "-name", "guest=a-incoming"}).is_booted_vm());
+    for (const char* option : {"-incoming", "--incoming"}) {
+      EXPECT_EQ(classify_arguments({program, option, "defer"}), ClientTraits{.is_vm = true});
+    }
+  }
+}
+
+TEST(ClientTraitsTest, UnknownProgramMayBeAMigration) {
+  EXPECT_EQ(classify_arguments({}), ClientTraits{});
+  for (const char* program : {"qemu-storage-daemon", "nbd-client", "/opt/qemu-system-x/run", "/"}) {
+    EXPECT_EQ(classify_arguments({program}), ClientTraits{});
+  }
+}
+
+TEST(ClientTraitsTest, ForceShareOnlyWaivesTheSnapshot) {
+  EXPECT_TRUE(classify_arguments({"qemu-img", "convert", "--object=U", "Ubuntu"}).needs_snapshot);
+  for (const char* option : {"-U", "-pU", "--force-share"}) {
+    EXPECT_EQ(classify_arguments({"qemu-img", "convert", option}),
+              ClientTraits{.may_be_migration = false});
+  }
+}
+
+}  // namespace
+}  // namespace fencevol
