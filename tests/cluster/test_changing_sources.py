@@ -62,7 +62,7 @@ def test_device_in_use_is_neither_imported_nor_erased(shared_cluster, tmp_path):
         assert device.read_bytes().count(0) == 0
         run_command("mkfs.ext4", device)
         run_command(*erase)
-        assert not any(device.read_bytes()[:MIB])
+        assert not any(device.read_bytes())
 
 
 def test_repeated_key_recipe_keeps_the_configuration(tmp_path):
