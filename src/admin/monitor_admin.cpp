@@ -111,10 +111,7 @@ Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& clus
     if (entry == hosts.end()) {
       co_return make_error(ErrorCode::not_found, "no host named {} has joined the cluster", name);
     }
-    if (entry->state == HostState::fenced || entry->state == HostState::stopped) {
-      co_return entry->epoch;
-    }
-    host = {static_cast<HostId>(entry - hosts.begin()), entry->epoch};
+    host = {static_cast<HostId>(entry - hosts.begin()), entry->get_last_started_epoch()};
   }
   co_return co_await call_monitor<HostEpoch>(loop, leader->leader.address, FenceHostRequest{*host},
                                              change_call_timeout);

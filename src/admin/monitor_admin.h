@@ -140,7 +140,7 @@ Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterC
                                                  Duration timeout = 2s);
 
 // Fences the current epoch of the host, across leader changes, and returns its new epoch once
-// `fenced` is committed. Returns at once if the host is already `fenced` or `stopped`.
+// `fenced` is committed. It revokes the host's clients, also if the host has no epoch.
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
                                    std::string host_name, Duration timeout = 60s);
 

@@ -43,11 +43,32 @@ class RequestHandler {
 
   Response handle_request(GetMonitorEvents /*request*/) { co_return context_.events.get_events(); }
 
-  Response handle_request(FenceHostRequest request) {
-    const HostIdentity host = request.host;
-    if (monitor_->get_view().find_host(host.host) == nullptr) {
+  // Returns the revoked epoch. It is later than that of `host` if the host has rejoined since the
+  // command read its state, because the clients may then have resumed.
+  Task<Result<HostIdentity>> revoke_clients(HostIdentity host) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    const HostEntry* entry = monitor_->get_view().find_host(host.host);
+    if (entry == nullptr) {
       co_return make_error(ErrorCode::not_found, "no host has index {}", host.host);
     }
+    if (entry->revoked_epoch >= host.epoch) {
+      co_return HostIdentity{host.host, entry->revoked_epoch};
+    }
+    host.epoch = entry->get_last_started_epoch();
+    Decision decision = decide_client_revocation(monitor_->get_view(), host.host);
+    status = co_await commit_decision(std::move(decision));
+    co_return status.map([host] { return host; });
+  }
+
+  Response handle_request(FenceHostRequest request) {
+    const Result<HostIdentity> revoked = co_await revoke_clients(request.host);
+    if (!revoked) {
+      co_return forward_error(revoked);
+    }
+    const HostIdentity host = *revoked;
     const Status status = co_await wait_as_leader([this, host] {
       monitor_->request_fence(host);
       const HostEntry* entry = monitor_->get_view().find_host(host.host);

@@ -147,6 +147,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
                 {"policy", policy},
                 {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
                 {"open_hosts", users.hosts},
+                {"suspended_hosts", disk->suspended_hosts},
                 {"unreachable_hosts", users.unreachable_hosts}});
     co_return {};
   }
@@ -159,6 +160,9 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
       {"allocated", format_bytes(disk->allocated_size)},
       {"policy", policy},
       {"open on", users.hosts.empty() ? "-" : fmt::to_string(fmt::join(users.hosts, ", "))}};
+  if (!disk->suspended_hosts.empty()) {
+    table.push_back({"suspended on", fmt::to_string(fmt::join(disk->suspended_hosts, ", "))});
+  }
   if (!disk->writer_host.empty()) {
     table.push_back({"last writer", disk->writer_host});
   }

@@ -267,7 +267,6 @@ Status stop_local_cluster(const std::string& directory) {
     const Status stopped = stop_role(*cluster, role);
     status = status ? stopped : status;
   }
-  remove_unused_host_directories(*cluster->config);
   remove_orphaned_runtime_directories();
   return status;
 }

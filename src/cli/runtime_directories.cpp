@@ -9,8 +9,6 @@
 
 #include "base/config_loader.h"
 #include "base/posix.h"
-#include "nbd/client_registry.h"
-#include "runtime/system_runtime.h"
 
 namespace fencevol {
 namespace {
@@ -75,22 +73,6 @@ Status register_runtime_directories(const ClusterConfig& cluster, const std::str
     return write_text_file(root + "/" + owner_file_name,
                            filesystem::weakly_canonical(config_path).string());
   });
-}
-
-void remove_unused_host_directories(const ClusterConfig& cluster) {
-  const auto runtime = create_system_runtime();
-  for (const NodeConfig& host : cluster.hosts) {
-    const FileDescriptor lock = try_lock_directory(host.runtime_directory);
-    if (!lock || !runtime) {
-      continue;
-    }
-    const std::string path = host.runtime_directory + "/clients";
-    const auto registry = nbd::ClientRegistry::open_registry(**runtime, path, cluster.cluster_id);
-    if (registry && (*registry)->is_empty()) {
-      ::unlink(path.c_str());
-      ::rmdir(host.runtime_directory.c_str());
-    }
-  }
 }
 
 void remove_runtime_directories(const ClusterConfig& cluster) {

@@ -12,9 +12,6 @@ namespace fencevol {
 // Records that the cluster's runtime directories belong to the file at `config_path`.
 Status register_runtime_directories(const ClusterConfig& cluster, const std::string& config_path);
 
-// Removes the runtime directory of each stopped host whose recorded clients have all exited.
-void remove_unused_host_directories(const ClusterConfig& cluster);
-
 // Removes the cluster's runtime directories, unless one of its nodes still runs.
 void remove_runtime_directories(const ClusterConfig& cluster);
 

@@ -358,6 +358,11 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy) {
   co_return updated.map([](const DiskHeader&) {});
 }
 
+Task<Result<DiskHeader>> Catalog::record_shrink(uint64_t disk_id) {
+  return update_header(disk_id,
+                       [](DiskHeader& header) { header.last_foreign_open = ++header.open_count; });
+}
+
 Task<Result<OpenHistory>> Catalog::get_open_history(uint64_t disk_id) {
   const auto pinned = co_await pin_header(disk_id, LockMode::shared);
   if (!pinned) {

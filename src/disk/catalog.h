@@ -34,8 +34,10 @@ class Catalog {
   Task<Status> rename_entry(CatalogEntry entry, std::string new_name);
 
   Task<Result<DiskHeader>> read_header(uint64_t disk_id);
-  // These four complete at commit.
+  // These five complete at commit.
   Task<Result<DiskHeader>> record_open(uint64_t disk_id);
+  // Counts as an open that is foreign to every host.
+  Task<Result<DiskHeader>> record_shrink(uint64_t disk_id);
   // Changes nothing if the policy is `shared`, if the client is superseded, or if another
   // client has passed its read barrier.
   Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number,

@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t creation_lock_id = 0;
 // A deletion is about ten round trips and two commits, which concurrent deletions share.
 constexpr size_t delete_concurrency = 64;
+constexpr Duration reservation_poll_interval = 50ms;
 
 uint64_t round_up(uint64_t value, uint64_t alignment) {
   return divide_round_up(value, alignment) * alignment;
@@ -223,23 +224,51 @@ Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, s
   co_return entry;
 }
 
+// A host reserves a disk before it releases the open lock, and holds that lock again before it ends
+// the reservation. The reservations are therefore read under the exclusive lock.
 Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry) {
-  // The probe closes the handles of clients that have just exited, and fences silent hosts.
-  co_await open_disks_.probe_disk(entry.id);
-  if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(entry.id),
-                                  LockMode::exclusive, false)) {
-    co_return make_error(ErrorCode::busy,
-                         "disk '{}' is open; `fencevol disk info` lists its hosts. If no client is "
-                         "connected, run `fencevol disk release`",
-                         entry.name);
+  const NodeContext& context = store_.get_context();
+  const TimePoint deadline = context.loop.get_time() + context.node.settings.idle_fence_timeout;
+  while (true) {
+    // The probe closes the handles of clients that have just exited, and fences silent hosts.
+    co_await open_disks_.probe_disk(entry.id);
+    if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(entry.id),
+                                    LockMode::exclusive, false)) {
+      co_return make_error(ErrorCode::busy,
+                           "disk '{}' is open; `fencevol disk info` lists its hosts. If no client "
+                           "is connected, run `fencevol disk release`",
+                           entry.name);
+    }
+    const auto hosts = co_await summaries_.list_reserving_hosts(entry.id);
+    if (!hosts || hosts->empty()) {
+      co_return hosts ? Status{} : forward_error(hosts);
+    }
+    open_lock.release();
+    // A host that is restarting may still find that the client has exited or is stale.
+    const ReservingHost& host = *std::ranges::min_element(*hosts, {}, &ReservingHost::is_active);
+    if (!host.is_active || context.loop.get_time() >= deadline) {
+      increment_counter<"disk.reserved_disk_refused">();
+      co_return make_error(
+          ErrorCode::busy,
+          "disk '{0}' is open: {1} has stopped, and a client may wait to reconnect "
+          "to it. Start {1}; or, if it is gone permanently, run `fencevol host "
+          "fence {1}`, which makes all its clients stale",
+          entry.name, host.name);
+    }
+    co_await sleep_for(context.loop, reservation_poll_interval);
   }
-  co_return {};
 }
 
 Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted) {
   AdvisoryLockGuard open_lock;
   if (Status status = co_await exclude_clients(open_lock, entry); !status) {
     co_return status;
+  }
+  // P7: a client that `disk release` has suspended would otherwise resume without its data.
+  if (!is_deleted) {
+    if (const auto header = co_await catalog_.record_shrink(entry.id); !header) {
+      co_return forward_error(header);
+    }
   }
   entry.cleanup_limit = std::exchange(entry.size, size);
   entry.is_deleted = is_deleted;

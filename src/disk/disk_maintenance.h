@@ -5,14 +5,16 @@
 #pragma once
 
 #include "disk/catalog.h"
+#include "disk/client_summary_store.h"
 #include "disk/open_disk_table.h"
 
 namespace fencevol {
 
 class DiskMaintenance {
  public:
-  DiskMaintenance(MetadataStore& store, Catalog& catalog, DiskIo& io, OpenDiskTable& open_disks)
-      : store_(store), catalog_(catalog), io_(io), open_disks_(open_disks) {}
+  DiskMaintenance(MetadataStore& store, Catalog& catalog, DiskIo& io, OpenDiskTable& open_disks,
+                  ClientSummaryStore& summaries)
+      : store_(store), catalog_(catalog), io_(io), open_disks_(open_disks), summaries_(summaries) {}
 
   Task<Status> create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy);
   Task<Status> delete_disks(std::vector<std::string> names);
@@ -30,7 +32,7 @@ class DiskMaintenance {
   Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
 
   // These require the disk's maintenance lock.
-  // Takes the open lock exclusively, or fails with ErrorCode::busy.
+  // Takes the open lock exclusively, or fails with ErrorCode::busy if the disk is open or reserved.
   Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry);
   Task<Status> truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted);
   Task<Status> finish_cleanup(CatalogEntry& entry);
@@ -40,6 +42,7 @@ class DiskMaintenance {
   Catalog& catalog_;
   DiskIo& io_;
   OpenDiskTable& open_disks_;
+  ClientSummaryStore& summaries_;
 };
 
 }  // namespace fencevol

@@ -75,6 +75,17 @@ class DiskManagerImpl final : public DiskManager {
     start_request(catalog_.get_open_history(disk_id), std::move(done));
   }
 
+  void load_client_evidence(Callback<Result<ClientEvidence>> done) override {
+    start_request(summaries_.load_evidence(store_.get_context().runtime.get_boot_id()),
+                  std::move(done));
+  }
+
+  void save_client_summary(ClientSummary summary, std::vector<uint64_t> reserved_disk_ids,
+                           Callback<Status> done) override {
+    start_request(summaries_.save_summary(std::move(summary), std::move(reserved_disk_ids)),
+                  std::move(done));
+  }
+
   void check_metadata(Callback<Result<DiskCheckReport>> done) override {
     start_request(check_disk_metadata(store_, catalog_, reservations_), std::move(done));
   }
@@ -217,13 +228,21 @@ class DiskManagerImpl final : public DiskManager {
     if (!allocated_size) {
       co_return forward_error(allocated_size);
     }
+    const auto reserving_hosts = co_await summaries_.list_reserving_hosts(disk->id);
+    if (!reserving_hosts) {
+      co_return forward_error(reserving_hosts);
+    }
+    std::vector<std::string> suspended_hosts;
+    std::ranges::transform(*reserving_hosts, std::back_inserter(suspended_hosts),
+                           &ReservingHost::name);
     // Read last: it fails if the map blocks may have belonged to the slot's next disk.
     const Result<DiskHeader> last_header = co_await store_.run_with_transient_lock(
         get_header_block(disk->id), catalog_.read_header(disk->id));
     co_return last_header.map([&](const DiskHeader& header) {
       const HostEntry* host = volume_.get_view().find_host(header.writer.host);
       return DiskDescription{*disk, header.writer.policy, *allocated_size,
-                             header.writer.open_number != 0 && host != nullptr ? host->name : ""};
+                             header.writer.open_number != 0 && host != nullptr ? host->name : "",
+                             suspended_hosts};
     });
   }
 
@@ -272,7 +291,8 @@ class DiskManagerImpl final : public DiskManager {
   DiskIo io_{store_, map_};
   OpenDiskTable open_disks_{volume_, io_};
   WriterTable writers_{volume_, catalog_, io_};
-  DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_};
+  ClientSummaryStore summaries_{store_};
+  DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
 
   std::optional<Status> open_status_;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/client_summary.h"
 #include "disk/client_traits.h"
 #include "disk/read_set.h"
 #include "volume/volume.h"
@@ -29,6 +30,7 @@ struct DiskDescription {
   DiskPolicy policy{};
   uint64_t allocated_size = 0;  // Of the mapped extents, within the disk's size.
   std::string writer_host;      // Of the newest writer under the policy; empty if there is none.
+  std::vector<std::string> suspended_hosts;  // Their clients of the disk wait for their restart.
 };
 
 // What the single-writer policy knows about one client process and one disk. It is part of the
@@ -109,7 +111,7 @@ class DiskHandle {
   virtual void close(Callback<> done) = 0;
 };
 
-// Counts the opens of a disk by all hosts (I6).
+// Counts the opens of a disk by all hosts (I6). A shrink counts as an open that is foreign to all.
 struct OpenHistory {
   uint64_t open_count = 0;
   // The value of open_count after the last open by a host other than this one; 0 if none.
@@ -166,6 +168,12 @@ class DiskManager {
   virtual void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
                            Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
   virtual void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) = 0;
+  // Reads what the cluster knows about the clients that this host has had since the machine's boot.
+  virtual void load_client_evidence(Callback<Result<ClientEvidence>> done) = 0;
+  // Completes when these values, or those of a later call, are committed. A reserved disk counts as
+  // open for deletes, shrinks and renames, also after this epoch, until the clients are revoked.
+  virtual void save_client_summary(ClientSummary summary, std::vector<uint64_t> reserved_disk_ids,
+                                   Callback<Status> done) = 0;
 
   // Verifies the catalog, maps, bitmap and reservations against one another.
   virtual void check_metadata(Callback<Result<DiskCheckReport>> done) = 0;

@@ -253,6 +253,17 @@ Result<Decision> decide_drain(const View& view, const Evidence& evidence, Target
   return finish_operator_change(draft);
 }
 
+Decision decide_client_revocation(const View& view, HostId host) {
+  ViewDraft draft(view);
+  HostEntry& entry = draft.edit_view().hosts.at(to_integer(host));
+  entry.revoke_clients();
+  if (entry.state == HostState::stopped) {
+    entry.state = HostState::fenced;
+    draft.add_event("fenced", entry.name, "requested by the operator, after a clean leave");
+  }
+  return *draft.take_decision();
+}
+
 std::vector<std::string> list_config_differences(const View& view, const DesiredConfig& desired) {
   std::vector<std::string> differences;
   if (desired.volume_size != view.volume_size) {

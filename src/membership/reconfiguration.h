@@ -28,6 +28,9 @@ Result<Decision> decide_reconfiguration(const View& view, const Evidence& eviden
 Result<Decision> decide_drain(const View& view, const Evidence& evidence, TargetId target,
                               bool is_drained);
 
+// The first step of `host fence`. A `stopped` host becomes `fenced`, under the same epoch.
+Decision decide_client_revocation(const View& view, HostId host);
+
 // Returns a description of each value in which `desired` differs from `view`, except the hosts.
 std::vector<std::string> list_config_differences(const View& view, const DesiredConfig& desired);
 

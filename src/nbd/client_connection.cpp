@@ -26,7 +26,8 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
       timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
       socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage),
       recorder_(server.loop, server.traffic),
-      session_(*server.registry, recorder_, client, [this] { return check_client_closed(); }) {
+      session_(*server.registry, *server.committer, recorder_, client,
+               [this] { return check_client_closed(); }) {
   handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, session_);
   timeout_timer_->start(server_.limits.handshake_timeout);
 }

@@ -20,6 +20,7 @@ struct ServerState {
   Limits limits;
 
   std::unique_ptr<ClientRegistry> registry;
+  std::unique_ptr<RegistryCommitter> committer;
   DiskManager* disks = nullptr;  // Null while the host has no epoch.
   size_t memory_usage = 0;
   RequestPools pools;

@@ -1,26 +1,16 @@
 #include "nbd/client_registry.h"
 
 #include <algorithm>
-#include <atomic>
+#include <set>
 
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/counters.h"
+#include "base/log.h"
 #include "nbd/wire.h"
 
 namespace fencevol::nbd {
 namespace {
-
-constexpr uint64_t registry_magic = 0x544e45494c435646;  // "FVCLIENT"
-constexpr uint32_t registry_version = 1;
-
-// Only the death of this process matters, so compiler ordering is sufficient.
-template <class Value>
-void store_in_order(Value& destination, Value value) {
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  *static_cast<volatile Value*>(&destination) = value;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-}
 
 uint32_t compute_name_checksum(const std::string& name) {
   return compute_crc32c(get_string_bytes(name));
@@ -28,65 +18,147 @@ uint32_t compute_name_checksum(const std::string& name) {
 
 }  // namespace
 
-struct ClientRegistry::Header {
-  uint64_t magic;  // Zero until the rest of the region is valid.
-  uint32_t version;
-  uint32_t slot_count;
-  ClusterId cluster_id;
-};
+void ClientRegistry::Record::mark_stale() {
+  state = ClientState::stale;
+  open_count.reset();
+  reserves_disk = false;
+  handle_count = 0;
+}
 
-struct ClientRegistry::Slot {
-  SlotState state;  // The other fields are undefined while it is `free`.
-  uint32_t pid;
-  uint64_t start_time;
-  uint64_t disk_id;
-  uint64_t open_count;  // Defined while `state` is `suspended`.
-  uint32_t name_checksum;
-  uint32_t reserved;
-  WriterState writer;
-};
-
-Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(Runtime& runtime,
-                                                                      const std::string& path,
-                                                                      ClusterId cluster_id,
+Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(const NodeContext& context,
                                                                       size_t capacity) {
-  static_assert(sizeof(Header) == 24 && sizeof(Slot) == 456);
-  auto region = runtime.map_volatile_region(path, sizeof(Header) + capacity * sizeof(Slot));
-  if (!region) {
-    return forward_error(region);
+  std::unique_ptr<ClientRegistry> registry(new ClientRegistry(context, capacity));
+  Result<RegistrySnapshot> snapshot = read_registry_file(context.runtime, registry->get_path());
+  if (snapshot && snapshot->cluster_id != context.cluster.cluster_id) {
+    snapshot =
+        make_error(ErrorCode::not_found, "{} belongs to another cluster", registry->get_path());
   }
-  std::unique_ptr<ClientRegistry> registry(new ClientRegistry(runtime, std::move(*region)));
-  if (const Status status = registry->initialize_region(cluster_id); !status) {
-    return make_error(status.error().code, "client registry {}: {}", path, status.error().message);
+  if (snapshot) {
+    registry->load_snapshot(std::move(*snapshot));
+  } else if (snapshot.error().code == ErrorCode::not_found ||
+             snapshot.error().code == ErrorCode::corruption) {
+    registry->file_status_ = forward_error(snapshot);
+  } else {
+    return forward_error(snapshot);
   }
-  registry->load_records();
   registry->mark_open_clients_stale();
   registry->remove_exited_clients();
   return registry;
 }
 
-ClientRegistry::ClientRegistry(Runtime& runtime, std::unique_ptr<VolatileRegion> region)
-    : runtime_(runtime), region_(std::move(region)) {}
+void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
+  // The revisions and open counts of a host with another name have no meaning for this one.
+  const bool is_own = snapshot.host_name.empty() || snapshot.host_name == context_.node.name;
+  revision_ = is_own ? snapshot.revision : RegistryRevision{};
+  untrusted_processes_ = std::move(snapshot.untrusted_processes);
+  for (const SavedClient& saved : snapshot.clients) {
+    Record& record = records_[{saved.process, saved.disk_id}];
+    record = {saved.state, saved.name_checksum, saved.open_count,
+              saved.writer.value_or(WriterState{}), saved.state == ClientState::suspended};
+    if (saved.state != ClientState::open && (saved.state != ClientState::suspended || !is_own)) {
+      record.mark_stale();
+    }
+  }
+}
+
+// I6: a registry cannot vouch for itself.
+void ClientRegistry::apply_evidence(const Result<ClientEvidence>& evidence) {
+  evidence_status_ = evidence.map([](const ClientEvidence&) {});
+  if (!evidence) {
+    return;
+  }
+  const ProcessSet unrecorded = find_unrecorded_clients(*evidence);
+  if (!unrecorded.is_empty()) {
+    increment_counter<"nbd.registry_lost">();
+    untrusted_processes_.add_processes(unrecorded);
+    context_.events.record_event(
+        "stale_clients", context_.node.name,
+        fmt::format("the client registry {}; every process that may have been a client is stale",
+                    file_status_ ? get_path() + " is outdated" : file_status_.error().message));
+  }
+  // An epoch repeats only after an override of the monitors, which may have undone a revocation.
+  if (!unrecorded.is_empty() || revision_.epoch <= evidence->revoked_epoch ||
+      revision_.epoch >= evidence->epoch) {
+    if (mark_clients_stale(ClientState::suspended) > 0) {
+      increment_counter<"nbd.suspended_clients_revoked">();
+    }
+  }
+  file_status_ = {};
+  revision_ = {.epoch = evidence->epoch};
+  remove_exited_clients();
+}
+
+ProcessSet ClientRegistry::find_unrecorded_clients(const ClientEvidence& evidence) const {
+  const bool is_outdated = revision_ < evidence.summary.revision;
+  // A host of the previous format version has left a file, but no summary.
+  const bool is_damaged = !file_status_ && file_status_.error().code == ErrorCode::corruption;
+  if ((evidence.is_overridden && (is_outdated || !file_status_)) ||
+      (is_damaged && !evidence.is_initialized)) {
+    return {.start_time_limit = context_.runtime.get_process_identity().start_time + 1};
+  }
+  return is_outdated ? evidence.summary.clients : ProcessSet{};
+}
+
+void ClientRegistry::save_file() {
+  if (!evidence_status_ || !*evidence_status_) {
+    return;
+  }
+  ++revision_.sequence;
+  RegistrySnapshot snapshot{context_.cluster.cluster_id, context_.node.name, revision_,
+                            untrusted_processes_};
+  snapshot.clients.reserve(records_.size());
+  for (const auto& [key, record] : records_) {
+    const bool needs_writer =
+        record.state == ClientState::suspended || record.writer.is_superseded != 0;
+    snapshot.clients.push_back({key.first, key.second, record.state, record.name_checksum,
+                                record.open_count.value_or(0),
+                                needs_writer ? std::optional(record.writer) : std::nullopt});
+  }
+  // The summary will show the next host process that the file is outdated.
+  if (const Status status = write_registry_file(context_.runtime, get_path(), snapshot); !status) {
+    log_warning("a restart of this host would make its clients stale: {}", status.error().message);
+  }
+}
+
+ClientSummary ClientRegistry::make_summary() const {
+  ClientSummary summary{context_.runtime.get_boot_id(), revision_};
+  for (const auto& [key, record] : records_) {
+    summary.clients.processes.push_back(key.first);
+  }
+  summary.clients.add_processes(untrusted_processes_);
+  return summary;
+}
 
 Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInfo& disk) const {
+  FENCEVOL_CHECK(evidence_status_.has_value());
+  if (!*evidence_status_) {
+    return *evidence_status_;
+  }
+  if (untrusted_processes_.contains(client)) {
+    return make_error(ErrorCode::stale,
+                      "process {} is stale for disk '{}': it may have been a client when this host "
+                      "lost its client registry; restart the process",
+                      client.pid, disk.name);
+  }
   const uint32_t name_checksum = compute_name_checksum(disk.name);
-  for (auto record = records_.lower_bound({client, 0});
-       record != records_.end() && record->first.first == client; ++record) {
-    const Slot& slot = *record->second.slot;
-    if (slot.disk_id == disk.id && slot.writer.is_superseded != 0) {
+  for (auto position = records_.lower_bound({client, 0});
+       position != records_.end() && position->first.first == client; ++position) {
+    const Record& record = position->second;
+    const bool is_same_disk = position->first.second == disk.id;
+    if (is_same_disk && record.writer.is_superseded != 0) {
       return make_error(ErrorCode::stale,
                         "process {} is stale for the single-writer disk '{}': {}; stop the process",
-                        client.pid, disk.name, slot.writer.get_stale_reason());
+                        client.pid, disk.name, record.writer.get_stale_reason());
     }
-    if (slot.disk_id == disk.id && slot.state == SlotState::stale) {
+    if (is_same_disk && record.state == ClientState::stale) {
       return make_error(ErrorCode::stale,
                         "process {} is stale for disk '{}': while it had the disk open, this host "
-                        "was fenced, crashed, or was stopped and another host opened the disk; "
-                        "restart the process",
+                        "was fenced, crashed, or was stopped and another host opened or shrank the "
+                        "disk; restart the process",
                         client.pid, disk.name);
     }
-    if (slot.disk_id != disk.id && slot.state != SlotState::open &&
-        slot.name_checksum == name_checksum) {
+    if (!is_same_disk && record.state != ClientState::open &&
+        record.name_checksum == name_checksum) {
       increment_counter<"nbd.reconnect_to_replaced_disk">();
       return make_error(ErrorCode::stale,
                         "process {} is stale for disk '{}': it had an earlier disk of that name "
@@ -99,12 +171,12 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
 
 WriterState* ClientRegistry::find_writer_state(const ProcessIdentity& client, uint64_t disk_id) {
   const auto record = records_.find({client, disk_id});
-  return record == records_.end() ? nullptr : &record->second.slot->writer;
+  return record == records_.end() ? nullptr : &record->second.writer;
 }
 
 bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_id) const {
   const auto record = records_.find({client, disk_id});
-  return record != records_.end() && record->second.slot->state == SlotState::suspended;
+  return record != records_.end() && record->second.state == ClientState::suspended;
 }
 
 size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const {
@@ -113,9 +185,8 @@ size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t 
 }
 
 bool ClientRegistry::has_suspended_clients() const {
-  return std::ranges::any_of(records_, [](const auto& record) {
-    return record.second.slot->state == SlotState::suspended;
-  });
+  return std::ranges::any_of(
+      records_, [](const auto& record) { return record.second.state == ClientState::suspended; });
 }
 
 std::vector<SuspendedClient> ClientRegistry::list_suspended_clients(
@@ -126,25 +197,25 @@ std::vector<SuspendedClient> ClientRegistry::list_suspended_clients(
   }
   std::vector<SuspendedClient> clients;
   for (const auto& [key, record] : records_) {
-    const auto disk = disks_by_id.find(record.slot->disk_id);
-    if (record.slot->state == SlotState::suspended && disk != disks_by_id.end() &&
-        record.slot->name_checksum == compute_name_checksum(disk->second->name)) {
+    const auto disk = disks_by_id.find(key.second);
+    if (record.state == ClientState::suspended && disk != disks_by_id.end() &&
+        record.name_checksum == compute_name_checksum(disk->second->name)) {
       clients.push_back({key.first, *disk->second});
     }
   }
   return clients;
 }
 
-// I6: after a clean stop, only an open by another host makes the client stale.
+// I6: after a clean stop, an open by another host makes the client stale.
 void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
                                         const OpenHistory& history) {
   if (!is_suspended(client, disk_id)) {
     return;
   }
-  Slot& slot = *records_.at({client, disk_id}).slot;
-  if (history.last_foreign_open > slot.open_count) {
+  Record& record = records_.at({client, disk_id});
+  if (history.last_foreign_open > record.open_count) {
     increment_counter<"nbd.stale_after_foreign_open">();
-    set_state(slot, SlotState::stale);
+    record.mark_stale();
   }
 }
 
@@ -152,24 +223,23 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
   if (Status status = check_client(client, disk); !status) {
     return status;
   }
-  auto record = records_.find({client, disk.id});
-  if (record == records_.end()) {
-    Slot* slot = allocate_slot();
-    if (slot == nullptr) {
-      return make_error(ErrorCode::busy, "all {} slots of the client registry are in use",
-                        get_slots().size());
+  if (!records_.contains({client, disk.id})) {
+    if (records_.size() >= capacity_) {
+      remove_exited_clients();
     }
-    *slot = {.state = SlotState::free,
-             .pid = client.pid,
-             .start_time = client.start_time,
-             .disk_id = disk.id,
-             .name_checksum = compute_name_checksum(disk.name)};
-    record = records_.emplace(std::pair(client, disk.id), Record{slot}).first;
-  } else if (record->second.slot->state == SlotState::suspended) {
-    increment_counter<"nbd.resume_after_clean_restart">();
+    if (records_.size() >= capacity_) {
+      return make_error(ErrorCode::busy, "the client registry has its maximum of {} records",
+                        capacity_);
+    }
+    records_[{client, disk.id}].name_checksum = compute_name_checksum(disk.name);
   }
-  ++record->second.handle_count;
-  set_state(*record->second.slot, SlotState::open);
+  Record& record = records_.at({client, disk.id});
+  if (std::exchange(record.state, ClientState::open) == ClientState::suspended) {
+    increment_counter<"nbd.resume_after_clean_restart">();
+    record.open_count.reset();
+    record.reserves_disk = false;
+  }
+  ++record.handle_count;
   return {};
 }
 
@@ -185,26 +255,50 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
   if (--record.handle_count > 0) {
     return;
   }
-  if (record.slot->writer.is_superseded != 0) {
+  if (record.writer.is_superseded != 0) {
     increment_counter<"nbd.stale_after_takeover">();
-    set_state(*record.slot, SlotState::stale);
-    record = Record{record.slot};
+    record.mark_stale();
   } else if (record.open_count) {
-    record.slot->open_count = *std::exchange(record.open_count, std::nullopt);
-    set_state(*record.slot, SlotState::suspended);
+    record.state = ClientState::suspended;
   } else {
-    remove_record(position);
+    records_.erase(position);
   }
+}
+
+void ClientRegistry::reserve_disk(const ProcessIdentity& client, uint64_t disk_id) {
+  records_.at({client, disk_id}).reserves_disk = true;
+}
+
+void ClientRegistry::cancel_reservations() {
+  for (auto& [key, record] : records_) {
+    record.reserves_disk = false;
+  }
+}
+
+std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
+  std::set<uint64_t> disk_ids;
+  for (const auto& [key, record] : records_) {
+    if (record.reserves_disk) {
+      disk_ids.insert(key.second);
+    }
+  }
+  return {disk_ids.begin(), disk_ids.end()};
 }
 
 // I6: these clients may have lost acknowledged writes.
 size_t ClientRegistry::mark_open_clients_stale() {
+  const size_t count = mark_clients_stale(ClientState::open);
+  if (count > 0) {
+    increment_counter<"nbd.stale_after_lost_epoch">();
+  }
+  return count;
+}
+
+size_t ClientRegistry::mark_clients_stale(ClientState state) {
   size_t count = 0;
   for (auto& [key, record] : records_) {
-    if (record.slot->state == SlotState::open) {
-      increment_counter<"nbd.stale_after_lost_epoch">();
-      set_state(*record.slot, SlotState::stale);
-      record = Record{record.slot};
+    if (record.state == state) {
+      record.mark_stale();
       ++count;
     }
   }
@@ -212,89 +306,29 @@ size_t ClientRegistry::mark_open_clients_stale() {
 }
 
 void ClientRegistry::remove_exited_clients() {
+  std::erase_if(untrusted_processes_.processes, [this](const ProcessIdentity& process) {
+    return !context_.runtime.is_process_alive(process);
+  });
   std::optional<ProcessIdentity> live_client;
   for (auto record = records_.begin(); record != records_.end();) {
     const ProcessIdentity client = record->first.first;
     if (record->second.handle_count > 0 || client == live_client) {
       ++record;
-    } else if (runtime_.is_process_alive(client)) {
+    } else if (context_.runtime.is_process_alive(client)) {
       live_client = client;
     } else {
       increment_counter<"nbd.exited_client_removed">();
-      record = remove_record(record);
+      record = records_.erase(record);
     }
   }
 }
 
 size_t ClientRegistry::count_stale_records() const {
-  return std::ranges::count_if(records_, [](const auto& record) {
-    const Slot& slot = *record.second.slot;
-    return slot.state == SlotState::stale || slot.writer.is_superseded != 0;
-  });
-}
-
-void ClientRegistry::set_state(Slot& slot, SlotState state) {
-  store_in_order(slot.state, state);
-}
-
-Status ClientRegistry::initialize_region(ClusterId cluster_id) {
-  Header& header = *reinterpret_cast<Header*>(region_->get_bytes().data());
-  const std::span<Slot> slots = get_slots();
-  if (header.magic != 0) {
-    if (header.magic != registry_magic || header.version != registry_version ||
-        header.slot_count != slots.size()) {
-      return make_error(ErrorCode::corruption,
-                        "magic {:#x}, version {} and slot count {}; expected {:#x}, {} and {}",
-                        header.magic, header.version, header.slot_count, registry_magic,
-                        registry_version, slots.size());
-    }
-    if (header.cluster_id == cluster_id) {
-      return {};
-    }
-  }
-  // The disk identifiers of another cluster have no meaning in this one.
-  store_in_order(header.magic, uint64_t{0});
-  std::ranges::fill(slots, Slot{});
-  header = {0, registry_version, static_cast<uint32_t>(slots.size()), cluster_id};
-  store_in_order(header.magic, registry_magic);
-  return {};
-}
-
-void ClientRegistry::load_records() {
-  for (Slot& slot : get_slots()) {
-    if (slot.state == SlotState::free) {
-      free_slots_.push_back(&slot);
-      continue;
-    }
-    // An unknown state must not admit its client.
-    if (slot.state != SlotState::open && slot.state != SlotState::suspended) {
-      set_state(slot, SlotState::stale);
-    }
-    records_[{{slot.pid, slot.start_time}, slot.disk_id}] = Record{&slot};
-  }
-}
-
-std::span<ClientRegistry::Slot> ClientRegistry::get_slots() const {
-  const MutableByteView bytes = region_->get_bytes().subspan(sizeof(Header));
-  return {reinterpret_cast<Slot*>(bytes.data()), bytes.size() / sizeof(Slot)};
-}
-
-ClientRegistry::Slot* ClientRegistry::allocate_slot() {
-  if (free_slots_.empty()) {
-    remove_exited_clients();
-  }
-  if (free_slots_.empty()) {
-    return nullptr;
-  }
-  Slot* slot = free_slots_.back();
-  free_slots_.pop_back();
-  return slot;
-}
-
-ClientRegistry::RecordMap::iterator ClientRegistry::remove_record(RecordMap::iterator record) {
-  set_state(*record->second.slot, SlotState::free);
-  free_slots_.push_back(record->second.slot);
-  return records_.erase(record);
+  return untrusted_processes_.processes.size() +
+         std::ranges::count_if(records_, [](const auto& entry) {
+           const Record& record = entry.second;
+           return record.state == ClientState::stale || record.writer.is_superseded != 0;
+         });
 }
 
 }  // namespace fencevol::nbd

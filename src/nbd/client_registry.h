@@ -1,13 +1,14 @@
 // Which client processes have which disks open, and which of them are stale (I6, P7).
 //
-// The records live in a VolatileRegion, so they outlive the host process. Each state change is one
-// aligned store that follows the stores it depends on, so a crash may happen at any instruction.
+// The records are in this process's memory. A file passes them on to the next host process, which
+// relies on it only if it is as new as the ClientSummary in the volume. Otherwise that summary's
+// processes become untrusted, which means stale for every disk.
 //
 //   (none) --add_handle--> open --remove_handle--> (none)
 //                          open --remove_handle, at a clean stop--> suspended --add_handle--> open
 //                          open --remove_handle, at `disk release`--> suspended
 //                          open --fencing or crash--> stale
-//                     suspended --an open by another host--> stale
+//                     suspended --an open by another host, a shrink or a revocation--> stale
 //                          open --remove_handle, once superseded by a newer writer--> stale
 //
 // A stale or suspended record is removed only after its process has exited.
@@ -18,9 +19,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/identifiers.h"
-#include "disk/disk_manager.h"
-#include "runtime/event_loop.h"
+#include "nbd/registry_file.h"
+#include "runtime/node_context.h"
 
 namespace fencevol::nbd {
 
@@ -33,11 +33,16 @@ class ClientRegistry {
  public:
   static constexpr size_t default_capacity = 16384;
 
-  // Maps the region at `path`. The clients that an earlier process left open become stale.
-  static Result<std::unique_ptr<ClientRegistry>> open_registry(Runtime& runtime,
-                                                               const std::string& path,
-                                                               ClusterId cluster_id,
+  // Reads the file in the runtime directory. The clients that it lists as open become stale.
+  static Result<std::unique_ptr<ClientRegistry>> open_registry(const NodeContext& context,
                                                                size_t capacity = default_capacity);
+
+  // Call it at the start of each epoch, before any client is checked. After an error, every check
+  // fails with it.
+  void apply_evidence(const Result<ClientEvidence>& evidence);
+  // Increments the revision. Does nothing until evidence is applied, so a loss stays visible.
+  void save_file();
+  ClientSummary make_summary() const;
 
   // Fails with ErrorCode::stale if `client` is stale for `disk`, or if `disk` has taken the name of
   // a disk that the client would reconnect to.
@@ -47,7 +52,7 @@ class ClientRegistry {
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
   size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
   ClientTraits get_client_traits(const ProcessIdentity& client) const {
-    return classify_client(runtime_.get_process_arguments(client));
+    return classify_client(context_.runtime.get_process_arguments(client));
   }
   bool has_suspended_clients() const;
   // Returns those whose disk is among `disks`, under the name that they would reconnect to.
@@ -63,38 +68,47 @@ class ClientRegistry {
   void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
                      std::optional<uint64_t> open_count);
 
+  // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
+  void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
+  void cancel_reservations();
+  std::vector<uint64_t> list_reserved_disks() const;
+
   // Forgets every handle. Returns the number of records that became stale.
   size_t mark_open_clients_stale();
   void remove_exited_clients();
+  // Includes the listed untrusted processes.
   size_t count_stale_records() const;
-  bool is_empty() const { return records_.empty(); }
 
  private:
-  enum class SlotState : uint32_t { free, open, suspended, stale };
-  struct Header;
-  struct Slot;
-
   struct Record {
-    Slot* slot = nullptr;
+    // Forgets every handle.
+    void mark_stale();
+
+    ClientState state = ClientState::open;
+    uint32_t name_checksum = 0;
+    // Set while the client is suspended, and once a clean stop has closed one of its handles.
+    std::optional<uint64_t> open_count;
+    WriterState writer;
+    bool reserves_disk = false;
     size_t handle_count = 0;
-    std::optional<uint64_t> open_count;  // Set once a clean stop has closed one of the handles.
   };
 
-  using RecordMap = std::map<std::pair<ProcessIdentity, uint64_t>, Record>;
+  ClientRegistry(const NodeContext& context, size_t capacity)
+      : context_(context), capacity_(capacity) {}
 
-  ClientRegistry(Runtime& runtime, std::unique_ptr<VolatileRegion> region);
+  std::string get_path() const { return context_.node.runtime_directory + "/clients"; }
+  void load_snapshot(RegistrySnapshot snapshot);
+  // Returns the processes of which the registry may lack a record.
+  ProcessSet find_unrecorded_clients(const ClientEvidence& evidence) const;
+  size_t mark_clients_stale(ClientState state);
 
-  static void set_state(Slot& slot, SlotState state);
-  Status initialize_region(ClusterId cluster_id);
-  void load_records();
-  std::span<Slot> get_slots() const;
-  Slot* allocate_slot();
-  RecordMap::iterator remove_record(RecordMap::iterator record);
-
-  Runtime& runtime_;
-  std::unique_ptr<VolatileRegion> region_;
-  RecordMap records_;  // By client and disk identifier.
-  std::vector<Slot*> free_slots_;
+  const NodeContext context_;
+  const size_t capacity_;
+  Status file_status_;  // The result of reading the file, until evidence is applied.
+  std::optional<Status> evidence_status_;
+  RegistryRevision revision_;
+  ProcessSet untrusted_processes_;
+  std::map<std::pair<ProcessIdentity, uint64_t /*disk_id*/>, Record> records_;
 };
 
 }  // namespace fencevol::nbd

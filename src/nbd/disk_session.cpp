@@ -1,12 +1,15 @@
 #include "nbd/disk_session.h"
 
 #include "base/counters.h"
+#include "base/log.h"
 
 namespace fencevol::nbd {
 
-DiskSession::DiskSession(ClientRegistry& registry, TrafficRecorder& recorder,
-                         Result<ProcessIdentity> client, Function<bool()> is_client_closed)
+DiskSession::DiskSession(ClientRegistry& registry, RegistryCommitter& committer,
+                         TrafficRecorder& recorder, Result<ProcessIdentity> client,
+                         Function<bool()> is_client_closed)
     : registry_(registry),
+      committer_(committer),
       recorder_(recorder),
       client_(std::move(client)),
       is_client_closed_(std::move(is_client_closed)) {}
@@ -57,19 +60,8 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
     co_await close_handle();
     co_return status;
   }
-  co_return co_await restore_writer_state(handle_->get_info().id == disk->id ? earlier_state
-                                                                             : std::nullopt);
-}
-
-Task<Status> DiskSession::restore_writer_state(std::optional<WriterState> earlier_state) {
-  const DiskInfo disk = handle_->get_info();
-  WriterState& state = *registry_.find_writer_state(*client_, disk.id);
-  if (state.open_number == 0 && earlier_state) {
-    // The closed connection may have written since the copy, and so outdated its own reads.
-    state = {earlier_state->open_number, earlier_state->has_written, earlier_state->is_superseded};
-  }
-  handle_->track_writer(state);
-  Status status = registry_.check_client(*client_, disk);
+  restore_writer_state(handle_->get_info().id == disk->id ? earlier_state : std::nullopt);
+  status = registry_.check_client(*client_, handle_->get_info());
   if (status) {
     status = co_await await_callback<Status>([&](auto done) {
       handle_->admit_client(registry_.get_client_traits(*client_), std::move(done));
@@ -78,11 +70,24 @@ Task<Status> DiskSession::restore_writer_state(std::optional<WriterState> earlie
     increment_counter<"nbd.superseded_while_disconnected">();
   }
   if (status) {
-    recorder_.attach_disk(disk);
+    // I6: the volume knows of the client before its first request.
+    status = co_await committer_.commit_changes();
+  }
+  if (status) {
+    recorder_.attach_disk(handle_->get_info());
   } else {
     co_await close_disk(CloseReason::disconnect);
   }
   co_return status;
+}
+
+void DiskSession::restore_writer_state(const std::optional<WriterState>& earlier_state) {
+  WriterState& state = *registry_.find_writer_state(*client_, handle_->get_info().id);
+  if (state.open_number == 0 && earlier_state) {
+    // The closed connection may have written since the copy, and so outdated its own reads.
+    state = {earlier_state->open_number, earlier_state->has_written, earlier_state->is_superseded};
+  }
+  handle_->track_writer(state);
 }
 
 Task<> DiskSession::close_disk(CloseReason reason) {
@@ -92,12 +97,20 @@ Task<> DiskSession::close_disk(CloseReason reason) {
     // Without a history, the count 0 makes the client stale if another host ever opened the disk.
     open_count = (co_await read_open_history(disk_id)).value_or(OpenHistory{}).open_count;
   }
+  if (reason == CloseReason::clean_stop) {
+    registry_.reserve_disk(*client_, disk_id);
+    if (const Status status = co_await committer_.commit_changes(); !status) {
+      log_warning("disk '{}' can be deleted while this host is stopped: {}",
+                  handle_->get_info().name, status.error().message);
+    }
+  }
   co_await close_handle();
   if (reason == CloseReason::release && registry_.get_handle_count(*client_, disk_id) > 1) {
     increment_counter<"nbd.reconnect_during_release">();
     open_count.reset();
   }
   registry_.remove_handle(*client_, disk_id, open_count);
+  committer_.schedule_commit();
 }
 
 Task<Status> DiskSession::check_open(DiskInfo disk) {

@@ -7,22 +7,22 @@
 
 #include "disk/disk_manager.h"
 #include "disk/traffic.h"
-#include "nbd/client_registry.h"
+#include "nbd/registry_committer.h"
 #include "runtime/task.h"
 
 namespace fencevol::nbd {
 
 enum class CloseReason : uint8_t {
   disconnect,  // The client's record is removed with its last handle.
-  clean_stop,  // The record is suspended with its last handle.
+  clean_stop,  // The disk is reserved, and the record is suspended with its last handle.
   release,     // The record is suspended, unless the client has connected meanwhile.
 };
 
 class DiskSession {
  public:
   // `is_client_closed` is that of DiskManager::open_disk().
-  DiskSession(ClientRegistry& registry, TrafficRecorder& recorder, Result<ProcessIdentity> client,
-              Function<bool()> is_client_closed);
+  DiskSession(ClientRegistry& registry, RegistryCommitter& committer, TrafficRecorder& recorder,
+              Result<ProcessIdentity> client, Function<bool()> is_client_closed);
 
   // Opens the disk and records the client, or does neither. Cancel it only when the epoch ends.
   Task<Status> open_disk(DiskManager& disks, std::string name);
@@ -43,12 +43,13 @@ class DiskSession {
  private:
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
-  // Requires that the handle is in the registry. Removes and closes it on a failure.
-  Task<Status> restore_writer_state(std::optional<WriterState> earlier_state);
+  // Requires that the handle is in the registry.
+  void restore_writer_state(const std::optional<WriterState>& earlier_state);
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
   Task<> close_handle();
 
   ClientRegistry& registry_;
+  RegistryCommitter& committer_;
   TrafficRecorder& recorder_;
   Result<ProcessIdentity> client_;
   Function<bool()> is_client_closed_;

@@ -17,7 +17,8 @@ PendingReconnects::Entry::Entry(PendingReconnects& owner, const SuspendedClient&
       disk_name(suspended.disk.name),
       check_timer(owner.context_.loop.create_timer([this] { check_due.notify_all(); })),
       recorder(owner.context_.loop, owner.traffic_),
-      session(owner.registry_, recorder, client, [this] { return check_closing(); }) {}
+      session(owner.registry_, owner.committer_, recorder, client,
+              [this] { return check_closing(); }) {}
 
 bool PendingReconnects::Entry::check_closing() {
   if (!close_reason && !runtime.is_process_alive(client)) {
@@ -32,11 +33,16 @@ void PendingReconnects::Entry::start_closing(CloseReason reason) {
 }
 
 PendingReconnects::PendingReconnects(const NodeContext& context, ClientRegistry& registry,
-                                     TrafficTable& traffic, Callback<> on_idle)
-    : context_(context), registry_(registry), traffic_(traffic), on_idle_(std::move(on_idle)) {}
+                                     RegistryCommitter& committer, TrafficTable& traffic,
+                                     Callback<> on_idle)
+    : context_(context),
+      registry_(registry),
+      committer_(committer),
+      traffic_(traffic),
+      on_idle_(std::move(on_idle)) {}
 
 void PendingReconnects::on_epoch_start(DiskManager& disks) {
-  if (registry_.has_suspended_clients()) {
+  if (registry_.has_suspended_clients() && !is_stopping_) {
     tasks_.spawn(reopen_disks(disks), [this](const Status& status) {
       if (!status) {
         log_warning("cannot reopen the disks of disconnected clients: {}", status.error().message);
@@ -84,21 +90,34 @@ Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
   if (!listed_disks) {
     co_return forward_error(listed_disks);
   }
-  for (const SuspendedClient& client : registry_.list_suspended_clients(*listed_disks)) {
+  const std::vector<SuspendedClient> clients = registry_.list_suspended_clients(*listed_disks);
+  const Countdown opened(clients.size() + 1, [this] { cancel_reservations(); });
+  for (const SuspendedClient& client : clients) {
     const Key key{client.process, client.disk.id};
     Entry& entry = entries_.try_emplace(key, *this, client).first->second;
     // After a failure the client is stale, or else still suspended; its reconnect reports which.
-    tasks_.spawn(keep_disk_open(entry, disks), [this, key](const Status&) {
+    tasks_.spawn(keep_disk_open(entry, disks, opened), [this, key](const Status&) {
       entries_.erase(key);
       on_idle_();
     });
   }
+  opened();
   co_return Status{};
 }
 
+// A client that is still suspended now has no disk that it could reconnect to.
+void PendingReconnects::cancel_reservations() {
+  if (!is_stopping_) {
+    registry_.cancel_reservations();
+    committer_.schedule_commit();
+  }
+}
+
 // I6: the open compares the disk's history with that of the clean stop, as a reconnect does.
-Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks) {
-  if (Status status = co_await entry.session.open_disk(disks, entry.disk_name); !status) {
+Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks, Countdown opened) {
+  const Status status = co_await entry.session.open_disk(disks, entry.disk_name);
+  opened();
+  if (!status) {
     co_return status;
   }
   increment_counter<"nbd.disk_reopened_before_reconnect">();

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "nbd/disk_session.h"
+#include "runtime/concurrency.h"
 #include "runtime/node_context.h"
 
 namespace fencevol::nbd {
@@ -16,8 +17,8 @@ namespace fencevol::nbd {
 class PendingReconnects {
  public:
   // `on_idle` is called whenever is_idle() may have become true.
-  PendingReconnects(const NodeContext& context, ClientRegistry& registry, TrafficTable& traffic,
-                    Callback<> on_idle);
+  PendingReconnects(const NodeContext& context, ClientRegistry& registry,
+                    RegistryCommitter& committer, TrafficTable& traffic, Callback<> on_idle);
 
   // Opens the disk of each suspended client, or finds that the client is stale.
   void on_epoch_start(DiskManager& disks);
@@ -54,10 +55,12 @@ class PendingReconnects {
   using Key = std::pair<ProcessIdentity, uint64_t /*disk_id*/>;
 
   Task<Status> reopen_disks(DiskManager& disks);
-  Task<Status> keep_disk_open(Entry& entry, DiskManager& disks);
+  Task<Status> keep_disk_open(Entry& entry, DiskManager& disks, Countdown opened);
+  void cancel_reservations();
 
   NodeContext context_;
   ClientRegistry& registry_;
+  RegistryCommitter& committer_;
   TrafficTable& traffic_;
   Callback<> on_idle_;
   bool is_stopping_ = false;

@@ -17,14 +17,15 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
   server->listener_ = std::move(*listener);
 
   // Owning the socket shows that no other process of this host still uses the registry.
-  auto registry = ClientRegistry::open_registry(
-      context.runtime, context.node.runtime_directory + "/clients", context.cluster.cluster_id);
+  auto registry = ClientRegistry::open_registry(context);
   if (!registry) {
     return forward_error(registry);
   }
   server->state_.registry = std::move(*registry);
+  server->state_.committer =
+      std::make_unique<RegistryCommitter>(context.loop, *server->state_.registry);
   server->state_.pending_reconnects = std::make_unique<PendingReconnects>(
-      context, *server->state_.registry, server->state_.traffic,
+      context, *server->state_.registry, *server->state_.committer, server->state_.traffic,
       [server = server.get()] { server->finish_shutdown_if_idle(); });
   server->record_stale_clients(server->state_.registry->count_stale_records(),
                                "left by an earlier host process");
@@ -38,6 +39,16 @@ Server::Server(const NodeContext& context, const Limits& limits)
 }
 
 void Server::on_epoch_start(DiskManager& disks) {
+  disks.load_client_evidence([this, &disks](const Result<ClientEvidence>& evidence) {
+    state_.registry->apply_evidence(evidence);
+    if (evidence) {
+      state_.committer->on_epoch_start(disks);
+    }
+    start_serving(disks);
+  });
+}
+
+void Server::start_serving(DiskManager& disks) {
   state_.disks = &disks;
   state_.pending_reconnects->on_epoch_start(disks);
   for (const auto& [id, connection] : connections_) {
@@ -47,6 +58,7 @@ void Server::on_epoch_start(DiskManager& disks) {
 
 void Server::on_epoch_end() {
   state_.disks = nullptr;
+  state_.committer->on_epoch_end();
   record_stale_clients(state_.registry->mark_open_clients_stale(), "caused by fencing");
   state_.pending_reconnects->on_epoch_end();
   for (const auto& [id, connection] : connections_) {
@@ -109,6 +121,7 @@ void Server::remove_connection(uint64_t id, uint32_t pid) {
 
 void Server::finish_shutdown_if_idle() {
   if (connections_.empty() && state_.pending_reconnects->is_idle() && on_shutdown_finished_) {
+    state_.registry->save_file();
     context_.loop.post(std::exchange(on_shutdown_finished_, nullptr));
   }
 }

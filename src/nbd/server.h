@@ -39,6 +39,7 @@ class Server {
  private:
   Server(const NodeContext& context, const Limits& limits);
 
+  void start_serving(DiskManager& disks);
   void accept_connection(std::unique_ptr<Stream> stream);
   void remove_connection(uint64_t id, uint32_t pid);
   void finish_shutdown_if_idle();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/identifiers.h"
 #include "base/time.h"
 #include "runtime/file.h"
 #include "runtime/stream.h"
@@ -97,6 +98,9 @@ class Runtime {
   virtual Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                                       size_t size) = 0;
   virtual bool is_process_alive(const ProcessIdentity& process) const = 0;
+  virtual ProcessIdentity get_process_identity() const = 0;
+  // Comes from the kernel, so it changes only with a reboot.
+  virtual BootId get_boot_id() const = 0;
 
   // Returns the command line of `process`; empty if it cannot be read.
   virtual std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const = 0;

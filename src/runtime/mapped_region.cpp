@@ -6,6 +6,7 @@
 
 #include "base/posix.h"
 #include "runtime/mapping_mutex.h"
+#include "runtime/process.h"
 
 namespace fencevol {
 namespace {
@@ -29,7 +30,7 @@ class MappedRegion final : public VolatileRegion {
 
 // Empties a region that an earlier boot left in a directory that is not memory-backed.
 Status reset_after_reboot(const FileDescriptor& file, const std::string& path) {
-  const Result<std::string> boot_id = read_text_file("/proc/sys/kernel/random/boot_id");
+  const Result<std::string> boot_id = read_boot_id();
   if (!boot_id) {
     return forward_error(boot_id);
   }

@@ -9,6 +9,10 @@
 
 namespace fencevol {
 
+Result<std::string> read_boot_id() {
+  return read_text_file("/proc/sys/kernel/random/boot_id");
+}
+
 Result<ProcessIdentity> read_process_identity(uint32_t pid) {
   // Indexes among the fields of proc_pid_stat(5) that follow the command name.
   constexpr size_t state_index = 0;

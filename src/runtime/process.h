@@ -5,6 +5,9 @@
 
 namespace fencevol {
 
+// Returns the text that identifies this boot of the machine.
+Result<std::string> read_boot_id();
+
 // Fails with ErrorCode::not_found if the process does not exist or has exited.
 Result<ProcessIdentity> read_process_identity(uint32_t pid);
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/log.h"
 #include "runtime/acceptor.h"
 #include "runtime/mapped_region.h"
@@ -95,6 +96,13 @@ class UringRuntime final : public SystemRuntime {
     if (!tls) {
       return forward_error(tls);
     }
+    const Result<std::string> boot_id = read_boot_id();
+    const Result<ProcessIdentity> identity = read_process_identity(::getpid());
+    if (!boot_id || !identity) {
+      return boot_id ? forward_error(identity) : forward_error(boot_id);
+    }
+    boot_id_ = BootId{compute_crc64(Bytes(boot_id->begin(), boot_id->end()))};
+    identity_ = *identity;
     return Reactor::create(has_failed_).map([&](std::unique_ptr<Reactor> reactor) {
       main_reactor_ = reactor.get();
       network_ = std::make_unique<Network>(*reactor, options, std::move(*tls));
@@ -139,6 +147,8 @@ class UringRuntime final : public SystemRuntime {
   bool is_process_alive(const ProcessIdentity& process) const override {
     return is_process_running(process);
   }
+  ProcessIdentity get_process_identity() const override { return identity_; }
+  BootId get_boot_id() const override { return boot_id_; }
 
   std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const override {
     return read_process_arguments(process);
@@ -251,6 +261,8 @@ class UringRuntime final : public SystemRuntime {
   std::vector<std::unique_ptr<SystemLoop>> loops_;
   Reactor* main_reactor_ = nullptr;
   EventLoop* main_loop_ = nullptr;
+  BootId boot_id_{};
+  ProcessIdentity identity_;
   FileTable files_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Operation> signal_poll_;

@@ -11,7 +11,7 @@ from typing import Any
 
 import nbd
 
-from harness import DEFAULT_TIMEOUT, MIB, Node, run_command
+from harness import DEFAULT_TIMEOUT, MIB, Node, run_command, wait_until
 
 OPTION_MAGIC = 0x49484156454F5054
 REQUEST_MAGIC = 0x25609513
@@ -154,6 +154,10 @@ class QemuClient(contextlib.AbstractContextManager["QemuClient"]):
         self.process.stdin.write(f"{command}\n".encode())
         return is_request_successful(command, self._read_until_prompt())
 
+    def wait_for_reconnect(self) -> None:
+        """Without a reconnect delay, requests fail until the new connection is established."""
+        wait_until(lambda: self.run_request("read 0 512"), "QEMU has reconnected")
+
     def detach_disk(self) -> None:
         """Closes the disk, as a hot-unplug does. The process keeps running."""
         assert self.process.stdin is not None
@@ -170,3 +174,14 @@ class QemuClient(contextlib.AbstractContextManager["QemuClient"]):
             assert part, f"qemu-io exited after {output!r}"
             output += part
         return output.decode()
+
+
+def assert_refused_after_reconnect(client: QemuClient, host: Node) -> None:
+    """Requests must fail both before and after the host has refused the client's reconnect."""
+
+    def has_been_refused() -> bool:
+        assert not client.run_request("write -f -P 9 0 4k")
+        return f"process {client.process.pid} is stale" in host.read_log()
+
+    wait_until(has_been_refused, "QEMU has reconnected")
+    assert not client.run_request("read 0 4k")

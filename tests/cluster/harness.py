@@ -202,6 +202,9 @@ class Cluster:
     def run_cli(self, *arguments: Argument) -> str:
         return run_command(FENCEVOL, "--config", self.config_path, *arguments).stdout
 
+    def try_cli(self, *arguments: Argument) -> subprocess.CompletedProcess[str]:
+        return run_command(FENCEVOL, "--config", self.config_path, *arguments, check=False)
+
     def run_failing_cli(self, *arguments: Argument) -> str:
         return run_failing_command(FENCEVOL, "--config", self.config_path, *arguments)
 
@@ -253,6 +256,9 @@ class Cluster:
     def read_node_config(self, node: Node) -> Any:
         entries = self.read_config()[node.name.split("-")[0] + "s"]
         return next(entry for entry in entries if entry["name"] == node.name)
+
+    def get_runtime_directory(self, node: Node) -> Path:
+        return Path(self.read_node_config(node)["runtime_directory"])
 
     def replace_config_text(self, old: str, new: str) -> None:
         text = self.config_path.read_text()

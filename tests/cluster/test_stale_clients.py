@@ -6,19 +6,14 @@ import signal
 import nbd
 import pytest
 
-from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from clients import (
+    QemuClient,
+    assert_refused_after_reconnect,
+    connect_handle,
+    open_disk,
+    run_qemu_io,
+)
 from harness import DEFAULT_TIMEOUT, wait_until
-
-
-def assert_refused_after_reconnect(client, host):
-    """Requests must fail both before and after the host has refused the client's reconnect."""
-
-    def has_been_refused():
-        assert not client.run_request("write -f -P 9 0 4k")
-        return f"process {client.process.pid} is stale" in host.read_log()
-
-    wait_until(has_been_refused, "QEMU has reconnected")
-    assert not client.run_request("read 0 4k")
 
 
 def fence_host(cluster, host):

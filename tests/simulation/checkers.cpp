@@ -72,9 +72,9 @@ bool may_be_stale(const History& history, const ClientRecord& client, Duration t
     }
     // The host has finished every earlier epoch before it starts this one.
     is_stale = is_stale && epoch.start_time >= client.start_time;
-    is_stale =
-        is_stale || epoch.fencing_time <= time ||
-        (epoch.end_time <= time && (epoch.is_fenced || is_opened_elsewhere(history, client, time)));
+    is_stale = is_stale || epoch.fencing_time <= time ||
+               (epoch.end_time <= time && (epoch.is_fenced || epoch.revocation_time <= time ||
+                                           is_opened_elsewhere(history, client, time)));
   }
   return is_stale;
 }

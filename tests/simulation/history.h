@@ -38,6 +38,7 @@ struct EpochRecord {
   Duration end_time = never;  // The epoch bump.
   bool is_fenced = false;     // Unsaved writes of the epoch may be lost.
   bool is_stop_requested = false;
+  Duration revocation_time = never;  // See HostEntry::revoked_epoch.
 };
 
 // A shrink or a deletion that was not refused.

@@ -127,6 +127,10 @@ void MembershipObserver::update_epochs(const HostEntry& entry) {
       epoch.is_fenced = entry.state == HostState::fenced || epoch.fencing_time != never ||
                         (entry.state != HostState::stopped && !epoch.is_stop_requested);
     }
+    // `host fence` makes the clients of a stopped host stale, too.
+    if (entry.revoked_epoch >= epoch.epoch) {
+      epoch.revocation_time = std::min(epoch.revocation_time, now);
+    }
   }
   if (entry.state != HostState::active && entry.state != HostState::fencing) {
     return;

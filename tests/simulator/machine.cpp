@@ -32,6 +32,7 @@ void SimulatedMachine::cut_power(PowerLossMode mode) {
 
 void SimulatedMachine::restore_power() {
   if (!std::exchange(has_power_, true)) {
+    ++boot_count_;
     clock_.restart_clock();
     simulator_.get_network().retransmit_held_segments();
   }

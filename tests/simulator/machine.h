@@ -27,6 +27,7 @@ class SimulatedMachine {
   void cut_power(PowerLossMode mode = PowerLossMode::any);
   void restore_power();
   bool has_power() const { return has_power_; }
+  BootId get_boot_id() const { return BootId{uint64_t{index_} << 32 | boot_count_}; }
 
   const std::string& get_name() const { return name_; }
   size_t get_index() const { return index_; }
@@ -47,6 +48,7 @@ class SimulatedMachine {
   std::string name_;
   size_t index_;
   bool has_power_ = true;
+  uint32_t boot_count_ = 1;
   SimulatedDisk disk_;
   SimulatedClock clock_;
   SchedulingConditions scheduling_;

@@ -42,7 +42,7 @@ Status SimulatedProcess::create_file(const std::string& path, uint64_t size) {
 
 Result<std::unique_ptr<VolatileRegion>> SimulatedProcess::map_volatile_region(
     const std::string& path, size_t size) {
-  mapped_paths_.push_back(path);
+  mapped_paths_.insert(path);
   std::shared_ptr<Bytes>& bytes = machine_.get_volatile_regions()[path];
   if (!bytes || bytes->size() < size) {
     bytes = std::make_shared<Bytes>(bytes ? *bytes : Bytes{});
@@ -53,6 +53,10 @@ Result<std::unique_ptr<VolatileRegion>> SimulatedProcess::map_volatile_region(
 
 bool SimulatedProcess::is_process_alive(const ProcessIdentity& process) const {
   return machine_.is_process_alive(process);
+}
+
+BootId SimulatedProcess::get_boot_id() const {
+  return machine_.get_boot_id();
 }
 
 void SimulatedProcess::exit_with_error(const Error& error) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "runtime/node_context.h"
@@ -23,6 +24,8 @@ class SimulatedProcess final : public Runtime {
   Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                               size_t size) override;
   bool is_process_alive(const ProcessIdentity& process) const override;
+  ProcessIdentity get_process_identity() const override { return identity_; }
+  BootId get_boot_id() const override;
   void exit_with_error(const Error& error) override;
   std::vector<std::string> get_process_arguments(const ProcessIdentity&) const override {
     return {};
@@ -72,7 +75,7 @@ class SimulatedProcess final : public Runtime {
   std::vector<std::unique_ptr<SimulatedLoop>> loops_;
   NodeConfig default_node_;
   EventLog events_;
-  std::vector<std::string> mapped_paths_;
+  std::set<std::string> mapped_paths_;
   std::vector<std::shared_ptr<void>> objects_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "simulator/simulator.h"
 
 namespace fencevol::nbd {
@@ -11,22 +12,51 @@ class ClientRegistryTest : public testing::Test {
  protected:
   static constexpr size_t capacity = 2;
 
-  // Leaves the region as a crash of the previous host process would.
-  Status reopen_registry(ClusterId cluster_id = ClusterId{1}) {
+  // Replaces the host process, as after a crash. The new one has no epoch yet.
+  Status restart_process() {
     registry.reset();
     if (host != nullptr) {
       host->kill_process();
     }
     host = &start_process();
-    return ClientRegistry::open_registry(*host, path, cluster_id, capacity).map([&](auto opened) {
+    return ClientRegistry::open_registry(host->get_context(), capacity).map([&](auto opened) {
       registry = std::move(opened);
     });
+  }
+
+  void commit_registry() {
+    registry->save_file();
+    evidence.summary = registry->make_summary();
+    evidence.is_initialized = true;
+    evidence.is_overridden = false;
+  }
+
+  Status reopen_registry() {
+    return restart_process().map([this] {
+      evidence.epoch = get_next(evidence.epoch);
+      registry->apply_evidence(evidence);
+      commit_registry();
+    });
+  }
+
+  ProcessIdentity start_client(bool is_suspended = false) {
+    const ProcessIdentity client = start_process().get_identity();
+    EXPECT_TRUE(registry->add_handle(client, disk));
+    if (is_suspended) {
+      registry->remove_handle(client, disk.id, 1);
+    }
+    commit_registry();
+    return client;
+  }
+
+  Bytes& get_file() {
+    return *host->get_machine().get_volatile_regions().at("/run/host-0/clients");
   }
 
   void SetUp() override { ASSERT_TRUE(reopen_registry()); }
   SimulatedProcess& start_process() { return simulator.start_process("host-0"); }
 
-  const std::string path = "/run/clients";
+  ClientEvidence evidence;
   const DiskInfo disk{.id = 1, .name = "disk"};
   Simulator simulator;
   SimulatedProcess* host = nullptr;
@@ -34,8 +64,7 @@ class ClientRegistryTest : public testing::Test {
 };
 
 TEST_F(ClientRegistryTest, DistinguishesProcessesThatShareAPid) {
-  const ProcessIdentity client = start_process().get_identity();
-  ASSERT_TRUE(registry->add_handle(client, disk));
+  const ProcessIdentity client = start_client();
   ASSERT_TRUE(reopen_registry());
   EXPECT_FALSE(registry->check_client(client, disk));
   EXPECT_FALSE(registry->add_handle(client, disk));
@@ -65,17 +94,91 @@ TEST_F(ClientRegistryTest, KeepsTheRecordOfAnExitedProcessUntilItsHandleIsClosed
 }
 
 TEST_F(ClientRegistryTest, DiscardsTheRecordsOfAnotherCluster) {
-  const ProcessIdentity client = start_process().get_identity();
-  ASSERT_TRUE(registry->add_handle(client, disk));
-  ASSERT_TRUE(reopen_registry(ClusterId{2}));
+  const ProcessIdentity client = start_client();
+  simulator.get_cluster_config().cluster_id = ClusterId{2};
+  evidence = {};
+  ASSERT_TRUE(reopen_registry());
   EXPECT_TRUE(registry->check_client(client, disk));
 }
 
-TEST_F(ClientRegistryTest, RefusesARegionOfAnUnknownFormat) {
-  host->get_machine().get_volatile_regions().at(path)->front() ^= 1;
-  const Status status = reopen_registry();
-  ASSERT_FALSE(status);
-  EXPECT_EQ(status.error().code, ErrorCode::corruption);
+TEST_F(ClientRegistryTest, DamageOfAnyByteMakesOnlyTheClientsStale) {
+  const ProcessIdentity other_process = start_process().get_identity();
+  for (size_t offset = 0, size = SIZE_MAX; offset < size; ++offset) {
+    SimulatedProcess& client = start_process();
+    ASSERT_TRUE(registry->add_handle(client.get_identity(), disk));
+    commit_registry();
+    size = std::min(size, get_file().size());
+    get_file()[offset] ^= 3;
+    ASSERT_TRUE(reopen_registry());
+    EXPECT_FALSE(registry->check_client(client.get_identity(), disk)) << offset;
+    EXPECT_TRUE(registry->check_client(other_process, disk)) << offset;
+    client.kill_process();
+    ASSERT_TRUE(reopen_registry());
+  }
+}
+
+TEST_F(ClientRegistryTest, LossOutlastsCrashesAndTheReturnOfTheFile) {
+  const ProcessIdentity client = start_client(/*is_suspended=*/true);
+  const Bytes old_file = std::exchange(get_file(), {});
+  ASSERT_TRUE(restart_process());
+  registry->save_file();
+  for (const Bytes& file : {Bytes(get_file()), old_file, Bytes()}) {
+    get_file() = file;
+    ASSERT_TRUE(reopen_registry());
+    EXPECT_FALSE(registry->check_client(client, disk));
+    EXPECT_TRUE(registry->list_reserved_disks().empty());
+  }
+}
+
+TEST_F(ClientRegistryTest, LossWithoutAReliableSummaryMakesEveryOlderProcessStale) {
+  for (const bool is_overridden : {false, true}) {
+    const ProcessIdentity client = start_client();
+    evidence = {
+        .epoch = evidence.epoch, .is_initialized = is_overridden, .is_overridden = is_overridden};
+    std::ranges::fill(get_file(), is_overridden ? 0 : 1);
+    ASSERT_TRUE(reopen_registry());
+    EXPECT_FALSE(registry->check_client(client, disk));
+    EXPECT_TRUE(registry->check_client(start_process().get_identity(), disk));
+  }
+}
+
+TEST_F(ClientRegistryTest, RevocationAppliesOnlyToEarlierClients) {
+  const ProcessIdentity revoked = start_client(/*is_suspended=*/true);
+  evidence.revoked_epoch = evidence.epoch;
+  ASSERT_TRUE(reopen_registry());
+  const ProcessIdentity later = start_client(/*is_suspended=*/true);
+  ASSERT_TRUE(reopen_registry());
+  EXPECT_FALSE(registry->check_client(revoked, disk));
+  EXPECT_TRUE(registry->is_suspended(later, disk.id));
+}
+
+TEST_F(ClientRegistryTest, ReadsFormatVersion1) {
+  const ProcessIdentity open_client = start_process().get_identity();
+  const ProcessIdentity suspended_client = start_process().get_identity();
+  Bytes& file = get_file() = Bytes(24 + 3 * 456);
+  encode_into(file.data(), std::array<uint32_t, 4>{0x4c435646, 0x544e4549, 1, 3});
+  encode_into(&file[16], host->get_context().cluster.cluster_id);
+  encode_into(encode_into(&file[24], std::pair(uint32_t{1}, open_client)), disk.id);
+  encode_into(encode_into(&file[24 + 456], std::pair(uint32_t{2}, suspended_client)), disk.id);
+  encode_into(&file[24 + 456 + 40], uint64_t{7});
+  evidence = {.epoch = HostEpoch{5}};
+  ASSERT_TRUE(reopen_registry());
+  EXPECT_FALSE(registry->check_client(open_client, disk));
+  ASSERT_TRUE(registry->is_suspended(suspended_client, disk.id));
+  EXPECT_EQ(registry->find_writer_state(suspended_client, disk.id)->open_number, 7);
+}
+
+TEST(ProcessSetTest, KeepsEveryProcessWhenItsListIsFull) {
+  constexpr uint32_t count = 3 * ProcessSet::max_listed_count;
+  ProcessSet set;
+  for (uint32_t index = 0; index < count; ++index) {
+    set.add_processes({.processes = {{count - index, index / 2}}});
+  }
+  EXPECT_EQ(set.processes.size(), ProcessSet::max_listed_count);
+  for (uint32_t index = 0; index < count; ++index) {
+    EXPECT_TRUE(set.contains({count - index, index / 2}));
+  }
+  EXPECT_FALSE(set.contains({count + 1, count / 2 - 1}));
 }
 
 }  // namespace

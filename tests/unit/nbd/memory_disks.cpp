@@ -182,6 +182,20 @@ void MemoryDiskManager::get_open_history(uint64_t disk_id, Callback<Result<OpenH
   });
 }
 
+void MemoryDiskManager::load_client_evidence(Callback<Result<ClientEvidence>> done) {
+  volume_.evidence.epoch = get_next(volume_.evidence.epoch);
+  run_operation([this, done = std::move(done)]() mutable { done(volume_.evidence); });
+}
+
+void MemoryDiskManager::save_client_summary(ClientSummary summary,
+                                            std::vector<uint64_t> reserved_disk_ids,
+                                            Callback<Status> done) {
+  volume_.evidence.summary = std::move(summary);
+  volume_.evidence.is_initialized = true;
+  volume_.reserved_disk_ids = std::move(reserved_disk_ids);
+  tasks_.spawn(run_delayed([done = std::move(done)]() mutable { done({}); }));
+}
+
 void MemoryDiskManager::run_operation(Callback<> operation) {
   if (is_holding_) {
     held_operations_.push_back(std::move(operation));

@@ -25,7 +25,10 @@ struct MemoryDisk {
 };
 
 // Outlives host epochs and processes.
-using MemoryVolume = std::map<std::string, MemoryDisk>;
+struct MemoryVolume : std::map<std::string, MemoryDisk> {
+  ClientEvidence evidence;
+  std::vector<uint64_t> reserved_disk_ids;
+};
 
 // An operation takes effect when it completes: inside its call, or after a random delay.
 class MemoryDiskManager final : public DiskManager {
@@ -51,6 +54,10 @@ class MemoryDiskManager final : public DiskManager {
   void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
                    Callback<Result<std::unique_ptr<DiskHandle>>> done) override;
   void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) override;
+  void load_client_evidence(Callback<Result<ClientEvidence>> done) override;
+  // It is never held.
+  void save_client_summary(ClientSummary summary, std::vector<uint64_t> reserved_disk_ids,
+                           Callback<Status> done) override;
 
   // The NBD server does not use these.
   void create_disks(std::vector<std::string>, uint64_t, DiskPolicy, Callback<Status>) override {

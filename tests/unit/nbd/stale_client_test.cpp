@@ -261,6 +261,24 @@ TEST_F(StaleClientTest, CleanStopMayInterruptAnyStepOfTheReopen) {
   EXPECT_FALSE(is_refused());
 }
 
+TEST_F(StaleClientTest, DiskIsOpenOrReservedAtEveryStepOfARestart) {
+  open_client();
+  const auto run_and_check = [this](Function<bool()> is_done) {
+    wait_until([&] {
+      EXPECT_TRUE(get_manager().get_handle_count() > 0 || !volume.reserved_disk_ids.empty());
+      return is_done();
+    });
+  };
+  for (int step_count = 0; step_count < 12; ++step_count) {
+    start_shutdown();
+    run_and_check([this] { return is_shut_down; });
+    end_epoch();
+    kill_and_restart_host();
+    run_and_check([step_count, step = 0]() mutable { return step++ >= step_count; });
+  }
+  run_and_check([this] { return volume.reserved_disk_ids.empty(); });
+}
+
 TEST_F(StaleClientTest, ReplacedOrRenamedDiskIsNotReopened) {
   open_client();
   stop_host_cleanly();
@@ -305,10 +323,11 @@ TEST_F(StaleClientTest, FencingDuringACleanStopMakesTheClientStale) {
 }
 
 TEST_F(StaleClientTest, UnidentifiedClientIsRefused) {
-  const auto registry = ClientRegistry::open_registry(*host_process, "/run/test", {}).value();
+  const auto registry = ClientRegistry::open_registry(host_process->get_context()).value();
+  RegistryCommitter committer(host_process->get_main_loop(), *registry);
   TrafficTable traffic;
   TrafficRecorder recorder(host_process->get_main_loop(), traffic);
-  DiskSession session(*registry, recorder, make_error(ErrorCode::not_found, "no pid"),
+  DiskSession session(*registry, committer, recorder, make_error(ErrorCode::not_found, "no pid"),
                       [] { return false; });
   const Status status = simulator.run_task(session.open_disk(get_manager(), "disk"));
   ASSERT_FALSE(status);
