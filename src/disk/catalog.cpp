@@ -352,6 +352,10 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy) {
   const auto updated = co_await update_header(disk_id, [policy](DiskHeader& header) {
     if (header.writer.policy != policy) {
       const uint64_t revision = header.writer.revision + 1;
+      if (const uint64_t open_number = header.writer.open_number; open_number != 0) {
+        header.erased_writers = {revision,
+                                 std::max(open_number, header.erased_writers.max_open_number)};
+      }
       header.writer = {.revision = revision, .revocation_revision = revision, .policy = policy};
     }
   });
@@ -371,7 +375,8 @@ Task<Result<OpenHistory>> Catalog::get_open_history(uint64_t disk_id) {
   const DiskHeader& header = pinned->value;
   const bool is_last_opener = header.last_opener == store_.get_volume().get_identity().host;
   co_return OpenHistory{header.open_count,
-                        is_last_opener ? header.last_foreign_open : header.open_count};
+                        is_last_opener ? header.last_foreign_open : header.open_count,
+                        header.erased_writers};
 }
 
 }  // namespace fencevol

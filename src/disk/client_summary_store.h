@@ -11,6 +11,11 @@ struct ClientSummaryBlock {
   // A host's name can move to another machine and back, so other boots may still have processes.
   static constexpr size_t max_summary_count = 16;
 
+  // A lost block counts as overridden.
+  static ClientSummaryBlock make_substitute(uint64_t /*version*/) {
+    return {.override_epoch = ShardEpoch{UINT64_MAX}};
+  }
+
   ShardEpoch override_epoch{};           // That of the metadata shard, at the last write.
   std::vector<ClientSummary> summaries;  // Of different boots, newest first. None is empty.
 };
@@ -21,6 +26,10 @@ struct ClientSummaryBlock {
 struct ReservedDiskBlock {
   static constexpr size_t max_disk_count = 500;
 
+  // A lost block may have named any disk.
+  static ReservedDiskBlock make_substitute(uint64_t /*version*/) {
+    return {.epoch = HostEpoch{UINT64_MAX}, .reserves_all_disks = true};
+  }
   bool operator==(const ReservedDiskBlock&) const = default;
 
   HostEpoch epoch{};                // Of the last write; zero if no disk is reserved.

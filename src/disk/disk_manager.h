@@ -111,11 +111,19 @@ class DiskHandle {
   virtual void close(Callback<> done) = 0;
 };
 
+// The writers of a disk that changes of its policy have erased. A client that was suspended since
+// before the change still has to learn that one of them superseded it.
+struct ErasedWriters {
+  uint64_t revision = 0;  // Of the writer record, at the last such change.
+  uint64_t max_open_number = 0;
+};
+
 // Counts the opens of a disk by all hosts (I6). A shrink counts as an open that is foreign to all.
 struct OpenHistory {
   uint64_t open_count = 0;
   // The value of open_count after the last open by a host other than this one; 0 if none.
   uint64_t last_foreign_open = 0;
+  ErasedWriters erased_writers;
 };
 
 struct DiskCheckReport {

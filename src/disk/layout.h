@@ -125,6 +125,7 @@ struct DiskHeader {
   HostId last_opener{};
   uint64_t last_foreign_open = 0;  // As OpenHistory::last_foreign_open of `last_opener`.
   WriterRecord writer;
+  ErasedWriters erased_writers;
 };
 
 // The bitmap of one group. A set bit is an extent that is reserved or mapped.

@@ -20,7 +20,7 @@ uint32_t compute_name_checksum(const std::string& name) {
 
 void ClientRegistry::Record::mark_stale() {
   state = ClientState::stale;
-  open_count.reset();
+  history.reset();
   reserves_disk = false;
   handle_count = 0;
 }
@@ -53,8 +53,8 @@ void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
   untrusted_processes_ = std::move(snapshot.untrusted_processes);
   for (const SavedClient& saved : snapshot.clients) {
     Record& record = records_[{saved.process, saved.disk_id}];
-    record = {saved.state, saved.name_checksum, saved.open_count,
-              saved.writer.value_or(WriterState{}), saved.state == ClientState::suspended};
+    record = {saved.state, saved.name_checksum, saved.history, saved.writer.value_or(WriterState{}),
+              saved.state == ClientState::suspended};
     if (saved.state != ClientState::open && (saved.state != ClientState::suspended || !is_own)) {
       record.mark_stale();
     }
@@ -111,7 +111,7 @@ void ClientRegistry::save_file() {
     const bool needs_writer =
         record.state == ClientState::suspended || record.writer.is_superseded != 0;
     snapshot.clients.push_back({key.first, key.second, record.state, record.name_checksum,
-                                record.open_count.value_or(0),
+                                record.history.value_or(OpenHistory{}),
                                 needs_writer ? std::optional(record.writer) : std::nullopt});
   }
   // The summary will show the next host process that the file is outdated.
@@ -213,8 +213,14 @@ void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t 
     return;
   }
   Record& record = records_.at({client, disk_id});
-  if (history.last_foreign_open > record.open_count) {
+  if (history.last_foreign_open > record.history->open_count) {
     increment_counter<"nbd.stale_after_foreign_open">();
+    record.mark_stale();
+  } else if (history.erased_writers.revision != record.history->erased_writers.revision &&
+             history.erased_writers.max_open_number > record.writer.open_number &&
+             record.writer.has_written != 0) {
+    increment_counter<"nbd.superseded_before_policy_change">();
+    record.writer.is_superseded = 1;
     record.mark_stale();
   }
 }
@@ -236,7 +242,7 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
   Record& record = records_.at({client, disk.id});
   if (std::exchange(record.state, ClientState::open) == ClientState::suspended) {
     increment_counter<"nbd.resume_after_clean_restart">();
-    record.open_count.reset();
+    record.history.reset();
     record.reserves_disk = false;
   }
   ++record.handle_count;
@@ -244,13 +250,13 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
 }
 
 void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_id,
-                                   std::optional<uint64_t> open_count) {
+                                   std::optional<OpenHistory> history) {
   const auto position = records_.find({client, disk_id});
   FENCEVOL_CHECK(position != records_.end() && position->second.handle_count > 0,
                  "pid={} disk_id={}", client.pid, disk_id);
   Record& record = position->second;
-  if (!record.open_count) {
-    record.open_count = open_count;
+  if (!record.history) {
+    record.history = history;
   }
   if (--record.handle_count > 0) {
     return;
@@ -258,7 +264,7 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
   if (record.writer.is_superseded != 0) {
     increment_counter<"nbd.stale_after_takeover">();
     record.mark_stale();
-  } else if (record.open_count) {
+  } else if (record.history) {
     record.state = ClientState::suspended;
   } else {
     records_.erase(position);

@@ -63,10 +63,10 @@ class ClientRegistry {
 
   // Call it before the handle's first request. Fails like check_client(), or if no slot is free.
   Status add_handle(const ProcessIdentity& client, const DiskInfo& disk);
-  // Call it after the handle's close has completed. `open_count` is given if the client is to be
-  // suspended, and was read from the disk's OpenHistory while the handle was open.
+  // Call it after the handle's close has completed. `history` is given if the client is to be
+  // suspended, and was read while the handle was open.
   void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
-                     std::optional<uint64_t> open_count);
+                     std::optional<OpenHistory> history);
 
   // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
   void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
@@ -87,7 +87,7 @@ class ClientRegistry {
     ClientState state = ClientState::open;
     uint32_t name_checksum = 0;
     // Set while the client is suspended, and once a clean stop has closed one of its handles.
-    std::optional<uint64_t> open_count;
+    std::optional<OpenHistory> history;
     WriterState writer;
     bool reserves_disk = false;
     size_t handle_count = 0;

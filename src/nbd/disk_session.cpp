@@ -92,10 +92,10 @@ void DiskSession::restore_writer_state(const std::optional<WriterState>& earlier
 
 Task<> DiskSession::close_disk(CloseReason reason) {
   const uint64_t disk_id = handle_->get_info().id;
-  std::optional<uint64_t> open_count;
+  std::optional<OpenHistory> history;
   if (reason != CloseReason::disconnect) {
     // Without a history, the count 0 makes the client stale if another host ever opened the disk.
-    open_count = (co_await read_open_history(disk_id)).value_or(OpenHistory{}).open_count;
+    history = (co_await read_open_history(disk_id)).value_or(OpenHistory{});
   }
   if (reason == CloseReason::clean_stop) {
     registry_.reserve_disk(*client_, disk_id);
@@ -107,9 +107,9 @@ Task<> DiskSession::close_disk(CloseReason reason) {
   co_await close_handle();
   if (reason == CloseReason::release && registry_.get_handle_count(*client_, disk_id) > 1) {
     increment_counter<"nbd.reconnect_during_release">();
-    open_count.reset();
+    history.reset();
   }
-  registry_.remove_handle(*client_, disk_id, open_count);
+  registry_.remove_handle(*client_, disk_id, history);
   committer_.schedule_commit();
 }
 

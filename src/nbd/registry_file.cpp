@@ -46,7 +46,7 @@ std::optional<RegistrySnapshot> decode_version_1(const Header& header, ByteView 
     }
     if (slot.state != ClientState{}) {
       snapshot.clients.push_back({slot.process, slot.disk_id, slot.state, slot.name_checksum,
-                                  slot.open_count,
+                                  OpenHistory{.open_count = slot.open_count},
                                   WriterState{.open_number = slot.open_number,
                                               .has_written = slot.has_written,
                                               .is_superseded = slot.is_superseded,

@@ -17,7 +17,7 @@ struct SavedClient {
   ClientState state{};
   uint32_t name_checksum = 0;
   // These two are defined if `state` is `suspended`; `writer` also if the client is superseded.
-  uint64_t open_count = 0;
+  OpenHistory history;
   std::optional<WriterState> writer;
 };
 

@@ -190,6 +190,17 @@ def test_volume_commands_against_each_target_state(cluster, state):
     run_qemu_io(cluster.hosts[1], disk, READ_REQUEST)
 
 
+@pytest.mark.parametrize("role", ["monitors", "targets"])
+def test_format_refuses_the_empty_disk_of_a_cluster_that_has_served(cluster, role):
+    node, disk = getattr(cluster, role)[0], cluster.create_disk()
+    run_qemu_io(cluster.hosts[0], disk, WRITE_REQUEST)
+    node.stop_process()
+    shutil.rmtree(node.directory / "data")
+    assert "already in service" in cluster.run_failing_cli("format", node.name)
+    cluster.reopen_cluster()
+    run_qemu_io(cluster.hosts[1], disk, READ_REQUEST)
+
+
 def test_every_node_may_lose_its_runtime_directory_while_it_runs(cluster):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
     with QemuClient(host, disk, reconnect_delay=0) as client:

@@ -1,4 +1,5 @@
 // The options of the commands that set up, run and maintain nodes.
+#include "cli/format_command.h"
 #include "cli/hold_commands.h"
 #include "cli/local_config.h"
 #include "cli/maintenance_commands.h"
@@ -166,7 +167,9 @@ class NodeGroup final : public CommandGroup {
       Status status;
       for (const std::string& name : names_) {
         status = status.and_then([&] { return find_node(cluster, name); })
-                     .and_then([&](NodeReference node) { return format_node(cluster, node); });
+                     .and_then([&](NodeReference node) {
+                       return format_node_of_new_cluster(cluster, node);
+                     });
       }
       return status;
     });

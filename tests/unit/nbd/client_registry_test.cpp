@@ -43,7 +43,7 @@ class ClientRegistryTest : public testing::Test {
     const ProcessIdentity client = start_process().get_identity();
     EXPECT_TRUE(registry->add_handle(client, disk));
     if (is_suspended) {
-      registry->remove_handle(client, disk.id, 1);
+      registry->remove_handle(client, disk.id, OpenHistory{.open_count = 1});
     }
     commit_registry();
     return client;
@@ -89,7 +89,7 @@ TEST_F(ClientRegistryTest, KeepsTheRecordOfAnExitedProcessUntilItsHandleIsClosed
   ASSERT_TRUE(registry->add_handle(client.get_identity(), disk));
   client.kill_process();
   registry->remove_exited_clients();
-  registry->remove_handle(client.get_identity(), disk.id, 1);
+  registry->remove_handle(client.get_identity(), disk.id, OpenHistory{.open_count = 1});
   EXPECT_TRUE(registry->is_suspended(client.get_identity(), disk.id));
 }
 
