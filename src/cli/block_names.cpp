@@ -1,7 +1,7 @@
 #include "cli/block_names.h"
 
 #include "base/units.h"
-#include "disk/layout.h"
+#include "disk/client_summary_store.h"
 
 namespace fencevol {
 namespace {
@@ -99,6 +99,9 @@ std::string BlockNames::describe_metadata_block(const ShardLockReport& report,
   }
   if (block >= journal_region_begin) {
     return "journal of " + get_owner(journal_region_begin, max_ring_block_count);
+  }
+  if (block >= client_region_begin) {
+    return "clients of " + get_owner(client_region_begin, 2);
   }
   return block == superblock_index ? "superblock" : "catalog root";
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/host_admin.h"
+#include "nbd/registry_file.h"
 #include "simulation/cluster.h"
 
 namespace fencevol {
@@ -121,7 +122,7 @@ class FencedStopTest : public HostNodeTest, public testing::WithParamInterface<b
 
 INSTANTIATE_TEST_SUITE_P(Steps, FencedStopTest, testing::Bool());
 
-TEST_P(FencedStopTest, FinishesAndMakesOnlyAnUnflushedClientStale) {
+TEST_P(FencedStopTest, FinishesAndMakesTheClientStale) {
   const bool has_unflushed_write = GetParam();
   Client& client =
       cluster.start_client(0, simulator.run_task(cluster.create_disk(0, mebibyte, 30s)));
@@ -141,7 +142,47 @@ TEST_P(FencedStopTest, FinishesAndMakesOnlyAnUnflushedClientStale) {
   ASSERT_TRUE(wait_for_exit());
   cluster.start_node(host);
   ASSERT_TRUE(simulator.run_task(cluster.wait_until_healthy(30s)));
-  EXPECT_EQ(fetch_readiness().stale_client_count, has_unflushed_write ? 1 : 0);
+  EXPECT_EQ(fetch_readiness().stale_client_count, 1);
+}
+
+class SuspendedClientTest : public HostNodeTest {
+ protected:
+  // Returns when the stopping host has suspended its client, and has not yet left.
+  void SetUp() override {
+    HostNodeTest::SetUp();
+    Client& client =
+        cluster.start_client(0, simulator.run_task(cluster.create_disk(0, mebibyte, 30s)));
+    ASSERT_EQ(simulator.run_task(client.open_disk()), Outcome::success);
+    ASSERT_EQ(simulator.run_task(client.execute_request(OperationKind::write, {0, 8})),
+              Outcome::success);
+    cluster.request_stop(host);
+    const std::string path = cluster.get_config().hosts[0].runtime_directory + "/clients";
+    ASSERT_TRUE(simulator.run_until([&] {
+      return nbd::read_registry_file(*host.process, path).value().clients.at(0).state ==
+             nbd::ClientState::suspended;
+    }));
+  }
+
+  Result<std::monostate> restart_host_and_delete_disk() {
+    cluster.start_node(host);
+    EXPECT_TRUE(simulator.run_task(cluster.wait_until_healthy(30s)));
+    const DiskInfo disk = simulator.run_task(send_request(ListDisksRequest{})).value().at(0);
+    return simulator.run_task(send_request(DeleteDisksRequest{{disk.name}}));
+  }
+};
+
+TEST_F(SuspendedClientTest, SurvivesAnAutomaticFenceLaterInTheStop) {
+  host.process->kill_process();
+  const auto result = restart_host_and_delete_disk();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::busy);
+  EXPECT_EQ(fetch_readiness().stale_client_count, 0);
+}
+
+TEST_F(SuspendedClientTest, EndsWithARebootWhichIsNoLossOfTheRegistry) {
+  host.machine.cut_power();
+  EXPECT_TRUE(restart_host_and_delete_disk());
+  EXPECT_TRUE(simulator.run_task(send_request(HostEventsRequest{})).value().empty());
 }
 
 }  // namespace

@@ -113,6 +113,7 @@ TEST_F(ClientRegistryTest, DamageOfAnyByteMakesOnlyTheClientsStale) {
     EXPECT_FALSE(registry->check_client(client.get_identity(), disk)) << offset;
     EXPECT_TRUE(registry->check_client(other_process, disk)) << offset;
     client.kill_process();
+    get_file() = {};  // A damaged size field may have enlarged it.
     ASSERT_TRUE(reopen_registry());
   }
 }
