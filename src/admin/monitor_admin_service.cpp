@@ -134,7 +134,12 @@ class RequestHandler {
         [this, version] { return monitor_->get_view().version >= version; });
   }
 
-  bool can_propose() const { return monitor_->get_consensus().can_propose(); }
+  // I23: after the override of a monitor, the policy first raises the epoch floor.
+  bool can_propose() const {
+    const Consensus& consensus = monitor_->get_consensus();
+    return consensus.can_propose() &&
+           consensus.get_generations().get_epoch_floor() <= monitor_->get_view().epoch_floor;
+  }
 
   const NodeContext context_;
   Monitor* const monitor_;

@@ -7,7 +7,6 @@
 
 #include "admin/monitor_admin.h"
 #include "base/config_loader.h"
-#include "cli/store_salvage.h"
 
 namespace fencevol {
 namespace {
@@ -103,30 +102,6 @@ Task<Status> fence_host_by_name(AdminContext context, std::string name, Duration
   const Result<HostEpoch> epoch = co_await fence_host(context.loop, context.cluster, name, timeout);
   co_return epoch.map(
       [&name](HostEpoch value) { fmt::print("{} is fenced; its epoch is now {}\n", name, value); });
-}
-
-Task<Status> force_node(AdminContext context, std::string name) {
-  const Result<NodeReference> node = find_node(context.cluster, name);
-  if (!node) {
-    co_return forward_error(node);
-  }
-  if (node->role == NodeRole::host) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "{} is a host; only a monitor or a target can be forced", name);
-  }
-  if (node->role == NodeRole::monitor) {
-    const Status status = co_await force_monitor(context.loop, context.cluster, name);
-    co_return status.map([&name] { fmt::print("{} accepts its state as current\n", name); });
-  }
-  if (const Status status = co_await salvage_store_if_needed(context, *node->config); !status) {
-    co_return status;
-  }
-  const auto shards = co_await force_primary(context.loop, context.cluster, name);
-  co_return shards.map([&name](const std::vector<ShardId>& forced_shards) {
-    for (const ShardId shard : forced_shards) {
-      fmt::print("{} is the primary and the only in-sync target of shard {}\n", name, shard);
-    }
-  });
 }
 
 }  // namespace fencevol

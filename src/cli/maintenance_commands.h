@@ -1,4 +1,4 @@
-// `events`, `host fence` and `force`.
+// `events` and `host fence`.
 #pragma once
 
 #include "cli/admin_client.h"
@@ -11,6 +11,5 @@ Task<Status> print_events(AdminContext context, OutputFormat format);
 
 Task<Status> fence_host_by_name(AdminContext context, std::string name, Duration timeout);
 // Declares the disk of a waiting monitor or target current (I16).
-Task<Status> force_node(AdminContext context, std::string name);
 
 }  // namespace fencevol

@@ -8,6 +8,7 @@
 #include "admin/monitor_admin.h"
 #include "base/config_loader.h"
 #include "base/units.h"
+#include "protocol/stamp_table.h"
 
 namespace fencevol {
 namespace {
@@ -55,6 +56,8 @@ StoreUsage get_store_usage(const TargetStatus& target) {
     usage.data_bytes += report.shard == metadata_shard ? 0 : report.live_bytes;
     usage.capacity_bytes = std::max(usage.capacity_bytes, report.data_capacity_bytes);
   }
+  usage.capacity_bytes =
+      subtract_stamp_blocks(usage.capacity_bytes / block_size, target.shards.size()) * block_size;
   return usage;
 }
 
@@ -156,6 +159,8 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
               {"quorum", status.has_quorum},
               {"reported_by", status.monitor_name},
               {"view_version", status.view.version},
+              {"volume_epoch", status.view.volume_epoch},
+              {"epoch_floor", status.view.epoch_floor},
               {"volume_size", status.view.volume_size},
               {"min_copies", status.view.min_copies},
               {"warnings", list_warnings(cluster, status)},

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "disk/client_handle.h"
 #include "disk/extent_search.h"
+#include "disk/foreign_data.h"
 #include "disk/metadata_check.h"
 #include "disk/recovery_cleanup.h"
 
@@ -76,7 +77,7 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   void check_metadata(Callback<Result<DiskCheckReport>> done) override {
-    start_request(check_disk_metadata(store_, catalog_, reservations_), std::move(done));
+    start_request(check_metadata(), std::move(done));
   }
 
   void locate_extents(std::vector<ExtentAddress> extents,
@@ -190,6 +191,22 @@ class DiskManagerImpl final : public DiskManager {
     co_return disks;
   }
 
+  Task<Result<DiskCheckReport>> check_metadata() {
+    if (const Status status = co_await foreign_data_.recover_volume(); !status) {
+      co_return forward_error(status);
+    }
+    Result<DiskCheckReport> report = co_await check_disk_metadata(store_, catalog_, reservations_);
+    if (!report) {
+      co_return report;
+    }
+    const Result<std::vector<std::string>> problems = co_await foreign_data_.list_problems();
+    if (!problems) {
+      co_return forward_error(problems);
+    }
+    report->problems.insert(report->problems.end(), problems->begin(), problems->end());
+    co_return report;
+  }
+
   Task<Result<DiskInfo>> find_disk(std::string name) {
     const Result<CatalogEntry> entry = co_await catalog_.find_entry(std::move(name));
     co_return entry.map(get_disk_info);
@@ -231,6 +248,10 @@ class DiskManagerImpl final : public DiskManager {
   Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
                                                       std::optional<uint64_t> reopened_id,
                                                       Function<bool()> is_client_closed) {
+    // I23: no client reads an extent before the foreign data is gone.
+    if (const Status status = co_await foreign_data_.recover_volume(); !status) {
+      co_return forward_error(status);
+    }
     Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
     if (!entry) {
       co_return forward_error(entry);
@@ -266,7 +287,9 @@ class DiskManagerImpl final : public DiskManager {
   Volume& volume_;
   MetadataStore store_;
   Catalog catalog_{store_};
-  Reservations reservations_{store_};
+  ExtentStamps stamps_{store_};
+  ForeignData foreign_data_{store_, stamps_};
+  Reservations reservations_{store_, stamps_};
   ExtentAllocator allocator_{store_, reservations_};
   ExtentMap map_{store_, allocator_};
   DiskIo io_{store_, map_};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "disk/disk_manager.h"
+#include "protocol/stamp_table.h"
 #include "transaction/journal_format.h"
 #include "transaction/metadata_block.h"
 
@@ -22,7 +23,6 @@ using GroupIndex = uint32_t;
 
 inline constexpr uint64_t max_volume_extent_count = (uint64_t{1} << 30) - 1;
 inline constexpr uint32_t max_data_shard_count = 1024;
-inline constexpr uint32_t extents_per_group = 8192;
 inline constexpr uint32_t batches_per_shard = 2;
 inline constexpr uint32_t max_batch_size = 256;
 inline constexpr uint32_t catalog_bucket_count = 256;
@@ -41,7 +41,8 @@ struct VolumeSuperblock {
   uint64_t required_features = 0;  // A host refuses a volume with a bit that it does not know.
   uint64_t optional_features = 0;
   uint32_t data_shard_count = 0;
-  uint32_t host_count = 0;  // Exceeds the id of every host that may have a reservation.
+  uint32_t host_count = 0;              // Exceeds the id of every host that may have a reservation.
+  uint64_t recovered_volume_epoch = 0;  // The last View::volume_epoch without foreign data (I23).
 };
 
 // The slots are interleaved over this many pools, so that hosts create disks without sharing a
@@ -158,6 +159,12 @@ struct ReservationBatch {
   std::array<uint16_t, max_batch_size> bits{};
 };
 
+// The stamps of stamps_per_block consecutive extents of a group, as an array of ExtentStamp.
+struct StampBlock {
+  GroupIndex group = 0;
+  uint32_t index = 0;  // Below stamp_blocks_per_group.
+};
+
 // A map block is an array of entries: 0 for a hole, otherwise the VolumeExtent plus one. The two
 // highest bits are reserved for snapshots and clones.
 using MapEntry = uint32_t;
@@ -177,6 +184,7 @@ inline constexpr BlockIndex reservation_region_begin = BlockIndex{1} << 25;
 inline constexpr BlockIndex catalog_region_begin = BlockIndex{1} << 26;
 inline constexpr BlockIndex header_region_begin = BlockIndex{1} << 27;
 inline constexpr BlockIndex bitmap_region_begin = BlockIndex{1} << 28;
+inline constexpr BlockIndex stamp_region_begin = BlockIndex{1} << 29;
 inline constexpr BlockIndex map_region_begin = BlockIndex{1} << 30;
 inline constexpr BlockIndex map_blocks_per_slot = BlockIndex{1} << 21;
 inline constexpr BlockIndex batch_blocks_per_host = max_data_shard_count * batches_per_shard;
@@ -184,6 +192,8 @@ inline constexpr BlockIndex batch_blocks_per_host = max_data_shard_count * batch
 static_assert(journal_region_end <= reservation_region_begin);
 static_assert(reservation_region_begin + max_host_count * batch_blocks_per_host <=
               catalog_region_begin);
+static_assert(stamps_per_block * sizeof(ExtentStamp) == metadata_payload_size);
+static_assert(stamp_extent_count * extents_per_group >= max_volume_extent_count);
 static_assert(map_blocks_per_slot * entries_per_map_block >= max_volume_extent_count);
 static_assert(map_region_begin + disk_slot_count * map_blocks_per_slot <= max_block_count);
 
@@ -205,6 +215,10 @@ constexpr BlockIndex get_bitmap_block(GroupIndex group) {
   return bitmap_region_begin + group;
 }
 
+constexpr BlockIndex get_stamp_block(StampBlock block) {
+  return stamp_region_begin + BlockIndex{block.group} * blocks_per_extent + block.index;
+}
+
 constexpr BlockIndex get_map_block(uint64_t disk_id, uint64_t disk_extent) {
   return map_region_begin + get_disk_slot(disk_id) * map_blocks_per_slot +
          disk_extent / entries_per_map_block;
@@ -224,6 +238,9 @@ struct VolumeGeometry {
   uint32_t get_bit(VolumeExtent extent) const { return extent / shard_count % extents_per_group; }
   VolumeExtent get_extent(GroupIndex group, uint32_t bit) const {
     return (group / shard_count * extents_per_group + bit) * shard_count + group % shard_count;
+  }
+  ExtentAddress get_stamp_extent(GroupIndex group) const {
+    return {ShardId{1 + group % shard_count}, first_stamp_extent + group / shard_count};
   }
 
   uint32_t get_groups_per_shard() const {

@@ -1,7 +1,8 @@
 // Typed access to the blocks of the metadata shard.
 //
 // I11: a task takes advisory locks, then journal space, then pins in this order: superblock,
-// slot pool, catalog page, header, map, reservation batch, bitmaps ascending; then data locks.
+// slot pool, catalog page, header, map, reservation batch, bitmaps ascending, stamps; then data
+// locks.
 #pragma once
 
 #include "disk/layout.h"
@@ -111,6 +112,7 @@ class MetadataStore {
   // The lock is released soon after the last use. A shared lock on a full bitmap stays cached,
   // because each search of a nearly full volume would otherwise fetch all of them.
   Task<Result<Pinned<GroupBitmap>>> pin_bitmap(GroupIndex group, LockMode mode);
+  void schedule_lock_release(BlockIndex block) { transient_locks_.schedule_release(block); }
 
   // I18: fails with ErrorCode::no_space if the exclusively pinned block was never written and the
   // stores have no space for it.

@@ -11,6 +11,14 @@ namespace {
 
 constexpr uint32_t batch_transaction_size =
     get_transaction_size(2, sizeof(ReservationBatch) + sizeof(GroupBitmap));
+
+// The same, and the stamps of `extent_count` extents.
+constexpr uint32_t get_fill_transaction_size(uint32_t extent_count) {
+  return batch_transaction_size +
+         get_transaction_size(extent_count, extent_count * sizeof(ExtentStamp));
+}
+static_assert(get_fill_transaction_size(max_batch_size) <= max_transaction_size);
+
 // While a refill waits for a bitmap's lock, a further search starts elsewhere at intervals.
 constexpr Duration min_hedge_interval = 10ms;
 constexpr uint32_t hedge_count = 3;
@@ -134,7 +142,8 @@ Task<Status> Reservations::add_group_if_free(GroupIndex group, std::vector<Group
 Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupIndex group,
                                                  bool is_group_full, uint32_t size) {
   const HostIdentity identity = store_.get_volume().get_identity();
-  Transaction transaction = co_await store_.get_journal().start_transaction(batch_transaction_size);
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(get_fill_transaction_size(size));
   auto pinned = co_await store_.pin_value<ReservationBatch>(
       get_batch_block(identity.host, batch_index), LockMode::exclusive);
   if (!pinned) {
@@ -160,15 +169,29 @@ Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupInde
     bitmap.value.set(*bit);
     batch.bits[batch.count++] = *bit;
   }
+  Result<ExtentStamps::BlockPins> stamp_pins = co_await stamps_.pin_batch_blocks(batch);
+  if (!stamp_pins) {
+    co_return forward_error(stamp_pins);
+  }
   transaction.write_value(pinned->pin, batch);
   transaction.write_value(bitmap.pin, bitmap.value);
-  const JournalPosition position = transaction.finish();
+  const JournalPosition position =
+      stamps_.finish_reservation(transaction, batch, std::move(*stamp_pins));
   bitmap.pin.unpin();
 
   // I21: this also commits the free, if it was this host's.
   co_await store_.get_journal().commit(position);
-  co_await store_.zero_extents(list_extents(batch, geometry));
-  co_return BatchFill{batch.group, batch.count};
+  // I23: a free extent holds no data, so its stamp need not wait for the zeroing.
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(zero_batch(batch));
+  tasks.push_back(stamps_.write_batch_copies(batch));
+  const Status status = co_await run_concurrently(std::move(tasks));
+  co_return status.map([&batch] { return BatchFill{batch.group, batch.count}; });
+}
+
+Task<Status> Reservations::zero_batch(ReservationBatch batch) {
+  co_await store_.zero_extents(list_extents(batch, store_.get_geometry()));
+  co_return {};
 }
 
 Task<Status> Reservations::return_batch(BatchAddress address, HostEpoch epoch_limit) {

@@ -1,10 +1,10 @@
 // The transactions that move extents between the bitmap and the hosts' reservation batches.
 //
-// A batch stays pinned from its reservation until its extents are zeroed. Hence any host may return
-// any batch at any time, and a batch of the current epoch that its owner can pin is ready for use.
+// A batch stays pinned from its reservation until its extents are zeroed and stamped. Hence any
+// host may return any batch at any time.
 #pragma once
 
-#include "disk/metadata_store.h"
+#include "disk/extent_stamps.h"
 
 namespace fencevol {
 
@@ -30,10 +30,11 @@ class Reservations {
  public:
   using BatchVisitor = Callback<BatchAddress, const ReservationBatch&>;
 
-  explicit Reservations(MetadataStore& store) : store_(store) {}
+  Reservations(MetadataStore& store, ExtentStamps& stamps) : store_(store), stamps_(stamps) {}
 
   // Reserves and zeroes up to `size` extents in this host's empty batch `batch_index`. They are
   // from `group`, or from another group of its shard if that is full or its lock is slow to obtain.
+  // After a failure the batch must not be used: the data shard may lack its stamp.
   Task<Result<BatchFill>> fill_batch(uint32_t batch_index, GroupIndex group, bool is_group_full,
                                      uint32_t size);
   // Frees the batch's extents if they were reserved in an epoch below `epoch_limit`.
@@ -64,12 +65,14 @@ class Reservations {
   // windows of doubling size, and chooses at random within one, so that hosts do not converge.
   Task<Result<std::optional<GroupIndex>>> find_free_group(GroupIndex start);
   Task<Status> add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups);
+  Task<Status> zero_batch(ReservationBatch batch);
   Task<Status> visit_batch(BatchAddress address, BatchVisitor& visit);
   // Returns the sum of the versions of all bitmap blocks.
   Task<Result<uint64_t>> scan_bitmaps(FreeSpaceScan& scan);
   Task<Status> scan_bitmap(GroupIndex group, FreeSpaceScan& scan, uint64_t& version_sum);
 
   MetadataStore& store_;
+  ExtentStamps& stamps_;
   // Of the last search that has pinned a group.
   TimePoint last_search_end_time_;
   Duration last_search_duration_{};

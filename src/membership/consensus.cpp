@@ -11,9 +11,6 @@ namespace {
 
 // After it has voted, a monitor leaves the election this long to finish.
 constexpr Duration campaign_delay = 150ms;
-// An override may have lost the generations with the disks. A monitor that returns with its disk
-// must not supersede those that were forced.
-constexpr uint64_t override_generation_increment = 1'000'000;
 
 }  // namespace
 
@@ -234,7 +231,7 @@ void Consensus::finish_write(TimePoint now) {
 }
 
 // A superseded disk is not `lost`: its successor may have ended before it did anything.
-void Consensus::start_recovery(uint64_t generation_increment) {
+void Consensus::start_recovery(uint64_t min_generation) {
   const auto revoke_proof = [](ConsensusState& state) {
     state.condition = std::max(state.condition, DiskCondition::unproven);
   };
@@ -244,7 +241,7 @@ void Consensus::start_recovery(uint64_t generation_increment) {
     revoke_proof(*writing_);
   }
   Generation& generation = state_.generations.values[to_integer(self_)];
-  generation = {generation.number + generation_increment, process_};
+  generation = {std::max(generation.number + 1, min_generation), process_};
   role_ = ConsensusRole::follower;
   is_dirty_ = true;
 }
@@ -295,7 +292,7 @@ void Consensus::finish_recovery() {
   is_dirty_ = true;
 }
 
-Status Consensus::force_recovery(const ViewPointer& member_view) {
+Status Consensus::force_recovery(const ViewPointer& member_view, Duration wall_time) {
   if (!is_collecting_reports()) {
     return make_error(ErrorCode::invalid_argument, "the monitor is not waiting");
   }
@@ -306,8 +303,16 @@ Status Consensus::force_recovery(const ViewPointer& member_view) {
     return make_error(ErrorCode::unavailable,
                       "no view is available from its disk, another monitor, a target or a host");
   }
-  ++state_.term;
-  start_recovery(override_generation_increment);
+  // The generations, terms and epochs on the lost disks are unknown, so the new ones start far
+  // above every known one. Only the wall clock separates two overrides that start from the same
+  // backup.
+  const uint64_t step_count =
+      std::max({state_.generations.get_epoch_floor() / override_generation_step,
+                state_.view->epoch_floor / override_generation_step,
+                static_cast<uint64_t>(std::max(wall_time, Duration{}) / 1s)});
+  const uint64_t floor = (step_count + 1) * override_generation_step;
+  state_.term = std::max(state_.term + 1, floor);
+  start_recovery(floor);
   finish_recovery();
   return {};
 }

@@ -75,7 +75,7 @@ class Consensus {
   // Requires can_propose(). `view.version` follows that of the committed view.
   void propose(View view);
   // Operator override of I16. `member_view` is the newest view that a member offered, or null.
-  Status force_recovery(const ViewPointer& member_view);
+  Status force_recovery(const ViewPointer& member_view, Duration wall_time);
 
   // Outputs. Returns the state to make durable, unless a write is in progress.
   std::optional<ConsensusState> start_write(TimePoint now);
@@ -117,7 +117,7 @@ class Consensus {
   void learn_commit(Ballot committed);
   void count_statuses(TimePoint now);
   void start_campaign(TimePoint now);
-  void start_recovery(uint64_t generation_increment = 1);
+  void start_recovery(uint64_t min_generation = 0);
   void collect_report(ConsensusMessage message);
   bool has_enough_reports(bool is_confirmed_by_members) const;
   void finish_recovery();

@@ -62,6 +62,7 @@ struct Evidence {
   std::vector<HostEvidence> hosts;        // Indexed like View::hosts.
   std::vector<TargetEvidence> targets;    // Indexed like View::targets.
   std::vector<const Heartbeat*> joiners;  // Recent hosts that have no epoch and request one.
+  uint64_t epoch_floor = 0;               // Generations::get_epoch_floor() of the leader.
 };
 
 // `observations` are the recent ones, this monitor's included. A monitor without one counts as

@@ -15,6 +15,9 @@
 
 namespace fencevol {
 
+// The generation of a forced monitor is a multiple of this.
+inline constexpr uint64_t override_generation_step = 1'000'000;
+
 struct Generation {
   uint64_t number = 0;    // Zero after `format`.
   Incarnation process{};  // That chose it. Orders two machines that chose the same number.
@@ -30,6 +33,12 @@ struct Generations {
   // Whether a message in which `sender` listed `sent` comes from a generation before the known one.
   bool is_superseded(MonitorId sender, const Generations& sent) const {
     return sent.get_generation(sender) < get_generation(sender);
+  }
+
+  // I23: returns the generation of the newest override, or zero. It becomes View::epoch_floor.
+  uint64_t get_epoch_floor() const {
+    const uint64_t number = values.empty() ? 0 : std::ranges::max(values).number;
+    return number - number % override_generation_step;
   }
 
   // Keeps the newer generation of each monitor. Returns whether any has changed.

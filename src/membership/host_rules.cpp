@@ -41,7 +41,6 @@ class HostRules {
     size_t fenced_shard_count = 0;
     std::optional<ShardId> awaiting_shard;
     std::optional<ShardId> unresponsive_shard;
-    std::optional<ShardId> diverged_shard;
   };
 
   void collect_mentions() {
@@ -59,8 +58,6 @@ class HostRules {
                   [shard](Mentions& mentions) { mentions.awaiting_shard = shard; });
       visit_hosts(report->fencing.unresponsive_hosts,
                   [shard](Mentions& mentions) { mentions.unresponsive_shard = shard; });
-      visit_hosts(report->fencing.diverged_hosts,
-                  [shard](Mentions& mentions) { mentions.diverged_shard = shard; });
     }
   }
 
@@ -109,7 +106,7 @@ class HostRules {
       // The entry's own process rejoins only once it knows that its previous epoch has ended.
       if (heartbeat.incarnation != entry.incarnation ||
           (entry.state != HostState::active &&
-           get_next(heartbeat.find_host()->ended_epoch) == entry.epoch)) {
+           get_next(heartbeat.find_host()->ended_epoch) >= entry.epoch)) {
         successor = &heartbeat;
       }
     }
@@ -128,11 +125,6 @@ class HostRules {
     if (host.is_fence_requested) {
       increment_counter<"membership.fence_requested">();
       return "requested by the operator";
-    }
-    // No timeout would apply: a primary that refuses most hosts counts as an outage.
-    if (const std::optional<ShardId> shard = mentions_[index].diverged_shard) {
-      increment_counter<"membership.fence_diverged">();
-      return fmt::format("an override of shard {} has discarded commits that it has seen", *shard);
     }
     // A process that is still heard keeps its name, so two live ones do not fence each other.
     if (successor != nullptr &&
@@ -201,6 +193,7 @@ class HostRules {
 
   void start_epoch(HostEntry& entry, const Heartbeat& heartbeat) {
     entry.state = HostState::active;
+    entry.epoch = view_.raise_to_floor(entry.epoch);
     entry.is_removed = false;
     entry.address = heartbeat.find_host()->address;
     entry.incarnation = heartbeat.incarnation;

@@ -137,7 +137,8 @@ void Monitor::propose_decision(Decision decision) {
 }
 
 Status Monitor::force_recovery() {
-  return consensus_.force_recovery(member_views_.get_offered_view()).map([this] {
+  const Duration wall_time = context_.loop.get_wall_time();
+  return consensus_.force_recovery(member_views_.get_offered_view(), wall_time).map([this] {
     increment_counter<"membership.monitor_forced">();
     context_.events.record_event(
         "override", context_.node.name,
@@ -321,7 +322,9 @@ Evidence Monitor::collect_current_evidence() {
       observations.push_back(&peers_[index].observation);
     }
   }
-  return collect_evidence(get_view(), registry_, observations, peers_.size(), now);
+  Evidence evidence = collect_evidence(get_view(), registry_, observations, peers_.size(), now);
+  evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
+  return evidence;
 }
 
 void Monitor::save_state(TimePoint now) {

@@ -4,7 +4,7 @@
 
 #include "base/counters.h"
 #include "membership/disk_proof.h"
-#include "membership/policy_round.h"
+#include "membership/override_rules.h"
 
 namespace fencevol {
 namespace {
@@ -133,6 +133,9 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   timers.shards.resize(view.shards.size());
   timers.backoffs.resize(view.targets.size());
   PolicyRound round{view, evidence, settings, timers};
+  if (apply_override_rules(round)) {
+    return round.draft.take_decision();
+  }
   if (settings.lease_timeout > view.max_lease_timeout) {
     round.draft.edit_view().max_lease_timeout = settings.lease_timeout;
   }
@@ -162,10 +165,16 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
   if (!candidate.is_recent) {
     return make_error(ErrorCode::unavailable, "{} sends no heartbeats", name);
   }
+  if (!std::ranges::all_of(candidate.get_reports(), &ShardReport::has_store)) {
+    return make_error(ErrorCode::invalid_argument, "{} has no usable store", name);
+  }
   ViewDraft draft(view);
   for (const ShardId shard : select_forced_shards(view, evidence, candidate)) {
     const ShardReport* report = candidate.find_report(shard);
     increment_counter<"membership.primary_forced">();
+    if (!view.is_unverified(shard)) {
+      draft.edit_view().unverified_shards.push_back(shard);  // I23
+    }
     ShardEntry& entry = draft.edit_shard(shard);
     draft.add_event("override", name,
                     fmt::format("forced primary of shard {} at position {}:{}; the floor was {}:{}",
@@ -176,7 +185,7 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
         entry.epoch = std::max(entry.epoch, log->last_position.epoch);
       }
     }
-    entry.epoch = get_next(entry.epoch);
+    entry.epoch = view.raise_to_floor(get_next(entry.epoch));
     entry.override_epoch = entry.epoch;
     entry.primary = target;
     entry.primary_incarnation = candidate.get_incarnation();

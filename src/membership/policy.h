@@ -64,6 +64,8 @@ struct PolicyTimers {
         floor_update_time(now) {}
 
   ConditionTimer outage;
+  ConditionTimer verification;  // Of a forced primary's log.
+  ConditionTimer unused_view;   // Of a forced monitor.
   TimePoint outage_update_time;
   TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
   TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.

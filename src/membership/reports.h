@@ -61,6 +61,8 @@ struct FencingReport {
   // Hosts that have seen a commit which an operator override has discarded. They are refused for
   // the rest of their epoch.
   std::vector<HostIdentity> diverged_hosts;
+  // For a shard in View::unverified_shards: its log has every commit that any host has seen.
+  bool is_log_verified = false;
   bool operator==(const FencingReport&) const = default;
 };
 

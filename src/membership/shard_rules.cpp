@@ -379,7 +379,7 @@ class ShardRules {
   // I14: every start or change of a primary takes a new shard epoch.
   void start_epoch(TargetId primary, std::string kind, std::string_view reason) {
     ShardEntry& entry = round_.draft.edit_shard(shard_);
-    entry.epoch = get_next(entry.epoch);
+    entry.epoch = round_.view.raise_to_floor(get_next(entry.epoch));
     entry.primary = primary;
     entry.primary_incarnation = evidence_.get_target(primary).get_incarnation();
     add_event(std::move(kind), primary, reason);

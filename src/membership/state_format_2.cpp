@@ -88,6 +88,11 @@ View convert_view(const format_2::View& old) {
                            .override_epoch = shard.override_epoch,
                            .unconfirmed_exclusions = shard.unconfirmed_exclusions});
   }
+  // An override of that version may have left data in free extents.
+  if (std::ranges::count(old.shards, ShardEpoch{}, &format_2::ShardEntry::override_epoch) !=
+      std::ssize(old.shards)) {
+    view.volume_epoch = 1;
+  }
   return view;
 }
 

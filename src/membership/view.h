@@ -97,6 +97,13 @@ struct View {
   const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
   bool has_min_copies(ShardId shard) const { return get_shard(shard).in_sync.size() >= min_copies; }
   bool is_host_held(std::string_view name) const;
+  bool is_unverified(ShardId shard) const {
+    return std::ranges::count(unverified_shards, shard) != 0;
+  }
+  template <class Epoch>
+  Epoch raise_to_floor(Epoch epoch) const {
+    return std::max(epoch, Epoch{epoch_floor});
+  }
   bool is_in_any_sync_set(TargetId target) const;
   // Whether `target` is in sync for every shard of which it is a replica.
   bool is_fully_in_sync(TargetId target) const;
@@ -122,6 +129,12 @@ struct View {
   // Incremented by every reconfiguration, which voids the delayed requests of earlier commands.
   uint64_t operator_revision = 0;
   std::vector<StoredEvent> events;  // The newest ones. Members do not receive them.
+  // I23: changes whenever an override may have discarded commits, which ends every host epoch.
+  uint64_t volume_epoch = 0;
+  // Every new epoch is at least this. It exceeds those of the views that a forced monitor has lost.
+  uint64_t epoch_floor = 0;
+  // Forced shards, which serve no host until it is known whether they have lost commits.
+  std::vector<ShardId> unverified_shards;
 };
 
 struct HostIdentity {

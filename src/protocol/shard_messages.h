@@ -26,7 +26,9 @@ struct Hello {
 };
 
 // The host answers with its ReclaimLocks and one ReclaimDone, resends, then sends new work (I10).
-struct Welcome {};
+struct Welcome {
+  LogPosition committed_position;
+};
 
 // Precedes the Welcome if the host's sessions keep ending in the middle of the same transfer.
 struct StallNotice {};
@@ -179,7 +181,11 @@ struct DirectWrite {
   Bytes data;
 };
 
-using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation>;
+// Returns a bit for each of extents_per_group extents, from the request's extent on: whether it has
+// a committed block. The request's range is ignored.
+struct ListOccupiedExtents {};
+
+using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents>;
 
 // A slot carries one request at a time.
 struct DirectRequest {

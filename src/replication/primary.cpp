@@ -259,6 +259,14 @@ void Primary::deliver_quota_answer() {
   service_->on_quota_answer();
 }
 
+bool Primary::has_changes_after(Lsn lsn) const {
+  ChangedExtents part{.next = 0};
+  while (part.extents.empty() && part.next) {
+    part = store_.scan_changed_extents(lsn, *part.next);
+  }
+  return !part.extents.empty();
+}
+
 void Primary::set_fencing_report(FencingReport report) {
   if (report != fencing_report_) {
     fencing_report_ = std::move(report);

@@ -39,6 +39,7 @@ class Primary final : public PrimaryLog {
   BlockMask get_mapped_blocks(ExtentIndex extent) const override {
     return store_.get_mapped_blocks(extent);
   }
+  bool has_changes_after(Lsn lsn) const override;
   uint64_t get_live_block_count() const override { return store_.get_live_block_count(); }
   uint64_t get_quota() const override;
   uint64_t get_unassigned_block_count() const override;

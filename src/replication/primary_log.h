@@ -31,6 +31,8 @@ class PrimaryLog {
   // `done` may run inside the call, and never runs after the service is destroyed.
   virtual void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) = 0;
   virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
+  // Whether a block reflects a record after `lsn`. Scans the whole index.
+  virtual bool has_changes_after(Lsn lsn) const = 0;
 
   // Space (I18), in blocks: see ShardStore. get_quota() is the least quota of the targets that
   // commit. set_desired_quota() lowers it at once; it raises it once each of them has agreed, and

@@ -267,13 +267,15 @@ void Replica::publish_report() {
       core_.shard,
       !core_.view || (core_.is_self_in_sync() && core_.get_disk_state() == DiskState::stale));
   const ShardState& state = core_.store.get_appended_state();
+  const uint64_t data_block_count =
+      core_.store.get_live_block_count() - core_.store.get_stamp_block_count();
   ShardReport report{.shard = core_.shard,
                      .revision = core_.view ? core_.get_entry().revision : 0,
                      .last_position = get_position_at(
                          state, std::min(core_.store.get_durable_lsn(), state.position.lsn)),
                      .committed_position = core_.store.get_committed_state().position,
                      .disk_stall = core_.store.get_write_stall(),
-                     .live_bytes = core_.store.get_live_block_count() * block_size,
+                     .live_bytes = data_block_count * block_size,
                      .data_capacity_bytes = core_.store.get_data_capacity() * block_size,
                      .resync_copied_bytes = core_.resync_copied_bytes};
   if (primary_) {

@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/overloaded.h"
+#include "protocol/stamp_table.h"
 
 namespace fencevol {
 namespace {
@@ -33,6 +34,16 @@ bool is_valid_atomic(const AtomicOperation& operation, const ByteRange& range) {
   return range.length == 1 && std::get<AssignBit>(operation).bit < 8;
 }
 
+Bytes list_occupied_extents(const PrimaryLog& log, ExtentIndex first_extent) {
+  Bytes bits(extents_per_group / 8);
+  for (uint32_t index = 0; index < extents_per_group; ++index) {
+    if (!log.get_mapped_blocks(first_extent + index).is_empty()) {
+      bits[index / 8] |= 1U << index % 8;
+    }
+  }
+  return bits;
+}
+
 }  // namespace
 
 bool is_valid_request(const DirectRequest& request) {
@@ -42,6 +53,7 @@ bool is_valid_request(const DirectRequest& request) {
          std::visit(
              Overloaded{
                  [](const DirectRead&) { return true; },
+                 [](const ListOccupiedExtents&) { return true; },
                  [&](const DirectWrite& write) { return write.data.size() == range.length; },
                  [&](const AtomicOperation& atomic) { return is_valid_atomic(atomic, range); }},
              request.operation);
@@ -61,6 +73,10 @@ DirectExecutor::DirectExecutor(EventLoop& loop, PrimaryLog& log, LockMaster& loc
 void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
   const RequestId id{host.host, host.epoch, request.slot, request.sequence};
   const ReplyAddress address{host.host, session_numbers_[host.host], request.slot, request.extent};
+  if (std::holds_alternative<ListOccupiedExtents>(request.operation)) {
+    send_reply(address, DirectResult{0, list_occupied_extents(log_, request.extent)});
+    return;
+  }
   // I13: a resend returns its first result.
   if (const SlotState* applied = log_.get_state().find_duplicate(id)) {
     increment_counter<"shard.duplicate_direct_request">();

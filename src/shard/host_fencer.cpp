@@ -87,6 +87,11 @@ Task<> HostFencer::fence_host(HostIdentity host, std::string host_name) {
     log_.append({}, FenceHost{host.host, host.epoch}, {});
   }
   co_await commit_log();
+  // I23: after an override, the log can end within an earlier epoch of the host.
+  if (const HostEpoch epoch = log_.get_state().hosts.at(host.host).slot_epoch;
+      epoch != HostEpoch{}) {
+    host.epoch = epoch;
+  }
   while (shard_ == metadata_shard) {
     const Status status = co_await replay_host_journal(host, host_name);
     if (status) {

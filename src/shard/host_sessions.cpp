@@ -110,7 +110,7 @@ Status HostSessions::start_session(uint64_t peer_id, Peer& peer, const HostMessa
     increment_counter<"shard.stalled_session">();
     peer.connection->send(StallNotice{});
   }
-  peer.connection->send(Welcome{});
+  peer.connection->send(Welcome{delegate_.get_committed_position()});
   delegate_.on_session_start(host);
   return {};
 }

@@ -21,6 +21,7 @@ class HostSessions final : public HostSender {
     // I4. Asked for every message, immediately before it is handled.
     virtual Status check_epochs(HostIdentity host, ShardEpoch shard_epoch) const = 0;
     virtual Status check_hello(HostIdentity host, const Hello& hello) = 0;
+    virtual LogPosition get_committed_position() const = 0;
     virtual bool is_stalled(HostId host) const = 0;
     virtual void on_session_start(HostIdentity host) = 0;
     // An error ends the session.

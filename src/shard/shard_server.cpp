@@ -10,6 +10,7 @@
 #include "shard/direct_executor.h"
 #include "shard/host_fencer.h"
 #include "shard/host_sessions.h"
+#include "shard/log_verifier.h"
 #include "shard/metadata_space.h"
 #include "shard/stall_detector.h"
 
@@ -29,6 +30,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         log_(log),
         lease_(lease),
         view_(std::move(view)),
+        verifier_(shard, log, *view_),
         sessions_(context.loop, listener, *this),
         locks_(context.loop, sessions_, *this,
                {.widens_grants = is_data_shard(),
@@ -73,7 +75,17 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   }
 
   void on_view(ViewPointer view) override {
+    const bool is_rollback = view->volume_epoch != view_->volume_epoch;
     view_ = std::move(view);
+    // I23: nothing is granted until the journal of every host is replayed.
+    for (uint32_t index = 0; is_rollback && index < view_->hosts.size(); ++index) {
+      if (view_->hosts[index].state == HostState::fencing) {
+        unreplayed_hosts_.insert({HostId{index}, view_->hosts[index].epoch});
+      }
+    }
+    std::erase_if(unreplayed_hosts_, [this](HostIdentity host) {
+      return view_->find_host(host.host)->epoch > host.epoch;
+    });
     for (auto next = host_epochs_.begin(); next != host_epochs_.end();) {
       const auto [host, epoch] = *next++;
       // I5: only the end of its epoch takes a host's locks away.
@@ -89,6 +101,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         fencer_.start_fencing({HostId{index}, entry.epoch}, entry.name);
       }
     }
+    update_suspension();
     report_timer_->start(0ns);
   }
 
@@ -118,14 +131,13 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   void start_serving() {
     sessions_.start_accepting();
     on_view(view_);
-    update_suspension();
     last_tick_time_ = context_.loop.get_time();
     run_tick();
   }
 
   // I10: nothing is granted until every host has reclaimed its locks or lost its epoch.
   void update_suspension() {
-    const bool is_recovering = !unreclaimed_hosts_.empty();
+    const bool is_recovering = !unreclaimed_hosts_.empty() || !unreplayed_hosts_.empty();
     if (!is_recovering && is_data_shard()) {
       space_.finish_recovery();
     } else if (!is_recovering) {
@@ -211,17 +223,10 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
                         "a host addressed shard {} of cluster {} at shard {} of cluster {}",
                         hello.shard, hello.cluster, shard_, view_->cluster_id);
     }
-    // P7: after an operator has forced an outdated target into service, a host whose acknowledged
-    // writes are gone must not continue. The monitors fence it.
-    if (!log_.get_state().contains(hello.committed_position)) {
-      increment_counter<"shard.reject_lost_position">();
-      diverged_hosts_[host.host] = host.epoch;
-      return make_error(ErrorCode::corruption,
-                        "shard {} lacks record {}/{}, which host {} has seen", shard_,
-                        hello.committed_position.epoch, hello.committed_position.lsn, hello.host);
-    }
-    return {};
+    return verifier_.check_position(*view_, host, hello.committed_position);
   }
+
+  LogPosition get_committed_position() const override { return log_.get_committed_position(); }
 
   bool is_stalled(HostId host) const override { return stalls_.is_stalled(host); }
 
@@ -398,13 +403,10 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     locks_.for_each_blocker(add_blocker);
     advisory_locks_.for_each_blocker(add_blocker);
     const BlockerTracker::Blockers blockers = blockers_.classify_hosts(std::move(awaited), now);
-    std::vector<HostIdentity> diverged;
-    diverged.reserve(diverged_hosts_.size());
-    for (const auto& [host, epoch] : diverged_hosts_) {
-      diverged.push_back({host, epoch});
-    }
-    log_.set_fencing_report({fencer_.list_fenced_hosts(), get_identities(blockers.awaited),
-                             get_identities(blockers.unresponsive), std::move(diverged)});
+    FencingReport report{fencer_.list_fenced_hosts(), get_identities(blockers.awaited),
+                         get_identities(blockers.unresponsive)};
+    verifier_.fill_report(*view_, report);
+    log_.set_fencing_report(std::move(report));
   }
 
   std::vector<HostIdentity> get_identities(const std::set<HostId>& hosts) const {
@@ -424,8 +426,9 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   bool is_paused_ = false;
   std::map<HostId, HostEpoch> host_epochs_;  // The hosts that have, or may have, state here.
   std::set<HostId> unreclaimed_hosts_;
-  std::map<HostId, HostEpoch> diverged_hosts_;  // The monitors ignore an epoch that has ended.
+  std::set<HostIdentity> unreplayed_hosts_;  // Those that a rollback is fencing.
   TimePoint last_tick_time_;
+  LogVerifier verifier_;
   HostSessions sessions_;
   LockMaster locks_;
   AdvisoryMaster advisory_locks_;

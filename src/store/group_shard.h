@@ -29,6 +29,9 @@ class GroupShard final : public ShardStore {
   void truncate(Lsn lsn, Callback<> done) override;
 
   void read(const BlockSet& blocks, Callback<const StoreReadResult&> done) override;
+  uint64_t get_stamp_block_count() const override {
+    return contents_.get_index().get_stamp_block_count();
+  }
   void drop_cached_blocks(const BlockSet& blocks) override;
   BlockMask get_mapped_blocks(ExtentIndex extent) const override;
   bool repair_block(BlockIndex block, ByteView data) override;

@@ -1,5 +1,7 @@
 #include "store/shard_index.h"
 
+#include "protocol/stamp_table.h"
+
 namespace fencevol {
 namespace {
 
@@ -119,12 +121,14 @@ void ShardIndex::add_block(BlockIndex block, StoredBlock stored) {
   segments_.add_reference(stored.location);
   digest_ += hash_block(block, stored.checksum);
   ++block_count_;
+  stamp_block_count_ += is_stamp_extent(block / blocks_per_extent) ? 1 : 0;
 }
 
 void ShardIndex::remove_block(BlockIndex block, StoredBlock stored) {
   segments_.remove_index_reference(stored.location);
   digest_ -= hash_block(block, stored.checksum);
   --block_count_;
+  stamp_block_count_ -= is_stamp_extent(block / blocks_per_extent) ? 1 : 0;
 }
 
 void ShardIndex::remove_blocks(ExtentIndex extent, const ExtentEntry& entry,

@@ -25,6 +25,7 @@ class ShardIndex {
   void prefetch_blocks(std::span<const BlockIndex> blocks) const;
 
   uint64_t get_block_count() const { return block_count_; }
+  uint64_t get_stamp_block_count() const { return stamp_block_count_; }
   uint64_t get_tombstone_count() const { return tombstone_count_; }
   uint64_t get_digest() const { return digest_; }
 
@@ -81,6 +82,7 @@ class ShardIndex {
   SegmentTable& segments_;
   Pages pages_;
   uint64_t block_count_ = 0;
+  uint64_t stamp_block_count_ = 0;
   uint64_t tombstone_count_ = 0;
   uint64_t digest_ = 0;
 };

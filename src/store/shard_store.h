@@ -57,6 +57,8 @@ class ShardStore {
   // Makes the next read of `blocks` go to the disk, so that a scrub verifies that copy.
   virtual void drop_cached_blocks(const BlockSet& blocks) = 0;
   virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
+  // The live blocks that hold stamps, and so no disk's data.
+  virtual uint64_t get_stamp_block_count() const = 0;
   // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
   // that of the block's committed version. Reads return the new copy once it is durable.
   virtual bool repair_block(BlockIndex block, ByteView data) = 0;

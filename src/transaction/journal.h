@@ -18,7 +18,7 @@ constexpr uint32_t get_transaction_size(size_t write_count, size_t byte_count) {
   return static_cast<uint32_t>(record_overhead + write_count * delta_overhead + byte_count);
 }
 
-inline constexpr uint32_t max_transaction_size = 2 * block_size;
+inline constexpr uint32_t max_transaction_size = 10 * kibibyte;
 
 // Reserved journal space, and an atomic change of metadata blocks. Start it before taking any pin,
 // so that no pin, and hence no callback, waits for journal space. From the first write to finish()

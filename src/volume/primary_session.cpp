@@ -138,7 +138,8 @@ void PrimarySession::handle_message(const PrimaryMessage& message) {
     retry_delay_ = {};
   } else if (std::holds_alternative<StallNotice>(message)) {
     has_stall_notice_ = true;
-  } else if (std::holds_alternative<Welcome>(message)) {
+  } else if (const auto* welcome = std::get_if<Welcome>(&message)) {
+    record_committed_position(welcome->committed_position);
     is_established_ = true;
     delegate_.on_session_start();
     send_message(delegate_.make_ping());

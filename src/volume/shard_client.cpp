@@ -154,6 +154,16 @@ void ShardClient::execute_atomic(ExtentIndex extent, uint32_t offset, AtomicOper
       });
 }
 
+void ShardClient::execute_direct(ExtentIndex extent, ByteRange range, DirectOperation operation,
+                                 Callback<Result<Bytes>> done) {
+  direct_.submit_operation(extent, range, std::move(operation),
+                           [done = std::move(done)](const Result<DirectResult>& result) mutable {
+                             done(result.map([](const DirectResult& value) {
+                               return Bytes(value.data.begin(), value.data.end());
+                             }));
+                           });
+}
+
 void ShardClient::pin_block(BlockIndex block, LockMode mode, Callback<Result<CachedBlock*>> done) {
   const BlockSet blocks = BlockSet::make_single(block);
   const PinRequest request{blocks, mode, false, loader_.get_missing_blocks(blocks)};

@@ -35,6 +35,8 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   void zero(const BlockSet& blocks, Callback<> done);
   void execute_atomic(ExtentIndex extent, uint32_t offset, AtomicOperation operation,
                       Callback<Result<uint64_t>> done);
+  void execute_direct(ExtentIndex extent, ByteRange range, DirectOperation operation,
+                      Callback<Result<Bytes>> done);
 
   // Both pin the lock and the cached block.
   void pin_block(BlockIndex block, LockMode mode, Callback<Result<CachedBlock*>> done);

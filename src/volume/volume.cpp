@@ -175,6 +175,12 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
         .execute_atomic(extent.extent, offset, std::move(operation), std::move(done));
   }
 
+  void execute_direct(ExtentAddress extent, ByteRange range, DirectOperation operation,
+                      Callback<Result<Bytes>> done) override {
+    get_shard(extent.shard)
+        .execute_direct(extent.extent, range, std::move(operation), std::move(done));
+  }
+
   void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done) override {
     get_shard(metadata_shard)
         .pin_block(

@@ -12,7 +12,7 @@
 #include "base/callback.h"
 #include "base/error.h"
 #include "membership/member.h"
-#include "protocol/operations.h"
+#include "protocol/shard_messages.h"
 #include "runtime/node_context.h"
 
 namespace fencevol {
@@ -125,6 +125,10 @@ class Volume {
   // Takes effect exactly once, and completes at commit.
   virtual void execute_atomic(ExtentAddress extent, uint32_t offset, AtomicOperation operation,
                               Callback<Result<uint64_t>> done) = 0;
+  // Runs `operation` on the primary, which leaves no lock and no cached block on this host. `done`
+  // receives the data of the reply.
+  virtual void execute_direct(ExtentAddress extent, ByteRange range, DirectOperation operation,
+                              Callback<Result<Bytes>> done) = 0;
 
   // The metadata shard. A block that was never written is all zeros.
   virtual void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done) = 0;

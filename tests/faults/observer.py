@@ -23,6 +23,7 @@ class Observer:
         self._view_version = 0
         # For each host: its epoch, and when it was last seen active in it, if it was.
         self._epochs: dict[str, tuple[int, float]] = {}
+        self._started_hosts: set[str] = set()  # Those that were last seen within their epoch.
         self._lock = threading.Lock()
         self._is_stopped = threading.Event()
         self._thread = threading.Thread(target=self._poll_until_stopped, daemon=True)
@@ -47,18 +48,28 @@ class Observer:
             if status["quorum"] and status["view_version"] >= self._view_version:
                 self._view_version = status["view_version"]
                 for host in status["hosts"]:
-                    self._record_host(host["name"], host["state"], host["epoch"], start)
+                    self._record_host(host, status["epoch_floor"], start)
         return status
 
-    def _record_host(self, name: str, state: str, epoch: int, poll_start: float) -> None:
+    def _record_host(self, host: Any, epoch_floor: int, poll_start: float) -> None:
+        name, state, epoch = host["name"], host["state"], host["epoch"]
         known_epoch, active_time = self._epochs.get(name, (epoch, -math.inf))
-        for ended_epoch in range(known_epoch, epoch):
+        first_epoch = max(known_epoch, epoch_floor) if epoch >= epoch_floor else known_epoch
+        # The epochs that a forced monitor has skipped never ran.
+        ended_epochs = list(range(first_epoch, epoch))
+        if known_epoch < first_epoch and name in self._started_hosts:
+            ended_epochs.insert(0, known_epoch)
+        for ended_epoch in ended_epochs:
             is_clean = state == "stopped" and ended_epoch == epoch - 1
             intervals = self._history.stops if is_clean else self._history.fences
             intervals.append(HostInterval(name, active_time, time.monotonic()))
         if state == "active":
             active_time = max(active_time, poll_start - STATUS_AGE_LIMIT)
         self._epochs[name] = (epoch, active_time)
+        if state in ("active", "fencing"):
+            self._started_hosts.add(name)
+        else:
+            self._started_hosts.discard(name)
 
     def _poll_until_stopped(self) -> None:
         while not self._is_stopped.wait(POLL_INTERVAL):

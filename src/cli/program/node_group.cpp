@@ -1,4 +1,5 @@
 // The options of the commands that set up, run and maintain nodes.
+#include "cli/force_command.h"
 #include "cli/hold_commands.h"
 #include "cli/local_config.h"
 #include "cli/maintenance_commands.h"

@@ -38,8 +38,8 @@ TEST(AllocationTest, ADiskStaysInItsHomeShard) {
     ASSERT_TRUE(cluster.write_extents(disk, 0, 100, 1));
     cluster.flush_disk(disk);
   }
-  EXPECT_EQ(std::ranges::count_if(
-                cluster.logs, [](const auto& log) { return log->get_live_block_count() == 100; }),
+  EXPECT_EQ(std::ranges::count_if(cluster.logs,
+                                  [](const auto& log) { return log->count_data_blocks() == 100; }),
             2);
 }
 

@@ -168,7 +168,7 @@ void DiskCluster::flush_disk(DiskHandle& handle) {
 uint64_t DiskCluster::count_data_blocks() const {
   uint64_t block_count = 0;
   for (size_t shard = 1; shard < logs.size(); ++shard) {
-    block_count += logs[shard]->get_live_block_count();
+    block_count += logs[shard]->count_data_blocks();
   }
   return block_count;
 }

@@ -426,7 +426,7 @@ TEST_F(PolicyTest, DivergedHostIsFencedAlthoughMostHostsAreRefused) {
   get_report(primary).fencing.diverged_hosts = {first_host};
   ASSERT_TRUE(run_policy());
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
-  EXPECT_EQ(view.hosts[1].state, HostState::active);
+  EXPECT_EQ(view.hosts[1].state, HostState::fencing) << "it may have read the discarded commit";
 }
 
 TEST_F(PolicyTest, TwoStalledDisksExcludeNobody) {

@@ -112,8 +112,10 @@ TEST_F(RecoveryTest, RunningMembersExposeOldDisksOnEveryMonitor) {
   EXPECT_NE(description.find("disks are old"), std::string::npos) << description;
 
   ASSERT_TRUE(find_monitor("monitor-0")->force_recovery());
+  simulator.run_for(2s);
+  EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{2});
   restart_host();
-  EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{3});
+  EXPECT_GE(get_entry("host-1").epoch, HostEpoch{override_generation_step});
 }
 
 TEST_F(RecoveryTest, EmptyMajorityWaitsForTheOverrideAndUsesAMembersView) {

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "protocol/byte_range.h"
+#include "protocol/stamp_table.h"
 #include "shard/shard_server.h"
 #include "simulator/simulator.h"
 #include "volume/volume.h"
@@ -22,6 +23,11 @@ class HeldLease final : public Lease {
 // Commits each record 200 us after it is appended, unless commits are held.
 class MemoryLog final : public PrimaryLog {
  public:
+  struct Snapshot {
+    ShardState state;
+    std::map<BlockIndex, Bytes> blocks;
+  };
+
   explicit MemoryLog(EventLoop& loop)
       : commit_timer_(loop.create_timer([this] { commit_tail(); })),
         quota_timer_(loop.create_timer([this] { service->on_quota_answer(); })) {}
@@ -68,6 +74,7 @@ class MemoryLog final : public PrimaryLog {
     return mapped;
   }
 
+  bool has_changes_after(Lsn lsn) const override { return committed_state_.position.lsn > lsn; }
   uint64_t get_live_block_count() const override { return blocks_.size(); }
   uint64_t get_quota() const override { return quota_; }
   uint64_t get_unassigned_block_count() const override { return capacity - quota_; }
@@ -90,6 +97,15 @@ class MemoryLog final : public PrimaryLog {
     epoch_ = get_next(epoch_);
     append({}, StartEpoch{}, {});
     hold_commits(false);
+  }
+
+  Snapshot take_snapshot() const { return {committed_state_, blocks_}; }
+
+  // Follow it with start_epoch(false).
+  void restore_snapshot(const Snapshot& snapshot) {
+    committed_state_ = snapshot.state;
+    blocks_ = snapshot.blocks;
+    quota_ = blocks_.size();
   }
 
   void hold_commits(bool is_held) {
@@ -122,6 +138,11 @@ class MemoryLog final : public PrimaryLog {
       byte_count += data.size();
     }
     return byte_count;
+  }
+
+  uint64_t count_data_blocks() const {
+    return std::distance(blocks_.begin(),
+                         blocks_.lower_bound(first_stamp_extent * blocks_per_extent));
   }
 
   // The committed blocks.

@@ -1,0 +1,47 @@
+// Finds and discards foreign data: the blocks of a data shard that the metadata does not account
+// for, because an override has left the two shards at different points of history (I23).
+#pragma once
+
+#include "disk/extent_stamps.h"
+
+namespace fencevol {
+
+// Both operations are safe while other hosts work.
+class ForeignData {
+ public:
+  ForeignData(MetadataStore& store, ExtentStamps& stamps) : store_(store), stamps_(stamps) {}
+
+  // Discards all foreign data, unless a host has done so in this volume epoch. It must succeed
+  // before a disk is opened. After a crash or a failure, the next call starts again.
+  Task<Status> recover_volume();
+  // Describes the foreign data, which a recovered volume does not have.
+  Task<Result<std::vector<std::string>>> list_problems();
+
+ private:
+  enum class Action : uint8_t { report, discard };
+
+  struct Scan {
+    Action action{};
+    std::vector<VolumeExtent> free_extents;        // They hold data.
+    std::vector<VolumeExtent> mismatched_extents;  // They hold data, and their stamps differ.
+    std::vector<StampBlock> mismatched_blocks;
+  };
+
+  struct GroupState {
+    GroupBitmap allocated;
+    GroupBitmap occupied;  // The extents that have a block in the data shard.
+  };
+
+  Task<Status> run_recovery(uint64_t volume_epoch);
+  Task<Status> discard_foreign_data();
+  Task<Status> scan_volume(Scan& scan);
+  Task<Status> scan_group(GroupIndex group, Scan& scan);
+  Task<Status> scan_stamp_block(StampBlock block, const GroupState& group, Scan& scan);
+  Task<Result<GroupBitmap>> list_occupied_extents(GroupIndex group);
+
+  MetadataStore& store_;
+  ExtentStamps& stamps_;
+  uint64_t recovered_volume_epoch_ = 0;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,11 @@
+// The policy's rules after an operator has forced a target or a monitor.
+#pragma once
+
+#include "membership/policy_round.h"
+
+namespace fencevol {
+
+// Returns true if no other rule may run in this round.
+bool apply_override_rules(PolicyRound& round);
+
+}  // namespace fencevol

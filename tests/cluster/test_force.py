@@ -1,0 +1,99 @@
+"""What clients see after `force` has made an outdated target the only copy (I23)."""
+
+import os
+import signal
+
+from clients import QemuClient, assert_same_bytes, open_disk, read_range, run_qemu_io
+from harness import KIB, MIB, wait_until
+
+
+def exclude_target(cluster, target):
+    target.kill_process()
+    cluster.wait_for_exclusion(target)
+
+
+def force_target(cluster, target):
+    """Forces `target` once the monitors know that its peer is lost. Returns the output."""
+
+    def is_ready():
+        status = cluster.get_status()
+        states = {entry["name"]: entry["state"] for entry in status["targets"]}
+        peer_states = [state for name, state in states.items() if name != target.name]
+        reports = cluster.get_node_status(target)["shards"]
+        has_reports = states[target.name] != "down" and len(reports) == len(status["shards"])
+        return peer_states == ["down"] and has_reports
+
+    wait_until(is_ready, f"only {target.name} reports")
+    return cluster.run_cli("force", target.name, "--accept-data-loss")
+
+
+def replace_current_target(cluster):
+    """Loses target-0, and forces the excluded target-1."""
+    cluster.targets[0].kill_process()
+    cluster.targets[1].start_process()
+    return force_target(cluster, cluster.targets[1])
+
+
+def check_with_both_targets(cluster):
+    cluster.targets[0].start_process()
+    cluster.wait_for_health("redundant")
+    cluster.run_cli("check")
+
+
+def test_a_host_that_only_read_a_discarded_write_stops_serving_it(cluster):
+    writer, reader = cluster.hosts
+    disk = cluster.create_disk()
+    run_qemu_io(writer, disk, "write -P 1 0 4k")
+    exclude_target(cluster, cluster.targets[1])
+    run_qemu_io(writer, disk, "write -P 2 0 4k")
+    with QemuClient(reader, disk, reconnect_delay=0) as client:
+        assert client.run_request("read -P 2 0 4k")
+        output = replace_current_target(cluster)
+        assert not client.run_request("read 0 4k")
+    assert "every client is stale" in output
+    for host in cluster.hosts:
+        run_qemu_io(host, disk, "read -P 1 0 4k")
+    check_with_both_targets(cluster)
+
+
+def test_a_client_of_a_paused_host_does_not_continue(cluster):
+    writer, reader = cluster.hosts
+    disk = cluster.create_disk()
+    run_qemu_io(writer, disk, "write -P 1 0 4k")
+    exclude_target(cluster, cluster.targets[1])
+    run_qemu_io(writer, disk, "write -P 2 0 4k")
+    with QemuClient(reader, disk, reconnect_delay=0) as client:
+        assert client.run_request("read -P 2 0 4k")
+        reader.pause_process()
+        replace_current_target(cluster)
+        reader.resume_process()
+        assert not client.run_request("read 0 4k")
+    run_qemu_io(reader, disk, "read -P 1 0 4k")
+
+
+def test_a_new_disk_shows_no_data_of_a_deleted_one_after_half_a_resync(unstarted_cluster):
+    cluster, size, written_size = unstarted_cluster, 192 * MIB, 768 * KIB
+    cluster.start_cluster(host_count=1, volume_size="192M", store_size="384M")
+    host, (source, joiner) = cluster.hosts[0], cluster.targets
+    deleted_disk = cluster.create_disk(size)
+    run_qemu_io(host, deleted_disk, f"write -P 10 0 {size}")
+    exclude_target(cluster, joiner)
+    cluster.run_cli("disk", "delete", deleted_disk)
+    disk = cluster.create_disk(size)
+    commands = [f"write -P 11 {start} {written_size}" for start in range(0, size, MIB)]
+    run_qemu_io(host, disk, *commands)
+
+    source_pid = source.get_pid()
+    joiner.start_process()
+    while "resynced" not in source.read_log():
+        assert joiner.get_pid() is not None
+    os.kill(source_pid, signal.SIGKILL)
+    force_target(cluster, joiner)
+
+    cluster.wait_for_state(host, "active")
+    with open_disk(host, disk) as handle:
+        data = read_range(handle, 0, size)
+    assert data.count(10) == 0
+    for start in range(0, size, MIB):
+        assert_same_bytes(data[start + written_size:start + MIB], bytes(MIB - written_size))
+    check_with_both_targets(cluster)
