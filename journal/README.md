@@ -18,6 +18,7 @@ are history; [docs/](../docs/) describes the present.
 - [store-checkpoints](store-checkpoints.md): Checkpoints and the index
 - [store-compaction](store-compaction.md): Compaction: finding a victim's blocks, the policy, the pacing
 - [target-cache](target-cache.md): A block cache on the targets
+- [store-faults](store-faults.md): Foreign devices, lost stores and bad blocks
 - [space-limits](space-limits.md): Keeping every shard within one store
 
 ## Locks

@@ -86,8 +86,10 @@ Task<Status> force_node(AdminContext context, std::string name) {
                          "{} is a host; only a monitor or a target can be forced", name);
   }
   if (node->role == NodeRole::target) {
-    if (const Status status = co_await salvage_store_if_needed(context, *node->config); !status) {
-      co_return status;
+    if (const Result<bool> is_serving = co_await salvage_store_if_needed(context, *node->config);
+        !is_serving || *is_serving) {
+      co_return is_serving.map(
+          [](bool) { fmt::print("every shard serves; no saved write is lost\n"); });
     }
     co_return co_await force_target(context, name);
   }

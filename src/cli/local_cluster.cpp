@@ -119,15 +119,18 @@ bool is_refusing_to_stop(const LocalCluster& cluster, const LocalNode& node) {
 Status stop_nodes(const LocalCluster& cluster, const std::vector<LocalNode>& nodes) {
   send_signal_to_all(nodes, SIGTERM);
   const TimePoint deadline = read_boot_clock() + shutdown_timeout;
-  while (!wait_for_exit(nodes, unavailable_stop_timeout) && read_boot_clock() < deadline &&
-         run_admin_command(*cluster.config, check_availability)) {
+  while (!wait_for_exit(nodes, unavailable_stop_timeout) && read_boot_clock() < deadline) {
+    for (const LocalNode& node : nodes) {
+      if (is_refusing_to_stop(cluster, node) && !wait_for_exit({node}, unavailable_stop_timeout)) {
+        return make_error(ErrorCode::busy, "{} refuses to stop; see `fencevol status`",
+                          node.get_config().name);
+      }
+    }
+    if (!run_admin_command(*cluster.config, check_availability)) {
+      break;
+    }
   }
   for (const LocalNode& node : nodes) {
-    if (node.is_running() && is_refusing_to_stop(cluster, node) &&
-        !wait_for_exit({node}, unavailable_stop_timeout)) {
-      return make_error(ErrorCode::busy, "{} refuses to stop; see `fencevol status`",
-                        node.get_config().name);
-    }
     if (node.is_running()) {
       print_note(
           fmt::format("killing {}, which did not stop{}", node.get_config().name,

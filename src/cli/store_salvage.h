@@ -5,8 +5,8 @@
 
 namespace fencevol {
 
-// If `target` waits without a usable store, makes it open what can be recovered, and returns once
-// the monitors know its log positions. Fails if nothing can be recovered.
-Task<Status> salvage_store_if_needed(AdminContext context, const NodeConfig& target);
+// If `target` waits without a usable store, makes it open what can be recovered. Fails if nothing
+// can be. Returns true if that alone has made every shard serve, so that no override is needed.
+Task<Result<bool>> salvage_store_if_needed(AdminContext context, const NodeConfig& target);
 
 }  // namespace fencevol

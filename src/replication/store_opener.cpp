@@ -92,9 +92,8 @@ Task<Status> StoreOpener::salvage_store() {
 
 Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
   Result<StoreParameters> parameters = co_await read_store_parameters(context_);
-  if (!parameters && accepts_data_loss &&
-      (parameters.error().code == ErrorCode::corruption ||
-       parameters.error().code == ErrorCode::unavailable)) {
+  if (!parameters && accepts_data_loss && !is_fatal(parameters.error().code) &&
+      parameters.error().code != ErrorCode::not_found) {
     const ClusterConfig& cluster = context_.cluster;
     const Status status = co_await restore_superblock(
         context_,

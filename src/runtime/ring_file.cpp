@@ -94,7 +94,7 @@ class RingFile final : public File {
   }
 
   Status reserve_space(uint64_t min_size) override {
-    if (file_->device_claim) {
+    if (!file_->needs_reservation) {
       return {};
     }
     return run_buffered<void>(O_RDWR, [&](const FileDescriptor& file) {

@@ -19,7 +19,8 @@ struct LockedFile {
   ~LockedFile() { ::flock(descriptor.get(), LOCK_UN); }
 
   FileDescriptor descriptor;
-  FileDescriptor device_claim;  // Opened with O_EXCL; empty for a regular file. No ring uses it.
+  FileDescriptor device_claim;     // Opened with O_EXCL; empty for a regular file. No ring uses it.
+  bool needs_reservation = false;  // See File::reserve_space().
 };
 
 // `path` is for error messages.

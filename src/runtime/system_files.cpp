@@ -97,7 +97,8 @@ Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::
     if (!claim) {
       return forward_error(claim);
     }
-    files_[key] = locked_file = std::make_shared<LockedFile>(std::move(*file), std::move(*claim));
+    files_[key] = locked_file = std::make_shared<LockedFile>(std::move(*file), std::move(*claim),
+                                                             !is_device && !keeps_files_sparse_);
   }
   return create_ring_file(reactor, std::move(locked_file), path, size);
 }

@@ -15,9 +15,12 @@ namespace fencevol {
 // therefore cannot read a file while a write of its predecessor is in flight.
 class FileTable {
  public:
+  // See RuntimeOptions. Called before the first open_file().
+  void set_keeps_files_sparse(bool value) { keeps_files_sparse_ = value; }
   Result<std::unique_ptr<File>> open_file(Reactor& reactor, const std::string& path);
 
  private:
+  bool keeps_files_sparse_ = false;
   std::mutex mutex_;
   std::map<FileKey, std::weak_ptr<LockedFile>> files_;
 };

@@ -90,6 +90,7 @@ int get_signal_event() {
 class UringRuntime final : public SystemRuntime {
  public:
   Status initialize(const RuntimeOptions& options) {
+    files_.set_keeps_files_sparse(options.keeps_files_sparse);
     Result<std::unique_ptr<TlsContext>> tls =
         options.key_file.empty() ? nullptr : TlsContext::load(options.key_file);
     if (!tls) {

@@ -22,6 +22,8 @@ struct RuntimeOptions {
   Duration handshake_timeout = 10s;
   // For each port and for each listener. A further connection closes the oldest one.
   size_t max_pending_handshakes = 1024;
+  // Makes File::reserve_space() do nothing, so that a benchmark can open a store of many terabytes.
+  bool keeps_files_sparse = false;
 };
 
 // The thread that creates the runtime runs its main loop and destroys it. Every object that a loop

@@ -44,8 +44,8 @@ Task<Status> restore_superblock(NodeContext context, StoreParameters parameters)
   const uint64_t block_count = std::min(file.get_size(), max_store_size - 1) / block_size;
   for (; layout.segment_block_count > 1; layout.segment_block_count /= 2) {
     layout.segment_count = block_count / layout.segment_block_count;
-    if (layout.get_capacity_block_count() == 0) {
-      continue;
+    if (layout.get_capacity_block_count() == 0 || layout.get_first_segment() > layout.group_count) {
+      continue;  // No format gives the roots that many segments.
     }
     if (const std::optional<StoreNonce> nonce = co_await verify_layout(file, layout)) {
       increment_counter<"store.superblock_restored">();

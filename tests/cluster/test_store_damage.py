@@ -1,34 +1,36 @@
-"""One damaged block in the store of the only in-sync target."""
+"""Damaged blocks in the store of the only in-sync target."""
 
 import os
-import shutil
 import signal
 
 import nbd
 import pytest
 
-from clients import connect_handle, open_disk
+from clients import connect_handle, open_disk, run_qemu_io
+from store_files import (
+    assert_written_disk_is_intact,
+    create_written_disk,
+    erase_runtime_directory,
+    get_store_path,
+    stop_second_target,
+    wait_for_reason,
+    write_bytes_at,
+)
 
 BLOCK_SIZE = 4096
 BLOCK_COUNT = 16
 
 
-def get_store_path(target):
-    return target.directory / "data" / "store"
-
-
-def flip_bit(path, offset):
-    with path.open("r+b") as file:
-        value = os.pread(file.fileno(), 1, offset)[0]
-        os.pwrite(file.fileno(), bytes([value ^ 1]), offset)
+def damage_blocks(target, offsets):
+    for offset in offsets:
+        write_bytes_at(get_store_path(target), offset, b"\xaa" * BLOCK_SIZE)
 
 
 @pytest.mark.parametrize("fault", ["process_crash"])
 def test_damaged_data_in_the_last_batch_is_an_error_for_one_block(cluster, fault):
-    target, peer = cluster.targets
+    target = cluster.targets[0]
     disk = cluster.create_disk()
-    peer.stop_process()
-    cluster.wait_for_exclusion(peer)
+    stop_second_target(cluster)
     handle = connect_handle(cluster.hosts[0], disk)
     handle.pwrite(os.urandom(BLOCK_COUNT * BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
     blocks = [os.urandom(BLOCK_SIZE) for _ in range(BLOCK_COUNT)]
@@ -43,10 +45,10 @@ def test_damaged_data_in_the_last_batch_is_an_error_for_one_block(cluster, fault
     for node in victims:
         node.kill_process()
         if fault == "power_cut":
-            shutil.rmtree(cluster.read_node_config(node)["runtime_directory"])
+            erase_runtime_directory(cluster, node)
 
     store_path = get_store_path(target)
-    flip_bit(store_path, store_path.read_bytes().index(blocks[5]) + 100)
+    write_bytes_at(store_path, store_path.read_bytes().index(blocks[5]), bytes([blocks[5][0] ^ 1]))
     cluster.reopen_cluster()
     with open_disk(cluster.hosts[1], disk) as reader:
         for index, block in enumerate(blocks):
@@ -55,3 +57,55 @@ def test_damaged_data_in_the_last_batch_is_an_error_for_one_block(cluster, fault
                     reader.pread(BLOCK_SIZE, index * BLOCK_SIZE)
             else:
                 assert reader.pread(BLOCK_SIZE, index * BLOCK_SIZE) == block
+
+
+@pytest.mark.parametrize("damaged_count", [1, 2])
+def test_damaged_batch_headers_need_force_only_if_they_are_consecutive(cluster, damaged_count):
+    target, peer = cluster.targets
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    run_qemu_io(cluster.hosts[0], disk, "write -P 1 8M 16k")
+    target.restart_process()  # Its checkpoint leaves the following writes in the log.
+    patterns = [0x51, 0x52, 0x53, 0x54]
+    writes = [f"write -f -P {pattern} {8192 + 4 * i}k 4k" for i, pattern in enumerate(patterns)]
+    run_qemu_io(cluster.hosts[0], disk, *writes)
+    target.kill_process()
+    data_offset = get_store_path(target).read_bytes().index(bytes([patterns[1]]) * BLOCK_SIZE)
+    damage_blocks(target, [data_offset - BLOCK_SIZE, data_offset + BLOCK_SIZE][:damaged_count])
+    target.start_process()
+    peer.start_process()
+    if damaged_count == 2:
+        wait_for_reason(cluster, target, "is damaged")
+        cluster.run_cli("force", target.name, "--accept-data-loss")
+        patterns[1:] = [1, 1, 1]
+    assert_written_disk_is_intact(cluster, disk)
+    reads = [f"read -P {pattern} {8192 + 4 * i}k 4k" for i, pattern in enumerate(patterns)]
+    run_qemu_io(cluster.hosts[1], disk, *reads)
+
+
+def test_force_restores_the_superblocks_of_the_only_current_store(cluster):
+    target, peer = cluster.targets
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    target.kill_process()
+    damage_blocks(target, [0, BLOCK_SIZE])
+    target.start_process()
+    peer.start_process()
+    wait_for_reason(cluster, target, "has lost both superblocks")
+    cluster.run_cli("force", target.name, "--accept-data-loss")
+    assert_written_disk_is_intact(cluster, disk)
+    assert cluster.list_events("override") == []
+
+
+def test_force_refuses_a_target_without_a_store(cluster):
+    target, peer = cluster.targets
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    target.kill_process()
+    moved_path = get_store_path(target).rename(cluster.scratch_directory / "store")
+    target.start_process()
+    peer.start_process()
+    wait_for_reason(cluster, target, "no usable store")
+    assert "no store" in cluster.run_failing_cli("force", target.name, "--accept-data-loss")
+    moved_path.rename(get_store_path(target))
+    assert_written_disk_is_intact(cluster, disk)

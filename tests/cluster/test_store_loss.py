@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from harness import MIB, wait_until
+from harness import FENCEVOL, MIB, run_failing_command, wait_until
 from loop_device import attach_loop_device, resize_loop_device
 from store_files import (
     assert_written_disk_is_intact,
@@ -67,6 +67,8 @@ def test_only_current_copy_is_kept_until_the_peer_has_it(cluster):
     disk = create_written_disk(cluster)
     get_store_path(target).unlink()
     assert_stop_is_refused(target)
+    command = ["cluster", "stop", "--dir", cluster.directory, target.name]
+    assert "refuses to stop" in run_failing_command(FENCEVOL, *command)
     wait_for_reason(cluster, target, f"/proc/{target.get_pid()}/fd/")
     peer.start_process()
     wait_for_exit(target)

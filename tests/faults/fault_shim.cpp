@@ -35,6 +35,7 @@ struct Faults {
   std::atomic<int64_t> drops_syncs;
   // For a power loss that keeps direct writes, but drops dirty pages.
   std::atomic<int64_t> uses_page_cache;
+  std::atomic<int64_t> unreadable_offset;  // Reads that include this byte fail. Negative for none.
 };
 
 // Describes the one file that a monitor or target writes. The file of this structure is sparse.
@@ -133,6 +134,14 @@ void track_durability(io_uring_sqe& entry) {
   }
 }
 
+bool should_fail(const io_uring_sqe& entry) {
+  if (entry.opcode != IORING_OP_READ) {
+    return faults->fails_writes != 0;
+  }
+  return faults->fails_reads != 0 ||
+         static_cast<uint64_t>(faults->unreadable_offset) - entry.off < entry.len;
+}
+
 void inject_faults(io_uring* ring) {
   if (faults == nullptr) {
     return;
@@ -144,7 +153,7 @@ void inject_faults(io_uring* ring) {
     if (!is_disk_request(entry)) {
       continue;
     }
-    if ((entry.opcode == IORING_OP_READ ? faults->fails_reads : faults->fails_writes) != 0) {
+    if (should_fail(entry)) {
       entry.fd = -1;
     } else if (delay.count() != 0) {
       held_requests.push_back({now, entry});

@@ -221,7 +221,7 @@ int run_benchmark(int argument_count, char** argument_values) {
       ->check(CLI::Range(0.1, 10.0));
   CLI11_PARSE(app, argument_count, argument_values);
 
-  const auto runtime = create_system_runtime().value();
+  const auto runtime = create_system_runtime({.keeps_files_sparse = true}).value();
   EventLog events(runtime->get_main_loop());
   const ClusterConfig cluster;
   const NodeConfig node{.store_path = options.path, .settings = {.target = {.cache_size = 0}}};

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "store/store_layout.h"
+#include "store/store_ownership.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {
@@ -144,6 +144,31 @@ TEST_F(GrowthTest, GrownStoreHoldsMoreThanItsOldSize) {
   write_extents(2, 12);
   cut_power();
   expect_extents_after_open(12);
+}
+
+TEST_F(GrowthTest, SuperblockOfAGrownStoreCanBeRestored) {
+  ASSERT_TRUE(run_growth(new_size));
+  const Bytes intact = read_superblock_copy(0);
+  get_file().write_pages(0, Bytes(superblock_copy_count * block_size), WriteMode::durable);
+  ASSERT_TRUE(simulator.run_task(restore_superblock(process->get_context(), parameters)));
+  EXPECT_EQ(read_superblock_copy(0), intact);
+}
+
+TEST_F(GrowthTest, DataInTheMiddleOrAtTheEndOfALargeAddedSpaceIsRefused) {
+  constexpr uint64_t device_size = 64 * gibibyte;
+  extend_file(device_size);
+  const DiskSnapshot snapshot = get_disk().take_snapshot();
+  for (const auto& [offset, size] : {std::pair(5 * gibibyte, 65 * mebibyte),
+                                     std::pair(device_size - 9 * mebibyte, 4 * kibibyte)}) {
+    kill_process();
+    get_disk().restore_snapshot(snapshot);
+    get_file().write_pages(offset, Bytes(size, 1), WriteMode::durable);
+    process = &simulator.start_process("target-0");
+    const auto file = StoreFile::open(process->get_context()).value();
+    const Status status = simulator.run_task(check_range_is_blank(*file, old_size, device_size));
+    ASSERT_FALSE(status) << "offset=" << offset;
+    EXPECT_EQ(status.error().code, ErrorCode::already_exists);
+  }
 }
 
 TEST_F(GrowthTest, SizeOutsideTheLayoutsRangeIsRefusedWithoutAChange) {

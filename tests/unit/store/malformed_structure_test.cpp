@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "store/checkpoint_format.h"
 #include "store/checksummed_value.h"
+#include "store/chunk_assembler.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {
@@ -116,6 +117,33 @@ TEST_F(MalformedStructureTest, WellFormedReplacementsAreAccepted) {
   EXPECT_TRUE(get_shard(0).get_mapped_blocks(0).test(9));
   ASSERT_TRUE(open_with_batch(1, {.entries = {make_entry(make_header(1, WriteBlocks{{2}}), 1)}}));
   EXPECT_EQ(get_shard(0).get_durable_lsn(), 1);
+}
+
+TEST_F(MalformedStructureTest, VersionOneIsUpgradedAndALaterVersionIsRefused) {
+  const Bytes current = read_block(0);
+  auto fields =
+      decode<std::pair<StoreFormatTag, Superblock>>(get_checksummed_payload(current)).value();
+  for (const uint32_t version : {StoreFormatTag{}.version + 1, 1U}) {
+    restore_disk();
+    fields.first.version = version;
+    for (Location copy = 0; copy < superblock_copy_count; ++copy) {
+      write_blocks(copy, encode_checksummed(fields).get_bytes());
+    }
+    EXPECT_EQ(open().has_value(), version == 1);
+    EXPECT_EQ(read_block(0) == current && read_block(1) == current, version == 1);
+  }
+}
+
+// The parity of the next chunk must not be applied to the damaged page.
+TEST_F(MalformedStructureTest, DamagedPageOfVersionOneIsCorrupt) {
+  Bytes block(block_size);
+  ChunkAssembler assembler({});
+  ASSERT_TRUE(assembler.add_page(block));
+  const Bytes chunk(100, 1);
+  encode_chunk_page(chunk, 0, {.position = 1}, block);
+  ASSERT_TRUE(assembler.add_page(block));
+  encode_chunk_page(chunk, 1, {.position = 1}, block);
+  EXPECT_FALSE(assembler.add_page(block));
 }
 
 TEST_F(MalformedStructureTest, CheckpointWithALocationBeyondTheStoreIsCorrupt) {
