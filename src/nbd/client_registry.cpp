@@ -217,8 +217,7 @@ void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t 
     increment_counter<"nbd.stale_after_foreign_open">();
     record.mark_stale();
   } else if (history.erased_writers.revision != record.history->erased_writers.revision &&
-             history.erased_writers.max_open_number > record.writer.open_number &&
-             record.writer.has_written != 0) {
+             history.erased_writers.max_open_number > record.writer.open_number) {
     increment_counter<"nbd.superseded_before_policy_change">();
     record.writer.is_superseded = 1;
     record.mark_stale();
