@@ -5,8 +5,8 @@
 // A log is the sequence of its records' epochs. The monitors grant any request of the current
 // revision, however old and whatever they think of the peer. Targets adopt views late. One disk may
 // be replaced by an old copy, with or without a reboot. A resync is one step here; resync.pml
-// models its blocks. An unproven restart assumes that some host or monitor knows the newest
-// committed position.
+// models its blocks. An unproven restart is compared with the newest commit; floor.pml checks that
+// the floor and the peer's log provide it.
 //
 // variant: COMMIT_WITHOUT_PEER     the primary does not wait for its backup (I12)
 // variant: PROMOTE_OUT_OF_SYNC     a target that is not in sync may take over (I12)

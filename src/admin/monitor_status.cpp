@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "membership/view_proof.h"
+
 namespace fencevol {
 namespace {
 
@@ -85,7 +87,7 @@ TargetStatus describe_target(const Monitor& monitor, const Evidence& evidence, T
 // While the only in-sync target and its peer both run, an operator can force either one, so the
 // reason shows which log is newer.
 ShardStatus describe_shard(const View& view, const Evidence& evidence, ShardId shard) {
-  if (is_shard_serving(view, evidence, shard)) {
+  if (is_shard_serving(view, evidence, shard) && !find_view_wait_reason(view, evidence)) {
     return {.is_serving = true};
   }
   const ShardEntry& entry = view.get_shard(shard);

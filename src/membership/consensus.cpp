@@ -254,12 +254,6 @@ void Consensus::collect_report(ConsensusMessage message) {
   }
 }
 
-void Consensus::continue_recovery(bool is_confirmed_by_members) {
-  if (is_collecting_reports() && has_enough_reports(is_confirmed_by_members)) {
-    finish_recovery();
-  }
-}
-
 bool Consensus::has_reported(MonitorId peer) const {
   const std::optional<ConsensusStatus>& status = peers_[to_integer(peer)].status;
   return status && !state_.generations.is_superseded(peer, status->generations) &&
@@ -268,7 +262,10 @@ bool Consensus::has_reported(MonitorId peer) const {
 
 // I16. Either enough current monitors have reported to intersect every majority that included this
 // one, or every monitor has, and nothing shows that a majority of the disks lacks writes.
-bool Consensus::has_enough_reports(bool is_confirmed_by_members) const {
+void Consensus::continue_recovery(bool is_confirmed_by_members) {
+  if (!is_collecting_reports()) {
+    return;
+  }
   size_t report_count = 1;
   size_t intact_disk_count = state_.condition != DiskCondition::lost ? 1 : 0;
   size_t current_count = 0;
@@ -282,7 +279,18 @@ bool Consensus::has_enough_reports(bool is_confirmed_by_members) const {
   }
   const size_t majority = get_majority(peers_.size());
   const bool has_all_reports = report_count == peers_.size() && intact_disk_count >= majority;
-  return current_count >= majority || (has_all_reports && is_confirmed_by_members);
+  if (current_count >= majority) {
+    finish_recovery();
+  } else if (has_all_reports && is_confirmed_by_members) {
+    start_cold();
+  }
+}
+
+// I22: the disks that have reported may all be old copies.
+void Consensus::start_cold() {
+  Generation& cold_start = state_.generations.cold_start;
+  cold_start = {std::max(cold_start, state_.view->confirmed_cold_start).number + 1, process_};
+  finish_recovery();
 }
 
 void Consensus::finish_recovery() {
@@ -303,17 +311,11 @@ Status Consensus::force_recovery(const ViewPointer& member_view, Duration wall_t
     return make_error(ErrorCode::unavailable,
                       "no view is available from its disk, another monitor, a target or a host");
   }
-  // The generations, terms and epochs on the lost disks are unknown, so the new ones start far
-  // above every known one. Only the wall clock separates two overrides that start from the same
-  // backup.
-  const uint64_t step_count =
-      std::max({state_.generations.get_epoch_floor() / override_generation_step,
-                state_.view->epoch_floor / override_generation_step,
-                static_cast<uint64_t>(std::max(wall_time, Duration{}) / 1s)});
-  const uint64_t floor = (step_count + 1) * override_generation_step;
+  const uint64_t floor = make_epoch_floor(
+      std::max(state_.generations.get_epoch_floor(), state_.view->epoch_floor), wall_time);
   state_.term = std::max(state_.term + 1, floor);
   start_recovery(floor);
-  finish_recovery();
+  start_cold();
   return {};
 }
 

@@ -119,7 +119,7 @@ class Consensus {
   void start_campaign(TimePoint now);
   void start_recovery(uint64_t min_generation = 0);
   void collect_report(ConsensusMessage message);
-  bool has_enough_reports(bool is_confirmed_by_members) const;
+  void start_cold();
   void finish_recovery();
 
   const MonitorId self_;

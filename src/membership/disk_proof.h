@@ -1,5 +1,5 @@
-// I16 for a target without an in-sync peer: its disk is compared with what the monitors and the
-// hosts know to be committed.
+// I16 and I22 for a target without an in-sync peer. The floor covers every commit that it has made
+// alone. Until it has served alone, the commits before the exclusion are known to its peer instead.
 #pragma once
 
 #include <optional>
@@ -23,9 +23,5 @@ KnownCommit find_newest_commit(const View& view, const Evidence& evidence, Shard
 // copy nor the current disk would be complete afterwards.
 std::optional<std::string> find_proof_wait_reason(const View& view, const Evidence& evidence,
                                                   TargetId target);
-
-// Returns why no shard may start, if a target's log has a shard epoch that `view` has not reached.
-// The monitors have then lost views, so its in-sync sets may be outdated too.
-std::optional<std::string> find_lost_view_evidence(const View& view, const Evidence& evidence);
 
 }  // namespace fencevol

@@ -102,6 +102,12 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
                : MemberEvidence{presence};
   };
   Evidence evidence{.now = now};
+  size_t accepting_count = 0;
+  for (const Observation* observation : observations) {
+    evidence.floors.merge_floors(observation->floors);
+    accepting_count += observation->view_version >= view.version ? 1 : 0;
+  }
+  evidence.are_floors_final = accepting_count >= get_majority(monitor_count);
   evidence.hosts.reserve(view.hosts.size());
   for (uint32_t index = 0; index < view.hosts.size(); ++index) {
     const HostEntry& host = view.hosts[index];

@@ -58,11 +58,18 @@ struct Evidence {
     return get_target(target).is_recent ? get_target(target).find_report(shard) : nullptr;
   }
 
+  bool is_cold_start(const View& view) const { return cold_start > view.confirmed_cold_start; }
+
   TimePoint now;
+  Duration wall_time{};
   std::vector<HostEvidence> hosts;        // Indexed like View::hosts.
   std::vector<TargetEvidence> targets;    // Indexed like View::targets.
   std::vector<const Heartbeat*> joiners;  // Recent hosts that have no epoch and request one.
   uint64_t epoch_floor = 0;               // Generations::get_epoch_floor() of the leader.
+  Floors floors;                          // The highest of the monitors that are heard.
+  // They are a majority that has accepted the view, so the floors of its ended epochs are final.
+  bool are_floors_final = false;
+  Generation cold_start;  // Generations::cold_start of this monitor.
 };
 
 // `observations` are the recent ones, this monitor's included. A monitor without one counts as

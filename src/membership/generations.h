@@ -12,11 +12,19 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/time.h"
 
 namespace fencevol {
 
 // The generation of a forced monitor is a multiple of this.
 inline constexpr uint64_t override_generation_step = 1'000'000;
+
+// For an override. The generations, terms and epochs on the lost disks are unknown, so the new ones
+// start far above every known one. Only the wall clock separates two overrides of the same backup.
+constexpr uint64_t make_epoch_floor(uint64_t known_floor, Duration wall_time) {
+  const auto seconds = static_cast<uint64_t>(std::max(wall_time, Duration{}) / 1s);
+  return (std::max(known_floor / override_generation_step, seconds) + 1) * override_generation_step;
+}
 
 struct Generation {
   uint64_t number = 0;    // Zero after `format`.
@@ -43,7 +51,8 @@ struct Generations {
 
   // Keeps the newer generation of each monitor. Returns whether any has changed.
   bool merge_generations(const Generations& other) {
-    bool has_changed = false;
+    bool has_changed = other.cold_start > cold_start;
+    cold_start = std::max(cold_start, other.cold_start);
     for (size_t index = 0; index < std::min(values.size(), other.values.size()); ++index) {
       has_changed = has_changed || other.values[index] > values[index];
       values[index] = std::max(values[index], other.values[index]);
@@ -54,6 +63,8 @@ struct Generations {
   bool operator==(const Generations&) const = default;
 
   std::vector<Generation> values;  // Indexed by MonitorId.
+  // Identifies the newest recovery that no majority of current monitors has confirmed (I22).
+  Generation cold_start;
 };
 
 }  // namespace fencevol

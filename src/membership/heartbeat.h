@@ -5,7 +5,7 @@
 #include <string>
 #include <variant>
 
-#include "membership/generations.h"
+#include "membership/floors.h"
 #include "membership/reports.h"
 #include "membership/view_update.h"
 
@@ -74,6 +74,7 @@ struct HeartbeatAcknowledgement {
   bool is_view_requested = false;
   std::optional<uint64_t> accepted_version;  // Of the view, from a monitor that is current.
   Generations generations;
+  Floors floors;  // For a target.
 };
 
 struct HeartbeatRejection {

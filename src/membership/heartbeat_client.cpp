@@ -195,6 +195,7 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   }
   const std::scoped_lock lock(mutex_);
   if (!is_view_fresh_ && acknowledgement.accepted_version) {
+    initial_floors_.merge_floors(acknowledgement.floors);
     accepted_versions_.set_answer(monitor, *acknowledgement.accepted_version,
                                   acknowledgement.generations);
     publish_view_if_fresh();

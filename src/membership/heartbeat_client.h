@@ -25,6 +25,8 @@ class HeartbeatClient {
   HeartbeatClient(const NodeContext& context, Content content);
 
   Incarnation get_incarnation() const { return incarnation_; }
+  // Covers every floor that was saved before the process started. Requires a published view.
+  const Floors& get_initial_floors() const { return initial_floors_; }
 
   // Sends no heartbeats while `loop` is stuck. Calls `on_view`, unless it is null, on `loop` with
   // the current view and with newer ones.
@@ -81,6 +83,7 @@ class HeartbeatClient {
   std::list<ServedLoop> served_loops_;
   ViewPointer view_;  // Written by the heartbeat thread only, which reads it without the mutex.
   bool is_view_fresh_ = false;
+  Floors initial_floors_;  // Constant once is_view_fresh_.
 
   // Of the heartbeat thread.
   MonitorLocator locator_;

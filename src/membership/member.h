@@ -71,6 +71,9 @@ class TargetMember {
   // provided that it names this machine.
   // The first is at least as new as every view that was committed before the process started.
   virtual void subscribe(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
+  // The same for a target that has no store yet. Includes the views that do not name this machine,
+  // since a cold start needs its reports first. Their floors cover every earlier process (I22).
+  virtual void subscribe_without_store(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
   // A change of `role`, `change` or `fencing` is sent at once, the rest with the next heartbeat.
   virtual void set_shard_report(ShardReport report) = 0;
   // StoreState::unavailable withdraws the shard reports.

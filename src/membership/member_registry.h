@@ -27,6 +27,8 @@ struct Observation {
   std::vector<TargetPresence> targets;           // Indexed by TargetId.
   // The `fencing` hosts of its durable view whose last grant by this monitor is over (I2).
   std::vector<HostIdentity> expired_leases;
+  uint64_t view_version = 0;  // Of its durable view.
+  Floors floors;
 };
 
 struct MemberRecord {
@@ -67,7 +69,7 @@ class MemberRegistry {
   bool is_recent(const MemberRecord& record, TimePoint now) const;
   // Returns the addresses of the hosts and targets in `view` that send this monitor no heartbeats.
   std::vector<std::string> list_unheard_addresses(const View& view, TimePoint now) const;
-  // Leaves Observation::expired_leases empty.
+  // Fills in the presence of hosts and targets only.
   Observation make_observation(const View& view, TimePoint now) const;
 
  private:

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration min_tick_interval = 40ms;
 constexpr Duration tick_jitter = 20ms;
 constexpr uint64_t cleanup_tick_count = 100;
+constexpr uint64_t file_check_tick_count = 20;
 
 Result<MonitorIdentity> find_identity(const NodeContext& context) {
   const std::vector<NodeConfig>& monitors = context.cluster.monitors;
@@ -58,10 +59,10 @@ Task<Result<std::unique_ptr<Monitor>>> Monitor::start(NodeContext context) {
   }
   std::unique_ptr<Monitor> monitor(
       new Monitor(context, *identity, std::move(file), std::move(*loaded)));
-  const Status status =
-      monitor->server_.listen().and_then([&] { return monitor->links_.listen(); }).and_then([&] {
-        return monitor->locator_.listen();
-      });
+  const Status status = monitor->server_.listen()
+                            .and_then([&] { return monitor->links_.listen(); })
+                            .and_then([&] { return monitor->locator_.listen(); })
+                            .and_then([&] { return monitor->floors_.listen(); });
   if (!status) {
     co_return forward_error(status);
   }
@@ -85,6 +86,7 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
       registry_(context.node.settings, context.cluster.targets.size(), context.loop.get_time()),
       server_(context, identity, registry_, conflicts_, *this),
       links_(context, identity, conflicts_, *this),
+      floors_(context, identity, consensus_, *file_, loaded.floors),
       peers_(identity.monitor_count),
       member_views_(context.loop.get_time(), context.node.settings.lease_timeout),
       locator_(context),
@@ -165,6 +167,11 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   }
   acknowledgement.accepted_version = accepted.version;
   acknowledgement.generations = consensus_.get_generations();
+  if (heartbeat.find_target() != nullptr) {
+    acknowledgement.floors = floors_.get_floors();
+  } else if (acknowledgement.generations.cold_start > accepted.confirmed_cold_start) {
+    return acknowledgement;  // I22: a lost view may have fenced the host.
+  }
   if (const ViewPointer& committed = consensus_.get_committed_view()) {
     acknowledgement.lease_duration = grantor_.grant_lease(heartbeat, accepted, *committed, now);
   }
@@ -214,6 +221,9 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
   record.conflicts = std::move(state.conflicts);
   consensus_.handle_message(peer, std::move(state.consensus), now);
   const Observation& observation = record.observation;
+  if (consensus_.is_collecting_reports()) {
+    floors_.merge_floors(observation.floors);
+  }
   schedule_step(!observation.absent_hosts.empty() || !observation.expired_leases.empty() ||
                 std::ranges::any_of(observation.targets, [](const TargetPresence& target) {
                   return target.presence.is_disconnected;
@@ -243,8 +253,19 @@ void Monitor::run_tick() {
   registry_.advance_time(now);
   links_.run_tick();
   consensus_.run_tick(now);
+  if (tick_count_ % file_check_tick_count == 0) {
+    if (const Status status = file_->check_identity(); !status) {
+      conflicts_.record_conflict(
+          context_.node.name,
+          fmt::format(
+              "{}: {}; restart it while the other monitors run, so that it recovers its state",
+              context_.node.name, status.error().message),
+          now);
+    }
+  }
   if (++tick_count_ % cleanup_tick_count == 0) {
     server_.close_idle_sessions();
+    floors_.close_idle_sessions();
     registry_.remove_old_records(get_view(), now);
   }
   if (leadership_ && !consensus_.can_propose()) {
@@ -306,6 +327,8 @@ Observation Monitor::make_observation(TimePoint now) {
   const View& durable = *consensus_.get_durable_view();
   Observation observation = registry_.make_observation(durable, now);
   observation.expired_leases = grantor_.list_expired_leases(durable, now);
+  observation.view_version = durable.version;
+  observation.floors = floors_.get_floors();
   return observation;
 }
 
@@ -324,10 +347,17 @@ Evidence Monitor::collect_current_evidence() {
   }
   Evidence evidence = collect_evidence(get_view(), registry_, observations, peers_.size(), now);
   evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
+  evidence.wall_time = context_.loop.get_wall_time();
+  evidence.cold_start = consensus_.get_generations().cold_start;
   return evidence;
 }
 
 void Monitor::save_state(TimePoint now) {
+  // I22: the disk becomes current only after it has the floors of the other monitors.
+  if (!consensus_.is_current() && !consensus_.is_collecting_reports() && !floors_.is_durable()) {
+    floors_.schedule_save();
+    return;
+  }
   std::optional<ConsensusState> state = consensus_.start_write(now);
   if (!state) {
     return;

@@ -8,6 +8,7 @@
 
 #include "membership/address_announcer.h"
 #include "membership/consensus.h"
+#include "membership/floor_server.h"
 #include "membership/heartbeat_server.h"
 #include "membership/leadership.h"
 #include "membership/lease_grantor.h"
@@ -85,6 +86,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   IdentityConflicts conflicts_;
   HeartbeatServer server_;
   PeerLinks links_;
+  FloorServer floors_;
   std::vector<PeerRecord> peers_;  // Indexed by MonitorId.
   std::optional<Leadership> leadership_;
   MemberViews member_views_;

@@ -43,6 +43,18 @@ class MonitorAnswers {
     return count >= get_majority(answers_.size());
   }
 
+  // Returns the highest value that the answers of a majority reach.
+  std::optional<Value> find_majority_value() const {
+    std::optional<Value> highest;
+    for (const std::optional<Answer>& answer : answers_) {
+      if (answer && answer->value > highest &&
+          has_majority([&answer](const Value& other) { return other >= answer->value; })) {
+        highest = answer->value;
+      }
+    }
+    return highest;
+  }
+
  private:
   struct Answer {
     Value value;

@@ -37,18 +37,6 @@ bool is_view_in_use(const View& view, const Evidence& evidence) {
   return is_shard_serving(view, evidence, metadata_shard);
 }
 
-void raise_epoch_floor(PolicyRound& round) {
-  const bool is_in_use = is_view_in_use(round.view, round.evidence);
-  const Duration silence = round.timers.unused_view.update(!is_in_use, round.evidence.now);
-  if (!is_in_use && silence < round.settings.lease_timeout) {
-    return;
-  }
-  round.draft.edit_view().epoch_floor = round.evidence.epoch_floor;
-  if (!is_in_use) {
-    start_volume_epoch(round.draft, "no running member confirms the view of a forced monitor");
-  }
-}
-
 std::optional<std::string> find_diverged_host(const View& view, const Evidence& evidence) {
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     const ShardReport* report = find_serving_report(view, evidence, ShardId{index});
@@ -100,11 +88,19 @@ std::optional<std::string> find_rollback_reason(PolicyRound& round) {
 
 }  // namespace
 
-bool apply_override_rules(PolicyRound& round) {
-  if (round.evidence.epoch_floor > round.view.epoch_floor) {
-    raise_epoch_floor(round);
-    return true;
+void raise_epoch_floor(PolicyRound& round) {
+  const bool is_in_use = is_view_in_use(round.view, round.evidence);
+  const Duration silence = round.timers.unused_view.update(!is_in_use, round.evidence.now);
+  if (!is_in_use && silence < round.settings.lease_timeout) {
+    return;
   }
+  round.draft.edit_view().epoch_floor = round.evidence.epoch_floor;
+  if (!is_in_use) {
+    start_volume_epoch(round.draft, "no running member confirms the view of a forced monitor");
+  }
+}
+
+bool apply_override_rules(PolicyRound& round) {
   if (const std::optional<std::string> reason = find_rollback_reason(round)) {
     start_volume_epoch(round.draft, *reason);
     return true;

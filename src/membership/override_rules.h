@@ -5,6 +5,8 @@
 
 namespace fencevol {
 
+// The first change after a monitor was forced. No other rule runs until it has been made.
+void raise_epoch_floor(PolicyRound& round);
 // Returns true if no other rule may run in this round.
 bool apply_override_rules(PolicyRound& round);
 

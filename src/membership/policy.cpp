@@ -5,14 +5,12 @@
 #include "base/counters.h"
 #include "membership/disk_proof.h"
 #include "membership/override_rules.h"
+#include "membership/view_proof.h"
 
 namespace fencevol {
 namespace {
 
-// While a shard has one in-sync target, no peer can expose an old copy of that target's disk, so
-// its floor follows more closely.
 constexpr Duration floor_update_interval = 5s;
-constexpr Duration degraded_floor_update_interval = 1s;
 
 // I16. The new revisions void the requests and reports that concern the previous machine.
 void register_target_machines(PolicyRound& round) {
@@ -82,9 +80,8 @@ void raise_committed_floors(PolicyRound& round) {
     const ShardReport* report = find_serving_report(round.view, round.evidence, ShardId{index});
     if (report != nullptr && report->committed_position > entry.committed_floor) {
       advanced.push_back(report);
-      const Duration interval =
-          entry.in_sync.size() > 1 ? floor_update_interval : degraded_floor_update_interval;
-      is_due = is_due || age >= interval || !round.evidence.get_target(entry.primary).is_recent;
+      is_due = is_due || age >= floor_update_interval ||
+               !round.evidence.get_target(entry.primary).is_recent;
     }
   }
   if (!is_due) {
@@ -110,13 +107,13 @@ bool has_newer_copy(const ShardEntry& entry, const Evidence& evidence, ShardId s
 // A shard with a newer copy may be waiting only because another shard of that disk is stale, so it
 // is forced only if no other shard is.
 std::vector<ShardId> select_forced_shards(const View& view, const Evidence& evidence,
-                                          const TargetEvidence& candidate) {
+                                          const TargetEvidence& candidate, bool is_view_unproven) {
   std::vector<ShardId> shards;
   std::vector<ShardId> shards_with_newer_copy;
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     const ShardId shard{index};
     const ShardReport* report = candidate.find_report(shard);
-    if (report != nullptr && !is_shard_serving(view, evidence, shard)) {
+    if (report != nullptr && (is_view_unproven || !is_shard_serving(view, evidence, shard))) {
       const bool is_behind =
           has_newer_copy(view.get_shard(shard), evidence, shard, report->last_position);
       (is_behind ? shards_with_newer_copy : shards).push_back(shard);
@@ -133,6 +130,18 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   timers.shards.resize(view.shards.size());
   timers.backoffs.resize(view.targets.size());
   PolicyRound round{view, evidence, settings, timers};
+  if (evidence.epoch_floor > view.epoch_floor) {
+    raise_epoch_floor(round);
+    return round.draft.take_decision();
+  }
+  if (find_view_wait_reason(view, evidence)) {
+    return std::nullopt;
+  }
+  if (evidence.is_cold_start(view)) {
+    confirm_view(evidence, round.draft);
+    register_target_machines(round);
+    return round.draft.take_decision();
+  }
   if (apply_override_rules(round)) {
     return round.draft.take_decision();
   }
@@ -143,11 +152,8 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   apply_store_rules(round);
   apply_host_rules(round);
   confirm_exclusions(round);
-  const bool has_lost_views = find_lost_view_evidence(view, evidence).has_value();  // I16
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
-    if (!has_lost_views || is_shard_serving(view, evidence, ShardId{index})) {
-      apply_shard_rules(round, ShardId{index});
-    }
+    apply_shard_rules(round, ShardId{index});
   }
   save_known_commits(round);
   raise_committed_floors(round);
@@ -169,7 +175,21 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
     return make_error(ErrorCode::invalid_argument, "{} has no usable store", name);
   }
   ViewDraft draft(view);
-  for (const ShardId shard : select_forced_shards(view, evidence, candidate)) {
+  const bool is_view_unproven = find_view_wait_reason(view, evidence).has_value();
+  const std::vector<ShardId> shards =
+      select_forced_shards(view, evidence, candidate, is_view_unproven);
+  if (shards.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "every shard that {} reports has a serving primary", name);
+  }
+  if (is_view_unproven) {
+    draft.edit_view().epoch_floor = make_epoch_floor(view.epoch_floor, evidence.wall_time);
+  }
+  if (evidence.is_cold_start(view)) {
+    confirm_view(evidence, draft);
+    fence_unknown_epochs(candidate, draft);
+  }
+  for (const ShardId shard : shards) {
     const ShardReport* report = candidate.find_report(shard);
     increment_counter<"membership.primary_forced">();
     if (!view.is_unverified(shard)) {
@@ -180,12 +200,13 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
                     fmt::format("forced primary of shard {} at position {}:{}; the floor was {}:{}",
                                 shard, report->last_position.epoch, report->last_position.lsn,
                                 entry.committed_floor.epoch, entry.committed_floor.lsn));
+    entry.epoch = std::max(entry.epoch, evidence.floors.get_floor(shard).epoch);
     for (const TargetEvidence& replica : evidence.targets) {
       if (const ShardReport* log = replica.find_report(shard)) {
         entry.epoch = std::max(entry.epoch, log->last_position.epoch);
       }
     }
-    entry.epoch = view.raise_to_floor(get_next(entry.epoch));
+    entry.epoch = draft.edit_view().raise_to_floor(get_next(entry.epoch));
     entry.override_epoch = entry.epoch;
     entry.primary = target;
     entry.primary_incarnation = candidate.get_incarnation();
@@ -193,15 +214,11 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
     entry.unconfirmed_exclusions.clear();
     entry.committed_floor = std::min(entry.committed_floor, report->last_position);
   }
-  if (!draft.has_changes()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "every shard that {} reports has a serving primary", name);
-  }
   return *draft.take_decision();
 }
 
 std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard) {
-  if (std::optional<std::string> reason = find_lost_view_evidence(view, evidence)) {
+  if (std::optional<std::string> reason = find_view_wait_reason(view, evidence)) {
     return std::move(*reason);
   }
   const ShardEntry& entry = view.get_shard(shard);

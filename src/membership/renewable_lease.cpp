@@ -27,14 +27,8 @@ void RenewableLease::add_grant(MonitorId monitor, TimePoint expiry, const Genera
   grants_.set_answer(monitor, expiry, generations);
 
   const TimePoint previous_expiry = expiry_.load();
-  TimePoint majority_expiry = previous_expiry;
-  for (uint32_t index = 0; index < monitor_count_; ++index) {
-    const TimePoint* candidate = grants_.find_value(MonitorId{index});
-    if (candidate != nullptr && *candidate > majority_expiry &&
-        grants_.has_majority([candidate](TimePoint other) { return other >= *candidate; })) {
-      majority_expiry = *candidate;
-    }
-  }
+  const TimePoint majority_expiry =
+      std::max(previous_expiry, grants_.find_majority_value().value_or(TimePoint{}));
   if (majority_expiry <= now) {
     return;
   }

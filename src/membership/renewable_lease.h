@@ -11,8 +11,7 @@ namespace fencevol {
 class RenewableLease final : public Lease {
  public:
   // `epoch` is zero for a target.
-  RenewableLease(HostEpoch epoch, size_t monitor_count)
-      : epoch_(epoch), monitor_count_(monitor_count), grants_(monitor_count) {}
+  RenewableLease(HostEpoch epoch, size_t monitor_count) : epoch_(epoch), grants_(monitor_count) {}
 
   bool is_held(TimePoint now) const override { return now < expiry_.load() && !is_revoked_.load(); }
   Duration get_held_duration(TimePoint now) const override;
@@ -28,7 +27,6 @@ class RenewableLease final : public Lease {
 
  private:
   const HostEpoch epoch_;
-  const size_t monitor_count_;
   MonitorAnswers<TimePoint> grants_;  // The expiry of each monitor's longest grant.
   std::atomic<TimePoint> expiry_{};
   std::atomic<TimePoint> held_since_{};

@@ -15,10 +15,10 @@ enum class ShardChangeKind : uint8_t {
   // From a restarted primary whose log equals that of every in-sync peer, or which is the only
   // in-sync target and has proof that its disk is current: a new epoch for this incarnation.
   restart_primary,
-  // From a restarted, only in-sync target without such proof (I16). The monitors first start a new
-  // epoch with no primary_incarnation. They name this incarnation once every active host reports
-  // that epoch, and no position known to a host or to them exceeds ShardReport::last_position.
-  // The targets in ShardEntry::unconfirmed_exclusions must report too.
+  // From a restarted target without such proof (I16), whose in-sync peer, if any, has lost its
+  // copy.
+  // The monitors first start a new epoch with no primary_incarnation, which makes the floor final.
+  // They name this incarnation once ShardReport::last_position reaches it; see disk_proof.h.
   restart_unproven_primary,
   // From an in-sync target whose disk is proven current and which cannot continue with `peer`
   // (I12): `peer` leaves in_sync, and the requester is, or in a new epoch becomes, the primary.
@@ -66,6 +66,24 @@ struct FencingReport {
   bool operator==(const FencingReport&) const = default;
 };
 
+// The epochs in which a host appears in a shard's log.
+struct LoggedHost {
+  HostEpoch get_newest_epoch() const { return std::max(request_epoch, fenced_epoch); }
+  // False only if `view` precedes a view that the log's primaries have acted on.
+  bool is_known_to(const View& view) const {
+    const HostEntry* entry = view.find_host(host);
+    if (entry == nullptr || get_newest_epoch() != entry->epoch) {
+      return entry != nullptr && get_newest_epoch() < entry->epoch;
+    }
+    return entry->state == HostState::fencing ||
+           (entry->state == HostState::active && fenced_epoch < entry->epoch);
+  }
+
+  HostId host{};
+  HostEpoch request_epoch{};
+  HostEpoch fenced_epoch{};
+};
+
 enum class ReplicaRole : uint8_t { waiting, resyncing, backup, primary };
 
 struct ShardReport {
@@ -90,6 +108,9 @@ struct ShardReport {
   uint64_t resync_copied_bytes = 0;
   uint64_t resync_remaining_bytes = 0;
   Duration resync_duration{};  // Since the start of the running resync.
+  // Evidence of old disks (I22).
+  bool is_old_copy = false;  // The log lacks a position that this target has acknowledged.
+  std::vector<LoggedHost> unknown_hosts;  // To the adopted view; all, if there is none.
 };
 
 enum class StoreState : uint8_t {

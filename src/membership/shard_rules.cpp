@@ -61,9 +61,16 @@ class ShardRules {
     }
     const ShardReport* report = evidence_.find_recent_report(target, shard_);
     const bool is_eligible = report != nullptr && !evidence_.get_target(target).is_unanswered &&
-                             report->revision == entry_.revision &&
-                             report->last_position >= entry_.committed_floor;
+                             report->revision == entry_.revision && reaches_floor(*report);
     return is_eligible ? report : nullptr;
+  }
+
+  // The report of a serving primary is older than the floor that it raises.
+  bool reaches_floor(const ShardReport& report) const {
+    return report.last_position >=
+           (report.role == ReplicaRole::primary
+                ? entry_.committed_floor
+                : evidence_.floors.get_required_position(round_.view, shard_));
   }
 
   const ShardChange* find_request(TargetId target) const {
@@ -111,7 +118,7 @@ class ShardRules {
         continue;
       }
       if (entry_.in_sync.size() == 1 && entry_.primary_incarnation == Incarnation{}) {
-        return apply_proof_by_hosts();
+        return apply_proof_by_floor();
       }
       start_epoch_without_primary(requester);
       return true;
@@ -127,22 +134,23 @@ class ShardRules {
     entry.in_sync = {requester};
     for (const TargetId peer : entry_.in_sync) {
       if (peer != requester) {
+        entry.unconfirmed_exclusions.push_back(peer);
         add_event("exclusion", peer, "has an empty or stale disk");
       }
     }
   }
 
-  bool apply_proof_by_hosts() {
+  bool apply_proof_by_floor() {
     if (find_proof_wait_reason(round_.view, evidence_, entry_.primary)) {
       return false;
     }
     if (withdraw_exclusion_of_longer_log()) {
       return true;
     }
-    increment_counter<"membership.primary_proven_by_hosts">();
+    increment_counter<"membership.primary_proven_by_floor">();
     round_.draft.edit_shard(shard_).primary_incarnation =
         evidence_.get_target(entry_.primary).get_incarnation();
-    add_event("primary_start", entry_.primary, "restarted, and proven current by the hosts");
+    add_event("primary_start", entry_.primary, "restarted, and its log reaches the floor");
     return true;
   }
 
@@ -153,7 +161,7 @@ class ShardRules {
     const LogPosition position = find_eligible_report(entry_.primary)->last_position;
     for (const TargetId peer : entry_.unconfirmed_exclusions) {
       const ShardReport* report = evidence_.find_recent_report(peer, shard_);
-      if (report != nullptr && report->last_position > position) {
+      if (report != nullptr && !report->is_old_copy && report->last_position > position) {
         increment_counter<"membership.exclusion_withdrawn">();
         add_in_sync_target(peer,
                            "has a longer log than the peer that stopped during its exclusion");

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/counters.h"
+#include "base/log.h"
 #include "membership/state_format_2.h"
 
 namespace fencevol {
@@ -14,6 +15,8 @@ namespace {
 constexpr uint64_t slot_magic = 0x4e4f4d4c4f564e46;  // "FNVOLMON"
 constexpr uint64_t slot_size = 2 * mebibyte;
 constexpr uint32_t slot_count = 2;
+// The floors have the last block of each slot.
+constexpr uint64_t state_size = slot_size - file_alignment;
 // Above every lease_timeout that a configuration can set.
 constexpr Duration max_stored_lease_timeout = 24h;
 static_assert(max_host_count * (2 * max_name_size + 32) < slot_size - 128 * kibibyte);
@@ -33,6 +36,7 @@ struct Marker {
   volatile uint64_t cluster_id;
   volatile uint64_t durable_write_id;
   volatile uint64_t pending_write_id;
+  volatile uint64_t floor_sequence;  // Of the last durable write of the floors.
 };
 
 Marker& get_marker(VolatileRegion& region) {
@@ -110,21 +114,16 @@ Task<Result<LoadedState>> StateFile::load() {
   if (!status) {
     co_return forward_error(status);
   }
-  std::optional<StoredState> newest;
-  for (uint32_t index = 0; index < slot_count; ++index) {
-    Result<std::optional<StoredState>> slot = co_await read_slot(index);
-    if (!slot) {
-      co_return forward_error(slot);
-    }
-    if (*slot && (*slot)->sequence > sequence_) {
-      sequence_ = (*slot)->sequence;
-      next_slot_index_ = (index + 1) % slot_count;
-      newest = std::move(*slot);
-    }
+  Result<std::optional<StoredState>> stored = co_await load_state();
+  if (!stored) {
+    co_return forward_error(stored);
   }
+  std::optional<StoredState>& newest = *stored;
+  Floors floors = co_await load_floors();
   if (!newest) {
     increment_counter<"membership.monitor_disk_empty">();
-    co_return LoadedState{{.condition = DiskCondition::lost}, "its disk is empty"};
+    co_return LoadedState{
+        {.condition = DiskCondition::lost}, "its disk is empty", std::move(floors)};
   }
   if (newest->cluster_id == context_.cluster.cluster_id &&
       newest->monitor_count != context_.cluster.monitors.size()) {
@@ -132,10 +131,12 @@ Task<Result<LoadedState>> StateFile::load() {
                          "{} was formatted for {} monitors; the configuration has {}", get_path(),
                          newest->monitor_count, context_.cluster.monitors.size());
   }
-  co_return evaluate_slot(std::move(*newest));
+  LoadedState loaded = evaluate_state(std::move(*newest));
+  loaded.floors = std::move(floors);
+  co_return loaded;
 }
 
-LoadedState StateFile::evaluate_slot(StoredState slot) {
+LoadedState StateFile::evaluate_state(StoredState slot) {
   if (slot.cluster_id != context_.cluster.cluster_id || slot.monitor_name != context_.node.name) {
     increment_counter<"membership.monitor_disk_foreign">();
     return {{.condition = DiskCondition::lost},
@@ -152,49 +153,108 @@ LoadedState StateFile::evaluate_slot(StoredState slot) {
     increment_counter<"membership.monitor_disk_unproven">();
     return {make_state(DiskCondition::unproven), "its machine has restarted"};
   }
-  if (slot.write_id != marker.durable_write_id && slot.write_id != marker.pending_write_id) {
+  if ((slot.write_id != marker.durable_write_id && slot.write_id != marker.pending_write_id) ||
+      floor_sequence_ < marker.floor_sequence) {
     increment_counter<"membership.monitor_disk_old">();
     return {make_state(DiskCondition::lost), "its disk lacks its last write"};
   }
   marker.durable_write_id = slot.write_id;
   marker.pending_write_id = 0;
+  marker.floor_sequence = floor_sequence_;
   return {make_state(DiskCondition::current)};
 }
 
-Task<Status> StateFile::read_into_buffer(uint64_t offset, size_t size) {
-  buffer_ = AlignedBuffer(align_size(size));
-  co_return co_await await_callback<Status>(
-      [&](auto done) { file_->read(offset, buffer_.get_bytes(), std::move(done)); });
+Task<std::optional<AlignedBuffer>> StateFile::read_bytes(uint64_t offset, size_t size) {
+  co_return co_await await_callback<std::optional<AlignedBuffer>>([&](auto done) {
+    AlignedBuffer buffer(align_size(size));
+    const MutableByteView bytes = buffer.get_bytes();
+    file_->read(offset, bytes,
+                [buffer = std::move(buffer), done = std::move(done)](const Status& status) mutable {
+                  if (!status) {
+                    log_warning("{}", status.error().message);
+                  }
+                  done(status ? std::optional(std::move(buffer)) : std::nullopt);
+                });
+  });
 }
 
-// Returns no slot if it is empty, torn or corrupt.
-Task<Result<std::optional<StoredState>>> StateFile::read_slot(uint32_t index) {
-  if (const Status status = co_await read_into_buffer(index * slot_size, header_size); !status) {
-    co_return forward_error(status);
-  }
-  const SlotHeader header = *decode<SlotHeader>(buffer_.get_bytes().first(header_size));
-  if (header.magic != slot_magic || header.payload_size > slot_size - header_size) {
+// Returns no slot if it is empty, torn, corrupt or unreadable. If it was the newer one, the marker
+// or the other monitors show that.
+Task<std::optional<StateFile::Slot>> StateFile::read_slot(uint64_t offset, size_t max_size) {
+  std::optional<AlignedBuffer> buffer = co_await read_bytes(offset, header_size);
+  if (!buffer) {
     co_return std::nullopt;
   }
-  const size_t size = header_size + header.payload_size;
-  if (const Status status = co_await read_into_buffer(index * slot_size, size); !status) {
-    co_return forward_error(status);
+  const SlotHeader header = *decode<SlotHeader>(buffer->get_bytes().first(header_size));
+  if (header.magic != slot_magic || header.payload_size > max_size - header_size) {
+    co_return std::nullopt;
   }
-  if (compute_checksum(buffer_.get_bytes(), header.payload_size) != header.checksum) {
+  buffer = co_await read_bytes(offset, header_size + header.payload_size);
+  if (!buffer || compute_checksum(buffer->get_bytes(), header.payload_size) != header.checksum) {
     increment_counter<"membership.monitor_slot_torn">();
     co_return std::nullopt;
   }
-  if (header.version != 2 && header.version != state_format_version) {
-    co_return make_error(ErrorCode::invalid_argument, "{} has format version {}; expected 2 or {}",
-                         get_path(), header.version, state_format_version);
+  const ByteView payload = buffer->get_bytes().subspan(header_size, header.payload_size);
+  co_return Slot{header.version, {payload.begin(), payload.end()}};
+}
+
+template <class Payload>
+Task<Status> StateFile::write_slot(uint64_t offset, size_t max_size, const Payload& payload) {
+  SlotHeader header{.magic = slot_magic,
+                    .version = state_format_version,
+                    .payload_size = static_cast<uint32_t>(get_encoded_size(payload))};
+  FENCEVOL_CHECK(header_size + header.payload_size <= max_size, "payload_size={}",
+                 header.payload_size);
+  AlignedBuffer buffer(align_size(header_size + header.payload_size));
+  const MutableByteView bytes = buffer.get_bytes();
+  std::ranges::fill(bytes, 0);
+  encode_into(encode_into(bytes.data(), header), payload);
+  header.checksum = compute_checksum(bytes, header.payload_size);
+  encode_into(bytes.data(), header);
+  co_return co_await await_callback<Status>([&](auto done) {
+    file_->write(offset, bytes, WriteMode::durable,
+                 [buffer = std::move(buffer), done = std::move(done)](Status status) mutable {
+                   done(std::move(status));
+                 });
+  });
+}
+
+Task<Result<std::optional<StoredState>>> StateFile::load_state() {
+  std::optional<StoredState> newest;
+  for (uint32_t index = 0; index < slot_count; ++index) {
+    const std::optional<Slot> slot = co_await read_slot(index * slot_size, state_size);
+    if (!slot) {
+      continue;
+    }
+    if (slot->version != 2 && slot->version != state_format_version) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "{} has format version {}; expected 2 or {}", get_path(), slot->version,
+                           state_format_version);
+    }
+    std::optional<StoredState> state = slot->version == 2 ? decode_state_format_2(slot->payload)
+                                                          : decode<StoredState>(slot->payload);
+    if (state && is_well_formed(state->view) && state->sequence > sequence_) {
+      sequence_ = state->sequence;
+      next_slot_index_ = (index + 1) % slot_count;
+      newest = std::move(state);
+    }
   }
-  const ByteView payload = buffer_.get_bytes().subspan(header_size, header.payload_size);
-  std::optional<StoredState> slot =
-      header.version == 2 ? decode_state_format_2(payload) : decode<StoredState>(payload);
-  if (slot && !is_well_formed(slot->view)) {
-    slot.reset();
+  co_return newest;
+}
+
+Task<Floors> StateFile::load_floors() {
+  Floors floors;
+  for (uint32_t index = 0; index < slot_count; ++index) {
+    const std::optional<Slot> slot =
+        co_await read_slot(index * slot_size + state_size, file_alignment);
+    const std::optional<StoredFloors> stored =
+        slot ? decode<StoredFloors>(slot->payload) : std::nullopt;
+    if (stored && stored->cluster_id == context_.cluster.cluster_id) {
+      floor_sequence_ = std::max(floor_sequence_, stored->sequence);
+      floors.merge_floors(stored->floors);
+    }
   }
-  co_return slot;
+  co_return floors;
 }
 
 Task<Status> StateFile::save(ConsensusState state) {
@@ -208,31 +268,29 @@ Task<Status> StateFile::save(ConsensusState state) {
                          .vote = state.vote,
                          .accepted_term = state.accepted_term,
                          .view = *state.view};
-  SlotHeader header{.magic = slot_magic,
-                    .version = state_format_version,
-                    .payload_size = static_cast<uint32_t>(get_encoded_size(slot))};
-  FENCEVOL_CHECK(header_size + header.payload_size <= slot_size, "payload_size={}",
-                 header.payload_size);
-  buffer_ = AlignedBuffer(align_size(header_size + header.payload_size));
-  const MutableByteView bytes = buffer_.get_bytes();
-  std::ranges::fill(bytes, 0);
-  encode_into(encode_into(bytes.data(), header), slot);
-  header.checksum = compute_checksum(bytes, header.payload_size);
-  encode_into(bytes.data(), header);
-
   Marker& marker = get_marker(*marker_);
   const bool is_current = state.condition == DiskCondition::current;
   if (!is_current) {
     marker.cluster_id = 0;
   }
   marker.pending_write_id = slot.write_id;
-  const Status status = co_await await_callback<Status>([&](auto done) {
-    file_->write(next_slot_index_ * slot_size, bytes, WriteMode::durable, std::move(done));
-  });
+  const Status status = co_await write_slot(next_slot_index_ * slot_size, state_size, slot);
   if (status) {
     marker.durable_write_id = slot.write_id;
+    marker.floor_sequence = floor_sequence_;  // A recovered disk may have a lower one.
     marker.cluster_id = is_current ? to_integer(slot.cluster_id) : 0;
     next_slot_index_ = (next_slot_index_ + 1) % slot_count;
+  }
+  co_return status;
+}
+
+Task<Status> StateFile::save_floors(Floors floors) {
+  const StoredFloors stored{context_.cluster.cluster_id, floor_sequence_ + 1, std::move(floors)};
+  const Status status = co_await write_slot(stored.sequence % slot_count * slot_size + state_size,
+                                            file_alignment, stored);
+  if (status) {
+    floor_sequence_ = stored.sequence;
+    get_marker(*marker_).floor_sequence = floor_sequence_;
   }
   co_return status;
 }

@@ -49,6 +49,19 @@ struct View {
   std::vector<StoredEvent> events;
 };
 
+struct StoredState {
+  ClusterId cluster_id{};
+  std::string monitor_name;
+  uint32_t monitor_count = 0;
+  uint64_t sequence = 0;
+  uint64_t write_id = 0;
+  std::vector<Generation> generations;
+  uint64_t term = 0;
+  std::optional<MonitorId> vote;
+  uint64_t accepted_term = 0;
+  View view;
+};
+
 }  // namespace format_2
 
 namespace {
@@ -99,12 +112,12 @@ View convert_view(const format_2::View& old) {
 }  // namespace
 
 std::optional<StoredState> decode_state_format_2(ByteView payload) {
-  const auto old = decode<StoredStateOf<format_2::View>>(payload);
+  const auto old = decode<format_2::StoredState>(payload);
   if (!old) {
     return std::nullopt;
   }
   return StoredState{old->cluster_id,    old->monitor_name,      old->monitor_count, old->sequence,
-                     old->write_id,      old->generations,       old->term,          old->vote,
+                     old->write_id,      {old->generations},     old->term,          old->vote,
                      old->accepted_term, convert_view(old->view)};
 }
 

@@ -1,18 +1,16 @@
-// The payload of a slot of monitor.state, in the current format.
+// The payloads of the slots of monitor.state, in the current format.
 #pragma once
 
 #include <optional>
 #include <string>
 
-#include "membership/generations.h"
-#include "membership/view.h"
+#include "membership/floors.h"
 
 namespace fencevol {
 
 inline constexpr uint32_t state_format_version = 3;
 
-template <class ViewType>
-struct StoredStateOf {
+struct StoredState {
   ClusterId cluster_id{};
   std::string monitor_name;
   uint32_t monitor_count = 0;
@@ -22,9 +20,13 @@ struct StoredStateOf {
   uint64_t term = 0;
   std::optional<MonitorId> vote;
   uint64_t accepted_term = 0;
-  ViewType view;
+  View view;
 };
 
-using StoredState = StoredStateOf<View>;
+struct StoredFloors {
+  ClusterId cluster_id{};
+  uint64_t sequence = 0;
+  Floors floors;
+};
 
 }  // namespace fencevol

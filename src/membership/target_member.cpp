@@ -58,6 +58,14 @@ class HeartbeatTargetMember final : public TargetMember {
     });
   }
 
+  void subscribe_without_store(EventLoop& loop, Callback<ViewPointer> on_view) override {
+    client_.serve_loop(loop, [this, on_view = std::move(on_view)](const ViewPointer& view) mutable {
+      auto raised_view = std::make_shared<View>(*view);
+      client_.get_initial_floors().raise_committed_floors(*raised_view);
+      on_view(std::move(raised_view));
+    });
+  }
+
   void set_shard_report(ShardReport report) override {
     client_.edit_content([&report](HeartbeatClient::Content& content) {
       std::vector<ShardReport>& shards = std::get<TargetHeartbeat>(content.member).shards;

@@ -8,6 +8,7 @@
 #include "base/config.h"
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "membership/generations.h"
 #include "protocol/record.h"
 
 namespace fencevol {
@@ -43,7 +44,7 @@ struct TargetEntry {
   std::string name;
   std::string address;
   bool is_drained = false;  // It hands its shards over, and then leaves every in-sync set.
-  // I16: the machine that is the target now. Each change of it increments `generation`, which voids
+  // I16: the machine that is the target now. Each change of it changes `generation`, which voids
   // every earlier proof of a disk: a marker cannot know what another machine has acknowledged.
   BootId boot_id{};
   uint64_t generation = 0;
@@ -135,6 +136,7 @@ struct View {
   uint64_t epoch_floor = 0;
   // Forced shards, which serve no host until it is known whether they have lost commits.
   std::vector<ShardId> unverified_shards;
+  Generation confirmed_cold_start;  // See view_proof.h.
 };
 
 struct HostIdentity {

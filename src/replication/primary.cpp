@@ -31,6 +31,7 @@ Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& f
   // the log's tail discards, and their space may already belong to another shard.
   retained_quotas_.retain_quota(store_.get_quota(), shipping_.quota.sequence + 1);
   replace_quota(core_.reserved_quota);
+  update_floor_client();
   start_lsn_ = append({}, StartEpoch{}, {});
   // A full store makes StartEpoch durable only after the recovered tail is committed.
   advance_commit();
@@ -68,6 +69,13 @@ void Primary::advance_commit() {
   Lsn lsn = store_.get_durable_lsn();
   for (const auto& link : links_) {
     lsn = std::min(lsn, link->get_commit_limit());
+  }
+  // I22. No host learns of the commits before StartEpoch until that is committed too.
+  if (floor_client_) {
+    if (lsn >= start_lsn_) {
+      floor_client_->request_floor(lsn);
+    }
+    lsn = std::min(lsn, std::max(floor_client_->get_saved_lsn(), start_lsn_ - 1));
   }
   if (lsn <= get_store_commit().lsn) {
     return;
@@ -274,7 +282,18 @@ void Primary::set_fencing_report(FencingReport report) {
   }
 }
 
+// A joiner does not replace the floor: until it is in sync, nobody would ask for its log.
+void Primary::update_floor_client() {
+  if (core_.get_entry().in_sync.size() > 1) {
+    floor_client_.reset();
+  } else if (!floor_client_) {
+    floor_client_.emplace(core_.context.loop, core_.view, core_.shard,
+                          [this] { advance_commit(); });
+  }
+}
+
 void Primary::on_view() {
+  update_floor_client();
   if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
     revision_ = revision;
     // I18: the exclusion of a peer must not grant a request that only this peer could agree to.
@@ -300,6 +319,9 @@ void Primary::on_tick() {
     commit_stall_start_ = core_.get_time();
   }
   advance_change_floor();
+  if (floor_client_) {
+    floor_client_->maintain_links(core_.timeouts.get_timeout());
+  }
   for (const auto& link : links_) {
     link->on_tick();
   }

@@ -1,6 +1,7 @@
 // The primary of one shard epoch: orders records, commits them, and runs the shard's service.
 #pragma once
 
+#include "membership/floor_client.h"
 #include "replication/backup_link.h"
 #include "replication/fail_back.h"
 #include "replication/primary_log.h"
@@ -64,6 +65,7 @@ class Primary final : public PrimaryLog {
   LogPosition get_store_commit() const { return store_.get_committed_state().position; }
   void advance_commit();
   void acknowledge_commit();
+  void update_floor_client();
   void start_service();
   bool has_fully_synced_target() const;
   bool has_unagreed_quota_request() const;
@@ -100,6 +102,7 @@ class Primary final : public PrimaryLog {
   bool is_quota_request_optional_ = false;
   RetainedQuotas retained_quotas_;
   std::vector<std::unique_ptr<BackupLink>> links_;
+  std::optional<FloorClient> floor_client_;  // While this is the only in-sync target.
 
   std::optional<HandOver> hand_over_;
   bool has_tried_final_hand_over_ = false;

@@ -52,9 +52,7 @@ RecoveryDecision decide_without_proof(const RecoveryInput& input, const ShardEnt
   }
   return {.change = ShardChange{.kind = ShardChangeKind::restart_unproven_primary,
                                 .revision = entry.revision},
-          .waiting_reason = state +
-                            "; waiting for the monitors to compare it with every active "
-                            "host's committed position"};
+          .waiting_reason = state + "; waiting for the monitors to compare it with the floor"};
 }
 
 std::optional<ExclusionReason> find_exclusion_reason(const RecoveryInput& input,

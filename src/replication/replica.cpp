@@ -176,6 +176,12 @@ Status Replica::on_hello(PeerConnectionId id, Sender& sender) {
                       "target {} of shard epoch {} is not the primary of epoch {}", sender.target,
                       epoch, entry.epoch);
   }
+  // I22: the view is an old copy, and a resync would discard commits.
+  if (const LogPosition position = core_.store.get_appended_state().position;
+      position.epoch > epoch) {
+    return make_error(ErrorCode::stale, "the log ends at {}, after shard epoch {}",
+                      format_position(position), epoch);
+  }
   if (core_.is_truncating) {
     return make_error(ErrorCode::busy, "the log is being truncated");
   }
@@ -278,6 +284,15 @@ void Replica::publish_report() {
                      .live_bytes = data_block_count * block_size,
                      .data_capacity_bytes = core_.store.get_data_capacity() * block_size,
                      .resync_copied_bytes = core_.resync_copied_bytes};
+  report.is_old_copy = core_.proof.get_state() == DiskState::stale;
+  if (!primary_ && !session_) {
+    for (const auto& [host, record] : state.hosts) {
+      const LoggedHost logged{host, record.slot_epoch, record.fenced_epoch};
+      if (!core_.view || !logged.is_known_to(*core_.view)) {
+        report.unknown_hosts.push_back(logged);
+      }
+    }
+  }
   if (primary_) {
     primary_->fill_report(report);
   } else if (core_.view) {

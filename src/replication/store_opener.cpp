@@ -36,7 +36,7 @@ StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
     : context_(context),
       member_(member),
       retry_timer_(context.loop.create_timer([this] { is_attempt_due_.notify_all(); })) {
-  member_.subscribe(context_.loop, [this](ViewPointer view) {
+  member_.subscribe_without_store(context_.loop, [this](ViewPointer view) {
     if (!std::exchange(view_, std::move(view))) {
       request_attempt();
       has_view_.notify_all();

@@ -11,6 +11,7 @@ import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -282,6 +283,16 @@ class Cluster:
         for node in self.nodes:
             if node.get_pid() is not None:
                 node.kill_process()
+
+    def cut_power(self, nodes: Sequence[Node]) -> None:
+        """Ends the processes of `nodes` at one instant, and removes what a reboot would."""
+        running_nodes = [node for node in nodes if node.get_pid() is not None]
+        for node in running_nodes:
+            node.send_signal(signal.SIGSTOP)
+        for node in running_nodes:
+            node.kill_process()
+        for node in nodes:
+            shutil.rmtree(self.read_node_config(node)["runtime_directory"], ignore_errors=True)
 
     def _find_nodes(self, role: str) -> list[Node]:
         node_count = len(list(self.directory.glob(f"{role}-*/")))

@@ -26,7 +26,7 @@ def damage_blocks(target, offsets):
         write_bytes_at(get_store_path(target), offset, b"\xaa" * BLOCK_SIZE)
 
 
-@pytest.mark.parametrize("fault", ["process_crash"])
+@pytest.mark.parametrize("fault", ["process_crash", "power_cut"])
 def test_damaged_data_in_the_last_batch_is_an_error_for_one_block(cluster, fault):
     target = cluster.targets[0]
     disk = cluster.create_disk()

@@ -63,13 +63,23 @@ def test_force_monitors_that_have_all_lost_their_disks(scenario):
 
 def test_fence_the_host_that_an_unproven_target_waits_for(scenario):
     host, (survivor, peer) = scenario.hosts[0], scenario.targets
+    scenario.cut_power(survivor, peer)
+    shutil.rmtree(scenario.get_data_directory(peer))
+    scenario.kill_nodes(host)
+    scenario.start_nodes(survivor, peer)
+    wait_for_reason(scenario, survivor, f"unproven until {host.name} reports or is fenced")
+    scenario.fence_host(host)
+    scenario.check_promises(may_fence=[host])
+
+
+def test_only_in_sync_target_waits_for_no_host_after_a_reboot(scenario):
+    host, (survivor, peer) = scenario.hosts[0], scenario.targets
     scenario.kill_nodes(peer)
     scenario.run_load(0.5)
     scenario.cut_power(survivor)
     scenario.kill_nodes(host)
     scenario.start_nodes(survivor)
-    wait_for_reason(scenario, survivor, f"unproven until {host.name} reports or is fenced")
-    scenario.fence_host(host)
+    scenario.wait_for_fence(host)
     scenario.check_promises(may_fence=[host])
 
 

@@ -10,23 +10,44 @@ constexpr size_t max_concurrent_fault_count = 4;
 // Each run uses a random subset, so that some runs repeat a few kinds of fault many times.
 std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
   if (profile == FaultProfile::old_disks) {
-    return {replace_disk,   replace_disk,   replace_disk,        replace_disk,   kill_node,
-            cut_node_power, cut_node_power, crash_many_nodes,    slow_down_disk, drain_target,
-            isolate_node,   pause_node,     stall_follower_disks};
+    return {
+        replace_disk,   replace_disk,   replace_disk,         replace_disk,         kill_node,
+        cut_node_power, cut_node_power, crash_many_nodes,     slow_down_disk,       drain_target,
+        isolate_node,   pause_node,     stall_follower_disks, restore_old_sole_copy};
   }
-  std::vector<Fault> faults{kill_node,          kill_node,         cut_node_power,
-                            cut_node_power,     crash_many_nodes,  restart_node_cleanly,
-                            pause_node,         pause_node,        starve_node,
-                            change_clock,       slow_down_disk,    fence_host_by_command,
-                            fail_disk_writes,   replace_disk,      replace_disk,
-                            partition_randomly, cut_links_by_role, cut_links_by_role,
-                            isolate_node,       isolate_node,      slow_down_links,
-                            reset_connections,  drain_target,      require_two_copies,
-                            grow_volume,        move_node,         stall_follower_disks};
+  std::vector<Fault> faults{kill_node,
+                            kill_node,
+                            cut_node_power,
+                            cut_node_power,
+                            crash_many_nodes,
+                            restart_node_cleanly,
+                            pause_node,
+                            pause_node,
+                            starve_node,
+                            change_clock,
+                            slow_down_disk,
+                            fence_host_by_command,
+                            fail_disk_writes,
+                            replace_disk,
+                            replace_disk,
+                            partition_randomly,
+                            cut_links_by_role,
+                            cut_links_by_role,
+                            isolate_node,
+                            isolate_node,
+                            slow_down_links,
+                            reset_connections,
+                            drain_target,
+                            require_two_copies,
+                            grow_volume,
+                            move_node,
+                            stall_follower_disks,
+                            restore_old_sole_copy};
   if (profile == FaultProfile::sequential) {
-    faults.insert(faults.end(), {pause_node_briefly, pause_node_briefly, remove_monitor_majority,
-                                 isolate_all_hosts, stall_both_targets, corrupt_disk, corrupt_disk,
-                                 corrupt_disk});
+    faults.insert(faults.end(),
+                  {pause_node_briefly, pause_node_briefly, remove_monitor_majority,
+                   isolate_all_hosts, stall_both_targets, corrupt_disk, corrupt_disk, corrupt_disk,
+                   restore_old_disks, restore_old_disks, restore_old_disks});
   }
   const double removal_probability = random.draw_one_of({0.0, 0.5, 0.8});
   const Fault kept = random.draw_element(faults);

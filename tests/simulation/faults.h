@@ -69,8 +69,11 @@ Task<> slow_down_disk(FaultContext& context);
 Task<> stall_follower_disks(FaultContext& context);
 Task<> fail_disk_writes(FaultContext& context);
 Task<> replace_disk(FaultContext& context);
+Task<> restore_old_sole_copy(FaultContext& context);
 // No other fault may be active, since the second replica must stay readable.
 Task<> corrupt_disk(FaultContext& context);
+// No other fault may be active, since it stops any node.
+Task<> restore_old_disks(FaultContext& context);
 
 // Faults of the network.
 Task<> partition_randomly(FaultContext& context);

@@ -44,6 +44,13 @@ void MembershipObserver::record_stop_request(size_t host) {
 }
 
 void MembershipObserver::record_view(const View& view) {
+  const auto has_same_cold_start = [&view](const auto& entry) {
+    return entry.second.confirmed_cold_start == view.confirmed_cold_start;
+  };
+  if (may_views_be_lost_ && std::ranges::none_of(views_, has_same_cold_start)) {
+    views_.erase(views_.lower_bound(view.version), views_.end());
+    view_ = {};
+  }
   if (encode(views_.try_emplace(view.version, view).first->second) != encode(view)) {
     on_violation_({"I16", fmt::format("two different views have version {}", view.version)});
   }

@@ -18,12 +18,9 @@ class MembershipObserver {
   const View& get_view() const { return view_; }
   // `handler` runs inside a monitor's loop, after a change of a host's state or a shard's revision.
   void set_change_handler(Callback<> handler) { on_change_ = std::move(handler); }
+  // While most monitors have old disks, versions may repeat from the end of a cold start on.
+  void set_views_may_be_lost(bool value) { may_views_be_lost_ = value; }
   // The host's current epoch, or the one that it is about to start, may end with a clean leave.
-  // For a test that rolls every monitor back, after which versions repeat.
-  void forget_views() {
-    views_.clear();
-    view_ = {};
-  }
   void record_stop_request(size_t host);
 
  private:
@@ -37,6 +34,7 @@ class MembershipObserver {
   History& history_;
   Callback<Violation> on_violation_;
   Callback<> on_change_;
+  bool may_views_be_lost_ = false;
   View view_;
   std::map<uint64_t, View> views_;                       // By version.
   std::map<size_t, size_t> newest_epochs_;               // Index in History::epochs, by host.

@@ -66,6 +66,13 @@ MUTATIONS = (
         ("single-writer",),
     ),
     Mutation(
+        "I22-floor-ignored",
+        "src/membership/evidence.cpp",
+        "evidence.floors.merge_floors(observation->floors);",
+        "",
+        WRONG_DATA,
+    ),
+    Mutation(
         "I9-release-before-commit",
         "src/lock/lock_client.cpp",
         "blocks -= writeback.uncommitted;",

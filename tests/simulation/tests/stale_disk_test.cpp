@@ -60,7 +60,7 @@ TEST_F(OldMonitorDisks, LogOfATargetExposesThemAfterAFullPowerCut) {
   for (size_t index = 0; index < disks.size(); ++index) {
     get_monitor(index).machine.get_disk().restore_snapshot(disks[index]);
   }
-  cluster.get_observer().forget_views();
+  cluster.get_observer().set_views_may_be_lost(true);
   for (ClusterNode& node : cluster.get_all_nodes()) {
     cluster.start_node(node);
   }
@@ -70,6 +70,51 @@ TEST_F(OldMonitorDisks, LogOfATargetExposesThemAfterAFullPowerCut) {
   simulator.run_for(20s);
   for (const ShardStatus& shard : fetch_status().shards) {
     EXPECT_NE(shard.waiting_reason.find("the monitors' state is old"), std::string::npos);
+  }
+  ASSERT_TRUE(simulator.run_task(
+      force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));
+  wait_until_healthy();
+  EXPECT_EQ(read_block(open_client(1), 0), value);
+}
+
+// target-0 stops before the fail-back, so its log shows nothing that the old view lacks.
+TEST_F(OldMonitorDisks, ServeNothingWhileAnExcludedTargetIsDown) {
+  Client& client = open_client(0);
+  get_target(1).machine.cut_power();
+  save_blocks(client, 0);
+  simulator.run_for(3s);
+  const std::array disks{get_monitor(0).machine.get_disk().take_snapshot(),
+                         get_monitor(1).machine.get_disk().take_snapshot(), DiskSnapshot{}};
+  cluster.start_node(get_target(1));
+  while (!cluster.get_observer().get_view().is_fully_in_sync(TargetId{1})) {
+    ASSERT_LT(simulator.get_time(), 60s);
+    simulator.run_for(10ms);
+  }
+  get_target(0).machine.cut_power();
+  const CellValue value = save_blocks(client, 0);
+
+  for (ClusterNode& node : cluster.get_all_nodes()) {
+    node.machine.cut_power();
+    if (node.role == Role::monitor) {
+      node.machine.get_disk().restore_snapshot(disks.at(node.index));
+    } else if (node.role == Role::host) {
+      allow_fence(node.index);
+    }
+  }
+  cluster.get_observer().set_views_may_be_lost(true);
+  for (ClusterNode& node : cluster.get_all_nodes()) {
+    if (&node != &get_target(1)) {
+      cluster.start_node(node);
+    }
+  }
+  simulator.run_for(20s);
+  for (const ShardStatus& shard : fetch_status().shards) {
+    EXPECT_NE(shard.waiting_reason.find("target-1 to compare logs"), std::string::npos);
+  }
+  cluster.start_node(get_target(1));
+  simulator.run_for(20s);
+  for (const ShardStatus& shard : fetch_status().shards) {
+    EXPECT_NE(shard.waiting_reason.find("state is old: target-1"), std::string::npos);
   }
   ASSERT_TRUE(simulator.run_task(
       force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));

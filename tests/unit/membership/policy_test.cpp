@@ -103,7 +103,7 @@ class PolicyTest : public testing::Test {
   Settings settings;
   View view;
   std::deque<Heartbeat> heartbeats;
-  Evidence evidence;
+  Evidence evidence{.are_floors_final = true};
   PolicyTimers timers{TimePoint{}};
 };
 
@@ -234,14 +234,78 @@ TEST_F(PolicyTest, RestartBelowTheFloorWaits) {
   EXPECT_EQ(get_entry().in_sync.size(), 2U);
 }
 
-TEST_F(PolicyTest, UnprovenPrimaryWaitsForEveryActiveHost) {
+TEST_F(PolicyTest, SoleCopyIsComparedWithTheFinalFloorAndWaitsForNoHost) {
   view.shards[0].in_sync = view.shards[1].in_sync = {primary};
+  restart_target(primary);
+  request_change(primary, ShardChangeKind::restart_unproven_primary);
+  ASSERT_TRUE(run_policy());
+  request_change(primary, ShardChangeKind::restart_unproven_primary);
+  evidence.are_floors_final = false;
+  EXPECT_FALSE(run_policy(5s));
+
+  const View waiting_view = view;
+  evidence.are_floors_final = true;
+  evidence.floors = {{{log_end.epoch, 101}}};
+  ASSERT_TRUE(run_policy());
+  EXPECT_FALSE(run_policy(5s));
+  EXPECT_EQ(get_entry().primary_incarnation, Incarnation{});
+  EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("saw 1:101"), std::string::npos);
+
+  view = waiting_view;
+  evidence.floors = {{log_end}};
+  ASSERT_TRUE(run_policy());
+  expect_only_replica(primary, 2);
+}
+
+TEST_F(PolicyTest, ColdStartChangesNothingUntilEveryTargetHasReported) {
+  evidence.cold_start = {1, Incarnation{77}};
+  evidence.targets[1].is_recent = false;
+  evidence.targets[1].presence.is_disconnected = true;
+  request_change(primary, ShardChangeKind::exclude_peer, ExclusionReason::peer_unreachable);
+  EXPECT_FALSE(run_policy(20s));
+  EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("target-1 to compare logs"),
+            std::string::npos);
+
+  const View cold_view = view;
+  evidence.targets[1].is_recent = true;
+  ASSERT_TRUE(run_policy());
+  EXPECT_FALSE(evidence.is_cold_start(view));
+  EXPECT_EQ(get_entry().in_sync.size(), 2U);
+  for (const TargetId target : {primary, backup}) {
+    EXPECT_NE(view.get_target(target).generation, cold_view.get_target(target).generation);
+  }
+}
+
+TEST_F(PolicyTest, ColdStartRefusesAViewThatLacksAnEpochOfALogOrAFloor) {
+  evidence.cold_start = {1, Incarnation{77}};
+  const auto expect_old_state = [this] {
+    EXPECT_FALSE(run_policy(20s));
+    EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("state is old"),
+              std::string::npos);
+  };
+  for (const LoggedHost& host :
+       {LoggedHost{HostId{0}, HostEpoch{2}}, LoggedHost{HostId{0}, HostEpoch{1}, HostEpoch{1}},
+        LoggedHost{HostId{3}, HostEpoch{1}}}) {
+    get_report(backup).unknown_hosts = {host};
+    expect_old_state();
+  }
+  get_report(backup).unknown_hosts = {{HostId{0}, HostEpoch{1}}};
+  evidence.floors = {{{ShardEpoch{2}, 101}}};
+  expect_old_state();
+  evidence.floors = {};
+  EXPECT_TRUE(run_policy());
+}
+
+TEST_F(PolicyTest, UnprovenPrimaryBesideAnOldCopyWaitsForEveryActiveHost) {
+  get_report(backup).role = get_reports(backup)[1].role = ReplicaRole::waiting;
+  get_report(backup).is_old_copy = true;
   restart_target(primary);
   request_change(primary, ShardChangeKind::restart_unproven_primary);
   ASSERT_TRUE(run_policy());
   EXPECT_EQ(get_entry().primary_incarnation, Incarnation{});
 
   request_change(primary, ShardChangeKind::restart_unproven_primary);
+  get_report(backup).revision = get_entry().revision;
   get_host(0).report.shards[0].adopted_epoch = ShardEpoch{2};
   get_host(1).report.shards[0].adopted_epoch = ShardEpoch{2};
   EXPECT_FALSE(run_policy(5s));
@@ -276,14 +340,11 @@ class UnconfirmedExclusionTest : public PolicyTest {
     EXPECT_EQ(get_entry().unconfirmed_exclusions, std::vector{backup});
   }
 
-  void request_proof_by_hosts() {
+  void request_proof() {
     restart_target(primary);
     request_change(primary, ShardChangeKind::restart_unproven_primary);
     ASSERT_TRUE(run_policy());
     request_change(primary, ShardChangeKind::restart_unproven_primary);
-    for (size_t index = 0; index < view.hosts.size(); ++index) {
-      get_host(index).report.shards[0].adopted_epoch = get_entry().epoch;
-    }
   }
 
   void start_backup(Lsn last_lsn) {
@@ -295,7 +356,7 @@ class UnconfirmedExclusionTest : public PolicyTest {
 };
 
 TEST_F(UnconfirmedExclusionTest, ProofNeedsThePeersReportOfTheCurrentRevision) {
-  request_proof_by_hosts();
+  request_proof();
   EXPECT_FALSE(run_policy(5s));
   EXPECT_NE(describe_shard_wait(view, evidence, ShardId{0}).find("target-1 to compare logs"),
             std::string::npos);
@@ -308,7 +369,7 @@ TEST_F(UnconfirmedExclusionTest, ProofNeedsThePeersReportOfTheCurrentRevision) {
 }
 
 TEST_F(UnconfirmedExclusionTest, PeerWithALongerLogIsInSyncAgain) {
-  request_proof_by_hosts();
+  request_proof();
   start_backup(log_end.lsn + 1);
   ASSERT_TRUE(run_policy());
   EXPECT_EQ(get_entry().in_sync, (std::vector{primary, backup}));
@@ -323,7 +384,7 @@ TEST_F(UnconfirmedExclusionTest, ConfirmationRaisesTheFloorAndEndsTheWaitForTheP
   ASSERT_TRUE(run_policy());
   EXPECT_EQ(get_entry().committed_floor.lsn, 120U);
   EXPECT_EQ(get_entry().revision, revision);
-  request_proof_by_hosts();
+  request_proof();
   ASSERT_TRUE(run_policy());
   expect_only_replica(primary, 2);
 }

@@ -123,6 +123,9 @@ class StubTarget {
  public:
   StubTarget(const NodeContext& context, ViewChecker& checker)
       : member_(create_target_member(context)) {
+    for (uint32_t index = 0; index <= context.cluster.data_shard_count; ++index) {
+      member_->set_shard_report({.shard = ShardId{index}});
+    }
     member_->subscribe(context.loop, [this, &checker](ViewPointer view) {
       checker.check_view(view);
       view_ = std::move(view);
