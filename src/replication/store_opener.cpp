@@ -177,7 +177,8 @@ void StoreOpener::report_failure(const Error& cause) {
         "a blank device or an empty file instead");
   } else {
     report_fault(Fault::blank, cause.message,
-                 "restore it, or an empty one is created once another target serves every shard");
+                 "stop the target and restore it, or else an empty one is created once another "
+                 "target serves every shard");
   }
 }
 
