@@ -36,7 +36,7 @@ StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
     : context_(context),
       member_(member),
       retry_timer_(context.loop.create_timer([this] { is_attempt_due_.notify_all(); })) {
-  member_.subscribe(context_.loop, [this](ViewPointer view) {
+  member_.subscribe_without_store(context_.loop, [this](ViewPointer view) {
     if (!std::exchange(view_, std::move(view))) {
       request_attempt();
       has_view_.notify_all();
@@ -177,7 +177,8 @@ void StoreOpener::report_failure(const Error& cause) {
         "a blank device or an empty file instead");
   } else {
     report_fault(Fault::blank, cause.message,
-                 "restore it, or an empty one is created once another target serves every shard");
+                 "stop the target and restore it, or else an empty one is created once another "
+                 "target serves every shard");
   }
 }
 
