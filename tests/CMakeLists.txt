@@ -31,6 +31,10 @@ add_subdirectory(runtime_benchmark)
 add_subdirectory(store_benchmark)
 
 target_compile_definitions(base_test PRIVATE FENCEVOL_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/unit/store/fixtures/version-1.tar.xz
+     DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/version-1)
+set_source_files_properties(unit/store/version_1_test.cpp PROPERTIES COMPILE_DEFINITIONS
+                            FENCEVOL_FIXTURE_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/version-1")
 
 include(GoogleTest)
 add_custom_target(unit_tests)

@@ -24,6 +24,10 @@ inline uint8_t* copy_bytes(ByteView input, uint8_t* output) {
   return std::copy_n(input.data(), input.size(), output);
 }
 
+constexpr uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
+  return minuend > subtrahend ? minuend - subtrahend : 0;
+}
+
 constexpr uint64_t divide_round_up(uint64_t value, uint64_t divisor) {
   return (value + divisor - 1) / divisor;
 }

@@ -23,6 +23,8 @@ std::string_view describe_reason(ExclusionReason reason) {
       return "is behind its peer";
     case ExclusionReason::peer_drained:
       return "is drained";
+    case ExclusionReason::peer_full:
+      return "has no space for the shard";
   }
   return "was excluded by its peer";
 }
@@ -254,6 +256,9 @@ class ShardRules {
       exclude_target(peer, requester, describe_reason(request.reason));
     } else if (request.reason == ExclusionReason::peer_drained) {
       increment_counter<"membership.excluded_drained">();
+      exclude_target(peer, requester, describe_reason(request.reason));
+    } else if (request.reason == ExclusionReason::peer_full) {
+      increment_counter<"membership.excluded_full">();
       exclude_target(peer, requester, describe_reason(request.reason));
     } else if (presence.is_disconnected || is_replaced_primary(peer)) {
       increment_counter<"membership.excluded_disconnected">();

@@ -17,6 +17,8 @@ void ShardState::apply_record(const RecordHeader& header) {
   if (const auto* fence = std::get_if<FenceHost>(&header.body)) {
     HostRecord& host = hosts[fence->host];
     host.fenced_epoch = std::max(host.fenced_epoch, fence->epoch);
+  } else if (const auto* new_quota = std::get_if<ShardQuota>(&header.body)) {
+    quota = *new_quota;
   }
   for (const AppliedRequest& request : header.requests) {
     HostRecord& host = hosts[request.id.host];

@@ -56,7 +56,15 @@ struct FenceHost {
 // The first record of every primary.
 struct StartEpoch {};
 
-using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch>;
+// The shard's share of each store, in blocks (I18). As a record, it replaces ShardState::quota.
+struct ShardQuota {
+  // The limit for live blocks, uncommitted new blocks and the hosts' credit together.
+  uint64_t granted_count = 0;
+  // What the stores set aside. It exceeds granted_count while a raise is undecided.
+  uint64_t reserved_count = 0;
+};
+
+using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch, ShardQuota>;
 
 struct RecordHeader {
   LogPosition position;
@@ -91,6 +99,7 @@ struct ShardState {
   LogPosition position;                   // Of the last record.
   std::vector<LogPosition> epoch_starts;  // Of the first record of each shard epoch, ascending.
   std::map<HostId, HostRecord> hosts;
+  ShardQuota quota;
 };
 
 }  // namespace fencevol

@@ -18,13 +18,12 @@ constexpr Duration max_resync_delay = 8s;
 }  // namespace
 
 BackupLink::BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
-                       TargetId peer, Callback<> on_acknowledgement, Callback<> on_disconnect)
+                       TargetId peer, Callback<> on_acknowledgement)
     : core_(core),
       repairer_(repairer),
       shipping_(shipping),
       peer_(peer),
       on_acknowledgement_(std::move(on_acknowledgement)),
-      on_disconnect_(std::move(on_disconnect)),
       is_required_(is_in_sync(core.get_entry(), peer)),
       last_contact_(core.get_time()),
       last_progress_(last_contact_),
@@ -60,6 +59,9 @@ bool BackupLink::is_peer_stalled() const {
 }
 
 std::optional<ExclusionReason> BackupLink::get_failure() const {
+  if (is_peer_full_) {
+    return ExclusionReason::peer_full;
+  }
   if (is_log_incompatible_) {
     return ExclusionReason::peer_behind;
   }
@@ -116,6 +118,7 @@ void BackupLink::open_connection() {
         if (reply) {
           on_reply(*reply);
         } else {
+          is_peer_full_ |= is_required_ && reply.error().code == ErrorCode::no_space;
           on_connection_failure(reply.error());
         }
       },
@@ -137,8 +140,6 @@ void BackupLink::close_connection(const Error& error) {
   connection_.reset();
   resync_.reset();
   peer_disk_stall_ = {};
-  is_peer_fully_in_sync_ = false;
-  on_disconnect_();
   core_.schedule_update();
   fail_digest_requests(error);
 }
@@ -224,7 +225,6 @@ void BackupLink::begin_resync(const ReplicaStatus& status) {
   state_ = State::copying;
   acknowledged_lsn_ = 0;
   acknowledged_progress_ = {};
-  quota_answer_ = {};
   last_progress_ = last_contact_;
   connection_->send(BeginResync{base_lsn});
   resync_ = std::make_unique<ResyncSource>(
@@ -240,10 +240,6 @@ void BackupLink::finish_copy_if_complete() {
   if (resync_->has_lost_base()) {
     increment_counter<"replication.resync_base_lost">();
     close_connection({ErrorCode::stale, "discards after the resync base are no longer tracked"});
-    return;
-  }
-  // I18: the joiner must be able to honour the credit that hosts already hold.
-  if (quota_answer_.block_count < shipping_.quota.block_count) {
     return;
   }
   connection_->send(InstallState{core_.store.get_committed_state()});
@@ -270,13 +266,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   failure_count_ = 0;
   is_peer_stopping_ = acknowledgement.is_stopping;
   peer_disk_stall_ = acknowledgement.disk_stall;
-  unassigned_block_count_ = acknowledgement.unassigned_block_count;
-  are_all_quotas_restored_ = acknowledgement.are_all_quotas_restored;
-  is_peer_fully_in_sync_ = acknowledgement.is_fully_in_sync;
-  quota_answer_.sequence = std::max(quota_answer_.sequence, acknowledgement.quota.sequence);
-  if (acknowledgement.quota.sequence >= lowering_sequence_) {
-    quota_answer_.block_count = acknowledgement.quota.block_count;
-  }
+  quota_limit_ = acknowledgement.quota_limit;
   // This shard's records may be behind another shard's backlog in the peer's log.
   if (is_required_ && acknowledgement.log_sequence &&
       acknowledgement.log_sequence != peer_log_sequence_) {
@@ -316,21 +306,9 @@ void BackupLink::ship_record(const UncommittedRecord& record) {
 void BackupLink::on_record_committed(const AppendRecord& record) {
   if (state_ == State::copying) {
     resync_->forward_record(record.header, record.data);
+  } else if (std::holds_alternative<ShardQuota>(record.header.body)) {
+    send_keepalive();  // The backup frees space only when it learns of the commit.
   }
-}
-
-bool BackupLink::are_all_quotas_known() const {
-  return are_all_quotas_restored_ &&
-         (is_peer_fully_in_sync_ || core_.conditions.out_of_sync.is_empty());
-}
-
-void BackupLink::send_quota_request() {
-  if (shipping_.quota.block_count < requested_quota_) {
-    lowering_sequence_ = shipping_.quota.sequence;
-    quota_answer_.block_count = std::min(quota_answer_.block_count, shipping_.quota.block_count);
-  }
-  requested_quota_ = shipping_.quota.block_count;
-  send_keepalive();
 }
 
 void BackupLink::send_keepalive() {
@@ -338,8 +316,6 @@ void BackupLink::send_keepalive() {
     connection_->send(
         Keepalive{.committed_lsn = get_committed_lsn(),
                   .change_floor = shipping_.change_floor,
-                  .quota = shipping_.quota,
-                  .is_quota_restored = core_.is_quota_restored,
                   .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0});
   }
 }
@@ -351,6 +327,7 @@ void BackupLink::on_revision_change() {
     core_.record_event("exclusion", peer_, "the primary continues without it");
     close_connection({ErrorCode::stale, "the peer is not in sync"});
     is_log_incompatible_ = false;
+    is_peer_full_ = false;
   }
   // I16: the acknowledgements of a replaced machine say nothing about its successor's disk.
   if (state_ != State::disconnected &&

@@ -18,17 +18,15 @@ struct UncommittedRecord {
 // What the primary shares with its links.
 struct ShippingState {
   std::deque<UncommittedRecord> records;  // Consecutive, up to the end of the log.
-  QuotaRequest quota;
   Lsn change_floor = 0;
   bool is_log_committed = false;  // The StartEpoch record is committed.
 };
 
 class BackupLink {
  public:
-  // Calls `on_acknowledgement` when the commit limit or the quota answer may have changed, and
-  // `on_disconnect` after each connection has ended.
+  // Calls `on_acknowledgement` when the commit limit may have changed.
   BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
-             TargetId peer, Callback<> on_acknowledgement, Callback<> on_disconnect);
+             TargetId peer, Callback<> on_acknowledgement);
 
   ~BackupLink();
 
@@ -45,16 +43,8 @@ class BackupLink {
   // The request to the monitors that the state of the link calls for.
   std::optional<ShardChange> get_change() const;
 
-  bool shares_quota() const { return is_required_ || state_ == State::streaming; }
-  // The peer can be promoted without first receiving another quota request.
-  bool may_inherit_quota() const { return shares_quota() || state_ == State::copying; }
-  QuotaRequest get_quota_answer() const { return quota_answer_; }
-  uint64_t get_unassigned_block_count() const { return unassigned_block_count_; }
-  // The peer has restored its quotas, and it or this target is in sync for every shard. For the
-  // peer this is taken from the current connection: the view may be older, and it may restart.
-  bool are_all_quotas_known() const;
-  // Sends ShippingState::quota.
-  void send_quota_request();
+  // ShardStore::get_quota_limit() of the peer, at its last acknowledgement.
+  uint64_t get_quota_limit() const { return quota_limit_; }
 
   void ship_record(const UncommittedRecord& record);
   void on_record_committed(const AppendRecord& record);
@@ -90,7 +80,6 @@ class BackupLink {
   const ShippingState& shipping_;
   const TargetId peer_;
   Callback<> on_acknowledgement_;
-  Callback<> on_disconnect_;
 
   State state_ = State::disconnected;
   std::unique_ptr<Connection<Result<PeerReply>, PeerRequest>> connection_;
@@ -102,18 +91,14 @@ class BackupLink {
   uint64_t peer_generation_ = 0;  // When the connection was opened.
   Lsn acknowledged_lsn_ = 0;
   CopyProgress acknowledged_progress_;
-  QuotaRequest quota_answer_;
-  uint64_t unassigned_block_count_ = 0;
-  bool are_all_quotas_restored_ = false;
-  bool is_peer_fully_in_sync_ = false;
-  uint64_t requested_quota_ = 0;
-  uint64_t lowering_sequence_ = 0;  // Answers to earlier requests overstate the peer's quota.
+  uint64_t quota_limit_ = 0;
   Duration peer_disk_stall_{};
   uint64_t peer_log_sequence_ = 0;
   bool is_peer_stopping_ = false;
 
   int failure_count_ = 0;  // Connections lost since the last acknowledgement.
   bool is_log_incompatible_ = false;
+  bool is_peer_full_ = false;  // It has refused a quota while it was required.
   TimePoint connect_time_;
   TimePoint last_contact_;
   TimePoint last_progress_;

@@ -1,6 +1,7 @@
 #include "replication/backup_session.h"
 
 #include "base/counters.h"
+#include "base/units.h"
 #include "replication/log_history.h"
 
 namespace fencevol {
@@ -88,6 +89,9 @@ void BackupSession::apply_request(const PeerRequest& request) {
   }
   if (!status) {
     error_ = status.error();
+    if (lacks_space()) {
+      server_.send_reply(connection_id_, forward_error(status));
+    }
     core_.schedule_update();
   }
 }
@@ -144,21 +148,25 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
       increment_counter<"replication.replica_cleared">();
       store_.clear();
     }
+    store_.reserve_joiner_quota(0);  // The quota of the outdated copy backs no credit.
     resume_requests();
   });
   return {};
 }
 
-// I18: until they are durable, the store counts installed blocks as new even if they replace
-// others.
-bool BackupSession::reserve_space(const CopyBlocks& copy) {
-  BlockMask new_blocks = copy.contents.mapped | copy.lost;
-  if (is_retrying_copy_) {
-    new_blocks -= store_.get_mapped_blocks(copy.blocks.extent);
+// I18: a joiner that cannot set the primary's quota aside stays out, and does not limit it.
+Status BackupSession::reserve_quota(uint64_t block_count) {
+  const uint64_t missing_count =
+      store_.reserve_joiner_quota(std::max({block_count, awaited_copy_quota_, later_copy_quota_}));
+  if (missing_count == 0) {
+    return {};
   }
-  const uint64_t block_count = store_.get_live_block_count() + new_blocks.count_blocks();
-  return new_blocks.is_empty() || store_.request_resync_quota(std::max(
-                                      block_count, quota_request_.block_count)) >= block_count;
+  increment_counter<"replication.resync_out_of_space">();
+  return make_error(
+      ErrorCode::no_space,
+      "the store is full: it lacks {} of capacity for what {} holds or has reserved for hosts",
+      format_rounded_size(missing_count * block_size),
+      core_.get_target_name(core_.get_entry().primary));
 }
 
 Status BackupSession::copy_blocks(const CopyBlocks& copy) {
@@ -166,22 +174,12 @@ Status BackupSession::copy_blocks(const CopyBlocks& copy) {
     return make_error(ErrorCode::protocol_violation, "malformed copy of extent {}",
                       copy.blocks.extent);
   }
-  if (!reserve_space(copy)) {
-    if (std::exchange(is_retrying_copy_, true)) {
-      // Blocks whose discards the cursor has not reached yet occupy the space.
-      increment_counter<"replication.resync_out_of_space">();
-      const uint64_t block_count = store_.get_live_block_count();
-      store_.clear();
-      store_.request_quota(0);
-      return make_error(ErrorCode::no_space, "the store is full after {} blocks of the resync",
-                        block_count);
+  if (!(copy.contents.mapped | copy.lost).is_empty()) {
+    if (Status status = reserve_quota(copy.quota); !status) {
+      return status;
     }
-    increment_counter<"replication.resync_waited_for_space">();
-    queued_requests_.push_front(encode(PeerRequest{copy}));
-    suspend_requests_until_durable();
-    return {};
+    later_copy_quota_ = std::max(later_copy_quota_, copy.quota);
   }
-  is_retrying_copy_ = false;
   store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
   core_.resync_copied_bytes += copy.contents.data.size();
   installed_progress_ = copy.progress;
@@ -194,10 +192,12 @@ void BackupSession::report_progress_when_durable() {
     return;
   }
   is_awaiting_durability_ = true;
+  awaited_copy_quota_ = std::exchange(later_copy_quota_, 0);
   store_.wait_until_durable(
       [this, progress = installed_progress_, lifetime = lifetime_.get_observer()] {
         if (!lifetime.expired()) {
           is_awaiting_durability_ = false;
+          awaited_copy_quota_ = 0;
           durable_progress_ = progress;
           send_acknowledgement();
           report_progress_when_durable();
@@ -211,6 +211,9 @@ Status BackupSession::install_state(const ShardState& state) {
       state.epoch_starts.back().epoch != state.position.epoch) {
     return make_error(ErrorCode::protocol_violation, "state at {} does not end in shard epoch {}",
                       format_position(state.position), core_.get_entry().epoch);
+  }
+  if (Status status = reserve_quota(state.quota.reserved_count); !status) {
+    return status;
   }
   state_ = State::installing;
   store_.install_state(state);
@@ -232,6 +235,13 @@ Status BackupSession::append_record(const AppendRecord& record) {
     return make_error(ErrorCode::protocol_violation, "record {} is malformed or is not {}",
                       format_position(record.header.position), format_position(expected));
   }
+  const auto* quota = std::get_if<ShardQuota>(&record.header.body);
+  if (quota && quota->reserved_count > store_.get_appended_state().quota.reserved_count &&
+      is_joiner()) {
+    if (Status status = reserve_quota(quota->reserved_count); !status) {
+      return status;
+    }
+  }
   store_.append(record.header, record.data);
   ++core_.statistics.appended_record_count;
   core_.statistics.appended_bytes += record.data.size();
@@ -251,16 +261,6 @@ void BackupSession::on_keepalive(const Keepalive& keepalive) {
     store_.set_change_floor(
         std::min(keepalive.change_floor, store_.get_committed_state().position.lsn));
   }
-  quota_request_ = keepalive.quota;
-  core_.reserved_quota = quota_request_.block_count;
-  // Other threads must see the flag cleared before the quota falls, and set after it has risen.
-  core_.set_quota_restored(core_.is_quota_restored && keepalive.is_quota_restored);
-  // The store's quota can exceed the request only until pending discards commit.
-  const uint64_t quota = state_ == State::copying
-                             ? store_.request_resync_quota(quota_request_.block_count)
-                             : store_.request_quota(quota_request_.block_count);
-  quota_answer_ = {quota_request_.sequence, std::min(quota_request_.block_count, quota)};
-  core_.set_quota_restored(keepalive.is_quota_restored);
   resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
   send_acknowledgement();
 }
@@ -294,31 +294,19 @@ void BackupSession::send_acknowledgement() {
     }
   }
   acknowledgement_time_ = core_.get_time();
-  server_.send_reply(
-      connection_id_,
-      Acknowledgement{.durable_lsn = durable_lsn,
-                      .progress = durable_progress_,
-                      .quota = quota_answer_,
-                      .unassigned_block_count = store_.get_unassigned_block_count(),
-                      .are_all_quotas_restored = core_.conditions.unrestored.is_empty(),
-                      .is_fully_in_sync = core_.conditions.out_of_sync.is_empty(),
-                      .disk_stall = store_.get_write_stall(),
-                      .log_sequence = log_sequence,
-                      .is_stopping = core_.is_stopping});
-}
-
-void BackupSession::suspend_requests_until_durable() {
-  is_suspended_ = true;
-  store_.wait_until_durable([this, lifetime = lifetime_.get_observer()] {
-    if (!lifetime.expired()) {
-      resume_requests();
-    }
-  });
+  server_.send_reply(connection_id_,
+                     Acknowledgement{.durable_lsn = durable_lsn,
+                                     .progress = durable_progress_,
+                                     .quota_limit = is_joiner() ? store_.get_joiner_quota_limit()
+                                                                : store_.get_quota_limit(),
+                                     .disk_stall = store_.get_write_stall(),
+                                     .log_sequence = log_sequence,
+                                     .is_stopping = core_.is_stopping});
 }
 
 void BackupSession::resume_requests() {
   is_suspended_ = false;
-  while (!is_suspended_ && !error_ && !queued_requests_.empty()) {
+  while (!error_ && !queued_requests_.empty()) {
     const Bytes encoded = std::move(queued_requests_.front());
     queued_requests_.pop_front();
     apply_request(*decode<PeerRequest>(encoded));

@@ -18,13 +18,11 @@ class BackupSession {
 
   PeerConnectionId get_connection_id() const { return connection_id_; }
   bool is_streaming() const { return state_ == State::streaming; }
-  // The replica destroys a failed session.
+  // The replica destroys a failed session, unless it lacks_space().
   const std::optional<Error>& get_error() const { return error_; }
   uint64_t get_resync_remaining_bytes() const { return resync_remaining_bytes_; }
-  // The part of the primary's quota, in blocks, that this store cannot set aside.
-  uint64_t get_quota_shortfall() const {
-    return quota_request_.block_count - quota_answer_.block_count;
-  }
+  // The error was sent to the primary, which closes the connection once it has received it.
+  bool lacks_space() const { return error_ && error_->code == ErrorCode::no_space; }
 
   void on_request(const PeerRequest& request);
   void on_durable();
@@ -46,11 +44,11 @@ class BackupSession {
   Status compare_digest(Lsn committed_lsn);
   void on_keepalive(const Keepalive& keepalive);
 
-  bool reserve_space(const CopyBlocks& copy);
+  bool is_joiner() const { return !core_.view->is_fully_in_sync(core_.get_self()); }
+  Status reserve_quota(uint64_t block_count);
   void report_progress_when_durable();
   void advance_commit(Lsn committed_lsn);
   void send_acknowledgement();
-  void suspend_requests_until_durable();
   void resume_requests();
 
   ReplicaCore& core_;
@@ -61,14 +59,15 @@ class BackupSession {
   std::optional<Error> error_;
 
   Lsn commit_mark_ = 0;
-  QuotaRequest quota_request_;
-  QuotaRequest quota_answer_;
   TimePoint acknowledgement_time_ = core_.get_time();
 
   CopyProgress installed_progress_;
   CopyProgress durable_progress_;
   bool is_awaiting_durability_ = false;
-  bool is_retrying_copy_ = false;
+  // The highest CopyBlocks::quota of the blocks that are not durable: those that the current wait
+  // for durability covers, and the later ones.
+  uint64_t awaited_copy_quota_ = 0;
+  uint64_t later_copy_quota_ = 0;
   uint64_t resync_remaining_bytes_ = 0;
 
   bool is_suspended_ = false;

@@ -61,6 +61,7 @@ struct CopyBlocks {
   BlockData contents;
   BlockMask lost;
   Lsn source_lsn = 0;
+  uint64_t quota = 0;  // What the joiner must reserve before it stores a block.
   CopyProgress progress;
 };
 
@@ -75,17 +76,10 @@ struct AppendRecord {
   Lsn committed_lsn = 0;
 };
 
-struct QuotaRequest {
-  uint64_t sequence = 0;
-  uint64_t block_count = 0;
-};
-
-// Sent at every tick and when the quota changes. Answered by Acknowledgement.
+// Sent at every tick and when a quota record commits. Answered by Acknowledgement.
 struct Keepalive {
   Lsn committed_lsn = 0;
   Lsn change_floor = 0;
-  QuotaRequest quota;
-  bool is_quota_restored = false;  // See ReplicaCore.
   uint64_t resync_remaining_bytes = 0;
 };
 
@@ -108,10 +102,7 @@ struct ReplicaStatus {
 struct Acknowledgement {
   Lsn durable_lsn = 0;  // Zero until the sender's log is a durable prefix of the primary's.
   CopyProgress progress;
-  QuotaRequest quota;  // The last request, with the granted block count.
-  uint64_t unassigned_block_count = 0;
-  bool are_all_quotas_restored = false;  // On the sender.
-  bool is_fully_in_sync = false;         // No thread of the sender knows of an exclusion.
+  uint64_t quota_limit = 0;  // See ShardStore.
   Duration disk_stall{};
   // See ShardStore. Set only while records of this shard wait in that log.
   std::optional<uint64_t> log_sequence;

@@ -17,21 +17,16 @@ Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& f
       revision_(core.get_entry().revision) {
   for (const TargetId peer : core_.get_entry().replicas) {
     if (peer != core_.get_self()) {
-      links_.push_back(std::make_unique<BackupLink>(
-          core_, repairer_, shipping_, peer,
-          [this] {
-            advance_commit();
-            release_retained_quotas();
-            deliver_quota_answer();
-          },
-          [this] { withdraw_raise_if_frozen(); }));
+      links_.push_back(std::make_unique<BackupLink>(core_, repairer_, shipping_, peer,
+                                                    [this] { on_durable(); }));
     }
   }
-  // I18: the inherited quota is not raised to the live block count. That count includes blocks that
-  // the log's tail discards, and their space may already belong to another shard.
-  retained_quotas_.retain_quota(store_.get_quota(), shipping_.quota.sequence + 1);
-  replace_quota(core_.reserved_quota);
   update_floor_client();
+  find_fully_synced_targets();
+  if (const ShardQuota& quota = get_state().quota; quota.reserved_count > quota.granted_count) {
+    increment_counter<"replication.quota_request_resumed">();
+    requested_quota_ = quota.reserved_count;
+  }
   start_lsn_ = append({}, StartEpoch{}, {});
   // A full store makes StartEpoch durable only after the recovered tail is committed.
   advance_commit();
@@ -40,11 +35,6 @@ Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& f
 Primary::~Primary() {
   service_lifetime_.reset();
   service_.reset();
-  // I18: a later primary in this process must not inherit a request that no peer has agreed to.
-  if (has_unagreed_quota_request()) {
-    core_.reserved_quota = get_quota();
-    core_.set_quota_restored(false);  // The request may have been for reclaimed credit.
-  }
 }
 
 Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) {
@@ -62,6 +52,11 @@ Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes
   ++core_.statistics.appended_record_count;
   core_.statistics.appended_bytes += message.data.size();
   return lsn;
+}
+
+void Primary::on_durable() {
+  advance_commit();
+  continue_quota_request();
 }
 
 void Primary::advance_commit() {
@@ -134,139 +129,6 @@ void Primary::read(const BlockSet& blocks, Callback<const Result<BlockData>&> do
   });
 }
 
-uint64_t Primary::get_quota() const {
-  uint64_t quota = shipping_.quota.block_count;
-  for (const auto& link : links_) {
-    if (link->shares_quota()) {
-      quota = std::min(quota, link->get_quota_answer().block_count);
-    }
-  }
-  return quota;
-}
-
-uint64_t Primary::get_unassigned_block_count() const {
-  uint64_t block_count = store_.get_unassigned_block_count();
-  for (const auto& link : links_) {
-    if (link->shares_quota()) {
-      block_count = std::min(block_count, link->get_unassigned_block_count());
-    }
-  }
-  return block_count;
-}
-
-void Primary::set_desired_quota(uint64_t block_count) {
-  const uint64_t previous_quota = get_quota();
-  is_quota_request_optional_ = may_raise_quota();
-  reserve_quota(block_count);
-  // One outstanding wait serves every request that precedes the next answer.
-  if (awaited_quota_sequences_.size() == 2) {
-    awaited_quota_sequences_.pop_back();
-  }
-  awaited_quota_sequences_.push_back(shipping_.quota.sequence);
-  const bool awaits_peer =
-      std::ranges::any_of(links_, [](const auto& link) { return link->shares_quota(); });
-  if (!awaits_peer || block_count <= previous_quota) {
-    core_.schedule_update();
-  }
-}
-
-void Primary::mark_quota_restored() {
-  core_.set_quota_restored(true);
-  for (const auto& link : links_) {
-    link->send_quota_request();
-  }
-}
-
-// I18: only a target that is in sync for every shard knows all quotas. Without its agreement, the
-// sole copies on two targets could together outgrow one store, and neither resync would fit.
-bool Primary::has_fully_synced_target() const {
-  return std::ranges::any_of(core_.get_entry().in_sync, [this](TargetId target) {
-    return core_.view->is_fully_in_sync(target) &&
-           (target != core_.get_self() || core_.conditions.out_of_sync.is_empty());
-  });
-}
-
-bool Primary::may_raise_quota() const {
-  return core_.conditions.unrestored.is_empty() && has_fully_synced_target() &&
-         std::ranges::all_of(links_, [](const auto& link) {
-           return !link->shares_quota() || link->are_all_quotas_known();
-         });
-}
-
-// An inherited quota is not a request: it stays, although the peer may not have answered yet.
-bool Primary::has_unagreed_quota_request() const {
-  return !awaited_quota_sequences_.empty() && get_quota() < shipping_.quota.block_count;
-}
-
-// I18: the peer of the next connection may have restarted, and would grant the request from space
-// that it had promised to the hosts of another shard. The service is answered while the quota is
-// frozen, so that it does not conclude that the store is full.
-void Primary::withdraw_raise_if_frozen() {
-  if (is_quota_request_optional_ && has_unagreed_quota_request() && !may_raise_quota()) {
-    increment_counter<"replication.quota_raise_interrupted">();
-    reserve_quota(get_quota());
-    awaited_quota_sequences_.clear();
-    service_->on_quota_answer();
-  }
-}
-
-void Primary::reserve_quota(uint64_t block_count) {
-  replace_quota(std::max(block_count, store_.get_min_quota()));
-}
-
-// Peers are asked for what the local store granted, so that the stores divide their space alike.
-void Primary::replace_quota(uint64_t block_count) {
-  const uint64_t sequence = shipping_.quota.sequence + 1;
-  retained_quotas_.retain_quota(shipping_.quota.block_count, sequence);
-  const uint64_t store_quota =
-      store_.request_quota(std::max(block_count, retained_quotas_.get_max_block_count()));
-  core_.reserved_quota = std::min(block_count, store_quota);
-  shipping_.quota = {sequence, core_.reserved_quota};
-  for (const auto& link : links_) {
-    link->send_quota_request();
-  }
-  release_retained_quotas();
-}
-
-// I18: a peer that has not answered a lowering would take the shard over with the earlier quota, so
-// the local store gives that space to no other shard until then.
-void Primary::release_retained_quotas() {
-  const uint64_t retained_count = retained_quotas_.get_max_block_count();
-  uint64_t answered_sequence = shipping_.quota.sequence;
-  for (const auto& link : links_) {
-    if (link->may_inherit_quota()) {
-      answered_sequence = std::min(answered_sequence, link->get_quota_answer().sequence);
-    }
-  }
-  retained_quotas_.release_quotas(answered_sequence);
-  const uint64_t needed_count =
-      std::max(shipping_.quota.block_count, retained_quotas_.get_max_block_count());
-  if (needed_count < retained_count) {
-    store_.request_quota(needed_count);
-  }
-}
-
-void Primary::deliver_quota_answer() {
-  if (awaited_quota_sequences_.empty() || !service_) {
-    return;
-  }
-  uint64_t answered_sequence = shipping_.quota.sequence;
-  for (const auto& link : links_) {
-    if (link->shares_quota()) {
-      answered_sequence = std::min(answered_sequence, link->get_quota_answer().sequence);
-    }
-  }
-  if (std::erase_if(awaited_quota_sequences_,
-                    [&](uint64_t sequence) { return sequence <= answered_sequence; }) == 0) {
-    return;
-  }
-  if (answered_sequence == shipping_.quota.sequence && get_quota() < shipping_.quota.block_count) {
-    increment_counter<"replication.quota_limited_by_peer">();
-    reserve_quota(get_quota());
-  }
-  service_->on_quota_answer();
-}
-
 bool Primary::has_changes_after(Lsn lsn) const {
   ChangedExtents part{.next = 0};
   while (part.extents.empty() && part.next) {
@@ -287,20 +149,15 @@ void Primary::update_floor_client() {
   if (core_.get_entry().in_sync.size() > 1) {
     floor_client_.reset();
   } else if (!floor_client_) {
-    floor_client_.emplace(core_.context.loop, core_.view, core_.shard,
-                          [this] { advance_commit(); });
+    floor_client_.emplace(core_.context.loop, core_.view, core_.shard, [this] { on_durable(); });
   }
 }
 
 void Primary::on_view() {
   update_floor_client();
+  find_fully_synced_targets();
   if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
     revision_ = revision;
-    // I18: the exclusion of a peer must not grant a request that only this peer could agree to.
-    if (has_unagreed_quota_request() && !has_fully_synced_target()) {
-      increment_counter<"replication.quota_request_withdrawn">();
-      reserve_quota(get_quota());
-    }
     for (const auto& link : links_) {
       link->on_revision_change();
     }
@@ -348,7 +205,6 @@ void Primary::advance_change_floor() {
 // I14: the service starts only after the whole log is committed.
 void Primary::update_state() {
   advance_commit();
-  release_retained_quotas();
   if (!service_ && shipping_.is_log_committed) {
     start_service();
   }
@@ -356,7 +212,7 @@ void Primary::update_state() {
     link->finish_copy_if_complete();
   }
   if (service_) {
-    deliver_quota_answer();
+    continue_quota_request();
     start_hand_over_if_due();
     update_pause();
     continue_hand_over();
@@ -374,8 +230,8 @@ void Primary::start_service() {
 void Primary::start_hand_over_if_due() {
   const TimePoint now = core_.get_time();
   const TargetId preferred = core_.view->get_preferred_primary(core_.shard);
-  if (hand_over_ || has_tried_final_hand_over_ ||
-      (!core_.is_stopping && preferred == core_.get_self())) {
+  const bool is_urgent = core_.is_stopping || is_quota_limited_by_own_resync();
+  if (hand_over_ || has_tried_final_hand_over_ || (!is_urgent && preferred == core_.get_self())) {
     return;
   }
   const Duration lease_duration = core_.member.get_lease().get_held_duration(now);
@@ -384,9 +240,8 @@ void Primary::start_hand_over_if_due() {
     if (!stable_since || lease_duration == Duration::zero()) {
       continue;
     }
-    if (core_.is_stopping ||
-        (link->get_peer() == preferred &&
-         fail_back_.try_start(now, std::max(*stable_since, now - lease_duration)))) {
+    if (is_urgent || (link->get_peer() == preferred &&
+                      fail_back_.try_start(now, std::max(*stable_since, now - lease_duration)))) {
       hand_over_ = {link.get(), link->get_peer_incarnation(), now};
       has_tried_final_hand_over_ = core_.is_stopping;
       return;
@@ -467,7 +322,7 @@ void Primary::fill_report(ShardReport& report) const {
   } else if (!has_min_copies()) {
     report.waiting_reason = fmt::format(
         "writes wait for another in-sync target, because min_copies is {}", core_.view->min_copies);
-  } else if (!has_fully_synced_target()) {
+  } else if (!may_raise_quota()) {
     report.waiting_reason =
         "writes of new blocks beyond the quota wait until one target is in sync for every shard";
   }

@@ -6,7 +6,6 @@
 #include "replication/fail_back.h"
 #include "replication/primary_log.h"
 #include "replication/replica_comparison.h"
-#include "replication/retained_quotas.h"
 
 namespace fencevol {
 
@@ -19,7 +18,8 @@ class Primary final : public PrimaryLog {
 
   // core.view has changed, within the shard epoch.
   void on_view();
-  void on_durable() { advance_commit(); }
+  // This target or a peer may have made further records durable.
+  void on_durable();
   void on_tick();
   // Takes the steps that ReplicaCore::schedule_update() was called for.
   void update_state();
@@ -44,9 +44,9 @@ class Primary final : public PrimaryLog {
   uint64_t get_live_block_count() const override { return store_.get_live_block_count(); }
   uint64_t get_quota() const override;
   uint64_t get_unassigned_block_count() const override;
-  void set_desired_quota(uint64_t block_count) override;
-  void mark_quota_restored() override;
+  void request_quota(uint64_t block_count) override;
   bool may_raise_quota() const override;
+  bool has_space_for(const WriteBlocks& write) const override;
   void set_fencing_report(FencingReport report) override;
   // Null until the primary serves.
   ShardService* get_service() const { return service_.get(); }
@@ -67,14 +67,15 @@ class Primary final : public PrimaryLog {
   void acknowledge_commit();
   void update_floor_client();
   void start_service();
-  bool has_fully_synced_target() const;
-  bool has_unagreed_quota_request() const;
-  void withdraw_raise_if_frozen();
-  // Like replace_quota(), but for at least ShardStore::get_min_quota().
-  void reserve_quota(uint64_t block_count);
-  void replace_quota(uint64_t block_count);
-  void release_retained_quotas();
-  void deliver_quota_answer();
+  void find_fully_synced_targets();
+  bool is_fully_synced(TargetId target) const;
+  // Another in-sync target is in sync for every shard, and this one is not.
+  bool is_joiner() const;
+  uint64_t get_quota_limit() const;
+  bool is_quota_record_committed() const;
+  bool is_quota_limited_by_own_resync() const;
+  void append_quota(ShardQuota quota);
+  void continue_quota_request();
   void advance_change_floor();
   void start_hand_over_if_due();
   void continue_hand_over();
@@ -97,10 +98,9 @@ class Primary final : public PrimaryLog {
   ShippingState shipping_;
   uint64_t uncommitted_bytes_ = 0;
   std::optional<TimePoint> commit_stall_start_;  // Sampled at ticks.
-  std::deque<uint64_t> awaited_quota_sequences_;
-  // The service's last request was made while may_raise_quota(), so not for reclaimed credit.
-  bool is_quota_request_optional_ = false;
-  RetainedQuotas retained_quotas_;
+  std::vector<TargetId> fully_synced_targets_;   // In sync for this shard and every other.
+  std::optional<uint64_t> requested_quota_;      // Until the service is answered.
+  Lsn quota_lsn_ = 0;                            // Of the last quota record of this shard epoch.
   std::vector<std::unique_ptr<BackupLink>> links_;
   std::optional<FloorClient> floor_client_;  // While this is the only in-sync target.
 

@@ -34,21 +34,21 @@ class PrimaryLog {
   // Whether a block reflects a record after `lsn`. Scans the whole index.
   virtual bool has_changes_after(Lsn lsn) const = 0;
 
-  // Space (I18), in blocks: see ShardStore. get_quota() is the least quota of the targets that
-  // commit. set_desired_quota() lowers it at once; it raises it once each of them has agreed, and
-  // calls ShardService::on_quota_answer() when each has answered this request or a later one.
-  // A request that is withdrawn because may_raise_quota() has become false is answered too.
+  // Space (I18), in blocks.
   virtual uint64_t get_live_block_count() const = 0;
+  // ShardQuota::granted_count, which every in-sync target has durably set aside. A lowering takes
+  // effect at once, and a raise when it is committed.
   virtual uint64_t get_quota() const = 0;
+  // An estimate of what a raise could obtain beyond the quota and the live blocks.
   virtual uint64_t get_unassigned_block_count() const = 0;
-  virtual void set_desired_quota(uint64_t block_count) = 0;
-  // Quotas are not stored. The service calls mark_quota_restored() once every host has reclaimed
-  // and the desired quota covers that.
-  virtual void mark_quota_restored() = 0;
-  // False while space that seems unassigned may be promised to another shard's hosts: until every
-  // shard on the committing targets has restored its quota, and while none of those targets is in
-  // sync for every shard. The service then raises its quota only to cover what hosts reclaim.
+  // Changes the quota toward `block_count`, and then calls ShardService::on_quota_answer(). Does
+  // nothing while paused, or while an earlier request is unanswered.
+  virtual void request_quota(uint64_t block_count) = 0;
+  // False while no committing target is in sync for every shard, and so knows all quotas.
   virtual bool may_raise_quota() const = 0;
+  // Whether the blocks that `write` and the uncommitted records add to the live blocks fit into the
+  // quota and the unassigned space.
+  virtual bool has_space_for(const WriteBlocks& write) const = 0;
 
   // Sets this shard's part of the target's heartbeats.
   virtual void set_fencing_report(FencingReport report) = 0;
@@ -62,7 +62,8 @@ class ShardService {
 
   // The committed position has advanced.
   virtual void on_commit() = 0;
-  virtual void on_quota_answer() = 0;
+  // `is_refused`: a store had no space for all of the request.
+  virtual void on_quota_answer(bool is_refused) = 0;
   // A newer view in which this process is still the primary of the same shard epoch.
   virtual void on_view(ViewPointer view) = 0;
   // For a hand-over. While paused, the service appends nothing.

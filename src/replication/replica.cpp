@@ -58,9 +58,6 @@ void Replica::adopt_view(ViewPointer view) {
     return;
   }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
-  core_.conditions.out_of_sync.set_membership(
-      core_.shard, is_replica(entry, core_.get_self()) && !core_.is_self_in_sync());
-  core_.set_quota_restored(core_.is_quota_restored);  // The view says whether that matters here.
   const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
   if (previous_view && previous_view->get_preferred_primary(core_.shard) !=
                            core_.view->get_preferred_primary(core_.shard)) {
@@ -89,7 +86,9 @@ void Replica::update_role() {
       log_warning("shard {}: ending the session with the primary: {}", core_.shard, message);
     }
     last_session_error_ = message;
-    end_session();
+    if (!session_->lacks_space()) {
+      end_session();
+    }
   }
   if (!core_.view) {
     return;
@@ -246,10 +245,6 @@ void Replica::fill_backup_report(ShardReport& report) {
     } else if (!last_session_error_.empty()) {
       report.waiting_reason = fmt::format("the last resync from {} failed: {}",
                                           core_.get_target_name(primary), last_session_error_);
-    } else if (session_ && session_->get_quota_shortfall() > 0) {
-      report.waiting_reason = fmt::format(
-          "the store is full: it lacks space for {} blocks that {} holds or has promised to hosts",
-          session_->get_quota_shortfall(), core_.get_target_name(primary));
     } else if (!session_) {
       report.waiting_reason =
           fmt::format("not in sync, so it is never promoted; waiting to catch up from {}",

@@ -18,11 +18,6 @@ void ReplicaCore::record_event(std::string kind, TargetId subject,
                               fmt::format("shard {}: {}", shard, detail));
 }
 
-void ReplicaCore::set_quota_restored(bool is_restored) {
-  is_quota_restored = is_restored;
-  conditions.unrestored.set_membership(shard, !is_restored && (!view || is_self_in_sync()));
-}
-
 ReplicaDigest ReplicaCore::compute_digest() const {
   const ShardState& state = store.get_committed_state();
   return {.position = state.position,

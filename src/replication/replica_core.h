@@ -28,7 +28,6 @@ struct ReplicaCore {
   // Records an event about `subject`; the detail is prefixed with the shard.
   void record_event(std::string kind, TargetId subject, const std::string& detail) const;
   ReplicaDigest compute_digest() const;
-  void set_quota_restored(bool is_restored);
 
   // The following functions require `view`.
   const ShardEntry& get_entry() const { return view->get_shard(shard); }
@@ -53,9 +52,6 @@ struct ReplicaCore {
   std::unique_ptr<Timer> update_timer;
   ViewPointer view;  // Null until the first one is adopted.
   ReplicaStatistics statistics;
-  // What the primary last reserved here. A promoted backup keeps it for the hosts' credit (I18).
-  uint64_t reserved_quota = 0;
-  bool is_quota_restored = false;    // reserved_quota covers the credit from earlier primaries.
   uint64_t resync_copied_bytes = 0;  // By this target as a joiner.
   TimePoint resync_start_time;
   bool is_truncating = false;  // No role may start until ShardStore::truncate() completes.

@@ -46,12 +46,20 @@ ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, Lsn base_
       send_request_(std::move(send_request)),
       oldest_discard_lsn_(base_lsn),
       copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
+  // I15: a joiner that began empty has a discarded block only if a rewound pass has sent it one.
+  start_pass(base_lsn != 0);
   copy_timer_->start({});
 }
 
+void ResyncSource::start_pass(bool sends_discards) {
+  is_discard_pass_ = sends_discards;
+  next_scan_start_ = 0;
+  scanned_extents_.clear();
+}
+
 bool ResyncSource::is_complete() const {
-  return !next_scan_start_ && scanned_extents_.empty() && unread_blocks_.mask.is_empty() &&
-         reads_.empty();
+  return !is_discard_pass_ && !next_scan_start_ && scanned_extents_.empty() &&
+         unread_blocks_.mask.is_empty() && reads_.empty();
 }
 
 bool ResyncSource::has_lost_base() const {
@@ -75,14 +83,13 @@ void ResyncSource::on_progress(CopyProgress durable) {
 
 void ResyncSource::rewind_cursor() {
   const Lsn committed_lsn = core_.store.get_committed_state().position.lsn;
-  const ExtentIndex end = find_first_unsent_extent();
+  const ExtentIndex end = is_discard_pass_ ? 0 : find_first_unsent_extent();
   passed_ranges_.erase(passed_ranges_.begin(), passed_ranges_.upper_bound(end));
   passed_ranges_[end] = committed_lsn;
   if (oldest_discard_lsn_ == 0) {
     oldest_discard_lsn_ = committed_lsn;
   }
-  next_scan_start_ = 0;
-  scanned_extents_.clear();
+  start_pass(true);
   unread_blocks_ = {};
   for (PendingRead& read : reads_) {
     read.blocks.mask = {};
@@ -130,6 +137,8 @@ void ResyncSource::continue_copy() {
       scanned_extents_.assign(part.extents.begin(), part.extents.end());
       next_scan_start_ = part.next;
       break;
+    } else if (is_discard_pass_) {
+      start_pass(false);
     } else {
       core_.schedule_update();
       return;
@@ -138,15 +147,16 @@ void ResyncSource::continue_copy() {
   copy_timer_->start(yield_delay);
 }
 
-// Sends the extent's discards, and leaves its other changes in unread_blocks_.
+// Sends the extent's discards, or leaves its other changes in unread_blocks_.
 void ResyncSource::take_scanned_extent() {
   const ExtentIndex extent = scanned_extents_.front();
   scanned_extents_.pop_front();
   const BlockMask changed = core_.store.get_changed_blocks(extent, get_base_lsn(extent));
-  unread_blocks_ = {extent, changed & core_.store.get_mapped_blocks(extent)};
-  // I15: a joiner that began empty has a discarded block only if a rewound pass has sent it one.
-  if (oldest_discard_lsn_ != 0 && changed != unread_blocks_.mask) {
-    send_blocks({.blocks = {extent, changed - unread_blocks_.mask},
+  const BlockMask mapped = core_.store.get_mapped_blocks(extent);
+  if (!is_discard_pass_) {
+    unread_blocks_ = {extent, changed & mapped};
+  } else if (!mapped.contains(changed)) {
+    send_blocks({.blocks = {extent, changed - mapped},
                  .source_lsn = core_.store.get_committed_state().position.lsn},
                 sent_.copied_bytes);
   }
@@ -204,7 +214,9 @@ void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
 }
 
 void ResyncSource::forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn) {
-  if (next_scan_start_ && blocks.extent >= *next_scan_start_) {
+  const bool is_before_cursor =
+      !is_discard_pass_ && blocks.extent < next_scan_start_.value_or(max_extent_count);
+  if (contents.mapped.is_empty() ? is_suspended_ : !is_before_cursor) {
     return;
   }
   increment_counter<"replication.resync_forwarded">();
@@ -223,6 +235,8 @@ void ResyncSource::count_streamed_record(ByteView data) {
 void ResyncSource::send_blocks(CopyBlocks message, uint64_t& byte_count) {
   byte_count += message.contents.data.size() + message_overhead;
   core_.statistics.resync_sent_bytes += message.contents.data.size();
+  message.quota = std::max(core_.store.get_committed_state().quota.granted_count,
+                           core_.store.get_live_block_count());
   message.progress = sent_;
   send_request_(message);
 }

@@ -1,11 +1,13 @@
 // The copy phase of a resync, on the primary (I15).
 //
-// A cursor passes once over the extents that changed after the base. Records that commit meanwhile
-// are forwarded if the cursor has passed their extent, so the copy ends under any load. Only
-// committed data is sent, so the next resync from the same base covers an interrupted one.
+// A cursor passes twice over the extents that changed after the base: it sends their discards, and
+// then their data. Discards that commit meanwhile are forwarded, and so are writes to extents whose
+// data the cursor has passed, so the copy ends under any load. The joiner thus receives data only
+// while it has no block that the source lacks (I18). Only committed data is sent, so the next
+// resync from the same base covers an interrupted one.
 //
-// If the joiner stalls, the cursor returns to the first extent, which ends the forwarding. The next
-// pass sends, of the extents that were passed, only what has changed since.
+// If the joiner stalls, the cursor returns to the start, which ends the forwarding. The next passes
+// send, of the extents that were passed, only what has changed since.
 #pragma once
 
 #include <deque>
@@ -48,6 +50,7 @@ class ResyncSource {
     uint64_t size = 0;
   };
 
+  void start_pass(bool sends_discards);
   void continue_copy();
   bool is_window_open(const CopyPacer::Limits& limits) const;
   void take_scanned_extent();
@@ -66,8 +69,9 @@ class ResyncSource {
   std::map<ExtentIndex, Lsn> passed_ranges_;
   Lsn oldest_discard_lsn_;  // The joiner may lack the discards after it. Zero if it lacks none.
   bool is_suspended_ = false;
+  bool is_discard_pass_ = false;
   CopyPacer pacer_;
-  std::optional<ExtentIndex> next_scan_start_ = 0;
+  std::optional<ExtentIndex> next_scan_start_;
   std::deque<ExtentIndex> scanned_extents_;
   BlockSet unread_blocks_;  // Of the extent that was last taken from scanned_extents_.
   std::list<PendingRead> reads_;

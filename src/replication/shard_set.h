@@ -27,18 +27,11 @@ class ShardSet {
 };
 
 struct ShardConditions {
-  explicit ShardConditions(size_t shard_count)
-      : stale(shard_count), unrestored(shard_count), out_of_sync(shard_count) {}
+  explicit ShardConditions(size_t shard_count) : stale(shard_count) {}
 
   // In sync, but with an old copy on this disk. While there is one, the current disk may still be
   // put back. No other shard may then continue alone on the old disk, or neither would be complete.
   ShardSet stale;
-  // In sync, with a quota that may not cover what hosts were promised before a restart (I18).
-  ShardSet unrestored;
-  // A replica that is not in sync according to its own view, which may be newer than another
-  // thread's. A shard that is excluded enters this set before it leaves
-  // `unrestored`, so readers test `unrestored` first (I18).
-  ShardSet out_of_sync;
 };
 
 }  // namespace fencevol

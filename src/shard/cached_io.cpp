@@ -78,6 +78,13 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
   const bool is_duplicate = log_.get_state().find_duplicate(id) != nullptr;
   if (is_duplicate) {
     increment_counter<"shard.duplicate_write">();
+  } else if (const auto* write = std::get_if<WriteBlocks>(&body);
+             write != nullptr && space_ != nullptr && !log_.has_space_for(*write)) {
+    // I18: the quota covers all credit, so the host has exceeded what it was granted.
+    increment_counter<"shard.write_exceeds_quota">();
+    return make_error(ErrorCode::protocol_violation,
+                      "write {} of host {} exceeds the quota of {} blocks", sequence, host.host,
+                      log_.get_quota());
   } else if (is_covered_by_locks(host.host, body)) {
     log_.append({{id}}, std::move(body), Bytes(data.begin(), data.end()));
   } else {

@@ -247,7 +247,7 @@ bool DirectExecutor::execute_write(const OperationPointer& operation) {
     apply_write(*operation);
     return true;
   }
-  if (std::exchange(operation->has_waited_for_space, true) && space_.is_exhausted()) {
+  if (operation->is_store_full) {
     increment_counter<"shard.no_space">();
     send_reply(operation->address,
                make_error(ErrorCode::no_space, "the store has no space for {} more blocks",
@@ -255,7 +255,8 @@ bool DirectExecutor::execute_write(const OperationPointer& operation) {
     return true;
   }
   operation->is_waiting = true;
-  space_.wait_for_space(operation->id.host, new_block_count, [this, operation] {
+  space_.wait_for_space(operation->id.host, new_block_count, [this, operation](bool is_free) {
+    operation->is_store_full = !is_free;
     operation->is_waiting = false;
     locks_.retry_extent(operation->request.extent);
   });

@@ -71,7 +71,7 @@ class DirectExecutor {
     std::map<uint32_t, ImagePointer> loaded_images;
     std::optional<Error> load_error;
     bool is_waiting = false;
-    bool has_waited_for_space = false;
+    bool is_store_full = false;
   };
   using OperationPointer = std::shared_ptr<Operation>;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "shard/quota_policy.h"
 
 namespace fencevol {
 namespace {
@@ -23,8 +24,6 @@ void MetadataSpace::reclaim_blocks(HostId host, const std::vector<BlockIndex>& b
 
 void MetadataSpace::finish_recovery() {
   if (std::exchange(is_recovering_, false)) {
-    request_quota(count_needed_blocks());
-    log_.mark_quota_restored();
     answer_requests();
   }
 }
@@ -38,30 +37,25 @@ void MetadataSpace::cancel_requests(HostId host) {
   std::erase_if(requests_, [host](const auto& request) { return request.second == host; });
 }
 
-void MetadataSpace::on_quota_answer() {
-  is_quota_requested_ = false;
-  const bool is_refused = log_.get_quota() < requested_quota_;
+void MetadataSpace::on_quota_answer(bool is_refused) {
   answer_requests(is_refused);
 }
 
 void MetadataSpace::run_maintenance() {
   release_settled_blocks();
   answer_requests();
-  if (!is_quota_requested_ && count_needed_blocks() < requested_quota_) {
-    request_quota(count_needed_blocks());
-  }
 }
 
 // A request for which the quota has no room waits for a higher one, unless that has been refused.
 void MetadataSpace::answer_requests(bool is_quota_refused) {
-  while (!requests_.empty() && !is_recovering_) {
+  if (is_recovering_) {
+    return;
+  }
+  while (!requests_.empty()) {
     const auto [block, host] = *requests_.begin();
     const bool is_admitted = try_admit_block(host, block);
-    if (!is_admitted && !(is_quota_refused && log_.may_raise_quota())) {
-      if (!is_quota_requested_ && log_.may_raise_quota()) {
-        request_quota(count_needed_blocks() + requests_.size());
-      }
-      return;
+    if (!is_admitted && !is_quota_refused) {
+      break;
     }
     if (!is_admitted) {
       increment_counter<"shard.no_metadata_space">();
@@ -69,6 +63,9 @@ void MetadataSpace::answer_requests(bool is_quota_refused) {
     requests_.erase(requests_.begin());
     sender_.send_message(host, MetadataSpaceReply{block, is_admitted});
   }
+  adjust_quota(log_, {.used_count = count_needed_blocks(),
+                      .awaited_count = requests_.size(),
+                      .may_raise = !is_quota_refused});
 }
 
 // I18: every committing target has set the block's space aside before the host can log a change of
@@ -99,12 +96,6 @@ void MetadataSpace::release_settled_blocks() {
 
 bool MetadataSpace::is_stored(BlockIndex block) const {
   return log_.get_mapped_blocks(block / blocks_per_extent).test(block % blocks_per_extent);
-}
-
-void MetadataSpace::request_quota(uint64_t block_count) {
-  is_quota_requested_ = true;
-  requested_quota_ = block_count;
-  log_.set_desired_quota(block_count);
 }
 
 }  // namespace fencevol

@@ -24,7 +24,7 @@ class MetadataSpace {
   void request_block(HostId host, BlockIndex block);
   // Drops the requests of a host whose session has ended.
   void cancel_requests(HostId host);
-  void on_quota_answer();
+  void on_quota_answer(bool is_refused);
   // Answers the requests that had to wait, and releases settled blocks. Called periodically.
   void run_maintenance();
 
@@ -34,7 +34,6 @@ class MetadataSpace {
   void release_settled_blocks();
   bool is_stored(BlockIndex block) const;
   uint64_t count_needed_blocks() const { return log_.get_live_block_count() + admitted_.size(); }
-  void request_quota(uint64_t block_count);
 
   PrimaryLog& log_;
   const LockMaster& locks_;
@@ -43,8 +42,6 @@ class MetadataSpace {
   std::map<BlockIndex, HostId> requests_;
   std::map<BlockIndex, HostId> admitted_;
   BlockIndex next_checked_block_ = 0;
-  bool is_quota_requested_ = false;  // And not answered yet.
-  uint64_t requested_quota_ = 0;
 };
 
 }  // namespace fencevol

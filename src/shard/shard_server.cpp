@@ -66,11 +66,11 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     fencer_.on_commit();
   }
 
-  void on_quota_answer() override {
+  void on_quota_answer(bool is_refused) override {
     if (is_data_shard()) {
-      space_.on_quota_answer();
+      space_.on_quota_answer(is_refused);
     } else {
-      metadata_space_.on_quota_answer();
+      metadata_space_.on_quota_answer(is_refused);
     }
   }
 

@@ -3,23 +3,20 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "shard/quota_policy.h"
 
 namespace fencevol {
 namespace {
 
-// The quota runs this far ahead of use, so that requests for credit need no round trip to the peer.
-constexpr uint64_t max_headroom_blocks = 16384;
 constexpr uint64_t min_fair_share_blocks = 4;
-// Time for the hosts to return recalled credit, and for the other shards to lower their quotas.
-constexpr Duration recall_time = 300ms;
+// A write fails after this many refusals. Each takes a commit and a tick, in which the hosts can
+// return recalled credit, and the other shards can lower their quotas.
+constexpr uint32_t max_refusal_count = 6;
 
 }  // namespace
 
 SpaceAccount::SpaceAccount(EventLoop& loop, PrimaryLog& log, HostSender& sender)
-    : loop_(loop),
-      log_(log),
-      sender_(sender),
-      waiter_timer_(loop.create_timer([this] { serve_waiters(); })) {}
+    : log_(log), sender_(sender), waiter_timer_(loop.create_timer([this] { serve_waiters(); })) {}
 
 void SpaceAccount::finish_recovery() {
   if (std::exchange(is_recovering_, false)) {
@@ -33,11 +30,11 @@ void SpaceAccount::set_credit(HostId host, uint64_t block_count) {
 
 void SpaceAccount::request_credit(HostId host, uint64_t block_count) {
   block_count = std::min(block_count, get_fair_share());
-  auto send_grant = [this, host, block_count] {
+  auto send_grant = [this, host, block_count](bool /*is_free*/) {
     sender_.send_message(host, CreditGrant{grant_credit(host, block_count)});
   };
-  if (is_scarce() || is_quota_frozen() || get_free_blocks() >= block_count) {
-    send_grant();
+  if (is_scarce() || !log_.may_raise_quota() || get_free_blocks() >= block_count) {
+    send_grant(true);
   } else {
     add_waiter({host, block_count, WaiterKind::credit, send_grant});
   }
@@ -68,20 +65,14 @@ bool SpaceAccount::try_allocate(uint64_t block_count) {
   return true;
 }
 
-void SpaceAccount::wait_for_space(HostId host, uint64_t block_count, Callback<> done) {
+void SpaceAccount::wait_for_space(HostId host, uint64_t block_count, Callback<bool> done) {
   add_waiter({host, block_count, WaiterKind::write, std::move(done)});
 }
 
 void SpaceAccount::add_waiter(Waiter waiter) {
   awaited_blocks_ += waiter.block_count;
   waiters_.push_back(std::move(waiter));
-  is_quota_refused_ = false;
-  update_quota();
   waiter_timer_->start(0ns);
-}
-
-bool SpaceAccount::is_exhausted() const {
-  return refusal_start_ && loop_.get_time() - *refusal_start_ >= recall_time;
 }
 
 void SpaceAccount::commit_blocks(uint64_t block_count) {
@@ -92,26 +83,16 @@ void SpaceAccount::commit_blocks(uint64_t block_count) {
 uint64_t SpaceAccount::grant_credit(HostId host, uint64_t block_count) {
   block_count = is_scarce() ? 0 : std::min(block_count, get_free_blocks());
   set_credit(host, credits_[host] + block_count);
-  if (block_count > 0) {
-    refusal_start_.reset();  // This credit can be recalled before a writer is refused.
-  }
   return block_count;
 }
 
-void SpaceAccount::on_quota_answer() {
-  is_quota_requested_ = false;
-  is_quota_refused_ = log_.get_quota() < requested_quota_;
-  // A request that a frozen quota has ended does not show that the store is full.
-  if (!is_quota_refused_ || is_quota_frozen()) {
-    refusal_start_.reset();
-  } else if (!refusal_start_) {
-    refusal_start_ = loop_.get_time();
-  }
+void SpaceAccount::on_quota_answer(bool is_refused) {
+  is_quota_refused_ = is_refused;
   waiter_timer_->start(0ns);
 }
 
 void SpaceAccount::rebalance() {
-  if (is_scarce() || is_quota_refused_ || (is_quota_frozen() && !waiters_.empty())) {
+  if (is_scarce() || is_quota_refused_ || (!log_.may_raise_quota() && !waiters_.empty())) {
     for (const auto& [host, credit] : credits_) {
       if (credit > 0) {
         increment_counter<"shard.recall_credit">();
@@ -119,7 +100,11 @@ void SpaceAccount::rebalance() {
       }
     }
   }
-  is_quota_refused_ = false;
+  if (std::exchange(is_quota_refused_, false)) {
+    for (Waiter& waiter : waiters_) {
+      ++waiter.refusal_count;
+    }
+  }
   has_served_waiter_ = false;
   serve_waiters();
 }
@@ -130,9 +115,7 @@ uint64_t SpaceAccount::get_used_blocks() const {
 
 uint64_t SpaceAccount::get_free_blocks() const {
   // During recovery, the rest of the quota may back credit that is not reclaimed yet.
-  const bool is_unknown = is_recovering_ || (is_quota_estimated_ && is_quota_frozen());
-  const uint64_t quota = is_unknown ? 0 : log_.get_quota();
-  return quota - std::min(quota, get_used_blocks());
+  return is_recovering_ ? 0 : subtract_saturating(log_.get_quota(), get_used_blocks());
 }
 
 // The most credit that one request obtains.
@@ -145,63 +128,25 @@ bool SpaceAccount::is_scarce() const {
   return get_fair_share() < min_fair_share_blocks;
 }
 
-bool SpaceAccount::is_quota_frozen() const {
-  return is_quota_restored_ && !log_.may_raise_quota();
-}
-
-void SpaceAccount::request_quota(uint64_t block_count) {
-  is_quota_requested_ = true;
-  requested_quota_ = block_count;
-  log_.set_desired_quota(block_count);
-}
-
-// Covers what the hosts have reclaimed, and nothing more.
-void SpaceAccount::restore_quota() {
-  const uint64_t quota = log_.get_quota();
-  const uint64_t used = get_used_blocks();
-  if (!is_quota_restored_) {
-    is_quota_estimated_ = quota < used;
-  }
-  if (is_quota_estimated_ && (quota > used || (quota < used && !is_quota_refused_))) {
-    request_quota(used);
-  }
-  if (!std::exchange(is_quota_restored_, true)) {
-    log_.mark_quota_restored();
-  }
-}
-
-// I18: keeps the quota a little ahead of the used and the awaited space, unless it is frozen.
 void SpaceAccount::update_quota() {
-  if (is_quota_requested_ || is_recovering_) {
-    return;
-  }
-  if (!is_quota_restored_ || is_quota_frozen()) {
-    if (is_quota_restored_ && !waiters_.empty()) {
-      increment_counter<"shard.wait_for_frozen_quota">();
-    }
-    restore_quota();
-    return;
-  }
-  is_quota_estimated_ = false;
-  const uint64_t needed = get_used_blocks() + awaited_blocks_;
-  const uint64_t headroom =
-      is_scarce() ? 0 : std::min(log_.get_unassigned_block_count() / 16, max_headroom_blocks);
-  const uint64_t quota = log_.get_quota();
-  const bool is_low = quota < needed + headroom / 2 && !is_quota_refused_;
-  const bool is_high = quota > needed + 2 * headroom && !has_served_waiter_;
-  if (is_low || is_high) {
-    request_quota(needed + headroom);
+  if (!is_recovering_) {
+    adjust_quota(log_, {.used_count = get_used_blocks(),
+                        .awaited_count = awaited_blocks_,
+                        .has_headroom = !is_scarce(),
+                        .may_raise = !is_quota_refused_,
+                        .may_lower = !has_served_waiter_});
   }
 }
 
 SpaceAccount::Waiters::iterator SpaceAccount::find_servable_waiter() {
   if (waiters_.empty() || get_free_blocks() >= waiters_.front().block_count ||
-      (is_quota_refused_ && is_exhausted())) {
+      waiters_.front().refusal_count >= max_refusal_count) {
     return waiters_.begin();
   }
   // A host's writes wait for its credit request, but overwrites can be written through without it.
-  return is_quota_frozen() ? std::ranges::find(waiters_, WaiterKind::credit, &Waiter::kind)
-                           : waiters_.end();
+  return is_quota_refused_ || !log_.may_raise_quota()
+             ? std::ranges::find(waiters_, WaiterKind::credit, &Waiter::kind)
+             : waiters_.end();
 }
 
 void SpaceAccount::serve_waiters() {
@@ -209,7 +154,7 @@ void SpaceAccount::serve_waiters() {
     Waiter waiter = std::move(*next);
     waiters_.erase(next);
     has_served_waiter_ = true;
-    waiter.done();
+    waiter.done(get_free_blocks() >= waiter.block_count);
     awaited_blocks_ -= waiter.block_count;
   }
   update_quota();

@@ -30,16 +30,15 @@ class SpaceAccount {
   void spend_credit(HostId host, uint64_t block_count);
   // A direct write takes free space instead. Returns false if there is too little.
   [[nodiscard]] bool try_allocate(uint64_t block_count);
-  // Calls `done`, never inside the call, once `block_count` is free or cannot be obtained.
-  void wait_for_space(HostId host, uint64_t block_count, Callback<> done);
-  // Whether waiting for more space is futile: it has been scarce for some time.
-  bool is_exhausted() const;
+  // Calls `done`, never inside the call: with true once `block_count` is free, and with false if
+  // the store is full.
+  void wait_for_space(HostId host, uint64_t block_count, Callback<bool> done);
   // Blocks of either kind have committed.
   void commit_blocks(uint64_t block_count);
   // Grants up to `block_count` from the free space, and returns how much.
   uint64_t grant_credit(HostId host, uint64_t block_count);
 
-  void on_quota_answer();
+  void on_quota_answer(bool is_refused);
   // Adjusts the quota, and recalls unused credit while space is scarce. Called periodically.
   void rebalance();
 
@@ -50,7 +49,8 @@ class SpaceAccount {
     HostId host{};
     uint64_t block_count = 0;
     WaiterKind kind{};
-    Callback<> done;
+    Callback<bool> done;
+    uint32_t refusal_count = 0;  // The calls of rebalance() that followed a refused quota.
   };
   using Waiters = std::deque<Waiter>;
 
@@ -58,23 +58,14 @@ class SpaceAccount {
   uint64_t get_free_blocks() const;
   uint64_t get_fair_share() const;
   bool is_scarce() const;
-  // The quota covers all reclaimed credit, and may not be raised beyond that.
-  bool is_quota_frozen() const;
-  void request_quota(uint64_t block_count);
-  void restore_quota();
   void update_quota();
   void add_waiter(Waiter waiter);
   Waiters::iterator find_servable_waiter();
   void serve_waiters();
 
-  EventLoop& loop_;
   PrimaryLog& log_;
   HostSender& sender_;
   bool is_recovering_ = true;
-  bool is_quota_restored_ = false;
-  // The quota was raised to the reclaimed credit, which also counts resent writes that are already
-  // live. While it is frozen, the excess is given back and not granted.
-  bool is_quota_estimated_ = false;
   std::map<HostId, uint64_t> credits_;
   uint64_t total_credit_ = 0;
   uint64_t uncommitted_blocks_ = 0;
@@ -82,10 +73,7 @@ class SpaceAccount {
   uint64_t awaited_blocks_ = 0;
   // A served waiter allocates later, so the quota is not lowered before the next rebalance().
   bool has_served_waiter_ = false;
-  bool is_quota_requested_ = false;
-  uint64_t requested_quota_ = 0;
-  bool is_quota_refused_ = false;           // The last request for more was not granted in full.
-  std::optional<TimePoint> refusal_start_;  // Since when every such request has been refused.
+  bool is_quota_refused_ = false;  // Since the last rebalance().
   std::unique_ptr<Timer> waiter_timer_;
 };
 

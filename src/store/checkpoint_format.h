@@ -59,7 +59,7 @@ struct ShardSummary {
 struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
-               ShardState, ShardSummary>
+               ShardStateVersion1, ShardSummary, ShardState>
       body;
 };
 

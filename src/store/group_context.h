@@ -55,6 +55,12 @@ struct GroupContext {
                                               : AlignedBuffer::make_contiguous(size);
   }
 
+  void reduce_reserve_if_overcommitted() {
+    if (quotas.is_overcommitted() && pool.get_deficit() > layout.get_compaction_margin()) {
+      pool.reduce_checkpoint_reserve();
+    }
+  }
+
   EventLoop& loop;
   const StoreLayout layout;
   const StoreNonce nonce;

@@ -10,10 +10,6 @@ namespace {
 // The entries and blocks that one call of scan_changed_extents() examines.
 constexpr size_t change_scan_cost = 16384;
 
-uint32_t count_installed_blocks(const InstallEntry& entry) {
-  return (entry.mapped | entry.lost).count_blocks();
-}
-
 }  // namespace
 
 GroupShard::GroupShard(GroupContext& context, ShardContents& contents, LogWriter& log,
@@ -24,7 +20,6 @@ GroupShard::GroupShard(GroupContext& context, ShardContents& contents, LogWriter
       compactor_(compactor),
       durable_lsn_(contents.get_last_lsn()) {
   rebuild_appended_state(durable_lsn_);
-  cover_live_blocks();
 }
 
 void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> blocks) {
@@ -33,19 +28,16 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
       increment_counter<"store.pending_record_truncated">();
       return;
     }
-  } else if (const auto* install = std::get_if<InstallEntry>(&body)) {
-    pending_install_block_count_ -= count_installed_blocks(*install);
+    joiner_quota_.reset();
   } else if (std::holds_alternative<TruncateEntry>(body)) {
     pending_truncation_lsn_.reset();
-  } else if (std::holds_alternative<ShardState>(body) || std::holds_alternative<ClearEntry>(body)) {
+  } else if (std::holds_alternative<ShardState>(body)) {
+    --pending_state_count_;
+    joiner_quota_.reset();
+  } else if (std::holds_alternative<ClearEntry>(body)) {
     --pending_state_count_;
   }
-  const bool is_clear = std::holds_alternative<ClearEntry>(body);
   contents_.apply_entry(std::move(body), std::move(blocks));
-  if (is_clear) {
-    // A request since the call of clear() could not go below the blocks that are now dropped.
-    request_quota(std::min(quota_, requested_quota_));
-  }
   if (pending_state_count_ == 0 && contents_.get_last_lsn() > durable_lsn_) {
     durable_lsn_ = contents_.get_last_lsn();
     has_durable_lsn_advanced_ = true;
@@ -53,6 +45,7 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
 }
 
 void GroupShard::on_batch_durable() {
+  update_reservation();
   if (std::exchange(has_durable_lsn_advanced_, false) && on_durable_) {
     const std::shared_ptr<Callback<>> handler = on_durable_;
     (*handler)();
@@ -72,8 +65,18 @@ void GroupShard::append(const RecordHeader& header, ByteView data) {
   FENCEVOL_CHECK(data.size() == (write == nullptr ? 0 : write->blocks.size()) * block_size,
                  "shard={} lsn={} size={}", get_shard(), header.position.lsn, data.size());
   FENCEVOL_CHECK(!pending_truncation_lsn_, "shard={} appends during a truncation", get_shard());
-  appended_state_.apply_record(header);
+  apply_appended_record(header);
+  if (std::holds_alternative<ShardQuota>(header.body)) {
+    update_reservation();
+  }
   log_.append_entry(get_shard(), header, data);
+}
+
+void GroupShard::apply_appended_record(const RecordHeader& header) {
+  appended_state_.apply_record(header);
+  if (const auto* quota = std::get_if<ShardQuota>(&header.body)) {
+    tail_reservations_[header.position.lsn] = quota->reserved_count;
+  }
 }
 
 void GroupShard::commit(Lsn lsn) {
@@ -82,7 +85,9 @@ void GroupShard::commit(Lsn lsn) {
   }
   FENCEVOL_CHECK(lsn <= durable_lsn_, "shard={} lsn={} durable={}", get_shard(), lsn, durable_lsn_);
   contents_.commit(lsn);
-  cover_live_blocks();
+  tail_reservations_.erase(tail_reservations_.begin(), tail_reservations_.upper_bound(lsn));
+  update_reservation();
+  context_.reduce_reserve_if_overcommitted();
   log_.on_commit();
   compactor_.on_references_dropped();
 }
@@ -103,15 +108,17 @@ void GroupShard::truncate(Lsn lsn, Callback<> done) {
 
 void GroupShard::rebuild_appended_state(Lsn last_lsn) {
   appended_state_ = get_committed_state();
+  tail_reservations_.clear();
   for (const TailRecord& record : contents_.get_tail()) {
-    appended_state_.apply_record(record.header);
+    apply_appended_record(record.header);
   }
   log_.for_each_pending_entry([&](const LogEntry& entry) {
     const auto* header = std::get_if<RecordHeader>(&entry.body);
     if (entry.shard == get_shard() && header != nullptr && header->position.lsn <= last_lsn) {
-      appended_state_.apply_record(*header);
+      apply_appended_record(*header);
     }
   });
+  update_reservation();
 }
 
 void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> done) {
@@ -199,38 +206,38 @@ bool GroupShard::repair_block(BlockIndex block, ByteView data) {
 }
 
 uint64_t GroupShard::get_live_block_count() const {
-  return contents_.get_index().get_block_count() + pending_install_block_count_;
+  return contents_.get_index().get_block_count();
 }
 
-uint64_t GroupShard::get_min_quota() const {
-  return context_.quotas.get_min_quota(get_shard(), get_live_block_count());
+uint64_t GroupShard::get_quota_limit() const {
+  return context_.quotas.get_quota_limit(get_shard());
 }
 
-uint64_t GroupShard::request_quota(uint64_t block_count) {
-  requested_quota_ = block_count;
-  quota_ = context_.quotas.request_quota(get_shard(), block_count, get_live_block_count());
-  return quota_;
+uint64_t GroupShard::get_joiner_quota_limit() const {
+  return context_.quotas.get_joiner_quota_limit(get_shard());
 }
 
-uint64_t GroupShard::request_resync_quota(uint64_t block_count) {
-  requested_quota_ = block_count;
-  quota_ = context_.quotas.request_resync_quota(get_shard(), block_count, get_live_block_count());
-  return quota_;
-}
-
-uint64_t GroupShard::get_unassigned_block_count() const {
-  return context_.quotas.get_unassigned_count();
+uint64_t GroupShard::reserve_joiner_quota(uint64_t block_count) {
+  const uint64_t missing_count = context_.quotas.try_reserve_for_joiner(get_shard(), block_count);
+  if (missing_count == 0) {
+    joiner_quota_ = block_count;
+    update_reservation();
+  }
+  return missing_count;
 }
 
 uint64_t GroupShard::get_data_capacity() const {
   return context_.quotas.get_data_capacity();
 }
 
-// Quotas are not stored, so after a restart a replica can receive blocks beyond its quota.
-void GroupShard::cover_live_blocks() {
-  if (get_live_block_count() > quota_) {
-    request_quota(0);
+// I18: a raise takes its space when it is appended, and a lowering frees it when it is committed.
+void GroupShard::update_reservation() {
+  uint64_t block_count = std::max(
+      get_live_block_count(), joiner_quota_.value_or(get_committed_state().quota.reserved_count));
+  for (const auto& [lsn, reserved_count] : tail_reservations_) {
+    block_count = std::max(block_count, reserved_count);
   }
+  context_.quotas.set_reservation(get_shard(), block_count);
 }
 
 ChangedExtents GroupShard::scan_changed_extents(Lsn lsn, ExtentIndex start) const {
@@ -254,10 +261,8 @@ void GroupShard::install_blocks(const BlockSet& blocks, const BlockData& content
   FENCEVOL_CHECK(blocks.mask.contains(contents.mapped | lost) &&
                      contents.data.size() == size_t{contents.mapped.count_blocks()} * block_size,
                  "shard={} extent={} size={}", get_shard(), blocks.extent, contents.data.size());
-  const InstallEntry entry{blocks, contents.mapped, lost, source_lsn};
-  pending_install_block_count_ += count_installed_blocks(entry);
-  cover_live_blocks();
-  log_.append_entry(get_shard(), entry, contents.data);
+  log_.append_entry(get_shard(), InstallEntry{blocks, contents.mapped, lost, source_lsn},
+                    contents.data);
 }
 
 void GroupShard::replace_state(const ShardState& state, LogEntryBody entry) {

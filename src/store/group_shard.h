@@ -38,11 +38,9 @@ class GroupShard final : public ShardStore {
   uint64_t get_digest() const override { return contents_.get_index().get_digest(); }
 
   uint64_t get_live_block_count() const override;
-  uint64_t get_quota() const override { return quota_; }
-  uint64_t get_min_quota() const override;
-  uint64_t request_quota(uint64_t block_count) override;
-  uint64_t request_resync_quota(uint64_t block_count) override;
-  uint64_t get_unassigned_block_count() const override;
+  uint64_t get_quota_limit() const override;
+  uint64_t get_joiner_quota_limit() const override;
+  uint64_t reserve_joiner_quota(uint64_t block_count) override;
   uint64_t get_data_capacity() const override;
 
   void set_change_floor(Lsn lsn) override { contents_.set_change_floor(lsn); }
@@ -69,7 +67,8 @@ class GroupShard final : public ShardStore {
   void replace_state(const ShardState& state, LogEntryBody entry);
   void rebuild_appended_state(Lsn last_lsn);
   void check_tail_is_empty() const;
-  void cover_live_blocks();
+  void apply_appended_record(const RecordHeader& header);
+  void update_reservation();
 
   GroupContext& context_;
   ShardContents& contents_;
@@ -80,14 +79,13 @@ class GroupShard final : public ShardStore {
   // Shared, so that a handler can replace itself while it runs.
   std::shared_ptr<Callback<>> on_durable_;
   bool has_durable_lsn_advanced_ = false;
-  uint64_t quota_ = 0;
-  uint64_t requested_quota_ = 0;
+  std::map<Lsn, uint64_t> tail_reservations_;  // Of the uncommitted quota records.
+  std::optional<uint64_t> joiner_quota_;
 
   std::optional<Lsn> pending_truncation_lsn_;
   // The calls of install_state() and clear() that are not durable, and the state after the last.
   uint32_t pending_state_count_ = 0;
   ShardState pending_state_;
-  uint64_t pending_install_block_count_ = 0;
 };
 
 }  // namespace fencevol

@@ -34,8 +34,17 @@ struct RepairEntry {
   Location corrupt_location = no_location;
 };
 
-using LogEntryBody =
-    std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardState, ClearEntry, RepairEntry>;
+// ShardState as format version 1 stored it, without a quota. It is only read.
+struct ShardStateVersion1 {
+  ShardState convert_to_state() const { return {position, epoch_starts, hosts, {}}; }
+
+  LogPosition position;
+  std::vector<LogPosition> epoch_starts;
+  std::map<HostId, HostRecord> hosts;
+};
+
+using LogEntryBody = std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1,
+                                  ClearEntry, RepairEntry, ShardState>;
 
 struct LogEntry {
   ShardId shard{};

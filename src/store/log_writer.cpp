@@ -109,6 +109,7 @@ void LogWriter::write_next_batch() {
   }
   if (!assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
+    context_.reduce_reserve_if_overcommitted();
     return;
   }
   batch.metadata.marks = handler_.get_commit_marks();

@@ -1,9 +1,9 @@
-// Divides a store's capacity among its shards (I18). Thread-safe. All values are in blocks.
+// Divides a store's capacity among its shards (I18). All values are in blocks. Thread-safe, if the
+// calls for one shard come from one thread.
 #pragma once
 
-#include <algorithm>
+#include <atomic>
 #include <mutex>
-#include <numeric>
 #include <vector>
 
 #include "store/store_layout.h"
@@ -12,62 +12,34 @@ namespace fencevol {
 
 class QuotaTable {
  public:
-  QuotaTable(const StoreLayout& layout, size_t shard_count)
-      : capacity_(layout.get_capacity_block_count()),
-        metadata_reserve_(layout.get_metadata_reserve_block_count()),
-        quotas_(shard_count) {
-    quotas_[to_integer(metadata_shard)] = metadata_reserve_;
-  }
+  QuotaTable(const StoreLayout& layout, size_t shard_count);
 
-  uint64_t get_min_quota(ShardId shard, uint64_t live_count) const {
-    return std::max(live_count, shard == metadata_shard ? metadata_reserve_ : 0);
+  // Sets `block_count` aside for `shard`, also beyond the capacity.
+  void set_reservation(ShardId shard, uint64_t block_count);
+  // See ShardStore::reserve_joiner_quota(). Never lowers the reservation.
+  uint64_t try_reserve_for_joiner(ShardId shard, uint64_t block_count);
+  // Returns the part of the capacity that the other shards' reservations leave.
+  uint64_t get_quota_limit(ShardId shard) const { return compute_limit(shard, 0); }
+  uint64_t get_joiner_quota_limit(ShardId shard) const {
+    return compute_limit(shard, metadata_excess_);
   }
-
-  // Returns the new quota, which covers `live_count` even if that exceeds the capacity.
-  uint64_t request_quota(ShardId shard, uint64_t desired_count, uint64_t live_count) {
-    const std::lock_guard lock(mutex_);
-    uint64_t& quota = quotas_[to_integer(shard)];
-    quota = 0;
-    quota = std::max(get_min_quota(shard, live_count),
-                     std::min(desired_count, count_unassigned_blocks()));
-    return quota;
-  }
-
-  // Like request_quota(), for blocks that a peer already holds. Journals and bitmaps need no
-  // admission, so the peer may exceed the capacity: metadata beyond its reserve is not counted.
-  uint64_t request_resync_quota(ShardId shard, uint64_t desired_count, uint64_t live_count) {
-    const std::lock_guard lock(mutex_);
-    uint64_t& quota = quotas_[to_integer(shard)];
-    quota = 0;
-    if (shard == metadata_shard) {
-      quota = std::max({live_count, desired_count, metadata_reserve_});
-    } else {
-      static_assert(metadata_shard == ShardId{0});
-      const uint64_t assigned_count =
-          std::reduce(quotas_.begin() + 1, quotas_.end(), metadata_reserve_);
-      quota = std::max(live_count,
-                       std::min(desired_count, capacity_ - std::min(capacity_, assigned_count)));
-    }
-    return quota;
-  }
-
-  // Returns the part of the capacity that no quota covers.
-  uint64_t get_unassigned_count() const {
-    const std::lock_guard lock(mutex_);
-    return count_unassigned_blocks();
-  }
-
+  // Whether the reservations leave so little garbage that compaction may free no segment.
+  bool is_overcommitted() const;
   uint64_t get_data_capacity() const { return capacity_ - metadata_reserve_; }
 
  private:
-  uint64_t count_unassigned_blocks() const {
-    return capacity_ - std::min(capacity_, std::reduce(quotas_.begin(), quotas_.end()));
-  }
+  uint64_t compute_limit(ShardId shard, uint64_t ignored_metadata_count) const;
+  void replace_reservation(ShardId shard, uint64_t block_count);
 
   const uint64_t capacity_;
   const uint64_t metadata_reserve_;
-  mutable std::mutex mutex_;
-  std::vector<uint64_t> quotas_;  // Indexed by ShardId.
+  // Journals and bitmaps need no admission, so metadata can exceed the capacity by this much.
+  const uint64_t metadata_excess_;
+  std::mutex mutex_;                      // Serializes the changes.
+  std::vector<uint64_t> reservations_;    // Indexed by ShardId.
+  std::vector<uint64_t> refused_counts_;  // Of each shard's last try_reserve_for_joiner(), or 0.
+  std::atomic<uint64_t> data_count_ = 0;  // The sum of the data shards' reservations.
+  std::atomic<uint64_t> metadata_count_ = 0;
 };
 
 }  // namespace fencevol

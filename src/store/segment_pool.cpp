@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/counters.h"
+
 namespace fencevol {
 
 SegmentPool::SegmentPool(const StoreLayout& layout)
@@ -31,6 +33,8 @@ void SegmentPool::finish_claims(const std::vector<bool>& is_unwritten, Callback<
   add_segments(true);
   unwritten_count_ = free_segments_.size();
   add_segments(false);
+  // An earlier process has used a reduced reserve, and compaction needs it to free a segment.
+  is_checkpoint_reserve_reduced_ = free_segments_.size() <= get_reserve(SegmentUse::compaction);
   update_deficit();
 }
 
@@ -72,6 +76,15 @@ bool SegmentPool::can_allocate_segment(SegmentUse use) const {
   return free_segments_.size() > get_reserve(use);
 }
 
+void SegmentPool::reduce_checkpoint_reserve() {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(is_checkpoint_reserve_reduced_, true)) {
+    lock.unlock();
+    increment_counter<"store.checkpoint_reserve_reduced">();
+    on_change_();
+  }
+}
+
 std::optional<SegmentIndex> SegmentPool::allocate_unwritten_segment() {
   const std::lock_guard lock(mutex_);
   if (unwritten_count_ == 0 || get_deficit() > 0) {
@@ -105,20 +118,26 @@ double SegmentPool::publish_victim_score(uint32_t group, double score) {
   return best;
 }
 
+uint32_t SegmentPool::get_unused_checkpoint_budget() const {
+  const uint32_t budget = layout_.get_checkpoint_budget();
+  return std::max(budget - std::min(budget, checkpoint_segment_count_), layout_.group_count);
+}
+
 uint32_t SegmentPool::get_reserve(SegmentUse use) const {
   if (use == SegmentUse::checkpoint) {
     return 0;
   }
-  const uint32_t budget = layout_.get_checkpoint_budget();
   const uint32_t checkpoint_reserve =
-      std::max(budget - std::min(budget, checkpoint_segment_count_), layout_.group_count);
+      std::max(get_unused_checkpoint_budget() / (is_checkpoint_reserve_reduced_ ? 2 : 1),
+               layout_.group_count);
   return checkpoint_reserve + (use == SegmentUse::log ? layout_.get_compaction_reserve() : 0);
 }
 
 void SegmentPool::update_deficit() {
-  const size_t target = get_reserve(SegmentUse::log) + layout_.get_max_batch_segment_count() +
-                        layout_.get_compaction_margin();
+  const size_t target = get_unused_checkpoint_budget() + layout_.get_compaction_reserve() +
+                        layout_.get_max_batch_segment_count() + layout_.get_compaction_margin();
   deficit_ = target - std::min(target, free_segments_.size());
+  is_checkpoint_reserve_reduced_ = is_checkpoint_reserve_reduced_ && deficit_ > 0;
 }
 
 }  // namespace fencevol

@@ -30,6 +30,9 @@ class SegmentPool {
   std::vector<SegmentIndex> allocate_segments(SegmentUse use, uint32_t count);
   void release_segments(std::span<const SegmentIndex> segments, SegmentUse use);
   bool can_allocate_segment(SegmentUse use) const;
+  // I18: lets an overcommitted store log the discards that empty it. The log and compaction may use
+  // half of the unused checkpoint budget, until the deficit is zero again.
+  void reduce_checkpoint_reserve();
 
   // Returns a free segment that has never been written, unless there is none or space is short. The
   // caller releases it as SegmentUse::log.
@@ -47,6 +50,7 @@ class SegmentPool {
   uint64_t get_clock() const { return clock_.load(std::memory_order_relaxed); }
 
  private:
+  uint32_t get_unused_checkpoint_budget() const;
   uint32_t get_reserve(SegmentUse use) const;
   void update_deficit();
 
@@ -61,6 +65,7 @@ class SegmentPool {
   std::vector<SegmentIndex> free_segments_;
   size_t unwritten_count_ = 0;
   uint32_t checkpoint_segment_count_ = 0;
+  bool is_checkpoint_reserve_reduced_ = false;
   std::vector<double> victim_scores_;
 };
 

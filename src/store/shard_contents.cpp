@@ -22,6 +22,7 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
         oldest_tracked_lsn_ = std::max(oldest_tracked_lsn_, state.position.lsn);
         perform_operation(std::move(state));
       },
+      [&](const ShardStateVersion1& state) { apply_entry(state.convert_to_state(), {}); },
       [&](const ClearEntry& /*entry*/) { perform_operation(ClearShard{}); },
       [&](const RepairEntry& entry) {
         relocate_block({entry.block, 0, {entry.corrupt_location, blocks.front().checksum}},
@@ -67,7 +68,8 @@ void ShardContents::commit_record(TailRecord record) {
   } else if (const auto* zero = std::get_if<ZeroBlocks>(&record.header.body)) {
     unmap_blocks(zero->blocks, lsn);
   }
-  if (!std::holds_alternative<FenceHost>(record.header.body)) {
+  if (std::holds_alternative<WriteBlocks>(record.header.body) ||
+      std::holds_alternative<ZeroBlocks>(record.header.body)) {
     record.header.body = StartEpoch{};  // The shortest body with the same effect on the state.
   }
   perform_operation(CommitRecord{std::move(record.header)});
@@ -164,6 +166,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
         index_.replace_extent(snapshot.extent, restore_extent_entry(snapshot));
       },
       [&](const ShardState& state) { state_ = state; },
+      [&](const ShardStateVersion1& state) { state_ = state.convert_to_state(); },
       [&](const ShardSummary& summary) {
         change_floor_ = summary.change_floor;
         oldest_tracked_lsn_ = summary.oldest_tracked_lsn;

@@ -65,19 +65,16 @@ class ShardStore {
   // An order-independent hash of the index and checksum of every committed block.
   virtual uint64_t get_digest() const = 0;
 
-  // Space (I18). The quotas of all data shards together never exceed what the store can hold while
-  // it still compacts, and a shard's quota is never less than its live blocks. The metadata shard
-  // has reserved space besides. The primary keeps live and uncommitted blocks within the quota.
+  // Space (I18), in blocks. The store reserves for a shard the largest of its live blocks and of
+  // ShardQuota::reserved_count in its committed state and in its tail.
   virtual uint64_t get_live_block_count() const = 0;
-  virtual uint64_t get_quota() const = 0;
-  // What request_quota(0) would return.
-  virtual uint64_t get_min_quota() const = 0;
-  // Raises or lowers the quota toward `block_count` and returns the new quota.
-  virtual uint64_t request_quota(uint64_t block_count) = 0;
-  // The same for a resync, which must also fit if the metadata has outgrown its reserve.
-  virtual uint64_t request_resync_quota(uint64_t block_count) = 0;
-  // The blocks that no shard's quota covers.
-  virtual uint64_t get_unassigned_block_count() const = 0;
+  // The highest quota that fits beside the reservations of the other shards.
+  virtual uint64_t get_quota_limit() const = 0;
+  // The same for a joiner, which must also fit a source whose metadata exceeds the capacity.
+  virtual uint64_t get_joiner_quota_limit() const = 0;
+  // Reserves `block_count` in place of the committed quota, until a state or a record is durable,
+  // and returns 0. If it does not fit, returns what the store lacks for all the refused shards.
+  virtual uint64_t reserve_joiner_quota(uint64_t block_count) = 0;
   // The most blocks that the data shards of the whole store can hold together.
   virtual uint64_t get_data_capacity() const = 0;
 
@@ -99,8 +96,7 @@ class ShardStore {
 
   // Resync destination. The tail is empty during these calls, and they become durable in order.
   // The states change at once; blocks, digest and change tracking change when the call is durable.
-  // Until then get_live_block_count() counts every installed block as new. The caller keeps that
-  // count within the quota, or else the group's log may wait for space forever.
+  // The caller keeps the live blocks within reserve_joiner_quota().
   //
   // Replaces `blocks` with `contents`, the source's committed data as of `source_lsn`, without
   // changing the shard's state. Blocks in `lost` have no readable copy and read as corrupt.

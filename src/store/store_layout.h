@@ -57,6 +57,8 @@ struct StoreLayout {
 
   // The live blocks that the store can hold while compaction still frees segments.
   uint64_t get_capacity_block_count() const;
+  // The blocks beyond the capacity that the log can fill. Compaction needs some of them as garbage.
+  uint64_t get_spare_block_count() const { return get_capacity_block_count() / 9; }
   uint64_t get_metadata_reserve_block_count() const;
 
   uint32_t segment_block_count = 0;  // A power of two.

@@ -23,7 +23,7 @@ class OldDiskWithNewerLog : public Scenario {
         [&] { return cluster.get_observer().get_view().shards[0].in_sync == std::vector{stale}; }));
     get_target(1).process->kill_process();
     get_target(1).machine.get_disk().restore_snapshot(old_disk);
-    get_target(0).machine.cut_power();
+    get_target(0).machine.cut_power(PowerLossMode::drop_all);
     get_target(0).machine.get_disk().set_conditions({});
     cluster.start_node(get_target(0));
     cluster.start_node(get_target(1));

@@ -1,18 +1,11 @@
-#include "simulation/tests/scenario.h"
+#include "simulation/tests/space_scenario.h"
 #include "store/store_layout.h"
 
 namespace fencevol {
 namespace {
 
-class SpaceCredit : public Scenario {
+class SpaceCredit : public SpaceScenario {
  protected:
-  static constexpr uint64_t store_size = 32 * mebibyte;
-  // Consecutive regions of a disk lie in consecutive data shards, whose primaries alternate.
-  static constexpr uint64_t region_block_count = 4 * gibibyte / block_size;
-  static constexpr uint64_t request_block_count = 64;
-
-  SpaceCredit() : Scenario(store_size) { history.is_space_limited = true; }
-
   uint64_t get_data_capacity() {
     const auto layout =
         StoreLayout::make_for_size(store_size, cluster.get_config().shard_group_count);
@@ -38,34 +31,11 @@ class SpaceCredit : public Scenario {
     return to_integer(status.view.get_shard(report->shard).primary);
   }
 
-  // Saves new blocks until a write fails.
-  static Task<Outcome> fill_disk(Client& client, uint64_t first_block) {
-    Outcome outcome = Outcome::success;
-    for (uint64_t block = first_block; outcome == Outcome::success; block += request_block_count) {
-      outcome = co_await client.execute_request(
-          OperationKind::write, CellRange::make_blocks(block, request_block_count), true);
-    }
-    co_return outcome;
-  }
-
-  static PendingRequest start_fill(Client& client, uint64_t first_block) {
-    auto fill = std::make_shared<std::optional<Outcome>>();
-    client.get_tasks().spawn(fill_disk(client, first_block),
-                             [fill](Outcome outcome) { *fill = outcome; });
-    return fill;
-  }
-
-  size_t count_sole_copies(size_t target) {
-    return std::ranges::count(cluster.get_observer().get_view().shards,
-                              std::vector{static_cast<TargetId>(target)}, &ShardEntry::in_sync);
-  }
-
   // Leaves the targets cut off from each other: target 1 as the sole copy of the shard to which
   // `client` saves `block_count` blocks, and target 0 as the sole copy of all others.
   void split_shards_between_targets(Client& client, uint64_t block_count) {
     const size_t shard_count = cluster.get_observer().get_view().shards.size();
-    get_target(0).machine.cut_power();
-    ASSERT_TRUE(simulator.run_until([&] { return count_sole_copies(1) == shard_count; }));
+    exclude_target_0();
     for (uint64_t block = 0; block < block_count; block += request_block_count) {
       save_blocks(client, block, request_block_count);
     }

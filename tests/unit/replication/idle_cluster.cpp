@@ -15,10 +15,16 @@ ClusterOptions make_idle_options(uint32_t extent_count, uint64_t store_size) {
                        .desired_quota = 0}};
 }
 
-OracleService& get_service(TestCluster& cluster) {
-  EXPECT_TRUE(
-      cluster.wait_until([&] { return cluster.get_oracle(data_shard).service != nullptr; }));
-  return *cluster.get_oracle(data_shard).service;
+OracleService& get_service(TestCluster& cluster, size_t shard) {
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_oracle(shard).service != nullptr; }));
+  return *cluster.get_oracle(shard).service;
+}
+
+uint64_t obtain_quota(TestCluster& cluster, size_t shard, uint64_t block_count) {
+  OracleService& service = get_service(cluster, shard);
+  service.request_quota(block_count);
+  EXPECT_TRUE(cluster.wait_until([&] { return service.get_quota_refusal().has_value(); }));
+  return service.get_log().get_quota();
 }
 
 void wait_for_last_commit(TestCluster& cluster) {

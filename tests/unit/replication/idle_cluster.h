@@ -10,7 +10,9 @@ inline constexpr size_t data_shard = 1;
 
 ClusterOptions make_idle_options(uint32_t extent_count, uint64_t store_size);
 // Waits until the shard is served.
-OracleService& get_service(TestCluster& cluster);
+OracleService& get_service(TestCluster& cluster, size_t shard = data_shard);
+// Waits for the answer, and returns the quota.
+uint64_t obtain_quota(TestCluster& cluster, size_t shard, uint64_t block_count);
 void wait_for_last_commit(TestCluster& cluster);
 // Returns once the blocks are committed.
 void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count);

@@ -202,7 +202,7 @@ TEST(Resync, SurvivesInterruptionsOnEitherSide) {
   EXPECT_GT(get_counter("replication.resync_completed"), completed_count);
 }
 
-TEST(Resync, StartsOverIfDiscardedBlocksFillTheJoiner) {
+TEST(Resync, DiscardsMakeRoomForTheDataOfEarlierExtents) {
   constexpr uint32_t extent_count = 8;
   TestCluster cluster(make_idle_options(2 * extent_count, 16 * mebibyte));
   write_blocks(cluster, extent_count * blocks_per_extent, extent_count * blocks_per_extent);
@@ -214,7 +214,7 @@ TEST(Resync, StartsOverIfDiscardedBlocksFillTheJoiner) {
   const uint64_t restart_count = get_counter("replication.resync_out_of_space");
   cluster.start_target(0);
   cluster.verify_replicas();
-  EXPECT_GT(get_counter("replication.resync_out_of_space"), restart_count);
+  EXPECT_EQ(get_counter("replication.resync_out_of_space"), restart_count);
 }
 
 TEST(Resync, EndsItsBackoffWhenAnotherShardJoins) {
@@ -225,10 +225,7 @@ TEST(Resync, EndsItsBackoffWhenAnotherShardJoins) {
   TestCluster cluster(options);
   write_blocks(cluster, 0, extent_count * blocks_per_extent);
   exclude_target_0(cluster);
-  ASSERT_TRUE(
-      cluster.wait_until([&] { return cluster.get_oracle(other_shard).service != nullptr; }));
-  PrimaryLog& other_log = cluster.get_oracle(other_shard).service->get_log();
-  other_log.set_desired_quota(extent_count * blocks_per_extent);
+  obtain_quota(cluster, other_shard, extent_count * blocks_per_extent);
   cluster.get_machine(0).get_disk().erase_files();
   cluster.get_simulator().get_cluster_config().targets[0].settings.target.store_size = 8 * mebibyte;
   const uint64_t failure_count = get_counter("replication.resync_out_of_space");
@@ -241,7 +238,7 @@ TEST(Resync, EndsItsBackoffWhenAnotherShardJoins) {
     get_service(cluster).zero_blocks({extent, BlockMask::make_full()});
   }
   wait_for_last_commit(cluster);
-  other_log.set_desired_quota(0);
+  obtain_quota(cluster, other_shard, 0);
   EXPECT_TRUE(
       cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 2; }, 2s));
 }

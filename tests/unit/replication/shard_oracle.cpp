@@ -84,7 +84,9 @@ OracleService::OracleService(const NodeContext& context, ShardOracle& oracle, Pr
   EXPECT_EQ(log_.get_state().position, log_.get_committed_position()) << "I14";
   oracle_.service = this;
   on_commit();
-  log_.set_desired_quota(oracle_.options.desired_quota);
+  if (initial_quota_ < oracle_.options.desired_quota) {
+    request_quota(oracle_.options.desired_quota);
+  }
   timer_->start(oracle_.options.interval);
 }
 
@@ -92,6 +94,11 @@ OracleService::~OracleService() {
   if (oracle_.service == this) {
     oracle_.service = nullptr;
   }
+}
+
+void OracleService::request_quota(uint64_t block_count) {
+  quota_refusal_.reset();
+  log_.request_quota(block_count);
 }
 
 void OracleService::on_commit() {

@@ -65,13 +65,15 @@ class OracleService final : public ShardService {
   size_t get_pending_read_count() const { return pending_read_count_; }
   // Before this service requested any.
   uint64_t get_initial_quota() const { return initial_quota_; }
-  uint64_t get_quota_answer_count() const { return quota_answer_count_; }
+  // Whether the last request was refused; nothing while it is unanswered.
+  std::optional<bool> get_quota_refusal() const { return quota_refusal_; }
+  void request_quota(uint64_t block_count);
   void write_blocks(const std::vector<BlockIndex>& blocks);
   void zero_blocks(const BlockSet& blocks);
   void read_extent(ExtentIndex extent);
 
   void on_commit() override;
-  void on_quota_answer() override { ++quota_answer_count_; }
+  void on_quota_answer(bool is_refused) override { quota_refusal_ = is_refused; }
   void on_view(ViewPointer /*view*/) override {}
   void set_paused(bool is_paused) override { is_paused_ = is_paused; }
   void start_lock_sample() override {}
@@ -88,7 +90,7 @@ class OracleService final : public ShardService {
   const uint64_t initial_quota_ = log_.get_quota();
   bool is_paused_ = false;
   size_t pending_read_count_ = 0;
-  uint64_t quota_answer_count_ = 0;
+  std::optional<bool> quota_refusal_ = false;
   std::unique_ptr<Timer> timer_;
 };
 

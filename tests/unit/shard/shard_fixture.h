@@ -30,7 +30,7 @@ class MemoryLog final : public PrimaryLog {
 
   explicit MemoryLog(EventLoop& loop)
       : commit_timer_(loop.create_timer([this] { commit_tail(); })),
-        quota_timer_(loop.create_timer([this] { service->on_quota_answer(); })) {}
+        quota_timer_(loop.create_timer([this] { service->on_quota_answer(is_quota_refused_); })) {}
 
   const ShardState& get_state() const override { return state_; }
   LogPosition get_committed_position() const override {
@@ -78,12 +78,15 @@ class MemoryLog final : public PrimaryLog {
   uint64_t get_live_block_count() const override { return blocks_.size(); }
   uint64_t get_quota() const override { return quota_; }
   uint64_t get_unassigned_block_count() const override { return capacity - quota_; }
-  void set_desired_quota(uint64_t block_count) override {
-    quota_ = std::min({block_count, capacity, peer_capacity});
-    quota_timer_->start(100us);
+  void request_quota(uint64_t block_count) override {
+    if (!quota_timer_->is_pending()) {
+      quota_ = std::min({block_count, capacity, peer_capacity});
+      is_quota_refused_ = quota_ < block_count;
+      quota_timer_->start(100us);
+    }
   }
-  void mark_quota_restored() override {}
   bool may_raise_quota() const override { return !is_quota_frozen; }
+  bool has_space_for(const WriteBlocks& /*write*/) const override { return !refuses_writes; }
   void set_fencing_report(FencingReport new_report) override { report = std::move(new_report); }
 
   // Begins the next epoch with the uncommitted records either kept or lost.
@@ -155,6 +158,7 @@ class MemoryLog final : public PrimaryLog {
   uint64_t capacity = 1 << 20;
   uint64_t peer_capacity = UINT64_MAX;  // Limits the quota, but not the unassigned block count.
   bool is_quota_frozen = false;
+  bool refuses_writes = false;
   uint64_t read_count = 0;
   bool are_reads_stalled = false;  // Such a read never completes.
   BlockMask corrupt_blocks;        // Of every extent.
@@ -185,6 +189,7 @@ class MemoryLog final : public PrimaryLog {
   std::deque<std::pair<RecordHeader, Bytes>> tail_;
   std::map<BlockIndex, Bytes> blocks_;
   uint64_t quota_ = 0;
+  bool is_quota_refused_ = false;
   bool are_commits_held_ = false;
   std::unique_ptr<Timer> commit_timer_;
   std::unique_ptr<Timer> quota_timer_;

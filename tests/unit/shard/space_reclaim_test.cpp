@@ -126,7 +126,6 @@ TEST_F(SpaceReclaim, AResentWriteDoesNotRaiseAFrozenQuota) {
   simulator.run_for(100ms);
   log.is_quota_frozen = true;
   const uint64_t quota = log.get_quota();
-  log.set_desired_quota(0);  // As after a restart.
   restart_primary(data_shard, true);
   wait_for_result(flush);
   simulator.run_for(1s);
@@ -139,25 +138,40 @@ TEST_F(SpaceReclaim, AResentWriteDoesNotRaiseAFrozenQuota) {
     }
   }
   wait_for_result(start_flush(0));
-  EXPECT_EQ(log.get_live_block_count(), 2 * blocks_per_extent) << "the host's one grant of credit";
+  EXPECT_EQ(log.get_live_block_count(), quota);
   EXPECT_EQ(log.get_quota(), log.get_live_block_count());
 }
 
-TEST_F(SpaceReclaim, AWithdrawnQuotaRequestDoesNotExhaustTheSpace) {
+TEST_F(SpaceReclaim, OnlyRefusedQuotaRequestsFailAWrite) {
   start_cluster();
   MemoryLog& log = get_data_log();
   log.peer_capacity = 0;
-  for (const bool is_frozen : {false, true}) {
+  for (const bool is_refused : {false, true}) {
     RecordingSender sender;
     SpaceAccount account(target->get_context().loop, log, sender);
     account.finish_recovery();
-    account.rebalance();
-    account.wait_for_space(HostId{0}, 1, [] {});
-    log.is_quota_frozen = is_frozen;
-    account.on_quota_answer();
-    simulator.run_for(1s);
-    EXPECT_EQ(account.is_exhausted(), !is_frozen);
+    bool has_failed = false;
+    account.wait_for_space(HostId{0}, 1, [&](bool is_free) { has_failed = !is_free; });
+    for (int tick = 0; tick < 20; ++tick) {
+      account.on_quota_answer(is_refused);
+      account.rebalance();
+    }
+    EXPECT_EQ(has_failed, is_refused);
   }
+}
+
+TEST_F(SpaceReclaim, ACachedWriteBeyondTheQuotaIsNotAppended) {
+  start_cluster();
+  MemoryLog& log = get_data_log();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  log.refuses_writes = true;
+  const auto flush = start_flush(0);
+  simulator.run_for(1s);
+  EXPECT_FALSE(flush->has_value());
+  EXPECT_EQ(log.get_live_block_count(), 0U);
+  log.refuses_writes = false;
+  wait_for_result(flush);
+  EXPECT_EQ(log.get_live_block_count(), 1U);
 }
 
 TEST_F(SpaceReclaim, UnreclaimedCreditIsNotGrantedAgainAfterAFailover) {

@@ -46,7 +46,7 @@ void ShardDriver::make_random_call() {
   } else if (choice >= 960 && choice < 970) {
     get_store().set_change_floor(random_.draw_between(0, current_.state.position.lsn));
   } else if (choice >= 970 && choice < 975) {
-    quota_ = get_store().request_quota(count_required_blocks());
+    request_quota(count_required_blocks());
   } else if (choice >= 975) {
     resync_blocks();
   }
@@ -98,7 +98,15 @@ uint64_t ShardDriver::count_required_blocks() {
                            [this](BlockIndex block) { return !current_.blocks.contains(block); });
     }
   }
-  return get_store().get_live_block_count() + new_blocks.size();
+  return current_.blocks.size() + new_blocks.size();
+}
+
+bool ShardDriver::request_quota(uint64_t block_count) {
+  if (block_count > get_store().get_quota_limit()) {
+    return false;
+  }
+  append_record(ShardQuota{block_count, block_count});
+  return true;
 }
 
 void ShardDriver::append_write() {
@@ -108,10 +116,8 @@ void ShardDriver::append_write() {
   }
   const auto is_new = [this](BlockIndex block) { return !current_.blocks.contains(block); };
   const uint64_t required_count = count_required_blocks() + std::ranges::count_if(blocks, is_new);
-  if (required_count > quota_) {
-    quota_ = get_store().request_quota(required_count);
-  }
-  if (required_count > quota_) {
+  if (required_count > get_store().get_appended_state().quota.granted_count &&
+      !request_quota(required_count)) {
     std::erase_if(blocks, is_new);
   }
   if (blocks.empty()) {
@@ -168,7 +174,7 @@ void ShardDriver::resync_blocks() {
   epoch_ = get_next(epoch_);
   state.position = {epoch_, state.position.lsn + random_.draw_between(1, 50)};
   for (uint64_t count = random_.draw_index(4); count > 0; --count) {
-    install_blocks(state.position.lsn);
+    install_blocks(state);
   }
   get_store().install_state(state);
   record_call(state);
@@ -181,7 +187,8 @@ void ShardDriver::resync_blocks() {
   });
 }
 
-void ShardDriver::install_blocks(Lsn source_lsn) {
+void ShardDriver::install_blocks(ShardState& state) {
+  const Lsn source_lsn = state.position.lsn;
   ModelInstall install{draw_block_set(), {}, source_lsn};
   BlockMask mapped;
   BlockMask lost;
@@ -197,9 +204,11 @@ void ShardDriver::install_blocks(Lsn source_lsn) {
           install.versions[block] = versions.emplace_back(++environment_.last_version);
         }
       });
-  const uint64_t required_count = get_store().get_live_block_count() + install.versions.size();
-  quota_ = get_store().request_quota(required_count);
-  if (quota_ >= required_count) {
+  const uint64_t required_count =
+      std::max(state.quota.reserved_count, current_.blocks.size() + install.versions.size());
+  if (required_count <= get_store().get_quota_limit()) {
+    ASSERT_EQ(get_store().reserve_joiner_quota(required_count), 0U);
+    state.quota = {required_count, required_count};
     get_store().install_blocks(install.blocks, {mapped, make_block_data(versions)}, lost,
                                source_lsn);
     record_call(std::move(install));
@@ -327,7 +336,6 @@ void ShardDriver::check_recovery() {
   epoch_ = get_next(epoch_);
   is_truncating_ = false;
   pending_resync_count_ = 0;
-  quota_ = get_store().request_quota(count_required_blocks());
   get_store().set_durable_handler([this] { on_durable(); });
   check_change_tracking();
 }

@@ -41,7 +41,9 @@ class ShardDriver {
   void commit_records(Lsn lsn);
   void truncate_tail();
   void resync_blocks();
-  void install_blocks(Lsn source_lsn);
+  bool request_quota(uint64_t block_count);
+  // Raises the quota of `state` to cover the installed blocks.
+  void install_blocks(ShardState& state);
   void read_blocks();
   void check_read(const ExtentContents& actual, const std::map<BlockIndex, Version>& expected);
   void check_change_tracking();
@@ -63,7 +65,6 @@ class ShardDriver {
   std::map<Lsn, uint64_t> call_counts_by_lsn_;
 
   ShardEpoch epoch_{1};
-  uint64_t quota_ = 0;
   bool is_truncating_ = false;
   uint32_t pending_resync_count_ = 0;
   bool is_commit_stalled_ = false;

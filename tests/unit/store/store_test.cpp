@@ -321,23 +321,54 @@ TEST_F(StoreTest, LargeStateSpansSegments) {
 
 TEST_F(StoreTest, QuotasShareTheCapacityAndKeepTheMetadataReserve) {
   const uint64_t capacity = get_store().get_statistics().capacity_block_count;
-  const uint64_t reserve = get_shard(0).request_quota(0);
+  const uint64_t reserve = capacity - get_shard(1).get_quota_limit();
   EXPECT_GT(reserve, 0);
-  EXPECT_EQ(get_shard(1).request_quota(UINT64_MAX), capacity - reserve);
-  EXPECT_EQ(get_shard(2).request_quota(10), 0);
+  commit_record(1, ShardQuota{0, capacity});
+  EXPECT_EQ(get_shard(0).get_quota_limit(), reserve);
+  EXPECT_EQ(get_shard(2).get_quota_limit(), 0);
   write_blocks(1, 0, 5, 1);
-  EXPECT_EQ(get_shard(1).request_quota(0), 5);
-  EXPECT_EQ(get_shard(0).request_quota(reserve + 10), reserve + 10);
-  EXPECT_EQ(get_shard(2).get_unassigned_block_count(), capacity - reserve - 15);
+  commit_record(1, ShardQuota{});
+  commit_record(0, ShardQuota{0, reserve + 10});
+  EXPECT_EQ(get_shard(2).get_quota_limit(), capacity - reserve - 15);
+}
+
+TEST_F(StoreTest, AQuotaIsReservedFromItsAppendUntilALowerOneCommits) {
+  const uint64_t limit = get_shard(2).get_quota_limit();
+  const auto expect_reservation = [&](uint64_t block_count) {
+    for (int restart = 0; restart < 3; ++restart) {  // In memory, in the log, in the checkpoint.
+      EXPECT_EQ(get_shard(2).get_quota_limit(), limit - block_count) << "restart=" << restart;
+      simulator.run_for(1s);
+      ASSERT_TRUE(open());
+    }
+  };
+  append_record(data_shard, ShardQuota{100, 100});
+  expect_reservation(100);
+  append_record(data_shard, ShardQuota{10, 10});
+  expect_reservation(100);
+  get_data_shard().commit(1);
+  expect_reservation(100);
+  get_data_shard().commit(2);
+  expect_reservation(10);
+  append_record(data_shard, ShardQuota{10, 50});
+  get_data_shard().truncate(2, [] {});
+  expect_reservation(10);
+}
+
+TEST_F(StoreTest, AJoinerLearnsWhatAllRefusedShardsLack) {
+  const uint64_t capacity = get_data_shard().get_data_capacity();
+  EXPECT_EQ(get_shard(1).reserve_joiner_quota(capacity + 10), 10);
+  EXPECT_EQ(get_shard(2).reserve_joiner_quota(capacity + 5), capacity + 15);
+  EXPECT_EQ(get_shard(1).reserve_joiner_quota(20), 0);
+  EXPECT_EQ(get_shard(2).reserve_joiner_quota(capacity), 20);
 }
 
 TEST_F(StoreTest, ClearedShardGivesUpItsQuota) {
-  const uint64_t unassigned_count = get_data_shard().get_unassigned_block_count();
+  const uint64_t limit = get_shard(2).get_quota_limit();
+  commit_record(data_shard, ShardQuota{10, 10});
   write_blocks(data_shard, 0, 5, 1);
   get_data_shard().clear();
-  get_data_shard().request_quota(0);
   ASSERT_TRUE(wait_until_durable(data_shard));
-  EXPECT_EQ(get_data_shard().get_unassigned_block_count(), unassigned_count);
+  EXPECT_EQ(get_shard(2).get_quota_limit(), limit);
 }
 
 TEST_F(StoreTest, FullStoreAcceptsOverwritesAndGivesItsSpaceToAnotherGroup) {

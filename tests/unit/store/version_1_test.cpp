@@ -1,0 +1,103 @@
+// Stores that commit a6518d9 wrote through StoreHarness, in format version 1. The version of each
+// block is its index.
+//
+//   ordinary.store       Shard 1 has a fence and blocks 0 to 99 in the checkpoint, a discard of the
+//                        last ten in the log, and an uncommitted write of blocks 90 to 93. Shard 2
+//                        has an installed state in the log.
+//   overcommitted.store  Shards 1 and 2 were written until no record became durable any more.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/codec.h"
+#include "store/checksummed_value.h"
+#include "unit/store/store_harness.h"
+
+namespace fencevol {
+namespace {
+
+class StoreVersion1 : public testing::Test, public StoreHarness {
+ protected:
+  StoreVersion1() : StoreHarness(1, min_store_size, {1, 0, 1}) {}
+
+  void load_fixture(const std::string& name) {
+    std::ifstream input(fmt::format("{}/{}", FENCEVOL_FIXTURE_DIRECTORY, name), std::ios::binary);
+    const Bytes contents(std::istreambuf_iterator<char>(input), {});
+    ASSERT_TRUE(get_disk().create_file(simulator.get_cluster_config().targets[0].store_path,
+                                       contents.size()));
+    get_file().write_pages(0, contents, WriteMode::durable);
+    ASSERT_EQ(read_format_version(0), 1U);
+  }
+
+  uint32_t read_format_version(uint32_t copy) {
+    Bytes block(block_size);
+    get_file().read_bytes(uint64_t{copy} * block_size, block);
+    std::pair<uint64_t, uint32_t> tag;
+    EXPECT_TRUE(Decoder(get_checksummed_payload(block)).read(tag));
+    return tag.second;
+  }
+
+  // The shard holds exactly the blocks below `block_count`.
+  void expect_blocks(uint32_t shard, uint64_t block_count) {
+    EXPECT_EQ(get_shard(shard).get_live_block_count(), block_count);
+    std::map<BlockIndex, Version> versions;
+    for (const ExtentIndex extent : list_changed_extents(get_shard(shard), 0)) {
+      versions.merge(read_extent(shard, extent).versions);
+    }
+    for (BlockIndex block = 0; block < block_count; ++block) {
+      ASSERT_EQ(versions.at(block), block);
+    }
+  }
+};
+
+TEST_F(StoreVersion1, OpensWithItsStatesAndItsUncommittedTail) {
+  ASSERT_NO_FATAL_FAILURE(load_fixture("ordinary.store"));
+  for (int restart = 0; restart < 3; ++restart) {
+    ASSERT_TRUE(open());
+    EXPECT_EQ(read_format_version(0), 2U);
+    EXPECT_EQ(read_format_version(1), 2U);
+    expect_blocks(1, 90);
+    EXPECT_TRUE(get_shard(1).get_committed_state().is_fenced(HostId{2}, HostEpoch{7}));
+    EXPECT_EQ(get_shard(1).get_committed_state().position.lsn, 22U);
+    const ShardState& installed = get_shard(2).get_committed_state();
+    EXPECT_TRUE(installed.contains({ShardEpoch{3}, 90}));
+    EXPECT_TRUE(installed.is_fenced(HostId{1}, HostEpoch{4}));
+  }
+  commit_record(1, ShardQuota{100, 100});
+  simulator.run_for(1s);
+  ASSERT_TRUE(open());
+  expect_blocks(1, 94);
+  EXPECT_EQ(get_shard(1).get_committed_state().quota.granted_count, 100U);
+}
+
+// I18. The first discards leave a live block in every segment, so only compaction frees any.
+TEST_F(StoreVersion1, AnOvercommittedStoreCanBeEmptied) {
+  ASSERT_NO_FATAL_FAILURE(load_fixture("overcommitted.store"));
+  ASSERT_TRUE(open());
+  expect_blocks(1, 3512);
+  expect_blocks(2, 3520);
+  BlockMask odd_blocks;
+  for (uint32_t offset = 1; offset < blocks_per_extent; offset += 2) {
+    odd_blocks.set(offset);
+  }
+  Version journal_version = 0;
+  for (const BlockMask& mask : {odd_blocks, BlockMask::make_full()}) {
+    for (const uint32_t shard : {1, 2}) {
+      commit_record(shard, FenceHost{HostId{0}, HostEpoch{1}});
+      for (const ExtentIndex extent : list_changed_extents(get_shard(shard), 0)) {
+        commit_record(0, WriteBlocks{{0}}, {&++journal_version, 1});
+        commit_record(shard, ZeroBlocks{{extent, mask}});
+        if (extent % 4 == 0) {
+          ASSERT_TRUE(open());
+        }
+      }
+    }
+  }
+  for (const uint32_t shard : {1, 2}) {
+    get_shard(shard).commit(get_shard(shard).get_durable_lsn());
+    expect_blocks(shard, 0);
+  }
+}
+
+}  // namespace
+}  // namespace fencevol
