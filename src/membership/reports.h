@@ -37,7 +37,7 @@ enum class ExclusionReason : uint8_t {
   peer_stalled,      // It answers, but its disk or its log completes no write.
   peer_behind,       // Its log is shorter than the requester's, so the requester must be kept.
   peer_drained,      // View::is_out_of_service(). Void if that no longer holds.
-  peer_full,         // It is not in sync for every shard, and has refused a higher quota.
+  peer_full,         // It has no space for a higher quota, or for the uncommitted records.
 };
 
 struct ShardChange {

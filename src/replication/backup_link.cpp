@@ -58,6 +58,16 @@ bool BackupLink::is_peer_stalled() const {
                                   (busy_timeout_count - 1) * timeouts.get_timeout());
 }
 
+// I18: each store is filled by records that the other has no room for. Only an exclusion lets them
+// be committed or truncated.
+bool BackupLink::are_both_stores_blocked(std::optional<Duration> peer_stall) const {
+  if (!peer_stall || shipping_.records.empty()) {
+    return false;
+  }
+  const std::optional<Duration> own_stall = core_.store.get_space_stall();
+  return own_stall && std::max(*own_stall, *peer_stall) >= core_.timeouts.get_timeout();
+}
+
 std::optional<ExclusionReason> BackupLink::get_failure() const {
   if (is_peer_full_) {
     return ExclusionReason::peer_full;
@@ -267,6 +277,11 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   is_peer_stopping_ = acknowledgement.is_stopping;
   peer_disk_stall_ = acknowledgement.disk_stall;
   quota_limit_ = acknowledgement.quota_limit;
+  if (is_required_ && are_both_stores_blocked(acknowledgement.space_stall)) {
+    increment_counter<"replication.logs_blocked_by_tails">();
+    is_peer_full_ = true;
+    core_.schedule_update();
+  }
   // This shard's records may be behind another shard's backlog in the peer's log.
   if (is_required_ && acknowledgement.log_sequence &&
       acknowledgement.log_sequence != peer_log_sequence_) {

@@ -72,6 +72,7 @@ class BackupLink {
   void start_streaming(Lsn peer_lsn);
   void send_keepalive();
   bool is_peer_stalled() const;
+  bool are_both_stores_blocked(std::optional<Duration> peer_stall) const;
   std::optional<ExclusionReason> get_failure() const;
   Lsn get_committed_lsn() const { return core_.store.get_committed_state().position.lsn; }
 
@@ -98,7 +99,7 @@ class BackupLink {
 
   int failure_count_ = 0;  // Connections lost since the last acknowledgement.
   bool is_log_incompatible_ = false;
-  bool is_peer_full_ = false;  // It has refused a quota while it was required.
+  bool is_peer_full_ = false;  // It could not store a record while it was required.
   TimePoint connect_time_;
   TimePoint last_contact_;
   TimePoint last_progress_;

@@ -300,6 +300,7 @@ void BackupSession::send_acknowledgement() {
                                      .quota_limit = is_joiner() ? store_.get_joiner_quota_limit()
                                                                 : store_.get_quota_limit(),
                                      .disk_stall = store_.get_write_stall(),
+                                     .space_stall = store_.get_space_stall(),
                                      .log_sequence = log_sequence,
                                      .is_stopping = core_.is_stopping});
 }

@@ -104,6 +104,7 @@ struct Acknowledgement {
   CopyProgress progress;
   uint64_t quota_limit = 0;  // See ShardStore.
   Duration disk_stall{};
+  std::optional<Duration> space_stall;  // See ShardStore.
   // See ShardStore. Set only while records of this shard wait in that log.
   std::optional<uint64_t> log_sequence;
   bool is_stopping = false;

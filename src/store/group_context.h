@@ -55,8 +55,10 @@ struct GroupContext {
                                               : AlignedBuffer::make_contiguous(size);
   }
 
+  bool may_log_wait() const { return pool.get_deficit() > layout.get_compaction_margin(); }
+
   void reduce_reserve_if_overcommitted() {
-    if (quotas.is_overcommitted() && pool.get_deficit() > layout.get_compaction_margin()) {
+    if (quotas.is_overcommitted() && may_log_wait()) {
       pool.reduce_checkpoint_reserve();
     }
   }

@@ -56,6 +56,17 @@ const ShardState& GroupShard::get_committed_state() const {
   return pending_state_count_ > 0 ? pending_state_ : contents_.get_committed_state();
 }
 
+Duration GroupShard::get_write_stall() const {
+  return !log_.has_active_write() && get_space_stall() ? Duration::zero() : log_.get_write_stall();
+}
+
+std::optional<Duration> GroupShard::get_space_stall() const {
+  if (!context_.may_log_wait() || !context_.quotas.is_filled_by_tails()) {
+    return std::nullopt;
+  }
+  return log_.has_active_write() ? Duration::zero() : log_.get_write_stall();
+}
+
 void GroupShard::set_durable_handler(Callback<> on_durable) {
   on_durable_ = on_durable ? std::make_shared<Callback<>>(std::move(on_durable)) : nullptr;
 }
@@ -238,6 +249,7 @@ void GroupShard::update_reservation() {
     block_count = std::max(block_count, reserved_count);
   }
   context_.quotas.set_reservation(get_shard(), block_count);
+  context_.quotas.set_tail_count(get_shard(), contents_.get_tail_block_count());
 }
 
 ChangedExtents GroupShard::scan_changed_extents(Lsn lsn, ExtentIndex start) const {

@@ -31,6 +31,7 @@ class LogWriter {
   // The position after the last durable batch.
   LogCursor get_cursor() const { return cursor_; }
   Duration get_write_stall() const;
+  bool has_active_write() const { return active_write_count_ > 0; }
 
   void append_entry(ShardId shard, LogEntryBody body, ByteView data);
   // Calls `done` once the entries so far, and the current commit marks, are durable.

@@ -10,7 +10,8 @@ QuotaTable::QuotaTable(const StoreLayout& layout, size_t shard_count)
       metadata_reserve_(layout.get_metadata_reserve_block_count()),
       metadata_excess_(layout.get_spare_block_count() / 2),
       reservations_(shard_count),
-      refused_counts_(shard_count) {}
+      refused_counts_(shard_count),
+      tail_counts_(shard_count) {}
 
 void QuotaTable::set_reservation(ShardId shard, uint64_t block_count) {
   if (block_count != reservations_[to_integer(shard)]) {
@@ -56,6 +57,19 @@ uint64_t QuotaTable::compute_limit(ShardId shard, uint64_t ignored_metadata_coun
 
 bool QuotaTable::is_overcommitted() const {
   return data_count_ + metadata_count_ > capacity_ + metadata_excess_;
+}
+
+void QuotaTable::set_tail_count(ShardId shard, uint64_t block_count) {
+  tail_counts_[to_integer(shard)].block_count.store(block_count, std::memory_order_relaxed);
+}
+
+bool QuotaTable::is_filled_by_tails() const {
+  uint64_t tail_count = 0;
+  for (const TailCount& shard : tail_counts_) {
+    tail_count += shard.block_count.load(std::memory_order_relaxed);
+  }
+  return tail_count > 0 &&
+         data_count_ + metadata_count_ + tail_count > capacity_ + metadata_excess_;
 }
 
 }  // namespace fencevol

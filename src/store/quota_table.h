@@ -25,9 +25,18 @@ class QuotaTable {
   }
   // Whether the reservations leave so little garbage that compaction may free no segment.
   bool is_overcommitted() const;
+  void set_tail_count(ShardId shard, uint64_t block_count);
+  // Whether there are uncommitted blocks, and they leave that little together with the
+  // reservations.
+  bool is_filled_by_tails() const;
   uint64_t get_data_capacity() const { return capacity_ - metadata_reserve_; }
 
  private:
+  // Each has its own cache line, because it changes with every batch.
+  struct alignas(64) TailCount {
+    std::atomic<uint64_t> block_count = 0;
+  };
+
   uint64_t compute_limit(ShardId shard, uint64_t ignored_metadata_count) const;
   void replace_reservation(ShardId shard, uint64_t block_count);
 
@@ -40,6 +49,7 @@ class QuotaTable {
   std::vector<uint64_t> refused_counts_;  // Of each shard's last try_reserve_for_joiner(), or 0.
   std::atomic<uint64_t> data_count_ = 0;  // The sum of the data shards' reservations.
   std::atomic<uint64_t> metadata_count_ = 0;
+  std::vector<TailCount> tail_counts_;
 };
 
 }  // namespace fencevol

@@ -204,10 +204,12 @@ void ShardContents::add_tail_record(TailRecord record) {
   for (const StoredBlock& block : record.blocks) {
     segments_.add_reference(block.location);
   }
+  tail_block_count_ += record.blocks.size();
   tail_.push_back(std::move(record));
 }
 
 void ShardContents::remove_references(const TailRecord& record) {
+  tail_block_count_ -= record.blocks.size();
   for (const StoredBlock& block : record.blocks) {
     segments_.remove_reference(block.location);
   }

@@ -33,6 +33,7 @@ class ShardContents {
   const ShardState& get_committed_state() const { return state_; }
   const ShardIndex& get_index() const { return index_; }
   const std::deque<TailRecord>& get_tail() const { return tail_; }
+  uint64_t get_tail_block_count() const { return tail_block_count_; }
   Lsn get_last_lsn() const { return state_.position.lsn + tail_.size(); }
   Lsn get_change_floor() const { return change_floor_; }
   Lsn get_oldest_tracked_lsn() const { return oldest_tracked_lsn_; }
@@ -77,6 +78,7 @@ class ShardContents {
   DeferredChanges deferred_changes_;  // Empty except while a checkpoint is loaded.
   ShardState state_;
   std::deque<TailRecord> tail_;
+  uint64_t tail_block_count_ = 0;
   Lsn change_floor_ = 0;
   Lsn oldest_tracked_lsn_ = 0;
 };

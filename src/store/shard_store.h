@@ -38,6 +38,9 @@ class ShardStore {
   // For how long appended data has waited while the disk completed no write. Waiting for a
   // compaction that progresses is overload, not a stall.
   virtual Duration get_write_stall() const = 0;
+  // Set while uncommitted records, of any shard, fill the store. A log that waits for their space
+  // then counts its wait here instead.
+  virtual std::optional<Duration> get_space_stall() const = 0;
   // Grows with each completed write of the log that the shards of the group share.
   virtual uint64_t get_log_sequence() const = 0;
   // Sets the function that is called after get_durable_lsn() has advanced.

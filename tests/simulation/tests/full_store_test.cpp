@@ -6,6 +6,8 @@ namespace {
 
 class LimitedStore : public SpaceScenario {
  protected:
+  static constexpr uint64_t shard_block_count = 3 * blocks_per_extent;
+
   void replace_target_0(uint64_t size) {
     exclude_target_0();
     get_target(0).machine.get_disk().erase_files();
@@ -32,11 +34,44 @@ class LimitedStore : public SpaceScenario {
     EXPECT_EQ(run_request(client, OperationKind::flush), Outcome::success);
   }
 
+  // Returns one client for each data shard, which has saved shard_block_count blocks or more.
+  std::vector<Client*> fill_all_shards() {
+    const uint64_t region_count = cluster.get_config().data_shard_count;
+    create_disk_of_regions(region_count);
+    std::vector<Client*> clients;
+    for (uint64_t region = 0; region < region_count; ++region) {
+      clients.push_back(&open_client(region % 3));
+      save_range(*clients.back(), region * region_block_count, shard_block_count);
+    }
+    EXPECT_EQ(wait_for_answer(start_fill(*clients[0], shard_block_count)), Outcome::no_space);
+    return clients;
+  }
+
+  std::vector<PendingRequest> start_overwrites(const std::vector<Client*>& clients) {
+    std::vector<PendingRequest> writes;
+    for (uint64_t region = 0; region < clients.size(); ++region) {
+      for (uint64_t block = 0; block < shard_block_count; block += blocks_per_extent) {
+        writes.push_back(send_request(
+            *clients[region], OperationKind::write,
+            CellRange::make_blocks(region * region_block_count + block, blocks_per_extent)));
+      }
+    }
+    return writes;
+  }
+
+  void expect_success(const std::vector<PendingRequest>& writes) {
+    const Duration start_time = simulator.get_time();
+    for (const PendingRequest& write : writes) {
+      ASSERT_EQ(wait_for_answer(write), Outcome::success);
+    }
+    EXPECT_LT(simulator.get_time() - start_time, 3s);
+  }
+
   // Fills the store with two shards. While target 0 is down, overwrites one extent of the first,
   // discards its last three, and writes two new extents at `first_block`.
   void check_incremental_resync(uint64_t first_block) {
     constexpr uint64_t changed_count = 3 * blocks_per_extent;
-    disk = simulator.run_task(cluster.create_disk(0, 2 * region_block_count * block_size, 10s));
+    create_disk_of_regions(2);
     Client& client = open_client(0);
     save_blocks(client, first_block);  // Extents are allocated in ascending order.
     save_blocks(client, first_block + blocks_per_extent);
@@ -71,7 +106,7 @@ TEST_F(LimitedStore, ResyncsOnlyTheDataThatMovedToAnotherShard) {
 // The joiner never has room for the first shard. It joins the next two, as the primary of one.
 TEST_F(LimitedStore, AJoinerThatIsTooSmallNeitherFailsNorStallsWrites) {
   constexpr uint64_t block_count = 6 * blocks_per_extent;
-  disk = simulator.run_task(cluster.create_disk(0, 3 * region_block_count * block_size, 10s));
+  create_disk_of_regions(3);
   Client& client = open_client(0);
   save_range(client, 0, 16 * blocks_per_extent);
   replace_target_0(8 * mebibyte);
@@ -90,6 +125,23 @@ TEST_F(LimitedStore, AJoinerThatIsTooSmallNeitherFailsNorStallsWrites) {
     }
   }
   replace_target_0(store_size);
+}
+
+// Each primary logs its own overwrites first, and then needs room for those of the other.
+TEST_F(LimitedStore, UncommittedOverwritesOfBothPrimariesDoNotBlockTheLogs) {
+  const std::vector<Client*> clients = fill_all_shards();
+  network.cut_both_links(get_target(0).machine, get_target(1).machine);
+  const std::vector<PendingRequest> writes = start_overwrites(clients);
+  simulator.run_for(400ms);
+  network.heal_all_links();
+  expect_success(writes);
+}
+
+TEST_F(LimitedStore, AStalledPrimaryIsReplacedByABackupThatItHasFilled) {
+  const std::vector<Client*> clients = fill_all_shards();
+  get_target(0).machine.get_disk().set_conditions({.is_stalled = true});
+  expect_success(start_overwrites(clients));
+  get_target(0).machine.get_disk().set_conditions({});
 }
 
 }  // namespace

@@ -54,7 +54,7 @@ class SpaceCredit : public SpaceScenario {
 // I18. A host that reaches only one of the restarted targets has not reclaimed its credit at the
 // other, while the shards of the first one serve.
 TEST_F(SpaceCredit, UnreclaimedCreditKeepsItsSpaceAfterBothTargetsRestart) {
-  disk = simulator.run_task(cluster.create_disk(0, 2 * region_block_count * block_size, 10s));
+  create_disk_of_regions(2);
   Client& holder = open_client(0);
   Client& writer = open_client(1);
   save_blocks(holder, 0);
@@ -82,7 +82,7 @@ TEST_F(SpaceCredit, UnreclaimedCreditKeepsItsSpaceAfterBothTargetsRestart) {
 // I18. Neither target knows how much space the other one's shards take.
 TEST_F(SpaceCredit, SoleCopiesOnBothTargetsDoNotOutgrowOneStore) {
   constexpr uint64_t saved_block_count = 8 * blocks_per_extent;
-  disk = simulator.run_task(cluster.create_disk(0, 2 * region_block_count * block_size, 10s));
+  create_disk_of_regions(2);
   Client& overwriter = open_client(0);
   Client& first_writer = open_client(1);
   Client& second_writer = open_client(2);
@@ -107,7 +107,7 @@ TEST_F(SpaceCredit, SoleCopiesOnBothTargetsDoNotOutgrowOneStore) {
 // I18. An overwrite holds credit until it commits, but takes no space afterwards.
 TEST_F(SpaceCredit, DirtyOverwritesDoNotMakeAWriteFail) {
   constexpr uint64_t overwritten_block_count = 3 * blocks_per_extent;
-  disk = simulator.run_task(cluster.create_disk(0, 2 * region_block_count * block_size, 10s));
+  create_disk_of_regions(2);
   Client& overwriter = open_client(0);
   for (uint64_t block = 0; block < overwritten_block_count; block += request_block_count) {
     write_blocks(overwriter, block, request_block_count);

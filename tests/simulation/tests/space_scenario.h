@@ -14,6 +14,11 @@ class SpaceScenario : public Scenario {
 
   SpaceScenario() : Scenario(store_size) { history.is_space_limited = true; }
 
+  void create_disk_of_regions(uint64_t region_count) {
+    disk = simulator.run_task(
+        cluster.create_disk(0, region_count * region_block_count * block_size, 10s));
+  }
+
   // Saves new blocks until a write fails.
   static Task<Outcome> fill_disk(Client& client, uint64_t first_block) {
     Outcome outcome = Outcome::success;
