@@ -20,6 +20,7 @@ are history; [docs/](../docs/) describes the present.
 - [target-cache](target-cache.md): A block cache on the targets
 - [store-faults](store-faults.md): Foreign devices, lost stores and bad blocks
 - [space-limits](space-limits.md): Keeping every shard within one store
+- [durable-quotas](durable-quotas.md): Quotas in the replicated log
 
 ## Locks
 

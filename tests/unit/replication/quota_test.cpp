@@ -231,20 +231,18 @@ TEST_F(Quota, IsNotGivenToAPendingRaiseAfterARestart) {
 // another shard still raises its quota.
 TEST_F(Quota, OfAnExcludedReplicaStaysReserved) {
   constexpr size_t excluded_shard = 2;
-  constexpr size_t other_thread_shard = 3;
   ASSERT_EQ(obtain_quota(cluster_, excluded_shard, 1000), 1000U);
-  SimulatedLoop& loop = **std::ranges::find_if(
-      cluster_.get_process(1).get_loops(),
-      [](const auto& candidate) { return candidate->get_name().ends_with("shard-group-0"); });
-  const uint64_t capacity = get_data_capacity(1);
-  loop.pause_loop();
+  start_slow_resync();
+  wait_for_primary(excluded_shard, "target-0");
+  cluster_.kill_target(1);
   wait_for_copy_count(excluded_shard, 1);
   cluster_.kill_target(0);
-  loop.resume_loop();
-  wait_for_copy_count(other_thread_shard, 1);
-  cluster_.run_for(1s);
-  EXPECT_EQ(get_log(other_thread_shard).get_unassigned_block_count(), capacity - 1000);
-  EXPECT_EQ(obtain_quota(cluster_, other_thread_shard, all_space), 0U);
+  cluster_.start_target(1);
+
+  const PrimaryLog& log = get_log(data_shard);
+  EXPECT_EQ(log.get_unassigned_block_count() + log.get_live_block_count(),
+            get_data_capacity(1) - 1000);
+  EXPECT_FALSE(log.may_raise_quota());
 }
 
 // Target 1 is the primary of data_shard, which target 0 is still copying, and of in_sync_shard. The
