@@ -35,14 +35,28 @@ LogPosition get_durable_position(const DurablePositions& positions, ShardId shar
   return to_integer(shard) < positions.size() ? positions[to_integer(shard)] : LogPosition{};
 }
 
-bool is_known_durable(const LogEntry& entry, const DurablePositions& positions) {
-  LogPosition position;
-  if (const auto* record = std::get_if<RecordHeader>(&entry.body)) {
-    position = record->position;
-  } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
-    position = state->position;
+// I17: no entry counts as durable before its whole batch is, so one such entry proves the batch. A
+// known position beyond the last batch shows an old copy, which may have been made during its
+// write.
+bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
+                                 const DurablePositions& positions) {
+  std::map<ShardId, LogPosition> last_positions;
+  bool has_durable_entry = false;
+  for (const LogEntry& entry : entries) {
+    LogPosition position;
+    if (const auto* record = std::get_if<RecordHeader>(&entry.body)) {
+      position = record->position;
+    } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
+      position = state->position;
+    }
+    if (position.lsn != 0) {
+      last_positions[entry.shard] = position;
+      has_durable_entry |= position <= get_durable_position(positions, entry.shard);
+    }
   }
-  return position.lsn != 0 && position <= get_durable_position(positions, entry.shard);
+  return has_durable_entry && std::ranges::all_of(last_positions, [&](const auto& last) {
+           return get_durable_position(positions, last.first) <= last.second;
+         });
 }
 
 class LogReader {
@@ -216,9 +230,7 @@ class LogReader {
       co_return false;
     }
     const DurablePositions positions = co_await query_positions();
-    const bool was_durable = std::ranges::any_of(
-        batch.metadata.entries,
-        [&](const LogEntry& entry) { return is_known_durable(entry, positions); });
+    const bool was_durable = is_last_batch_known_durable(batch.metadata.entries, positions);
     if (was_durable) {
       increment_counter<"store.damaged_last_batch_kept">();
     }

@@ -150,6 +150,18 @@ TEST_F(StoreTest, DamagedLastBatchIsKeptOnlyIfItIsKnownToHaveBeenDurable) {
   EXPECT_EQ(contents.corrupt, BlockMask::make_single(2));
 }
 
+TEST_F(StoreTest, TornLastBatchOfAnOldCopyIsDropped) {
+  write_block(2, 7);
+  write_block(2, 8);
+  kill_process();
+  get_file().flip_bit(find_version_offset(8) + 100, 0);
+  durable_positions = {{}, {ShardEpoch{1}, 3}};
+  ASSERT_TRUE(open());
+  ASSERT_EQ(get_data_shard().get_durable_lsn(), 1);
+  get_data_shard().commit(1);
+  EXPECT_EQ(read_extent(data_shard, 0).versions, (VersionMap{{2, 7}}));
+}
+
 TEST_F(StoreTest, DamagedMetadataOfTwoBatchesBeforeTheLastIsCorruption) {
   for (const Version damaged : {7, 8}) {  // The first batch of a segment, and another.
     ASSERT_TRUE(format(FormatMode::reinitialize));
