@@ -36,6 +36,7 @@ are history; [docs/](../docs/) describes the present.
 - [metadata-contention](metadata-contention.md): Contention on the volume's metadata
 - [disk-images](disk-images.md): Import, export and rename
 - [stale-clients](stale-clients.md): Recognizing the clients that lost writes
+- [client-guards](client-guards.md): A lost client registry, the disks of a stopped host, and commands against node states
 - [single-writer](single-writer.md): The single-writer policy, and takeovers after outdated reads
 - [second-starts](second-starts.md): Single-writer by default, and telling a second start from a migration
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves

@@ -79,5 +79,5 @@ Sequences that gave a wrong answer, each now with a test:
 Deleting the runtime directory of a running target or monitor is safe: its next start counts as a reboot.
 
 Only read, not run in the matrix: `lock` is an ordinary open, so it makes a stopped host's clients stale, which
-is safe; `cluster destroy` is meant to delete everything. Left as they are: `format` cannot ask monitors that are all
-down, and an export does not warn about a client that connects or resumes after it has started.
+is safe; `cluster destroy` is meant to delete everything. Still open: `format` cannot ask monitors that are all
+down.
