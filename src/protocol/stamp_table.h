@@ -36,18 +36,6 @@ constexpr uint64_t subtract_stamp_blocks(uint64_t block_count, size_t shard_coun
   return block_count - std::min(block_count, stamp_block_count);
 }
 
-// The extents that one stamp block describes.
-struct StampedRange {
-  static constexpr StampedRange make_for_block(BlockIndex block) {
-    const uint32_t offset = block % blocks_per_extent * stamps_per_block;
-    return {(block / blocks_per_extent - first_stamp_extent) * extents_per_group + offset,
-            std::min(stamps_per_block, extents_per_group - std::min(offset, extents_per_group))};
-  }
-
-  ExtentIndex first_extent = 0;
-  uint32_t extent_count = 0;
-};
-
 inline ExtentStamp get_stamp(ByteView stamps, uint32_t index) {
   ExtentStamp stamp = 0;
   std::memcpy(&stamp, &stamps[index * sizeof(stamp)], sizeof(stamp));

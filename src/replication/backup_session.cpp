@@ -2,7 +2,9 @@
 
 #include "base/counters.h"
 #include "base/units.h"
+#include "protocol/stamp_table.h"
 #include "replication/log_history.h"
+#include "replication/restamped_extents.h"
 
 namespace fencevol {
 namespace {
@@ -25,6 +27,7 @@ bool is_well_formed(const AppendRecord& record) {
 
 bool is_well_formed(const CopyBlocks& copy) {
   return copy.blocks.extent < max_extent_count &&
+         (copy.rewritten_extents.empty() || is_stamp_extent(copy.blocks.extent)) &&
          copy.blocks.mask.contains(copy.contents.mapped | copy.lost) &&
          !copy.contents.mapped.intersects(copy.lost) &&
          copy.contents.data.size() == size_t{copy.contents.mapped.count_blocks()} * block_size;
@@ -146,6 +149,10 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
     }
     if (base_lsn == 0) {
       increment_counter<"replication.replica_cleared">();
+    }
+    if (core.shard == metadata_shard) {
+      staged_copy_.emplace(store_, base_lsn == 0);
+    } else if (base_lsn == 0) {
       store_.clear();
     }
     store_.reserve_joiner_quota(0);  // The quota of the outdated copy backs no credit.
@@ -169,18 +176,67 @@ Status BackupSession::reserve_quota(uint64_t block_count) {
       core_.get_target_name(core_.get_entry().primary));
 }
 
+Status BackupSession::reserve_copy_quota(const CopyBlocks& copy) {
+  if ((copy.contents.mapped | copy.lost).is_empty()) {
+    return {};
+  }
+  if (Status status = reserve_quota(copy.quota); !status) {
+    return status;
+  }
+  const uint64_t block_count = staged_copy_ ? staged_copy_->count_blocks_with(copy) : 0;
+  if (block_count > copy.quota && !reserve_quota(block_count)) {
+    // An empty shard is a prefix of the log too.
+    increment_counter<"replication.old_metadata_dropped">();
+    store_.clear();
+    return make_error(ErrorCode::busy,
+                      "the old and the new metadata need {} blocks, so the copy starts again "
+                      "without the old one",
+                      block_count);
+  }
+  later_copy_quota_ = std::max({later_copy_quota_, copy.quota, block_count});
+  return {};
+}
+
+// I23: `copy` is applied afterwards, so no stamp is stored over another reservation's data.
+void BackupSession::drop_restamped_extents(const CopyBlocks& copy) {
+  is_suspended_ = true;
+  store_.read(copy.blocks, [this, encoded = encode(copy), lifetime = lifetime_.get_observer()](
+                               const StoreReadResult& old_stamps) {
+    if (lifetime.expired()) {
+      return;
+    }
+    CopyBlocks stamps = *decode<CopyBlocks>(encoded);
+    for (const ExtentIndex extent : list_restamped_extents(stamps, old_stamps)) {
+      increment_counter<"replication.restamped_extent_dropped">();
+      store_.install_blocks({extent, BlockMask::make_full()}, {}, {}, stamps.source_lsn);
+    }
+    stamps.rewritten_extents.clear();
+    queued_requests_.push_front(encode(PeerRequest{stamps}));
+    core_.context.loop.post([this, lifetime] {
+      if (!lifetime.expired()) {
+        resume_requests();
+      }
+    });
+  });
+}
+
 Status BackupSession::copy_blocks(const CopyBlocks& copy) {
   if (!is_well_formed(copy)) {
     return make_error(ErrorCode::protocol_violation, "malformed copy of extent {}",
                       copy.blocks.extent);
   }
-  if (!(copy.contents.mapped | copy.lost).is_empty()) {
-    if (Status status = reserve_quota(copy.quota); !status) {
-      return status;
-    }
-    later_copy_quota_ = std::max(later_copy_quota_, copy.quota);
+  if (!copy.rewritten_extents.empty()) {
+    drop_restamped_extents(copy);
+    return {};
   }
-  store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
+  if (Status status = reserve_copy_quota(copy); !status) {
+    return status;
+  }
+  if (staged_copy_) {
+    staged_copy_->stage_blocks(copy);
+  } else {
+    store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
+  }
   core_.resync_copied_bytes += copy.contents.data.size();
   installed_progress_ = copy.progress;
   report_progress_when_durable();
@@ -216,7 +272,12 @@ Status BackupSession::install_state(const ShardState& state) {
     return status;
   }
   state_ = State::installing;
-  store_.install_state(state);
+  if (staged_copy_) {
+    staged_copy_->publish_blocks(state);
+    staged_copy_.reset();
+  } else {
+    store_.install_state(state);
+  }
   store_.wait_until_durable([this, lifetime = lifetime_.get_observer()] {
     if (!lifetime.expired()) {
       state_ = State::streaming;
@@ -307,7 +368,7 @@ void BackupSession::send_acknowledgement() {
 
 void BackupSession::resume_requests() {
   is_suspended_ = false;
-  while (!error_ && !queued_requests_.empty()) {
+  while (!is_suspended_ && !error_ && !queued_requests_.empty()) {
     const Bytes encoded = std::move(queued_requests_.front());
     queued_requests_.pop_front();
     apply_request(*decode<PeerRequest>(encoded));

@@ -5,6 +5,7 @@
 
 #include "replication/peer_channel.h"
 #include "replication/replica_core.h"
+#include "replication/staged_copy.h"
 
 namespace fencevol {
 
@@ -46,6 +47,8 @@ class BackupSession {
 
   bool is_joiner() const { return !core_.view->is_fully_in_sync(core_.get_self()); }
   Status reserve_quota(uint64_t block_count);
+  Status reserve_copy_quota(const CopyBlocks& copy);
+  void drop_restamped_extents(const CopyBlocks& copy);
   void report_progress_when_durable();
   void advance_commit(Lsn committed_lsn);
   void send_acknowledgement();
@@ -61,6 +64,7 @@ class BackupSession {
   Lsn commit_mark_ = 0;
   TimePoint acknowledgement_time_ = core_.get_time();
 
+  std::optional<StagedCopy> staged_copy_;  // Of the metadata shard.
   CopyProgress installed_progress_;
   CopyProgress durable_progress_;
   bool is_awaiting_durability_ = false;

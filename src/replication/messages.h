@@ -63,6 +63,7 @@ struct CopyBlocks {
   Lsn source_lsn = 0;
   uint64_t quota = 0;  // What the joiner must reserve before it stores a block.
   CopyProgress progress;
+  std::vector<ExtentIndex> rewritten_extents;  // For stamp blocks: see restamped_extents.h.
 };
 
 // Ends the copy. The records after `state` follow.

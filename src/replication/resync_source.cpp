@@ -1,6 +1,8 @@
 #include "replication/resync_source.h"
 
 #include "base/counters.h"
+#include "protocol/stamp_table.h"
+#include "replication/restamped_extents.h"
 
 namespace fencevol {
 namespace {
@@ -47,18 +49,18 @@ ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, Lsn base_
       oldest_discard_lsn_(base_lsn),
       copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
   // I15: a joiner that began empty has a discarded block only if a rewound pass has sent it one.
-  start_pass(base_lsn != 0);
+  start_pass(base_lsn != 0 ? Pass::discards : Pass::stamps);
   copy_timer_->start({});
 }
 
-void ResyncSource::start_pass(bool sends_discards) {
-  is_discard_pass_ = sends_discards;
-  next_scan_start_ = 0;
+void ResyncSource::start_pass(Pass pass) {
+  pass_ = pass;
+  next_scan_start_ = pass == Pass::stamps ? first_stamp_extent : 0;
   scanned_extents_.clear();
 }
 
 bool ResyncSource::is_complete() const {
-  return !is_discard_pass_ && !next_scan_start_ && scanned_extents_.empty() &&
+  return pass_ == Pass::data && !next_scan_start_ && scanned_extents_.empty() &&
          unread_blocks_.mask.is_empty() && reads_.empty();
 }
 
@@ -83,13 +85,13 @@ void ResyncSource::on_progress(CopyProgress durable) {
 
 void ResyncSource::rewind_cursor() {
   const Lsn committed_lsn = core_.store.get_committed_state().position.lsn;
-  const ExtentIndex end = is_discard_pass_ ? 0 : find_first_unsent_extent();
+  const ExtentIndex end = pass_ == Pass::data ? find_first_unsent_extent() : 0;
   passed_ranges_.erase(passed_ranges_.begin(), passed_ranges_.upper_bound(end));
   passed_ranges_[end] = committed_lsn;
   if (oldest_discard_lsn_ == 0) {
     oldest_discard_lsn_ = committed_lsn;
   }
-  start_pass(true);
+  start_pass(Pass::discards);
   unread_blocks_ = {};
   for (PendingRead& read : reads_) {
     read.blocks.mask = {};
@@ -137,8 +139,10 @@ void ResyncSource::continue_copy() {
       scanned_extents_.assign(part.extents.begin(), part.extents.end());
       next_scan_start_ = part.next;
       break;
-    } else if (is_discard_pass_) {
-      start_pass(false);
+    } else if (pass_ == Pass::discards) {
+      start_pass(Pass::stamps);
+    } else if (pass_ == Pass::stamps && reads_.empty()) {
+      start_pass(Pass::data);
     } else {
       core_.schedule_update();
       return;
@@ -151,9 +155,12 @@ void ResyncSource::continue_copy() {
 void ResyncSource::take_scanned_extent() {
   const ExtentIndex extent = scanned_extents_.front();
   scanned_extents_.pop_front();
+  if (pass_ == Pass::data && is_stamp_extent(extent)) {
+    return;
+  }
   const BlockMask changed = core_.store.get_changed_blocks(extent, get_base_lsn(extent));
   const BlockMask mapped = core_.store.get_mapped_blocks(extent);
-  if (!is_discard_pass_) {
+  if (pass_ != Pass::discards) {
     unread_blocks_ = {extent, changed & mapped};
   } else if (!mapped.contains(changed)) {
     send_blocks({.blocks = {extent, changed - mapped},
@@ -215,7 +222,9 @@ void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
 
 void ResyncSource::forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn) {
   const bool is_before_cursor =
-      !is_discard_pass_ && blocks.extent < next_scan_start_.value_or(max_extent_count);
+      is_stamp_extent(blocks.extent)
+          ? pass_ != Pass::discards
+          : pass_ == Pass::data && blocks.extent < next_scan_start_.value_or(max_extent_count);
   if (contents.mapped.is_empty() ? is_suspended_ : !is_before_cursor) {
     return;
   }
@@ -238,6 +247,11 @@ void ResyncSource::send_blocks(CopyBlocks message, uint64_t& byte_count) {
   message.quota = std::max(core_.store.get_committed_state().quota.granted_count,
                            core_.store.get_live_block_count());
   message.progress = sent_;
+  // In the data pass, an extent's discard is forwarded before its next stamp.
+  if (pass_ == Pass::stamps && is_stamp_extent(message.blocks.extent)) {
+    message.rewritten_extents = list_rewritten_extents(
+        core_.store, message.blocks, [this](ExtentIndex extent) { return get_base_lsn(extent); });
+  }
   send_request_(message);
 }
 

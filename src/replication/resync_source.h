@@ -6,6 +6,8 @@
 // while it has no block that the source lacks (I18). Only committed data is sent, so the next
 // resync from the same base covers an interrupted one.
 //
+// Between the two passes, a short one sends the stamps, so no data precedes its stamp (I23).
+//
 // If the joiner stalls, the cursor returns to the start, which ends the forwarding. The next passes
 // send, of the extents that were passed, only what has changed since.
 #pragma once
@@ -44,13 +46,15 @@ class ResyncSource {
   uint64_t get_remaining_bytes() const;
 
  private:
+  enum class Pass : uint8_t { discards, stamps, data };
+
   // A record that commits during the read is forwarded first, so its blocks leave the mask.
   struct PendingRead {
     BlockSet blocks;
     uint64_t size = 0;
   };
 
-  void start_pass(bool sends_discards);
+  void start_pass(Pass pass);
   void continue_copy();
   bool is_window_open(const CopyPacer::Limits& limits) const;
   void take_scanned_extent();
@@ -69,7 +73,7 @@ class ResyncSource {
   std::map<ExtentIndex, Lsn> passed_ranges_;
   Lsn oldest_discard_lsn_;  // The joiner may lack the discards after it. Zero if it lacks none.
   bool is_suspended_ = false;
-  bool is_discard_pass_ = false;
+  Pass pass_{};
   CopyPacer pacer_;
   std::optional<ExtentIndex> next_scan_start_;
   std::deque<ExtentIndex> scanned_extents_;

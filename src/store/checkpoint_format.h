@@ -39,6 +39,10 @@ struct CommitRecord {
 
 struct ClearShard {};
 
+// Removes the staging extents, and leaves no tombstones.
+struct DropStagedBlocks {};
+
+// Only the sweep writes these: recovery infers its progress from them.
 // A mask is its 32 bytes, or the offsets of its blocks if those are fewer.
 struct ExtentSnapshot {
   ExtentIndex extent = 0;
@@ -59,7 +63,7 @@ struct ShardSummary {
 struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
-               ShardStateVersion1, ShardSummary, ShardState>
+               ShardStateVersion1, ShardSummary, ShardState, DropStagedBlocks>
       body;
 };
 

@@ -31,7 +31,8 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
     joiner_quota_.reset();
   } else if (std::holds_alternative<TruncateEntry>(body)) {
     pending_truncation_lsn_.reset();
-  } else if (std::holds_alternative<ShardState>(body)) {
+  } else if (std::holds_alternative<ShardState>(body) ||
+             std::holds_alternative<StagedPublication>(body)) {
     --pending_state_count_;
     joiner_quota_.reset();
   } else if (std::holds_alternative<ClearEntry>(body)) {
@@ -275,6 +276,13 @@ void GroupShard::install_blocks(const BlockSet& blocks, const BlockData& content
                  "shard={} extent={} size={}", get_shard(), blocks.extent, contents.data.size());
   log_.append_entry(get_shard(), InstallEntry{blocks, contents.mapped, lost, source_lsn},
                     contents.data);
+}
+
+void GroupShard::publish_staged_blocks(const StagedPublication& publication) {
+  if (publication.discards_all_blocks) {
+    durable_lsn_ = 0;  // The old log may share no record with the new one.
+  }
+  replace_state(publication.state, publication);
 }
 
 void GroupShard::replace_state(const ShardState& state, LogEntryBody entry) {

@@ -52,6 +52,7 @@ class GroupShard final : public ShardStore {
   void install_blocks(const BlockSet& blocks, const BlockData& contents, const BlockMask& lost,
                       Lsn source_lsn) override;
   void install_state(const ShardState& state) override { replace_state(state, state); }
+  void publish_staged_blocks(const StagedPublication& publication) override;
   void clear() override { replace_state({}, ClearEntry{}); }
   void wait_until_durable(Callback<> done) override { log_.wait_until_durable(std::move(done)); }
 

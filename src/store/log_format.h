@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "protocol/record.h"
+#include "store/staging.h"
 #include "store/superblock.h"
 
 namespace fencevol {
@@ -44,7 +45,7 @@ struct ShardStateVersion1 {
 };
 
 using LogEntryBody = std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1,
-                                  ClearEntry, RepairEntry, ShardState>;
+                                  ClearEntry, RepairEntry, ShardState, StagedPublication>;
 
 struct LogEntry {
   ShardId shard{};

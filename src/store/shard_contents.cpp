@@ -9,12 +9,19 @@ namespace fencevol {
 void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> blocks) {
   const Overloaded visitor{
       [&](RecordHeader& header) {
+        if (std::holds_alternative<StartEpoch>(header.body)) {
+          drop_staged_blocks();
+        }
         // A checkpoint can reflect a truncation before the log does; the gap marks its records.
         if (header.position.lsn == get_last_lsn() + 1) {
           add_tail_record({std::move(header), std::move(blocks)});
         }
       },
-      [&](const TruncateEntry& entry) { truncate(entry.lsn); },
+      [&](const TruncateEntry& entry) {
+        truncate(entry.lsn);
+        drop_staged_blocks();
+      },
+      [&](const StagedPublication& publication) { publish_staged_blocks(publication); },
       [&](const InstallEntry& entry) { install_blocks(entry, blocks); },
       [&](ShardState& state) {
         truncate(0);
@@ -102,6 +109,41 @@ void ShardContents::install_blocks(const InstallEntry& entry, std::span<const St
   });
 }
 
+std::vector<ExtentIndex> ShardContents::list_staging_extents() const {
+  std::vector<ExtentIndex> extents;
+  index_.visit_extents(first_staging_extent, SIZE_MAX,
+                       [&](ExtentIndex extent, const ExtentEntry&) { extents.push_back(extent); });
+  return extents;
+}
+
+void ShardContents::drop_staged_blocks() {
+  if (!list_staging_extents().empty()) {
+    perform_operation(DropStagedBlocks{});
+  }
+}
+
+// No checkpoint begins, and no segment is reclaimed, within one entry.
+void ShardContents::publish_staged_blocks(const StagedPublication& publication) {
+  std::vector<MapBlock> mappings;
+  for (const ExtentIndex extent : list_staging_extents()) {
+    for_each_stored_block(extent - first_staging_extent, index_.get_extent(extent),
+                          [&](BlockIndex block, StoredBlock stored) {
+                            mappings.push_back({block, stored, publication.state.position.lsn});
+                          });
+  }
+  drop_staged_blocks();
+  if (publication.discards_all_blocks) {
+    perform_operation(ClearShard{});
+  }
+  for (const auto& [extent, mask] : publication.discarded_blocks) {
+    unmap_blocks({extent, mask}, publication.state.position.lsn);
+  }
+  for (const MapBlock& mapping : mappings) {
+    perform_operation(mapping);
+  }
+  apply_entry(publication.state, {});
+}
+
 bool ShardContents::is_live(const BlockReference& reference) const {
   return is_in_index(reference) || find_in_tail(reference);
 }
@@ -162,6 +204,11 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
         change_floor_ = 0;
         oldest_tracked_lsn_ = 0;
       },
+      [&](const DropStagedBlocks& /*drop*/) {
+        for (const ExtentIndex extent : list_staging_extents()) {
+          index_.replace_extent(extent, {});
+        }
+      },
       [&](const ExtentSnapshot& snapshot) {
         index_.replace_extent(snapshot.extent, restore_extent_entry(snapshot));
       },
@@ -187,7 +234,8 @@ void ShardContents::load_operation(const CheckpointOperation& operation) {
   } else {
     if (const std::optional<ExtentIndex> extent = find_extent(operation)) {
       deferred_changes_.apply_extent_changes(*extent);
-    } else if (std::holds_alternative<ClearShard>(operation.body)) {
+    } else if (std::holds_alternative<ClearShard>(operation.body) ||
+               std::holds_alternative<DropStagedBlocks>(operation.body)) {
       deferred_changes_.apply_all_changes();
     }
     apply_operation(operation);

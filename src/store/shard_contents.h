@@ -65,6 +65,9 @@ class ShardContents {
   void commit_record(TailRecord record);
   void unmap_blocks(const BlockSet& blocks, Lsn lsn);
   void install_blocks(const InstallEntry& entry, std::span<const StoredBlock> blocks);
+  std::vector<ExtentIndex> list_staging_extents() const;
+  void drop_staged_blocks();
+  void publish_staged_blocks(const StagedPublication& publication);
   void add_tail_record(TailRecord record);
   void remove_references(const TailRecord& record);
   bool is_in_index(const BlockReference& reference) const;

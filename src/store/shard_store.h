@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "protocol/record.h"
+#include "store/staging.h"
 
 namespace fencevol {
 
@@ -108,6 +109,8 @@ class ShardStore {
   // Makes `state` the committed state; records may be appended after it at once. The durable LSN
   // advances to it when it and all earlier calls are durable.
   virtual void install_state(const ShardState& state) = 0;
+  // The same, in one atomic step with the publication of the staged blocks.
+  virtual void publish_staged_blocks(const StagedPublication& publication) = 0;
   // Drops every block and resets the state to that of a newly formatted shard.
   virtual void clear() = 0;
   // Calls `done` once everything passed to the store so far is durable.

@@ -1,0 +1,93 @@
+// I23: a joiner's metadata shard is a prefix of the log at every instant of a resync.
+#include <gtest/gtest.h>
+
+#include "idle_cluster.h"
+
+namespace fencevol {
+namespace {
+
+class MetadataResync : public testing::Test {
+ protected:
+  void write_metadata(uint64_t block_count) {
+    obtain_quota(cluster, 0, block_count + 1);
+    PrimaryLog& log = oracle.service->get_log();
+    for (BlockIndex block = 0; block < block_count; ++block) {
+      oracle.service->write_blocks({block});
+    }
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return log.get_committed_position() == log.get_state().position; }));
+    cluster.run_for(1s);
+  }
+
+  void exclude_target(size_t target) {
+    cluster.kill_target(target);
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_entry(0).in_sync.size() == 1; }));
+  }
+
+  void force_target(size_t target) {
+    cluster.run_for(2s);
+    cluster.get_oracle(0).allow_data_loss();
+    cluster.get_oracle(data_shard).allow_data_loss();
+    cluster.force_primary(target);
+  }
+
+  void lose_source_during_resync(size_t joiner) {
+    LinkConditions& link =
+        cluster.get_network()
+            .get_link(cluster.get_machine(1 - joiner), cluster.get_machine(joiner))
+            .conditions;
+    link.bytes_per_second = 512 * kibibyte;
+    cluster.start_target(joiner);
+    ASSERT_TRUE(cluster.wait_until([&] {
+      const std::vector<ReplicaStatistics> shards = cluster.collect_statistics(joiner);
+      return !shards.empty() && shards[0].report.resync_copied_bytes > 0;
+    }));
+    cluster.run_for(20ms);
+    cluster.get_machine(1 - joiner).cut_power();
+    cluster.get_machine(joiner).cut_power();
+    link = {};
+    cluster.start_target(joiner);
+  }
+
+  TestCluster cluster{make_idle_options(16, 16 * mebibyte)};
+  ShardOracle& oracle = cluster.get_oracle(0);
+};
+
+TEST_F(MetadataResync, AnInterruptedCopyLeavesTheOldBlocks) {
+  write_metadata(150);
+  exclude_target(1);
+  write_metadata(150);
+  lose_source_during_resync(1);
+  force_target(1);
+  cluster.start_target(0);
+  cluster.verify_replicas();
+  EXPECT_EQ(oracle.get_value(0, oracle.get_committed_lsn()), 1U);
+}
+
+TEST_F(MetadataResync, AnInterruptedFullCopyLeavesTheOldBlocks) {
+  exclude_target(1);
+  write_metadata(150);
+  cluster.get_machine(0).cut_power();
+  cluster.start_target(1);
+  force_target(1);
+  write_metadata(150);
+  lose_source_during_resync(0);
+  force_target(0);
+  cluster.start_target(1);
+  cluster.verify_replicas();
+  EXPECT_EQ(oracle.get_value(0, oracle.get_committed_lsn()), 1U);
+}
+
+TEST_F(MetadataResync, AFullStoreDropsTheOldCopy) {
+  write_metadata(4 * blocks_per_extent);
+  obtain_quota(cluster, data_shard, UINT32_MAX);
+  exclude_target(1);
+  write_metadata(4 * blocks_per_extent);
+  const uint64_t drop_count = get_counter("replication.old_metadata_dropped");
+  cluster.start_target(1);
+  cluster.verify_replicas();
+  EXPECT_EQ(get_counter("replication.old_metadata_dropped"), drop_count + 1);
+}
+
+}  // namespace
+}  // namespace fencevol
