@@ -1,0 +1,44 @@
+"""The disks of a cluster of an earlier release, from fixtures/create, open with all their data."""
+
+import json
+import re
+import shutil
+from pathlib import Path
+
+from clients import run_qemu_io
+
+FIXTURE_PATH = Path(__file__).parent / "fixtures" / "0.1.0.tar.xz"
+
+
+def verify_disks(host):
+    run_qemu_io(host, "first", "read -P 1 0 4M", "read -P 0 4M 4M", "read -P 2 8M 900k")
+    run_qemu_io(host, "second", "read -P 3 0 3M", "read -P 0 3M 61M")
+
+
+def test_cluster_of_the_first_release_keeps_its_data(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(store_size="32M")
+    cluster.cut_power(cluster.nodes)
+    for node in cluster.nodes:
+        shutil.rmtree(node.directory / "data")
+    shutil.unpack_archive(FIXTURE_PATH, cluster.directory)
+    lines = iter((cluster.directory / "identities").read_text().splitlines())
+    config = cluster.config_path.read_text()
+    config = re.sub(r"^(cluster_id|address).*", lambda _: next(lines), config, flags=re.MULTILINE)
+    cluster.config_path.write_text(config)
+
+    cluster.reopen_cluster()
+    verify_disks(cluster.hosts[0])
+    disks = json.loads(cluster.run_cli("disk", "list", "--json"))
+    assert sorted(disk["name"] for disk in disks) == ["first", "second"]
+    assert json.loads(cluster.run_cli("disk", "info", "first", "--json"))["policy"] == "shared"
+    run_qemu_io(cluster.hosts[1], cluster.create_disk(), "write -P 4 0 4k", "read -P 0 4k 4M")
+    cluster.wait_for_health("redundant")
+    cluster.run_cli("check")
+
+    # The resynced copy is complete, and an override keeps the extents of that release.
+    cluster.cut_power(cluster.nodes)
+    for node in [*cluster.monitors, cluster.targets[1], *cluster.hosts]:
+        node.start_process()
+    cluster.run_cli("force", "target-1", "--accept-data-loss")
+    verify_disks(cluster.hosts[1])
