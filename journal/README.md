@@ -33,6 +33,7 @@ are history; [docs/](../docs/) describes the present.
 
 - [metadata-journal](metadata-journal.md): The hosts' metadata journals and their replay
 - [extent-allocation](extent-allocation.md): Reservations, the catalog and the online check
+- [metadata-repair](metadata-repair.md): Lost metadata blocks, write intents and the online repair
 - [metadata-contention](metadata-contention.md): Contention on the volume's metadata
 - [disk-images](disk-images.md): Import, export and rename
 - [stale-clients](stale-clients.md): Recognizing the clients that lost writes

@@ -61,6 +61,11 @@ struct CheckMetadataRequest {
   using Response = DiskCheckReport;
 };
 
+struct RepairMetadataRequest {
+  using Response = RepairReport;
+  RepairOptions options;
+};
+
 struct LocateExtentsRequest {
   using Response = ExtentSearchResult;
   std::vector<ExtentAddress> extents;
@@ -109,11 +114,11 @@ using HostAdminRequest =
     std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest, ListDisksRequest,
                  CheckMetadataRequest, HostReadinessRequest, HostEventsRequest,
                  LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
-                 HostStatisticsRequest, ReleaseDiskRequest>;
+                 HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
-                 ReleaseDiskRequest::Response>;
+                 ReleaseDiskRequest::Response, RepairReport>;
 
 // Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
 template <class Request>

@@ -112,6 +112,9 @@ void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCall
           [&](DescribeDiskRequest& query) { disks_->describe_disk(std::move(query.name), finish); },
           [&](ListDisksRequest&) { disks_->list_disks(finish); },
           [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
+          [&](RepairMetadataRequest& repair) {
+            disks_->repair_metadata(std::move(repair.options), finish);
+          },
           [&](LocateExtentsRequest& locate) {
             disks_->locate_extents(std::move(locate.extents), finish);
           },

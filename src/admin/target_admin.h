@@ -12,6 +12,7 @@
 #include "replication/replica_reports.h"
 #include "runtime/event_log.h"
 #include "store/store.h"
+#include "transaction/metadata_block.h"
 
 namespace fencevol {
 
@@ -62,9 +63,10 @@ struct LockReportRequest {
 
 struct CheckJournalResponse {
   uint64_t transaction_count = 0;  // Those that are not yet written in place.
+  bool is_truncated = false;       // At an unreadable block that may hold transactions.
 };
 // To the primary of the metadata shard: replays the journal of `host` without writing anything, and
-// fails with ErrorCode::corruption if a replay after a fence would. The host may keep working.
+// fails with ErrorCode::corruption if it is malformed. The host may keep working.
 struct CheckJournalRequest {
   using Response = CheckJournalResponse;
   HostIdentity host;
@@ -76,13 +78,19 @@ struct SalvageStoreRequest {
   using Response = SalvageStoreResponse;
 };
 
+// To the primary of the metadata shard: reads every stored block of that shard.
+struct FindDamagedBlocksRequest {
+  using Response = std::vector<DamagedBlock>;
+};
+
 using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
-                 LockReportRequest, CheckJournalRequest, SalvageStoreRequest>;
+                 LockReportRequest, CheckJournalRequest, SalvageStoreRequest,
+                 FindDamagedBlocksRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,
-                 SalvageStoreResponse>;
+                 SalvageStoreResponse, FindDamagedBlocksRequest::Response>;
 
 // Sends `request` to the target at `address` (HOST:PORT) and returns its answer.
 template <class Request>

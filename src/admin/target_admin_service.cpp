@@ -38,9 +38,18 @@ Answer answer_request(ReplicaSet& replicas, ScrubRequest /*request*/) {
 
 Answer answer_request(ReplicaSet& replicas, CheckJournalRequest request) {
   ReadOnlyReplayStorage storage(replicas);
-  co_return (co_await replay_journal(storage, request.host)).map([](ReplaySummary summary) {
-    return CheckJournalResponse{summary.transaction_count};
+  co_return (co_await replay_journal(storage, request.host)).map([](const ReplaySummary& summary) {
+    return CheckJournalResponse{summary.transaction_count, summary.is_truncated};
   });
+}
+
+Answer answer_request(ReplicaSet& replicas, FindDamagedBlocksRequest /*request*/) {
+  Result<std::vector<BlockSet>> blocks = co_await replicas.list_metadata_blocks();
+  if (!blocks) {
+    co_return forward_error(blocks);
+  }
+  ReadOnlyReplayStorage storage(replicas);
+  co_return co_await find_damaged_blocks(storage, std::move(*blocks));
 }
 
 Answer answer_request(ReplicaSet& replicas, TargetStatisticsRequest /*request*/) {

@@ -6,6 +6,8 @@
 
 #include "admin/monitor_admin.h"
 #include "cli/disk_commands.h"
+#include "cli/metadata_repair_command.h"
+#include "disk/block_kind.h"
 
 namespace fencevol {
 namespace {
@@ -46,20 +48,35 @@ Task<Comparisons> compare_replicas(AdminContext context, size_t shard_count, Dur
   co_return comparisons;
 }
 
-// The shard may move to the other target meanwhile, so the attempts alternate.
-Task<Result<CheckJournalResponse>> check_journal(AdminContext context, TargetId primary,
-                                                 HostIdentity host, Duration timeout) {
-  const std::vector<NodeConfig>& targets = context.cluster.targets;
-  for (size_t attempt = 0;; ++attempt) {
-    const std::string& address = targets[(to_integer(primary) + attempt) % targets.size()].address;
-    Result<CheckJournalResponse> response =
-        co_await call_target(context.loop, address, CheckJournalRequest{host}, timeout);
-    if (response || response.error().code != ErrorCode::unavailable ||
-        attempt == max_comparison_attempt_count) {
-      co_return response;
-    }
-    co_await sleep_for(context.loop, attempt * 100ms);
+Task<Json> check_blocks(AdminContext context, const View& view, Duration timeout,
+                        std::vector<std::string>& problems) {
+  Json output = Json::array();
+  const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
+  if (!blocks) {
+    problems.push_back("the metadata blocks were not read: " + blocks.error().message);
+    co_return output;
   }
+  for (const auto& [block, state] : *blocks) {
+    const bool is_lost = state == BlockState::lost;
+    problems.push_back(
+        describe_metadata_block(block) +
+        (is_lost ? " has no intact copy" : " may lack changes of a lost journal block"));
+    output.push_back({{"block", block},
+                      {"kind", get_block_kind_name(block)},
+                      {"state", is_lost ? "lost" : "incomplete"}});
+  }
+  co_return output;
+}
+
+Json format_lost_data(const std::vector<LostData>& lost_data) {
+  Json output = Json::array();
+  for (const LostData& lost : lost_data) {
+    for (const DiskRange& range : lost.ranges) {
+      output.push_back(
+          {{"disk", lost.disk_name}, {"offset", range.offset}, {"length", range.length}});
+    }
+  }
+  return output;
 }
 
 Task<Json> check_journals(AdminContext context, const View& view, Duration timeout,
@@ -68,8 +85,11 @@ Task<Json> check_journals(AdminContext context, const View& view, Duration timeo
   uint64_t transaction_count = 0;
   for (uint32_t index = 0; index < view.hosts.size(); ++index) {
     const HostEntry& host = view.hosts[index];
-    const Result<CheckJournalResponse> response = co_await check_journal(
-        context, view.get_shard(metadata_shard).primary, {HostId{index}, host.epoch}, timeout);
+    const CheckJournalRequest request{{HostId{index}, host.epoch}};
+    auto response = co_await call_metadata_primary(context, view, request, timeout);
+    if (response && response->is_truncated && host.state == HostState::active) {
+      response = make_error(ErrorCode::corruption, "a block that it needs has no intact copy");
+    }
     if (response) {
       ++valid_count;
       transaction_count += response->transaction_count;
@@ -94,7 +114,24 @@ Status report_problems(const char* command, const std::vector<std::string>& prob
                     fmt::join(problems, "\n  "));
 }
 
+void print_ranges(std::string_view label, const Json& ranges) {
+  for (const Json& range : ranges) {
+    fmt::print("{}: disk {}, offset {}, length {}\n", label, range["disk"].dump(),
+               range["offset"].dump(), range["length"].dump());
+  }
+}
+
 void print_check_text(const Json& output) {
+  for (const Json& action : output["repairs"]) {
+    fmt::print("repair: {}\n", action.get<std::string>());
+  }
+  print_ranges("zeroed", output["zeroed_ranges"]);
+  print_ranges("lost data", output["lost_ranges"]);
+  if (!output["lost_ranges"].empty()) {
+    fmt::print(
+        "reads of lost data fail until it is overwritten, or until `fencevol check --repair "
+        "--zero-lost DISK`\n");
+  }
   if (const Json& metadata = output["metadata"]; !metadata.is_null()) {
     fmt::print("metadata: {} disks, {} mapped extents, {} reserved extents, {} problems\n",
                metadata["disk_count"].dump(), metadata["mapped_extent_count"].dump(),
@@ -110,7 +147,8 @@ void print_check_text(const Json& output) {
 
 }  // namespace
 
-Task<Status> check_cluster(AdminContext context, OutputFormat format, Duration timeout) {
+Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFormat format,
+                           Duration timeout) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   if (!status) {
     co_return forward_error(status);
@@ -119,13 +157,28 @@ Task<Status> check_cluster(AdminContext context, OutputFormat format, Duration t
     co_return make_error(ErrorCode::unavailable, "the monitors have no quorum");
   }
   std::vector<std::string> problems;
-  Json output{{"metadata", nullptr}};
+  RepairReport repair;
+  if (options.repairs) {
+    const Status repaired =
+        co_await repair_metadata(context, status->view, options, timeout, repair);
+    if (!repaired) {
+      problems.push_back("the repair is incomplete: " + repaired.error().message);
+    }
+  }
+  Json output{{"repairs", repair.actions},
+              {"zeroed_ranges", format_lost_data(repair.zeroed_data)},
+              {"lost_ranges", Json::array()},
+              {"metadata", nullptr}};
+  output["damaged_blocks"] = co_await check_blocks(context, status->view, timeout, problems);
+  bool needs_repair = !output["damaged_blocks"].empty();
   if (const Result<DiskCheckReport> report = co_await check_metadata(context, timeout)) {
-    problems = report->problems;
+    problems.insert(problems.end(), report->problems.begin(), report->problems.end());
+    needs_repair |= !report->problems.empty();
+    output["lost_ranges"] = format_lost_data(report->lost_data);
     output["metadata"] = {{"disk_count", report->disk_count},
                           {"mapped_extent_count", report->mapped_extent_count},
                           {"reserved_extent_count", report->reserved_extent_count},
-                          {"problem_count", problems.size()}};
+                          {"problem_count", report->problems.size()}};
   } else {
     problems.push_back("the metadata was not checked: " + report.error().message);
   }
@@ -145,6 +198,9 @@ Task<Status> check_cluster(AdminContext context, OutputFormat format, Duration t
     }
   }
   output["shards"] = {{"count", comparisons.size()}, {"equal_count", equal_count}};
+  if (needs_repair && !options.repairs) {
+    problems.emplace_back("the metadata needs `fencevol check --repair`");
+  }
   output["problems"] = problems;
   format == OutputFormat::json ? print_json(output) : print_check_text(output);
   co_return report_problems("check", problems);

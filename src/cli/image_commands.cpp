@@ -45,6 +45,7 @@ class Transfer {
       : loop_(loop),
         client_(loop, host, timeout),
         is_quiet_(options.is_quiet),
+        salvages_(options.salvages),
         poll_timer_(loop.create_timer([this] { poll_state(); })) {
     catch_termination_signals();
     poll_timer_->start(poll_interval);
@@ -76,7 +77,12 @@ class Transfer {
                             "--allow-changes to accept an inconsistent image");
       }
     }
-    co_return co_await finish_transfer(status);
+    status = co_await finish_transfer(status);
+    for (const DiskRange range : merge_ranges(unreadable_ranges_)) {
+      print_note(fmt::format("unreadable, exported as zeros: offset {}, length {}", range.offset,
+                             range.length));
+    }
+    co_return status;
   }
 
  private:
@@ -139,17 +145,19 @@ class Transfer {
 
   Task<Status> export_runs(const DestinationImage* image, const std::vector<AllocationRun>& runs) {
     const bool reads_holes = image != nullptr && !image->is_sparse();
-    std::vector<ImageRange> pieces;
+    std::vector<std::pair<ImageRange, bool>> pieces;
     uint64_t end = position_;
     for (const AllocationRun& run : runs) {
       uint64_t offset = std::exchange(end, end + run.length);
       for (; offset < end && (run.is_allocated || reads_holes); offset += max_transfer_length) {
-        pieces.push_back({offset, std::min<uint64_t>(max_transfer_length, end - offset)});
+        pieces.emplace_back(
+            ImageRange{offset, std::min<uint64_t>(max_transfer_length, end - offset)}, run.is_lost);
       }
     }
     Status status = co_await for_each_index(pieces.size(), worker_count, [&](uint64_t index) {
-      position_ = pieces[index].offset;
-      return export_piece(image, pieces[index]);
+      const auto [piece, is_lost] = pieces[index];
+      position_ = piece.offset;
+      return is_lost && salvages_ ? export_zeros(image, piece) : export_piece(image, piece);
     });
     position_ = end;
     co_return status;
@@ -158,6 +166,9 @@ class Transfer {
   Task<Status> export_piece(const DestinationImage* image, ImageRange piece) {
     const Result<Bytes> data = co_await client_.run_command(
         TransferRead{piece.offset, static_cast<uint32_t>(piece.length)});
+    if (!data && data.error().code == ErrorCode::corruption) {
+      co_return co_await salvage_piece(image, piece, data.error());
+    }
     if (!data) {
       co_return forward_error(data);
     }
@@ -171,6 +182,30 @@ class Transfer {
     }
     data_bytes_ += piece.length;
     co_return image->write_range(piece.offset, *data);
+  }
+
+  Task<Status> salvage_piece(const DestinationImage* image, ImageRange piece, Error error) {
+    if (!salvages_) {
+      co_return make_error(error.code, "{}; add --salvage to export the readable ranges",
+                           error.message);
+    }
+    if (piece.length <= block_size) {
+      co_return co_await export_zeros(image, piece);
+    }
+    co_return co_await for_each_index(
+        divide_round_up(piece.length, block_size), worker_count, [&](uint64_t index) {
+          const uint64_t offset = index * block_size;
+          return export_piece(image, {piece.offset + offset,
+                                      std::min<uint64_t>(block_size, piece.length - offset)});
+        });
+  }
+
+  Task<Status> export_zeros(const DestinationImage* image, ImageRange piece) {
+    if (image == nullptr) {
+      co_return {};
+    }
+    append_range(unreadable_ranges_, {piece.offset, piece.length});
+    co_return image->is_sparse() ? Status{} : image->write_range(piece.offset, Bytes(piece.length));
   }
 
   template <class Command>
@@ -218,6 +253,7 @@ class Transfer {
   EventLoop& loop_;
   TransferClient client_;
   const bool is_quiet_;
+  const bool salvages_;
   const bool is_terminal_ = ::isatty(STDERR_FILENO) != 0;
   const TimePoint start_time_ = loop_.get_time();
   TimePoint next_log_time_ = start_time_ + logged_progress_interval;
@@ -227,6 +263,7 @@ class Transfer {
   uint64_t data_bytes_ = 0;
   uint64_t digest_ = 0;
   std::string_view progress_prefix_;
+  std::vector<DiskRange> unreadable_ranges_;
   uint64_t next_flush_bytes_ = flush_interval_bytes;
 };
 

@@ -13,6 +13,7 @@ struct ImageOptions {
   bool is_raw = false;          // Import: ignore the signature of another format.
   bool may_overwrite = false;   // Export.
   bool allows_changes = false;  // Export: omit the second pass, which detects concurrent writes.
+  bool salvages = false;        // Export: write zeros in place of unreadable blocks.
 };
 
 // `timeout` bounds the wait for each answer of the host. Neither command leaves an incomplete disk

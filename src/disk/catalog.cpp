@@ -9,12 +9,14 @@
 namespace fencevol {
 namespace {
 
-constexpr uint32_t page_transaction_size =
-    get_transaction_size(3, sizeof(SlotPool) + metadata_payload_size + sizeof(DiskHeader));
+constexpr size_t max_entry_size = sizeof(CatalogEntry) + max_disk_name_size;
 
-// One page may change completely; the other gains an entry.
+constexpr uint32_t page_transaction_size = get_transaction_size(
+    4, sizeof(SlotPool) + metadata_payload_size + sizeof(DiskHeader) + max_entry_size);
+
+// One page may change completely; the other and the header gain an entry.
 constexpr uint32_t rename_transaction_size =
-    get_transaction_size(3, metadata_payload_size + sizeof(CatalogEntry) + max_disk_name_size);
+    get_transaction_size(4, metadata_payload_size + 2 * max_entry_size);
 
 // Shared by scans of the catalog and exclusive to renames, which a scan could otherwise miss or see
 // twice. No disk has this id.
@@ -41,11 +43,13 @@ uint32_t Catalog::get_bucket(std::string_view name) {
 
 Task<Result<Catalog::Location>> Catalog::locate_entry(std::string name,
                                                       std::optional<uint64_t> disk_id) {
+  Status damage;
   for (BlockIndex block = get_first_catalog_block(get_bucket(name));;
        block += catalog_bucket_count) {
     Result<CatalogPage> page = co_await store_.read_value<CatalogPage>(block);
     if (!page) {
-      co_return forward_error(page);
+      damage = forward_error(page);
+      continue;  // The entry may be on a later page.
     }
     for (CatalogEntry& entry : page->entries) {
       if (entry.name == name && (disk_id ? entry.id == *disk_id : !entry.is_deleted)) {
@@ -53,7 +57,8 @@ Task<Result<Catalog::Location>> Catalog::locate_entry(std::string name,
       }
     }
     if (!page->has_next_page) {
-      co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+      co_return damage ? make_error(ErrorCode::not_found, "disk '{}' does not exist", name)
+                       : forward_error(damage);
     }
   }
 }
@@ -112,7 +117,7 @@ Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry
     if (!page) {
       co_return forward_error(page);
     }
-    if (get_encoded_size(page->value) + get_encoded_size(entry) <= metadata_payload_size) {
+    if (page->value.has_space_for(entry)) {
       co_return block;
     }
     if (!std::exchange(page->value.has_next_page, true)) {
@@ -131,6 +136,13 @@ Task<Result<Pinned<SlotPool>>> Catalog::pin_pool_with_free_slot() {
   const uint32_t host = to_integer(store_.get_volume().get_identity().host);
   for (uint32_t step = 0; step < slot_pool_count; ++step) {
     auto pool = co_await pin_slot_pool((host + step) % slot_pool_count);
+    if (pool && pool->value.first_free_slot != 0) {
+      const auto header = co_await store_.pin_intact_block(
+          get_header_block(pool->value.first_free_slot), LockMode::exclusive);
+      if (!header) {
+        continue;
+      }
+    }
     if (!pool || !pool->value.is_full()) {
       co_return pool;
     }
@@ -181,7 +193,31 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
       DiskHeader{.id = entry.id,
                  .is_in_use = true,
                  .writer = {.revision = 1, .revocation_revision = 1, .policy = policy}});
+  transaction.write_value(header->pin, entry, entry_copy_offset);
   co_return transaction.finish();
+}
+
+Task<Status> Catalog::restore_entry(CatalogEntry entry) {
+  const Result<BlockIndex> block = co_await find_page_with_space(entry);
+  if (!block) {
+    co_return forward_error(block);
+  }
+  auto page = co_await store_.pin_value<CatalogPage>(*block, LockMode::exclusive);
+  if (!page) {
+    co_return forward_error(page);
+  }
+  page->value.entries.push_back(std::move(entry));
+  store_.replace_value(page->pin, page->value);
+  co_return {};
+}
+
+Task<Status> Catalog::commit_change(Task<Result<JournalPosition>> change) {
+  const Result<JournalPosition> position = co_await change;
+  if (!position) {
+    co_return forward_error(position);
+  }
+  co_await store_.get_journal().commit(*position);
+  co_return {};
 }
 
 Task<Status> Catalog::update_entry(CatalogEntry entry) {
@@ -189,17 +225,7 @@ Task<Status> Catalog::update_entry(CatalogEntry entry) {
   if (!location) {
     co_return forward_error(location);
   }
-  Transaction transaction = co_await store_.get_journal().start_transaction(page_transaction_size);
-  auto page = co_await store_.pin_value<CatalogPage>(location->block, LockMode::exclusive);
-  if (!page) {
-    co_return forward_error(page);
-  }
-  *find_by_id(page->value, entry.id) = entry;
-  transaction.write_value(page->pin, page->value);
-  const JournalPosition position = transaction.finish();
-  page->pin.unpin();
-  co_await store_.get_journal().commit(position);
-  co_return {};
+  co_return co_await commit_change(move_entry(location->block, location->block, entry));
 }
 
 Task<Status> Catalog::rename_entry(CatalogEntry entry, std::string new_name) {
@@ -214,37 +240,39 @@ Task<Status> Catalog::rename_entry(CatalogEntry entry, std::string new_name) {
   if (!destination) {
     co_return forward_error(destination);
   }
-  const Result<JournalPosition> position = co_await move_entry(source->block, *destination, entry);
-  if (!position) {
-    co_return forward_error(position);
-  }
-  co_await store_.get_journal().commit(*position);
-  co_return {};
+  co_return co_await commit_change(move_entry(source->block, *destination, entry));
 }
 
 // I11: only the holder of the exclusive scan lock pins two pages, so their order is free.
 Task<Result<JournalPosition>> Catalog::move_entry(BlockIndex source, BlockIndex destination,
-                                                  CatalogEntry renamed) {
+                                                  CatalogEntry entry) {
   Transaction transaction =
       co_await store_.get_journal().start_transaction(rename_transaction_size);
   auto old_page = co_await store_.pin_value<CatalogPage>(source, LockMode::exclusive);
   if (!old_page) {
     co_return forward_error(old_page);
   }
-  const auto old_entry = find_by_id(old_page->value, renamed.id);
-  if (source == destination) {
-    *old_entry = renamed;
-    transaction.write_value(old_page->pin, old_page->value);
-    co_return transaction.finish();
+  Result<Pinned<CatalogPage>> new_page;
+  if (source != destination) {
+    new_page = co_await store_.pin_value<CatalogPage>(destination, LockMode::exclusive);
   }
-  auto new_page = co_await store_.pin_value<CatalogPage>(destination, LockMode::exclusive);
   if (!new_page) {
     co_return forward_error(new_page);
   }
-  old_page->value.entries.erase(old_entry);
-  new_page->value.entries.push_back(renamed);
+  auto header = co_await pin_header(entry.id, LockMode::exclusive);
+  if (!header) {
+    co_return forward_error(header);
+  }
+  const auto old_entry = find_by_id(old_page->value, entry.id);
+  if (source == destination) {
+    *old_entry = entry;
+  } else {
+    old_page->value.entries.erase(old_entry);
+    new_page->value.entries.push_back(entry);
+    transaction.write_value(new_page->pin, new_page->value);
+  }
   transaction.write_value(old_page->pin, old_page->value);
-  transaction.write_value(new_page->pin, new_page->value);
+  transaction.write_value(header->pin, entry, entry_copy_offset);
   co_return transaction.finish();
 }
 
@@ -253,12 +281,7 @@ Task<Status> Catalog::remove_entry(CatalogEntry entry) {
   if (!location) {
     co_return forward_error(location);
   }
-  const Result<JournalPosition> position = co_await erase_entry(location->block, entry.id);
-  if (!position) {
-    co_return forward_error(position);
-  }
-  co_await store_.get_journal().commit(*position);
-  co_return {};
+  co_return co_await commit_change(erase_entry(location->block, entry.id));
 }
 
 Task<Result<JournalPosition>> Catalog::erase_entry(BlockIndex block, uint64_t disk_id) {

@@ -6,6 +6,9 @@
 
 namespace fencevol {
 
+// Its ranges are catalog buckets: the creation locks. No disk has this id.
+inline constexpr AdvisoryResource creation_resource{AdvisoryNamespace::disk_maintenance, 0};
+
 class Catalog {
  public:
   // Called while `page` is pinned.
@@ -26,6 +29,8 @@ class Catalog {
 
   // Requires the creation lock of the bucket, and that `name` is not taken. Does not commit.
   Task<Result<JournalPosition>> insert_entry(std::string name, uint64_t size, DiskPolicy policy);
+  // The same for an entry whose header exists.
+  Task<Status> restore_entry(CatalogEntry entry);
   // These two require the disk's maintenance lock, and complete at commit.
   Task<Status> update_entry(CatalogEntry entry);
   Task<Status> remove_entry(CatalogEntry entry);
@@ -56,14 +61,16 @@ class Catalog {
   Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
   Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry);
   Task<Result<Pinned<SlotPool>>> pin_slot_pool(uint32_t index);
-  // Starts at the pool of this host.
+  // Starts at the pool of this host, and skips one whose next free header is damaged.
   Task<Result<Pinned<SlotPool>>> pin_pool_with_free_slot();
   Task<Status> visit_bucket(uint32_t bucket, PageVisitor& visit);
   Task<Result<JournalPosition>> erase_entry(BlockIndex block, uint64_t disk_id);
   Task<Result<Pinned<DiskHeader>>> pin_header(uint64_t disk_id, LockMode mode);
   Task<Result<DiskHeader>> update_header(uint64_t disk_id, Callback<DiskHeader&> update);
+  // Replaces the entry with the id of `entry`. The two pages may be the same.
   Task<Result<JournalPosition>> move_entry(BlockIndex source, BlockIndex destination,
-                                           CatalogEntry renamed);
+                                           CatalogEntry entry);
+  Task<Status> commit_change(Task<Result<JournalPosition>> change);
   Task<bool> acquire_scan_lock(AdvisoryLockGuard& lock, LockMode mode);
 
   MetadataStore& store_;

@@ -48,6 +48,15 @@ Task<Status> ClientSummaryStore::save_summary(ClientSummary summary,
                                   &ClientSummaryStore::update_summaries);
 }
 
+Task<Status> ClientSummaryStore::restore_reserved_disks() {
+  if (committed_change_count_ == 0) {
+    co_return {};  // The first save_summary() writes the block.
+  }
+  const BlockIndex block = get_reserved_disk_block(store_.get_volume().get_identity().host);
+  co_return co_await store_.run_with_transient_lock<void>(
+      block, update_block(block, &ClientSummaryStore::update_reserved_disks));
+}
+
 Task<Result<std::vector<ReservingHost>>> ClientSummaryStore::list_reserving_hosts(
     uint64_t disk_id) {
   // Unlike this host's view, the superblock includes every host that has opened a disk.

@@ -64,6 +64,8 @@ class ClientSummaryStore {
   Task<Result<ClientEvidence>> load_evidence(BootId boot_id);
   // Completes when these values, or those of a later call, are committed.
   Task<Status> save_summary(ClientSummary summary, std::vector<uint64_t> reserved_disk_ids);
+  // Replaces this host's ReservedDiskBlock, if it is lost, by the last saved value.
+  Task<Status> restore_reserved_disks();
   // Returns the hosts that have reserved the disk for a client that is not revoked.
   Task<Result<std::vector<ReservingHost>>> list_reserving_hosts(uint64_t disk_id);
 

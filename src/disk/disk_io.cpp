@@ -1,5 +1,7 @@
 #include "disk/disk_io.h"
 
+#include "disk/lost_data.h"
+#include "protocol/byte_range.h"
 #include "runtime/concurrency.h"
 
 namespace fencevol {
@@ -38,6 +40,12 @@ Task<Status> DiskIo::read_part(uint64_t disk_id, uint64_t offset, MutableByteVie
   if (!extent) {
     co_return forward_error(extent);
   }
+  if (extent->has_lost_blocks) {
+    const BlockMask blocks = BlockMask::make_covering(offset % extent_size, output.size());
+    if (Status status = co_await check_not_lost(*extent, disk_id, offset, blocks); !status) {
+      co_return status;
+    }
+  }
   if (!extent->address) {
     std::fill(output.begin(), output.end(), 0);
     co_return {};
@@ -56,13 +64,56 @@ Task<Status> DiskIo::write(DiskWriteState& disk, uint64_t offset, ByteView data)
 }
 
 Task<Status> DiskIo::write_part(DiskWriteState& disk, uint64_t offset, ByteView data) {
-  const Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(disk, offset / extent_size);
+  Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(disk, offset / extent_size);
   if (!extent) {
     co_return forward_error(extent);
   }
-  co_return co_await await_callback<Status>([&](auto done) {
-    volume_.write(*disk.group, *extent->address, offset % extent_size, data, std::move(done));
-  });
+  Task<Status> task = write_bytes(disk, *extent->address, offset % extent_size, data);
+  if (extent->has_lost_blocks) {
+    task = overwrite_lost_range(disk, *extent, offset, data.size(), std::move(task));
+  }
+  co_return co_await task;
+}
+
+Task<Status> DiskIo::write_bytes(DiskWriteState& disk, ExtentAddress extent, uint32_t offset,
+                                 ByteView data) {
+  co_return co_await await_callback<Status>(
+      [&](auto done) { volume_.write(*disk.group, extent, offset, data, std::move(done)); });
+}
+
+Task<Status> DiskIo::check_not_lost(const PinnedExtent& extent, uint64_t disk_id, uint64_t offset,
+                                    BlockMask blocks) {
+  const auto lost = co_await read_lost_blocks(store_, extent.pin, disk_id, offset / extent_size);
+  if (lost && lost->intersects(blocks)) {
+    co_return make_error(ErrorCode::corruption,
+                         "the data of disk {} at offset {} is lost; see `fencevol check`", disk_id,
+                         offset);
+  }
+  co_return lost ? Status{} : forward_error(lost);
+}
+
+// The data commits first, so that a crash cannot leave zeros in place of the lost blocks.
+Task<Status> DiskIo::overwrite_lost_range(DiskWriteState& disk, PinnedExtent& extent,
+                                          uint64_t offset, uint32_t length,
+                                          Task<Status> modification) {
+  const ByteRange range{static_cast<uint32_t>(offset % extent_size), length};
+  const BlockMask partial = range.get_partial_blocks();
+  Status status;
+  if (!disk.is_truncating) {
+    status = co_await check_not_lost(extent, disk.disk_id, offset, partial);
+  }
+  if (status) {
+    status = co_await modification;
+  }
+  extent.pin.unpin();
+  if (!status) {
+    co_return status;
+  }
+  co_await await_callback([&](auto done) { volume_.flush(*disk.group, std::move(done)); });
+  const BlockMask overwritten = range.get_blocks() - partial;
+  const Result<JournalPosition> position =
+      co_await record_overwrite(store_, disk.disk_id, offset / extent_size, overwritten);
+  co_return position.map([&disk](JournalPosition end) { disk.mapping_position = end; });
 }
 
 Task<Status> DiskIo::zero(DiskWriteState& disk, uint64_t offset, uint64_t length, bool deallocate) {
@@ -91,26 +142,37 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
   Task<Result<PinnedExtent>> pin_task = allocate
                                             ? map_.pin_mapped_extent(disk, offset / extent_size)
                                             : map_.pin_extent(disk.disk_id, offset / extent_size);
-  const Result<PinnedExtent> extent = co_await pin_task;
-  if (!extent || !extent->address) {
-    co_return extent ? Status{} : forward_error(extent);
+  Result<PinnedExtent> extent = co_await pin_task;
+  if (!extent) {
+    co_return forward_error(extent);
   }
   const uint32_t begin = offset % extent_size;
-  const uint32_t end = begin + length;
+  Task<Status> task = zero_bytes(disk, extent->address, begin, begin + length);
+  if (extent->has_lost_blocks) {
+    task = overwrite_lost_range(disk, *extent, offset, length, std::move(task));
+  }
+  co_return co_await task;
+}
+
+Task<Status> DiskIo::zero_bytes(DiskWriteState& disk, std::optional<ExtentAddress> extent,
+                                uint32_t begin, uint32_t end) {
+  if (!extent) {
+    co_return {};
+  }
   const uint32_t head_end =
       std::min<uint32_t>(end, divide_round_up(begin, block_size) * block_size);
   const uint32_t tail_begin = std::max(head_end, end / block_size * block_size);
   // The whole blocks come first: on a full store they release the space that the rest needs.
   Status status;
   if (head_end < tail_begin) {
-    status = co_await store_.zero_blocks(*extent->address,
+    status = co_await store_.zero_blocks(*extent,
                                          BlockMask::make_covering(head_end, tail_begin - head_end));
   }
   if (status) {
-    status = co_await write_zeros(disk, *extent->address, begin, head_end);
+    status = co_await write_zeros(disk, *extent, begin, head_end);
   }
   if (status) {
-    status = co_await write_zeros(disk, *extent->address, tail_begin, end);
+    status = co_await write_zeros(disk, *extent, tail_begin, end);
   }
   co_return status;
 }
@@ -120,10 +182,7 @@ Task<Status> DiskIo::write_zeros(DiskWriteState& disk, ExtentAddress extent, uin
   if (begin == end) {
     co_return {};
   }
-  co_return co_await await_callback<Status>([&](auto done) {
-    volume_.write(*disk.group, extent, begin, ByteView(zero_block).first(end - begin),
-                  std::move(done));
-  });
+  co_return co_await write_bytes(disk, extent, begin, ByteView(zero_block).first(end - begin));
 }
 
 Task<Result<uint64_t>> DiskIo::execute_atomic(DiskWriteState& disk, uint64_t offset,
@@ -131,6 +190,12 @@ Task<Result<uint64_t>> DiskIo::execute_atomic(DiskWriteState& disk, uint64_t off
   const Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(disk, offset / extent_size);
   if (!extent) {
     co_return forward_error(extent);
+  }
+  if (extent->has_lost_blocks) {
+    const BlockMask blocks = BlockMask::make_covering(offset % extent_size, 1);
+    if (Status status = co_await check_not_lost(*extent, disk.disk_id, offset, blocks); !status) {
+      co_return forward_error(status);
+    }
   }
   co_await store_.get_journal().commit(disk.mapping_position);
   co_return co_await await_callback<Result<uint64_t>>([&](auto done) {

@@ -29,6 +29,17 @@ class DiskIo {
   Task<Status> write_part(DiskWriteState& disk, uint64_t offset, ByteView data);
   Task<Status> zero_part(DiskWriteState& disk, uint64_t offset, uint32_t length, bool allocate);
 
+  // These two require PinnedExtent::has_lost_blocks. The first fails if one of `blocks` is lost.
+  Task<Status> check_not_lost(const PinnedExtent& extent, uint64_t disk_id, uint64_t offset,
+                              BlockMask blocks);
+  // Runs `modification`, which overwrites the range, commits it, and unpins `extent`.
+  Task<Status> overwrite_lost_range(DiskWriteState& disk, PinnedExtent& extent, uint64_t offset,
+                                    uint32_t length, Task<Status> modification);
+  Task<Status> write_bytes(DiskWriteState& disk, ExtentAddress extent, uint32_t offset,
+                           ByteView data);
+  Task<Status> zero_bytes(DiskWriteState& disk, std::optional<ExtentAddress> extent, uint32_t begin,
+                          uint32_t end);
+
   Task<Status> zero_parts(DiskWriteState& disk, uint64_t begin, uint64_t end, bool allocate);
   // Takes a range within one block, which may be empty.
   Task<Status> write_zeros(DiskWriteState& disk, ExtentAddress extent, uint32_t begin,

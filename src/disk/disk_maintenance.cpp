@@ -11,7 +11,6 @@
 namespace fencevol {
 namespace {
 
-constexpr uint64_t creation_lock_id = 0;
 // A deletion is about ten round trips and two commits, which concurrent deletions share.
 constexpr size_t delete_concurrency = 64;
 constexpr Duration reservation_poll_interval = 50ms;
@@ -23,7 +22,7 @@ uint64_t round_up(uint64_t value, uint64_t alignment) {
 // Covers the catalog buckets of `names`, so creations in different buckets run concurrently.
 AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
   const auto [first, last] = std::ranges::minmax_element(names, {}, Catalog::get_bucket);
-  return {.resource = {AdvisoryNamespace::disk_maintenance, creation_lock_id},
+  return {.resource = creation_resource,
           .begin = Catalog::get_bucket(*first),
           .end = Catalog::get_bucket(*last) + 1,
           .mode = LockMode::exclusive};
@@ -296,6 +295,7 @@ Task<Status> DiskMaintenance::discard_range(uint64_t disk_id, uint64_t begin, ui
     co_return {};
   }
   DiskWriteState disk = io_.create_write_state(disk_id);
+  disk.is_truncating = true;
   const Status status = co_await io_.zero(disk, begin, end - begin, true);
   co_await await_callback([&](auto done) { io_.flush(disk, std::move(done)); });
   co_return status;

@@ -22,14 +22,14 @@ class DiskMaintenance {
   Task<Status> rename_disk(std::string name, std::string new_name);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
+  // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
+  Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
 
  private:
   Task<Status> delete_disk(std::string name);
   Status validate_size(uint64_t size) const;
   Task<Status> check_name_is_free(std::string name);
   Task<bool> acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait);
-  // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
-  Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
 
   // These require the disk's maintenance lock.
   // Takes the open lock exclusively, or fails with ErrorCode::busy if the disk is open or reserved.

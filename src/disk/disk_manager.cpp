@@ -5,6 +5,7 @@
 #include "disk/extent_search.h"
 #include "disk/foreign_data.h"
 #include "disk/metadata_check.h"
+#include "disk/metadata_repair.h"
 #include "disk/recovery_cleanup.h"
 
 namespace fencevol {
@@ -89,6 +90,10 @@ class DiskManagerImpl final : public DiskManager {
 
   void check_metadata(Callback<Result<DiskCheckReport>> done) override {
     start_request(check_metadata(), std::move(done));
+  }
+
+  void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) override {
+    start_request(repair_.run_repair(std::move(options)), std::move(done));
   }
 
   void locate_extents(std::vector<ExtentAddress> extents,
@@ -316,6 +321,8 @@ class DiskManagerImpl final : public DiskManager {
   WriterTable writers_{volume_, catalog_, io_};
   ClientSummaryStore summaries_{store_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
+  MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
+                         foreign_data_, summaries_, maintenance_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
 
   std::optional<Status> open_status_;

@@ -11,6 +11,7 @@
 
 #include "disk/client_summary.h"
 #include "disk/client_traits.h"
+#include "disk/disk_range.h"
 #include "disk/read_set.h"
 #include "volume/volume.h"
 
@@ -56,6 +57,7 @@ struct WriterState {
 struct AllocationRun {
   uint64_t length = 0;
   bool is_allocated = false;  // An unallocated run reads as zeros.
+  bool is_lost = false;       // Allocated, and every read of it fails.
 };
 
 // An application's advisory lock on bytes of a disk.
@@ -126,11 +128,30 @@ struct OpenHistory {
   ErasedWriters erased_writers;
 };
 
+// The ranges of a disk whose reads fail because metadata is lost.
+struct LostData {
+  std::string disk_name;
+  std::vector<DiskRange> ranges;  // Ascending, and not adjacent.
+};
+
 struct DiskCheckReport {
   uint64_t disk_count = 0;
   uint64_t mapped_extent_count = 0;
   uint64_t reserved_extent_count = 0;
   std::vector<std::string> problems;
+  std::vector<LostData> lost_data;
+};
+
+struct RepairOptions {
+  std::vector<BlockIndex> damaged_blocks;  // As the primary of the metadata shard has found them.
+  // Only rewrites the blocks of which this host has an intact copy, and those of its journal.
+  bool is_cache_only = false;
+  std::vector<std::string> zeroed_disks;  // The lost data of these disks becomes zeros.
+};
+
+struct RepairReport {
+  std::vector<std::string> actions;
+  std::vector<LostData> zeroed_data;
 };
 
 struct ExtentLocation {
@@ -185,6 +206,8 @@ class DiskManager {
 
   // Verifies the catalog, maps, bitmap and reservations against one another.
   virtual void check_metadata(Callback<Result<DiskCheckReport>> done) = 0;
+  // Rebuilds damaged blocks, records what is lost, and frees leaked extents. Safe to interrupt.
+  virtual void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) = 0;
   // Finds those of `extents` that the cached maps of this host's open disks contain. Takes no lock.
   virtual void locate_extents(std::vector<ExtentAddress> extents,
                               Callback<Result<ExtentSearchResult>> done) = 0;

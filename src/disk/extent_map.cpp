@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/counters.h"
+#include "disk/lost_data.h"
 #include "runtime/concurrency.h"
 
 namespace fencevol {
@@ -14,22 +15,24 @@ constexpr size_t extents_per_free_transaction = 64;
 constexpr size_t free_concurrency = 8;
 constexpr uint64_t max_allocation_query_size = 4 * gibibyte;
 
-// Each extent changes a map entry, a byte of a bitmap and at worst that bitmap's free count.
+// Each extent changes a map entry, two bytes of a bitmap and at worst that bitmap's free count.
 constexpr uint32_t get_free_transaction_size(uint64_t extent_count) {
   const size_t count = std::min<uint64_t>(extent_count, extents_per_free_transaction);
-  return get_transaction_size(3 * count,
-                              (sizeof(MapEntry) + 1 + sizeof(GroupBitmap::free_count)) * count);
+  return get_transaction_size(4 * count,
+                              (sizeof(MapEntry) + 2 + sizeof(GroupBitmap::free_count)) * count);
 }
 static_assert(get_free_transaction_size(UINT64_MAX) <= max_transaction_size);
 
-void write_map_entry(Transaction& transaction, BlockPin& pin, uint64_t disk_extent,
-                     MapEntry entry) {
-  transaction.write_value(pin, entry, disk_extent % entries_per_map_block * sizeof(MapEntry));
+// The hole's lost_entry_flag remains.
+void write_mapping(Transaction& transaction, BlockPin& pin, uint64_t disk_extent,
+                   VolumeExtent extent) {
+  transaction.write_value(pin, get_map_entry(pin.get_bytes(), disk_extent) | (extent + 1),
+                          get_map_entry_offset(disk_extent));
 }
 
 Result<MapEntry> read_map_entry(const BlockPin& pin, uint64_t disk_extent) {
   const MapEntry entry = get_map_entry(pin.get_bytes(), disk_extent);
-  if (entry > max_volume_extent_count) {
+  if (get_mapping(entry) > max_volume_extent_count) {
     return make_error(ErrorCode::corruption, "map block {} has the invalid entry {:#x}",
                       pin.get_block(), entry);
   }
@@ -51,7 +54,7 @@ DataShardIndex ExtentMap::get_home_shard(uint64_t disk_id, uint64_t disk_extent)
 
 Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk_extent) {
   Result<BlockPin> pin =
-      co_await pin_metadata_block(volume_, get_map_block(disk_id, disk_extent), LockMode::shared);
+      co_await store_.pin_block(get_map_block(disk_id, disk_extent), LockMode::shared);
   if (!pin) {
     co_return forward_error(pin);
   }
@@ -59,7 +62,7 @@ Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk
   if (!entry) {
     co_return forward_error(entry);
   }
-  co_return PinnedExtent{std::move(*pin), get_address(*entry)};
+  co_return PinnedExtent{std::move(*pin), get_address(get_mapping(*entry)), is_entry_lost(*entry)};
 }
 
 // I11: the pin is never upgraded. The map is read again after a failure, because a concurrent write
@@ -87,9 +90,10 @@ bool ExtentMap::try_map_hole(DiskWriteState& disk, uint64_t disk_extent) {
       get_map_entry(pin.get_bytes(), disk_extent) != 0) {
     return false;
   }
+  transaction->defer_write_back();
   const std::optional<JournalPosition> position = allocator_.try_allocate_extent(
       get_home_shard(disk.disk_id, disk_extent), *transaction,
-      [&](VolumeExtent extent) { write_map_entry(*transaction, pin, disk_extent, extent + 1); });
+      [&](VolumeExtent extent) { write_mapping(*transaction, pin, disk_extent, extent); });
   disk.mapping_position = position.value_or(disk.mapping_position);
   return position.has_value();
 }
@@ -101,21 +105,25 @@ Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_exten
   }
   Transaction transaction =
       co_await store_.get_journal().start_transaction(ExtentAllocator::transaction_size);
-  Result<BlockPin> pin = co_await pin_metadata_block(
-      volume_, get_map_block(disk.disk_id, disk_extent), LockMode::exclusive);
+  Result<BlockPin> pin = co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
+                                                          LockMode::exclusive);
   if (!pin) {
     co_return forward_error(pin);
   }
-  if (get_map_entry(pin->get_bytes(), disk_extent) != 0) {
+  if (get_mapping(get_map_entry(pin->get_bytes(), disk_extent)) != 0) {
     increment_counter<"disk.hole_mapped_concurrently">();
     co_return {};
   }
   if (Status status = co_await store_.ensure_block_space(*pin); !status) {
     co_return status;
   }
+  // In an incomplete block, only an entry of zero is known to be unreliable.
+  if (get_map_entry(pin->get_bytes(), disk_extent) == 0) {
+    transaction.defer_write_back();
+  }
   const auto position = co_await allocator_.allocate_extent(
       shard, transaction,
-      [&](VolumeExtent extent) { write_map_entry(transaction, *pin, disk_extent, extent + 1); });
+      [&](VolumeExtent extent) { write_mapping(transaction, *pin, disk_extent, extent); });
   if (!position) {
     co_return forward_error(position);
   }
@@ -136,9 +144,19 @@ Task<Status> ExtentMap::free_extents(DiskWriteState& disk, uint64_t begin, uint6
 Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end) {
   // A range of holes leaves the other hosts' shared locks in place.
   Result<BlockPin> pin =
-      co_await pin_metadata_block(volume_, get_map_block(disk.disk_id, begin), LockMode::shared);
+      co_await store_.pin_block(get_map_block(disk.disk_id, begin), LockMode::shared);
   if (!pin) {
     co_return forward_error(pin);
+  }
+  if (disk.is_truncating && is_block_damaged(pin->get_bytes()) &&
+      begin % entries_per_map_block == 0) {
+    pin->unpin();
+    pin = co_await store_.pin_block(get_map_block(disk.disk_id, begin), LockMode::exclusive);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    // The extents whose entries are lost stay leaked until a repair.
+    store_.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
   }
   begin = skip_holes(*pin, begin, end);
   pin->unpin();
@@ -159,21 +177,23 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
   Transaction transaction =
       co_await store_.get_journal().start_transaction(get_free_transaction_size(end - begin));
   Result<BlockPin> pin =
-      co_await pin_metadata_block(volume_, get_map_block(disk.disk_id, begin), LockMode::exclusive);
+      co_await store_.pin_intact_block(get_map_block(disk.disk_id, begin), LockMode::exclusive);
   if (!pin) {
     co_return forward_error(pin);
   }
   std::vector<VolumeExtent> extents;
   std::map<GroupIndex, Pinned<GroupBitmap>> bitmaps;
   uint64_t next = skip_holes(*pin, begin, end);
-  for (; next < end && extents.size() < extents_per_free_transaction;
-       next = skip_holes(*pin, next + 1, end)) {
+  for (size_t count = 0; next < end && count < extents_per_free_transaction;
+       ++count, next = skip_holes(*pin, next + 1, end)) {
     const Result<MapEntry> entry = read_map_entry(*pin, next);
     if (!entry) {
       co_return forward_error(entry);
     }
-    extents.push_back(*entry - 1);
-    bitmaps.try_emplace(geometry_.get_group(extents.back()));
+    if (get_mapping(*entry) != 0) {
+      extents.push_back(get_mapping(*entry) - 1);
+      bitmaps.try_emplace(geometry_.get_group(extents.back()));
+    }
   }
   co_await store_.zero_extents(extents);
   store_.release_extent_locks(extents);
@@ -192,7 +212,7 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
     transaction.write_value(bitmap.pin, bitmap.value);
   }
   const Bytes holes((next - begin) * sizeof(MapEntry));
-  transaction.write_bytes(*pin, begin % entries_per_map_block * sizeof(MapEntry), holes);
+  transaction.write_bytes(*pin, get_map_entry_offset(begin), holes);
   disk.mapping_position = transaction.finish();
   co_return next;
 }
@@ -204,14 +224,19 @@ Task<Result<std::vector<AllocationRun>>> ExtentMap::get_allocation(uint64_t disk
   std::vector<AllocationRun> runs;
   while (offset < end) {
     const BlockIndex block = get_map_block(disk_id, offset / extent_size);
-    const Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, LockMode::shared);
+    const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
     if (!pin) {
       co_return forward_error(pin);
     }
     while (offset < end && get_map_block(disk_id, offset / extent_size) == block) {
-      const bool is_allocated = get_map_entry(pin->get_bytes(), offset / extent_size) != 0;
-      if (runs.empty() || runs.back().is_allocated != is_allocated) {
-        runs.push_back({0, is_allocated});
+      const MapEntry entry = get_map_entry(pin->get_bytes(), offset / extent_size);
+      const bool is_allocated = entry != 0;
+      const bool is_lost = is_entry_lost(entry) &&
+                           co_await read_lost_blocks(store_, *pin, disk_id, offset / extent_size) ==
+                               BlockMask::make_full();
+      if (runs.empty() || runs.back().is_allocated != is_allocated ||
+          runs.back().is_lost != is_lost) {
+        runs.push_back({0, is_allocated, is_lost});
       }
       const uint64_t run_length = std::min(end - offset, extent_size - offset % extent_size);
       runs.back().length += run_length;
@@ -233,7 +258,7 @@ Task<Result<uint64_t>> ExtentMap::count_allocated_bytes(uint64_t disk_id, uint64
 }
 
 Task<Status> ExtentMap::add_allocated_bytes(BlockIndex block, uint64_t length, uint64_t& sum) {
-  const Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, LockMode::shared);
+  const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
   if (!pin) {
     co_return forward_error(pin);
   }

@@ -11,12 +11,15 @@ struct DiskWriteState {
   uint64_t disk_id = 0;
   std::unique_ptr<WriteGroup> group;
   JournalPosition mapping_position = 0;  // The end of the disk's last map transaction.
+  // Only zeroes ranges beyond the disk's size, so it may discard a damaged map block or lost data.
+  bool is_truncating = false;
 };
 
 // I21: `pin` keeps the extent from being freed, so it must outlast the volume operation.
 struct PinnedExtent {
   BlockPin pin;
   std::optional<ExtentAddress> address;  // Empty for a hole.
+  bool has_lost_blocks = false;          // See disk/lost_data.h.
 };
 
 class ExtentMap {
@@ -29,7 +32,7 @@ class ExtentMap {
 
   DataShardIndex get_home_shard(uint64_t disk_id, uint64_t disk_extent) const;
 
-  // Returns an empty pin unless pin_extent() would succeed at once.
+  // Returns an empty pin unless pin_extent() would succeed at once, without lost blocks.
   PinnedExtent try_pin_extent(uint64_t disk_id, uint64_t disk_extent) const {
     BlockPin pin = volume_.try_pin_block(get_map_block(disk_id, disk_extent), LockMode::shared);
     const MapEntry entry = pin ? get_map_entry(pin.get_bytes(), disk_extent) : 0;

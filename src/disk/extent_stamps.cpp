@@ -19,8 +19,11 @@ std::vector<StampBlock> list_stamp_blocks(const ReservationBatch& batch) {
 }  // namespace
 
 Task<Result<BlockPin>> ExtentStamps::pin_block(StampBlock block, LockMode mode) {
-  Result<BlockPin> pin =
-      co_await pin_metadata_block(store_.get_volume(), get_stamp_block(block), mode);
+  Result<BlockPin> pin = co_await store_.pin_block(get_stamp_block(block), mode);
+  if (pin && mode == LockMode::exclusive && is_block_damaged(pin->get_bytes())) {
+    const Bytes copy = (co_await read_data_copy(block)).value_or(Bytes(block_size));
+    store_.get_journal().replace_block(*pin, ByteView(copy).first(metadata_payload_size));
+  }
   store_.schedule_lock_release(get_stamp_block(block));
   co_return pin;
 }

@@ -15,7 +15,8 @@ class ExtentStamps {
 
   explicit ExtentStamps(MetadataStore& store) : store_(store) {}
 
-  // The lock is released soon after the last use.
+  // The lock is released soon after the last use. An exclusive pin restores a damaged block from
+  // the data shard's copy, so it requires a recovered volume.
   Task<Result<BlockPin>> pin_block(StampBlock block, LockMode mode);
 
   // The steps of a reservation. The caller pins the group's bitmap exclusively for the first two.

@@ -69,9 +69,7 @@ Task<Status> ForeignData::discard_foreign_data() {
       "volume_recovery", store_.get_context().node.name,
       fmt::format("zeroed {} free extents, and {} that held the data of another reservation",
                   scan.free_extents.size(), scan.mismatched_extents.size()));
-  co_return co_await for_each_index(
-      scan.mismatched_blocks.size(), scan_concurrency,
-      [&](uint64_t index) { return stamps_.write_data_copy(scan.mismatched_blocks[index]); });
+  co_return co_await write_data_copies(scan.mismatched_blocks);
 }
 
 Task<Result<std::vector<std::string>>> ForeignData::list_problems() {
@@ -84,6 +82,33 @@ Task<Result<std::vector<std::string>>> ForeignData::list_problems() {
   add_problem(problems, scan.mismatched_extents,
               "hold data whose stamp is unreadable or differs from that of their reservation");
   co_return problems;
+}
+
+Task<Status> ForeignData::resolve_problems(RepairReport& report) {
+  Scan scan{.action = Action::report};
+  if (Status status = co_await scan_volume(scan); !status) {
+    co_return status;
+  }
+  const VolumeGeometry geometry = store_.get_geometry();
+  for (const VolumeExtent extent : scan.free_extents) {
+    auto bitmap = co_await store_.pin_bitmap(geometry.get_group(extent), LockMode::exclusive);
+    if (!bitmap) {
+      co_return forward_error(bitmap);
+    }
+    bitmap->value.set(geometry.get_bit(extent));
+    store_.replace_value(bitmap->pin, bitmap->value);
+  }
+  if (!scan.mismatched_extents.empty()) {
+    report.actions.push_back(
+        fmt::format("rewrote the stamps of {} extents", scan.mismatched_extents.size()));
+  }
+  co_return co_await write_data_copies(scan.mismatched_blocks);
+}
+
+Task<Status> ForeignData::write_data_copies(const std::vector<StampBlock>& blocks) {
+  return for_each_index(blocks.size(), scan_concurrency, [this, &blocks](uint64_t index) {
+    return stamps_.write_data_copy(blocks[index]);
+  });
 }
 
 Task<Status> ForeignData::scan_volume(Scan& scan) {
@@ -128,8 +153,8 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
   bool has_mismatch = false;
   for (uint32_t bit = begin; bit < end; ++bit) {
     const bool is_free = !group.allocated.test(bit);
-    const bool is_mismatched =
-        !actual || get_stamp(*actual, bit - begin) != get_stamp(expected, bit - begin);
+    const bool is_mismatched = !actual || is_block_damaged(pin->get_bytes()) ||
+                               get_stamp(*actual, bit - begin) != get_stamp(expected, bit - begin);
     has_mismatch = has_mismatch || is_mismatched;
     if (group.occupied.test(bit) && (is_free || is_mismatched)) {
       foreign_extents.push_back(store_.get_geometry().get_extent(block.group, bit));

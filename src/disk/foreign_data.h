@@ -6,7 +6,7 @@
 
 namespace fencevol {
 
-// Both operations are safe while other hosts work.
+// All operations are safe while other hosts work.
 class ForeignData {
  public:
   ForeignData(MetadataStore& store, ExtentStamps& stamps) : store_(store), stamps_(stamps) {}
@@ -16,6 +16,9 @@ class ForeignData {
   Task<Status> recover_volume();
   // Describes the foreign data, which a recovered volume does not have.
   Task<Result<std::vector<std::string>>> list_problems();
+  // For a repair of a recovered volume: rewrites the data shards' copies of the stamps, and
+  // allocates the free extents that hold data, which are then leaked.
+  Task<Status> resolve_problems(RepairReport& report);
 
  private:
   enum class Action : uint8_t { report, discard };
@@ -34,6 +37,7 @@ class ForeignData {
 
   Task<Status> run_recovery(uint64_t volume_epoch);
   Task<Status> discard_foreign_data();
+  Task<Status> write_data_copies(const std::vector<StampBlock>& blocks);
   Task<Status> scan_volume(Scan& scan);
   Task<Status> scan_group(GroupIndex group, Scan& scan);
   Task<Status> scan_stamp_block(StampBlock block, const GroupState& group, Scan& scan);

@@ -1,5 +1,6 @@
 // The stored structures of the metadata shard and their addresses; docs/disks.md describes them.
 // Each structure is the encoded payload of one block, and all zeros is its empty state.
+// make_substitute() returns a value that is safe to use in place of a damaged block of `version`.
 #pragma once
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "disk/disk_manager.h"
 #include "protocol/stamp_table.h"
 #include "transaction/journal_format.h"
@@ -60,6 +62,7 @@ constexpr uint32_t get_slot_pool(uint32_t slot) {
 }
 
 struct SlotPool {
+  static SlotPool make_substitute(uint64_t /*version*/) { return {.used_count = slots_per_pool}; }
   bool is_valid() const {
     return used_count <= slots_per_pool && first_free_slot < disk_slot_count;
   }
@@ -70,6 +73,7 @@ struct SlotPool {
 };
 
 struct CatalogEntry {
+  bool operator==(const CatalogEntry&) const = default;
   bool needs_cleanup() const { return is_deleted || cleanup_limit != 0; }
 
   std::string name;
@@ -86,6 +90,9 @@ struct CatalogPage {
     return std::all_of(entries.begin(), entries.end(), [](const CatalogEntry& entry) {
       return std::max(entry.size, entry.cleanup_limit) <= max_volume_extent_count * extent_size;
     });
+  }
+  bool has_space_for(const CatalogEntry& entry) const {
+    return get_encoded_size(*this) + get_encoded_size(entry) <= metadata_payload_size;
   }
 
   bool has_next_page = false;
@@ -129,24 +136,42 @@ struct DiskHeader {
   ErasedWriters erased_writers;
 };
 
+// A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.
+inline constexpr size_t entry_copy_offset = 2048;
+static_assert(sizeof(DiskHeader) <= entry_copy_offset);
+
 // The bitmap of one group. A set bit is an extent that is reserved or mapped.
 struct GroupBitmap {
+  static GroupBitmap make_substitute(uint64_t version) {
+    GroupBitmap bitmap{.free_count = version};
+    bitmap.words.fill(UINT64_MAX);
+    return bitmap;
+  }
   bool test(uint32_t bit) const { return ((words[bit / 64] >> bit % 64) & 1) != 0; }
   void set(uint32_t bit) { words[bit / 64] |= uint64_t{1} << bit % 64; }
   void free(uint32_t bit) {
     words[bit / 64] &= ~(uint64_t{1} << bit % 64);
+    marks[bit / 64] &= words[bit / 64];
     ++free_count;
   }
+  void mark_if_allocated(uint32_t bit) {
+    marks[bit / 64] |= words[bit / 64] & (uint64_t{1} << bit % 64);
+  }
+  bool is_marked(uint32_t bit) const { return ((marks[bit / 64] >> bit % 64) & 1) != 0; }
   bool is_full() const {
     return std::ranges::all_of(words, [](uint64_t word) { return word == UINT64_MAX; });
   }
 
   uint64_t free_count = 0;  // Of all time. Tells a check whether its scan overlapped a free.
   std::array<uint64_t, extents_per_group / 64> words{};
+  // Extents that a repair has suspected of being leaked, and that were not freed since.
+  std::array<uint64_t, extents_per_group / 64> marks{};
 };
 
 // Extents of one group that a host has reserved: the first `count` elements of `bits`.
 struct ReservationBatch {
+  // I21: the extents of a damaged batch may be mapped, so they stay allocated until a repair.
+  static ReservationBatch make_substitute(uint64_t /*version*/) { return {}; }
   bool is_valid() const {
     return count <= bits.size() && group <= 2 * max_volume_extent_count / extents_per_group &&
            std::all_of(bits.begin(), bits.begin() + count,
@@ -166,18 +191,48 @@ struct StampBlock {
   uint32_t index = 0;  // Below stamp_blocks_per_group.
 };
 
-// A map block is an array of entries: 0 for a hole, otherwise the VolumeExtent plus one. The two
-// highest bits are reserved for snapshots and clones.
+// A map block is an array of entries: 0 for a hole, otherwise the VolumeExtent plus one, either
+// with or without lost_entry_flag. Bit 30 is reserved for snapshots and clones.
 using MapEntry = uint32_t;
+inline constexpr MapEntry lost_entry_flag = MapEntry{1} << 31;  // See disk/lost_data.h.
 inline constexpr uint32_t entries_per_map_block = metadata_payload_size / sizeof(MapEntry);
 inline constexpr uint64_t map_block_span = uint64_t{entries_per_map_block} * extent_size;
+using MapEntries = std::array<MapEntry, entries_per_map_block>;
 
-inline MapEntry get_map_entry(ByteView map_block, uint64_t disk_extent) {
-  const size_t offset = disk_extent % entries_per_map_block * sizeof(MapEntry);
+constexpr bool is_entry_lost(MapEntry entry) {
+  return (entry & lost_entry_flag) != 0;
+}
+
+constexpr MapEntry get_mapping(MapEntry entry) {
+  return entry & ~lost_entry_flag;
+}
+
+constexpr size_t get_map_entry_offset(uint64_t disk_extent) {
+  return disk_extent % entries_per_map_block * sizeof(MapEntry);
+}
+
+inline MapEntry get_stored_map_entry(ByteView map_block, uint64_t disk_extent) {
   MapEntry entry = 0;
-  std::memcpy(&entry, &get_block_payload(map_block)[offset], sizeof(entry));
+  std::memcpy(&entry, &get_block_payload(map_block)[get_map_entry_offset(disk_extent)],
+              sizeof(entry));
   return entry;
 }
+
+// P1: a hole of a damaged block may have been mapped, so it must not read as zeros.
+inline MapEntry get_map_entry(ByteView map_block, uint64_t disk_extent) {
+  const MapEntry entry = get_stored_map_entry(map_block, disk_extent);
+  return entry == 0 && is_block_damaged(map_block) ? lost_entry_flag : entry;
+}
+
+inline constexpr uint32_t masks_per_block = metadata_payload_size / sizeof(BlockMask);
+
+// For consecutive extents of a disk: if the extent's map entry has lost_entry_flag, the blocks that
+// were overwritten since.
+struct OverwriteMasks {
+  static OverwriteMasks make_substitute(uint64_t /*version*/) { return {}; }
+
+  std::array<BlockMask, masks_per_block> masks{};
+};
 
 inline constexpr BlockIndex superblock_index = 0;
 inline constexpr BlockIndex slot_pool_region_begin = 1;
@@ -188,6 +243,8 @@ inline constexpr BlockIndex bitmap_region_begin = BlockIndex{1} << 28;
 inline constexpr BlockIndex stamp_region_begin = BlockIndex{1} << 29;
 inline constexpr BlockIndex map_region_begin = BlockIndex{1} << 30;
 inline constexpr BlockIndex map_blocks_per_slot = BlockIndex{1} << 21;
+inline constexpr BlockIndex mask_region_begin = BlockIndex{1} << 46;
+inline constexpr BlockIndex mask_blocks_per_slot = max_volume_extent_count / masks_per_block + 1;
 inline constexpr BlockIndex batch_blocks_per_host = max_data_shard_count * batches_per_shard;
 
 static_assert(journal_region_end <= reservation_region_begin);
@@ -196,7 +253,8 @@ static_assert(reservation_region_begin + max_host_count * batch_blocks_per_host 
 static_assert(stamps_per_block * sizeof(ExtentStamp) == metadata_payload_size);
 static_assert(stamp_extent_count * extents_per_group >= max_volume_extent_count);
 static_assert(map_blocks_per_slot * entries_per_map_block >= max_volume_extent_count);
-static_assert(map_region_begin + disk_slot_count * map_blocks_per_slot <= max_block_count);
+static_assert(map_region_begin + disk_slot_count * map_blocks_per_slot <= mask_region_begin);
+static_assert(mask_region_begin + disk_slot_count * mask_blocks_per_slot <= max_block_count);
 
 // `batch_index` is below batches_per_shard times the number of data shards.
 constexpr BlockIndex get_batch_block(HostId host, uint32_t batch_index) {
@@ -206,6 +264,10 @@ constexpr BlockIndex get_batch_block(HostId host, uint32_t batch_index) {
 // The bucket's next page is catalog_bucket_count blocks further.
 constexpr BlockIndex get_first_catalog_block(uint32_t bucket) {
   return catalog_region_begin + bucket;
+}
+
+constexpr uint32_t get_catalog_bucket(BlockIndex block) {
+  return (block - catalog_region_begin) % catalog_bucket_count;
 }
 
 constexpr BlockIndex get_header_block(uint64_t disk_id) {
@@ -220,9 +282,29 @@ constexpr BlockIndex get_stamp_block(StampBlock block) {
   return stamp_region_begin + BlockIndex{block.group} * blocks_per_extent + block.index;
 }
 
+constexpr StampBlock get_stamp_position(BlockIndex block) {
+  return {static_cast<GroupIndex>((block - stamp_region_begin) / blocks_per_extent),
+          static_cast<uint32_t>(block % blocks_per_extent)};
+}
+
 constexpr BlockIndex get_map_block(uint64_t disk_id, uint64_t disk_extent) {
   return map_region_begin + get_disk_slot(disk_id) * map_blocks_per_slot +
          disk_extent / entries_per_map_block;
+}
+
+struct MapPosition {
+  uint32_t slot = 0;
+  uint64_t first_extent = 0;  // In the disk.
+};
+
+constexpr MapPosition get_map_position(BlockIndex block) {
+  return {static_cast<uint32_t>((block - map_region_begin) / map_blocks_per_slot),
+          (block - map_region_begin) % map_blocks_per_slot * entries_per_map_block};
+}
+
+constexpr BlockIndex get_mask_block(uint64_t disk_id, uint64_t disk_extent) {
+  return mask_region_begin + get_disk_slot(disk_id) * mask_blocks_per_slot +
+         disk_extent / masks_per_block;
 }
 
 // The division of the volume into shards and groups. Growth only appends extents and groups.

@@ -10,6 +10,7 @@
 
 #include "base/counters.h"
 #include "disk/disk_name.h"
+#include "disk/lost_data.h"
 #include "runtime/concurrency.h"
 
 namespace fencevol {
@@ -28,13 +29,7 @@ struct GroupState {
   ExtentSet reserved_after;
   ExtentSet mapped_twice;
   ExtentSet reserved_twice;
-};
-
-enum class ExtentProblem : uint8_t { leaked, mapped_twice, reserved_twice, wrongly_free };
-
-struct Suspicion {
-  ExtentProblem problem{};
-  bool is_proven = false;
+  bool is_bitmap_damaged = false;  // Its substitute has every bit set.
 };
 
 std::string_view describe_problem(ExtentProblem problem) {
@@ -56,7 +51,7 @@ std::optional<ExtentProblem> find_problem(const GroupState& group, uint32_t bit)
   if (has_owner && !group.last_bitmap.test(bit)) {
     return ExtentProblem::wrongly_free;
   }
-  if (!has_owner && group.first_bitmap.test(bit)) {
+  if (!has_owner && !group.is_bitmap_damaged && group.first_bitmap.test(bit)) {
     return ExtentProblem::leaked;
   }
   return std::nullopt;
@@ -102,8 +97,19 @@ class MetadataScan {
     co_return status;
   }
 
-  std::map<VolumeExtent, Suspicion> list_suspicions() const {
-    std::map<VolumeExtent, Suspicion> suspicions;
+  MetadataFindings take_findings() {
+    for (auto& [slot, ranges] : lost_ranges_) {
+      if (!ranges.empty()) {
+        report_.lost_data.push_back({entries_[slot].name, merge_ranges(std::move(ranges))});
+      }
+    }
+    return {std::move(report_), list_suspicions(), std::move(slot_sizes_),
+            std::move(damaged_map_blocks_)};
+  }
+
+ private:
+  std::map<VolumeExtent, ExtentSuspicion> list_suspicions() const {
+    std::map<VolumeExtent, ExtentSuspicion> suspicions;
     for (const auto& [index, group] : groups_) {
       if (group.first_bitmap.words == GroupBitmap{}.words && group.mapped.none() &&
           group.reserved_before.none()) {
@@ -119,20 +125,20 @@ class MetadataScan {
     return suspicions;
   }
 
-  DiskCheckReport& get_report() { return report_; }
-
- private:
   Task<Status> read_bitmaps(GroupBitmap GroupState::*member) {
     auto next = groups_.begin();
     co_return co_await for_each_index(groups_.size(), scan_concurrency, [&](uint64_t) {
       auto& [index, group] = *next++;
-      return read_bitmap(index, group.*member);
+      return read_bitmap(index, group, member);
     });
   }
 
-  Task<Status> read_bitmap(GroupIndex group, GroupBitmap& output) {
-    const auto bitmap = co_await store_.pin_bitmap(group, LockMode::shared);
-    co_return bitmap.map([&output](const Pinned<GroupBitmap>& pinned) { output = pinned.value; });
+  Task<Status> read_bitmap(GroupIndex index, GroupState& group, GroupBitmap GroupState::*member) {
+    const auto bitmap = co_await store_.pin_bitmap(index, LockMode::shared);
+    co_return bitmap.map([&](const Pinned<GroupBitmap>& pinned) {
+      group.*member = pinned.value;
+      group.is_bitmap_damaged |= is_block_damaged(pinned.pin.get_bytes());
+    });
   }
 
   Task<Status> read_batches(ExtentSet GroupState::*member) {
@@ -153,21 +159,23 @@ class MetadataScan {
     std::set<std::string_view> names;
     for (const CatalogEntry& entry : page.entries) {
       const auto header = co_await store_.scan_value<DiskHeader>(get_header_block(entry.id));
-      if (!header) {
-        co_return forward_error(header);
-      }
       if (!validate_disk_name(entry.name) || Catalog::get_bucket(entry.name) != bucket ||
           (!entry.is_deleted && !names.insert(entry.name).second)) {
         add_problem(report_, fmt::format("disk {} has an invalid or repeated name in bucket {}",
                                          entry.id, bucket));
       }
-      if (!header->is_in_use || header->id != entry.id || !disk_ids_.insert(entry.id).second) {
+      if (!header) {
+        add_problem(report_, fmt::format("disk '{}' cannot be opened: {}", entry.name,
+                                         header.error().message));
+      } else if (!header->is_in_use || header->id != entry.id ||
+                 !disk_ids_.insert(entry.id).second) {
         add_problem(report_, fmt::format("disk {} does not own its header, which has id {}",
                                          entry.id, header->id));
       }
       // A slot that is reused during the scan appears twice, and its map must be read once.
       uint64_t& size = slot_sizes_[get_disk_slot(entry.id)];
       size = std::max({size, entry.size, entry.cleanup_limit});
+      entries_[get_disk_slot(entry.id)] = entry;
       report_.disk_count += entry.is_deleted ? 0 : 1;
     }
     co_return {};
@@ -186,24 +194,55 @@ class MetadataScan {
   }
 
   Task<Status> read_map(BlockIndex block) {
-    const Result<BlockPin> pin =
-        co_await pin_metadata_block(store_.get_volume(), block, LockMode::shared);
+    const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
     if (!pin) {
       co_return forward_error(pin);
     }
+    if (is_block_damaged(pin->get_bytes())) {
+      damaged_map_blocks_.push_back(block);
+    }
+    const MapPosition position = get_map_position(block);
     for (uint32_t index = 0; index < entries_per_map_block; ++index) {
       const MapEntry entry = get_map_entry(pin->get_bytes(), index);
-      if (entry > max_volume_extent_count) {
-        add_problem(report_, fmt::format("map block {} has the invalid entry {:#x}", block, entry));
-      } else if (entry != 0) {
-        GroupState& group = groups_[geometry_.get_group(entry - 1)];
-        const uint32_t bit = geometry_.get_bit(entry - 1);
-        group.mapped_twice[bit] = group.mapped[bit];
-        group.mapped.set(bit);
-        ++report_.mapped_extent_count;
+      add_mapping(block, get_mapping(entry));
+      if (is_entry_lost(entry)) {
+        Status status =
+            co_await add_lost_ranges(*pin, position.slot, position.first_extent + index);
+        if (!status) {
+          co_return status;
+        }
       }
     }
     co_return {};
+  }
+
+  void add_mapping(BlockIndex block, MapEntry entry) {
+    if (entry > max_volume_extent_count) {
+      add_problem(report_, fmt::format("map block {} has the invalid entry {:#x}", block, entry));
+    } else if (entry != 0) {
+      GroupState& group = groups_[geometry_.get_group(entry - 1)];
+      const uint32_t bit = geometry_.get_bit(entry - 1);
+      group.mapped_twice[bit] = group.mapped[bit];
+      group.mapped.set(bit);
+      ++report_.mapped_extent_count;
+    }
+  }
+
+  Task<Status> add_lost_ranges(const BlockPin& pin, uint32_t slot, uint64_t disk_extent) {
+    const uint64_t size = entries_[slot].size;
+    if (disk_extent * extent_size >= size) {
+      co_return {};
+    }
+    const Result<BlockMask> lost = co_await read_lost_blocks(store_, pin, slot, disk_extent);
+    co_return lost.map([&](const BlockMask& blocks) {
+      std::vector<DiskRange>& ranges = lost_ranges_[slot];
+      blocks.for_each_block([&](uint32_t block) {
+        const uint64_t offset = disk_extent * extent_size + uint64_t{block} * block_size;
+        if (offset < size) {
+          append_range(ranges, {offset, std::min<uint64_t>(block_size, size - offset)});
+        }
+      });
+    });
   }
 
   MetadataStore& store_;
@@ -214,24 +253,34 @@ class MetadataScan {
   std::map<GroupIndex, GroupState> groups_;
   std::set<uint64_t> disk_ids_;
   std::map<uint32_t, uint64_t> slot_sizes_;
+  std::map<uint32_t, CatalogEntry> entries_;                // By slot.
+  std::map<uint32_t, std::vector<DiskRange>> lost_ranges_;  // By slot.
+  std::vector<BlockIndex> damaged_map_blocks_;
   DiskCheckReport report_;
 };
 
 }  // namespace
 
+Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog& catalog,
+                                                  Reservations& reservations) {
+  MetadataScan scan(store, catalog, reservations);
+  const Status status = co_await scan.read_metadata();
+  co_return status.map([&scan] { return scan.take_findings(); });
+}
+
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
                                                   Reservations& reservations) {
-  std::map<VolumeExtent, Suspicion> suspicions;
+  std::map<VolumeExtent, ExtentSuspicion> suspicions;
   for (uint32_t scan_index = 0; scan_index < max_scan_count; ++scan_index) {
-    MetadataScan scan(store, catalog, reservations);
-    if (const Status status = co_await scan.read_metadata(); !status) {
-      co_return forward_error(status);
+    Result<MetadataFindings> findings = co_await scan_disk_metadata(store, catalog, reservations);
+    if (!findings) {
+      co_return forward_error(findings);
     }
-    const auto earlier_suspicions = std::exchange(suspicions, scan.list_suspicions());
+    const auto earlier_suspicions = std::exchange(suspicions, std::move(findings->suspicions));
     std::erase_if(suspicions, [&](const auto& element) {
       return scan_index != 0 && !earlier_suspicions.contains(element.first);
     });
-    DiskCheckReport& report = scan.get_report();
+    DiskCheckReport& report = findings->report;
     for (const auto& [extent, suspicion] : suspicions) {
       if (suspicion.is_proven) {
         add_problem(report,

@@ -44,6 +44,15 @@ Task<Status> MetadataStore::open() {
   co_return co_await open_superblock();
 }
 
+VolumeSuperblock MetadataStore::make_superblock() const {
+  const View& view = volume_.get_view();
+  return {.magic = superblock_magic,
+          .format_version = metadata_format_version,
+          .cluster_id = view.cluster_id,
+          .data_shard_count = get_geometry().shard_count,
+          .host_count = std::min<uint32_t>(view.hosts.size(), max_host_count)};
+}
+
 Task<Status> MetadataStore::open_superblock() {
   for (const LockMode mode : {LockMode::shared, LockMode::exclusive}) {
     Transaction transaction =
@@ -54,19 +63,18 @@ Task<Status> MetadataStore::open_superblock() {
       co_return forward_error(pinned);
     }
     VolumeSuperblock& superblock = pinned->value;
-    const View& view = volume_.get_view();
-    if (get_block_version(pinned->pin.get_bytes()) == 0) {
-      superblock = {.magic = superblock_magic,
-                    .format_version = metadata_format_version,
-                    .cluster_id = view.cluster_id,
-                    .data_shard_count = get_geometry().shard_count};
+    // This host is registered only by a stored superblock.
+    const ByteView block = pinned->pin.get_bytes();
+    const bool is_stored = get_block_version(block) != 0 && !is_block_damaged(block);
+    if (!is_stored) {
+      superblock = make_superblock();
     }
     const Status status = validate_superblock(superblock);
-    if (!status || to_integer(volume_.get_identity().host) < superblock.host_count) {
+    if (!status || (is_stored && to_integer(volume_.get_identity().host) < superblock.host_count)) {
       co_return status;
     }
     if (mode == LockMode::exclusive) {
-      superblock.host_count = std::min<size_t>(view.hosts.size(), max_host_count);
+      superblock.host_count = make_superblock().host_count;
       transaction.write_value(pinned->pin, superblock);
       transaction.finish();
     }
@@ -94,6 +102,31 @@ Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) co
                       "superblock has cluster id {} and {} data shards, expected {} and {}",
                       superblock.cluster_id, superblock.data_shard_count, cluster_id,
                       get_geometry().shard_count);
+  }
+  return {};
+}
+
+// The image of a lost block does not stay cached, because a target can return with an intact copy.
+Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode) {
+  Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode);
+  if (pin && get_block_state(pin->get_bytes()) == BlockState::lost) {
+    transient_locks_.release_lock(block);
+  }
+  co_return pin;
+}
+
+Task<Result<BlockPin>> MetadataStore::pin_intact_block(BlockIndex block, LockMode mode) {
+  Result<BlockPin> pin = co_await pin_block(block, mode);
+  if (const Status status = pin.and_then(check_is_intact); !status) {
+    co_return forward_error(status);
+  }
+  co_return pin;
+}
+
+Status MetadataStore::check_is_intact(const BlockPin& pin) {
+  if (is_block_damaged(pin.get_bytes())) {
+    return make_error(ErrorCode::corruption, "{} is damaged; run `fencevol check --repair`",
+                      describe_metadata_block(pin.get_block()));
   }
   return {};
 }

@@ -1,11 +1,11 @@
 // Typed access to the blocks of the metadata shard.
 //
 // I11: a task takes advisory locks, then journal space, then pins in this order: superblock,
-// slot pool, catalog page, header, map, reservation batch, bitmaps ascending, stamps; then data
-// locks.
+// slot pool, catalog page, header, map, overwrite masks, reservation batch, bitmaps ascending,
+// stamps; then data locks.
 #pragma once
 
-#include "disk/layout.h"
+#include "disk/block_kind.h"
 #include "disk/transient_locks.h"
 #include "transaction/journal.h"
 
@@ -57,17 +57,36 @@ class MetadataStore {
   const Journal& get_journal() const { return journal_; }
   VolumeGeometry get_geometry() const;
 
+  // The block may be damaged; see is_block_damaged().
+  Task<Result<BlockPin>> pin_block(BlockIndex block, LockMode mode);
+  Task<Result<BlockPin>> pin_intact_block(BlockIndex block, LockMode mode);
+  // Fails with ErrorCode::corruption, and names the remedy, if the block is damaged.
+  static Status check_is_intact(const BlockPin& pin);
+
+  // Yields the substitute for a damaged block if `Value` has one, and an exclusive pin stores it.
   template <class Value>
   Task<Result<Pinned<Value>>> pin_value(BlockIndex block, LockMode mode) {
-    Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode);
+    Result<BlockPin> pin = co_await pin_block(block, mode);
     if (!pin) {
       co_return forward_error(pin);
+    }
+    if (is_block_damaged(pin->get_bytes())) {
+      if (std::optional<Value> value =
+              make_substitute<Value>(get_block_version(pin->get_bytes()))) {
+        if (mode == LockMode::exclusive) {
+          replace_value(*pin, *value);
+        }
+        co_return Pinned<Value>{std::move(*pin), std::move(*value)};
+      }
     }
     co_return decode_pinned_value<Value>(std::move(*pin));
   }
 
   template <class Value>
   static Result<Pinned<Value>> decode_pinned_value(BlockPin pin) {
+    if (const Status status = check_is_intact(pin); !status) {
+      return forward_error(status);
+    }
     Pinned<Value> pinned{std::move(pin)};
     bool is_valid = Decoder(get_block_payload(pinned.pin.get_bytes())).read(pinned.value);
     if constexpr (requires { pinned.value.is_valid(); }) {
@@ -78,6 +97,12 @@ class MetadataStore {
                         pinned.pin.get_block());
     }
     return pinned;
+  }
+
+  // As Journal::replace_block().
+  template <class Value>
+  void replace_value(BlockPin& pin, const Value& value) {
+    journal_.replace_block(pin, encode(value));
   }
 
   // Returns a copy, which may be out of date as soon as the caller suspends.
@@ -125,6 +150,17 @@ class MetadataStore {
   void release_extent_locks(std::span<const VolumeExtent> extents);
 
  private:
+  template <class Value>
+  std::optional<Value> make_substitute(uint64_t version) const {
+    if constexpr (std::is_same_v<Value, VolumeSuperblock>) {
+      return make_superblock();
+    } else if constexpr (requires { Value::make_substitute(version); }) {
+      return Value::make_substitute(version);
+    }
+    return std::nullopt;
+  }
+
+  VolumeSuperblock make_superblock() const;
   Task<Status> open_superblock();
   Status validate_superblock(const VolumeSuperblock& superblock) const;
 

@@ -111,6 +111,20 @@ void Primary::acknowledge_commit() {
   }
 }
 
+std::vector<BlockSet> Primary::list_mapped_blocks() const {
+  std::vector<BlockSet> blocks;
+  for (std::optional<ExtentIndex> start = 0; start;) {
+    const ChangedExtents changed = store_.scan_changed_extents(0, *start);
+    for (const ExtentIndex extent : changed.extents) {
+      if (const BlockMask mask = get_mapped_blocks(extent); !mask.is_empty()) {
+        blocks.push_back({extent, mask});
+      }
+    }
+    start = changed.next;
+  }
+  return blocks;
+}
+
 void Primary::read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) {
   repairer_.read_blocks(blocks, [this, extent = blocks.extent, done = std::move(done),
                                  lifetime = service_lifetime_->get_observer()](

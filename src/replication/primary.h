@@ -41,6 +41,7 @@ class Primary final : public PrimaryLog {
     return store_.get_mapped_blocks(extent);
   }
   bool has_changes_after(Lsn lsn) const override;
+  std::vector<BlockSet> list_mapped_blocks() const override;
   uint64_t get_live_block_count() const override { return store_.get_live_block_count(); }
   uint64_t get_quota() const override;
   uint64_t get_unassigned_block_count() const override;

@@ -33,6 +33,8 @@ class PrimaryLog {
   virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
   // Whether a block reflects a record after `lsn`. Scans the whole index.
   virtual bool has_changes_after(Lsn lsn) const = 0;
+  // Visits the whole index, so it is meant for the metadata shard.
+  virtual std::vector<BlockSet> list_mapped_blocks() const = 0;
 
   // Space (I18), in blocks.
   virtual uint64_t get_live_block_count() const = 0;

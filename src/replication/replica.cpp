@@ -312,10 +312,21 @@ void Replica::shut_down(Callback<> done) {
   core_.schedule_update();
 }
 
-void Replica::read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done) {
+Status Replica::check_is_serving() const {
   if (!is_serving()) {
-    done(make_error(ErrorCode::unavailable, "{} does not serve shard {}", core_.context.node.name,
-                    core_.shard));
+    return make_error(ErrorCode::unavailable, "{} does not serve shard {}", core_.context.node.name,
+                      core_.shard);
+  }
+  return {};
+}
+
+Result<std::vector<BlockSet>> Replica::list_blocks_as_primary() const {
+  return check_is_serving().map([this] { return primary_->list_mapped_blocks(); });
+}
+
+void Replica::read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done) {
+  if (const Status status = check_is_serving(); !status) {
+    done(forward_error(status));
     return;
   }
   repairer_.read_blocks(

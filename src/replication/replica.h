@@ -33,6 +33,7 @@ class Replica {
   void compare_replicas(Callback<std::optional<ReplicaComparison>> done);
   // Returns the committed blocks, ascending and packed, with zeros for those that are not mapped.
   void read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done);
+  Result<std::vector<BlockSet>> list_blocks_as_primary() const;
   void scrub_now(Callback<ScrubReport> done) {
     tasks_.spawn(scrubber_.scrub_now(), std::move(done));
   }
@@ -42,6 +43,7 @@ class Replica {
   ShardService* get_service() const { return primary_ ? primary_->get_service() : nullptr; }
 
  private:
+  Status check_is_serving() const;
   bool is_serving() const {
     return primary_ && core_.statistics.report.role == ReplicaRole::primary;
   }

@@ -190,6 +190,14 @@ Task<Result<std::vector<ShardLockReport>>> ReplicaSet::sample_locks(Duration sam
   co_return std::move(reports).map(collect_present_values<ShardLockReport>);
 }
 
+Task<Result<std::vector<BlockSet>>> ReplicaSet::list_metadata_blocks() {
+  using Listing = Result<std::vector<BlockSet>>;
+  auto results = co_await call_replicas<Listing>([](Replica& replica, auto done) {
+    done(replica.get_shard() == metadata_shard ? replica.list_blocks_as_primary() : Listing());
+  });
+  co_return results ? std::move(results->at(to_integer(metadata_shard))) : forward_error(results);
+}
+
 Task<Result<Bytes>> ReplicaSet::read_metadata_blocks(BlockSet blocks) {
   auto results = co_await call_replicas<Result<Bytes>>([blocks](Replica& replica, auto done) {
     if (replica.get_shard() == metadata_shard) {

@@ -37,6 +37,7 @@ class ReplicaSet {
   Task<Result<std::vector<ShardLockReport>>> sample_locks(Duration sample_time);
   // See Replica::read_as_primary().
   Task<Result<Bytes>> read_metadata_blocks(BlockSet blocks);
+  Task<Result<std::vector<BlockSet>>> list_metadata_blocks();
   // Empty until the store is open.
   std::optional<StoreStatistics> get_store_statistics() const;
 

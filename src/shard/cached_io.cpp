@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "transaction/metadata_block.h"
 
 namespace fencevol {
 
@@ -12,12 +13,22 @@ Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
                       request.blocks.extent);
   }
   ++pending_read_counts_[host];
-  log_.read(request.blocks, [this, host, session_number = session_numbers_[host],
-                             id = request.id](const Result<BlockData>& contents) {
+  const auto send_reply = [this, host, session_number = session_numbers_[host],
+                           id = request.id](const Result<BlockData>& contents) {
     --pending_read_counts_[host];
     if (session_numbers_[host] == session_number) {
       sender_.send_message(host, ReadReply{id, contents});
     }
+  };
+  if (space_ != nullptr || request.blocks.mask.count_blocks() != 1) {
+    log_.read(request.blocks, send_reply);
+    return {};
+  }
+  // A host can pin the image of a lost metadata block, and so replace it.
+  log_.read(request.blocks, [this, send_reply,
+                             mask = request.blocks.mask](const Result<BlockData>& contents) {
+    const Bytes image = contents ? Bytes() : make_lost_block(log_.get_state().position.lsn);
+    send_reply(contents.value_or(BlockData{mask, image}));
   });
   return {};
 }

@@ -1,14 +1,13 @@
 #include "shard/host_fencer.h"
 
+#include "base/check.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "protocol/byte_range.h"
-#include "transaction/replay.h"
+#include "transaction/damage_marks.h"
 
 namespace fencevol {
 namespace {
-
-constexpr Duration replay_retry_interval = 5s;
 
 // Collects the replay's writes. The fenced host still holds the lock of every block that needs
 // one, so the blocks cannot change before the writes are appended.
@@ -25,34 +24,26 @@ class CollectingStorage final : public ReplayStorage {
   }
 
   void write_block(BlockIndex block, ByteView data) override {
-    if (records_.empty() || records_.back().first.blocks.size() == max_record_block_count) {
-      records_.emplace_back();
-    }
-    auto& [body, record_data] = records_.back();
-    body.blocks.push_back(block);
-    record_data.insert(record_data.end(), data.begin(), data.end());
+    writes_[block].assign(data.begin(), data.end());
   }
 
-  void append_writes() {
-    for (auto& [body, data] : records_) {
-      log_.append({}, std::move(body), std::move(data));
-    }
-  }
+  const std::map<BlockIndex, Bytes>& get_writes() const { return writes_; }
 
  private:
   PrimaryLog& log_;
-  std::vector<std::pair<WriteBlocks, Bytes>> records_;
+  std::map<BlockIndex, Bytes> writes_;
 };
 
 }  // namespace
 
 HostFencer::HostFencer(const NodeContext& context, ShardId shard, PrimaryLog& log,
-                       Callback<> before_append, Callback<> on_fenced)
+                       Callback<> before_append, Callback<> on_fenced, LockPredicate may_hold_lock)
     : context_(context),
       shard_(shard),
       log_(log),
       before_append_(std::move(before_append)),
-      on_fenced_(std::move(on_fenced)) {}
+      on_fenced_(std::move(on_fenced)),
+      may_hold_lock_(std::move(may_hold_lock)) {}
 
 void HostFencer::start_fencing(HostIdentity host, const std::string& host_name) {
   const auto [fence, is_new] = fences_.try_emplace(host.host);
@@ -60,6 +51,11 @@ void HostFencer::start_fencing(HostIdentity host, const std::string& host_name) 
     fence->second.epoch = host.epoch;
     fence->second.task.spawn(fence_host(host, host_name));
   }
+}
+
+void HostFencer::forget_host(HostId host) {
+  fences_.erase(host);
+  concurrent_writes_.erase(host);
 }
 
 std::vector<HostIdentity> HostFencer::list_fenced_hosts() const {
@@ -92,33 +88,76 @@ Task<> HostFencer::fence_host(HostIdentity host, std::string host_name) {
       epoch != HostEpoch{}) {
     host.epoch = epoch;
   }
-  while (shard_ == metadata_shard) {
-    const Status status = co_await replay_host_journal(host, host_name);
-    if (status) {
-      break;
-    }
-    log_error("cannot replay the journal of {}, which therefore keeps its locks: {}", host_name,
-              status.error().message);
-    co_await sleep_for(context_.loop, replay_retry_interval);
+  if (shard_ == metadata_shard) {
+    co_await replay_host_journal(host, std::move(host_name));
   }
   fences_.at(host.host).is_complete = true;
   on_fenced_();
 }
 
-Task<Status> HostFencer::replay_host_journal(HostIdentity host, std::string host_name) {
+Task<> HostFencer::replay_host_journal(HostIdentity host, std::string host_name) {
   CollectingStorage storage(log_);
-  const Result<ReplaySummary> summary = co_await replay_journal(storage, host);
-  if (!summary) {
-    co_return forward_error(summary);
+  const Result<ReplaySummary> result = co_await replay_journal(storage, host);
+  if (!result) {
+    log_error("cannot replay the journal of {}: {}", host_name, result.error().message);
   }
+  const ReplaySummary summary = result.value_or(ReplaySummary{.is_truncated = true});
   co_await wait_until_unpaused();
-  storage.append_writes();
+  append_writes(storage.get_writes());
   co_await commit_log();
   context_.events.record_event(
-      "replay", std::move(host_name),
+      "replay", host_name,
       fmt::format("epoch {}: {} transactions, {} blocks written", host.epoch,
-                  summary->transaction_count, summary->written_block_count));
-  co_return {};
+                  summary.transaction_count, summary.written_block_count));
+  if (!summary.is_truncated && summary.lost_blocks.empty()) {
+    co_return;
+  }
+  if (const size_t block_count = co_await mark_damaged_blocks(host, summary); block_count != 0) {
+    context_.events.record_event(
+        "corruption", std::move(host_name),
+        fmt::format("epoch {}: {} metadata blocks may lack changes of its journal; run `fencevol "
+                    "check --repair`",
+                    host.epoch, block_count));
+  }
+}
+
+// A block that the fenced host has released has all of its changes. Another host's lock or write
+// proves that, and such a write must not be overwritten.
+Task<size_t> HostFencer::mark_damaged_blocks(HostIdentity host, const ReplaySummary& summary) {
+  const std::set<BlockIndex>& written_blocks = concurrent_writes_[host.host];
+  co_await commit_log();
+  CollectingStorage storage(log_);
+  Result<std::map<BlockIndex, Bytes>> marked = co_await make_damage_marks(
+      storage, log_.list_mapped_blocks(), host, summary, log_.get_state().position.lsn);
+  // PrimaryLog::read() fails only for a block without an intact copy, which the scan tolerates.
+  FENCEVOL_CHECK(marked, "{}", marked.error().message);
+  co_await wait_until_unpaused();
+  std::erase_if(*marked, [&](const auto& block) {
+    return written_blocks.contains(block.first) || !may_hold_lock_(host.host, block.first);
+  });
+  concurrent_writes_.erase(host.host);
+  append_writes(*marked);
+  co_await commit_log();
+  co_return marked->size();
+}
+
+void HostFencer::on_host_write(std::span<const BlockIndex> blocks) {
+  for (auto& [host, written_blocks] : concurrent_writes_) {
+    written_blocks.insert(blocks.begin(), blocks.end());
+  }
+}
+
+void HostFencer::append_writes(const std::map<BlockIndex, Bytes>& blocks) {
+  for (auto next = blocks.begin(); next != blocks.end();) {
+    WriteBlocks body;
+    Bytes data;
+    for (; next != blocks.end() && body.blocks.size() < max_record_block_count; ++next) {
+      body.blocks.push_back(next->first);
+      data.insert(data.end(), next->second.begin(), next->second.end());
+    }
+    on_host_write(body.blocks);
+    log_.append({}, std::move(body), std::move(data));
+  }
 }
 
 Task<> HostFencer::wait_until_unpaused() {

@@ -42,7 +42,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         direct_(context.loop, log, locks_, space_, sessions_),
         fencer_(
             context, shard, log, [this] { direct_.append_batch(); },
-            [this] { report_timer_->start(0ns); }),
+            [this] { report_timer_->start(0ns); },
+            [this](HostId host, BlockIndex block) { return may_hold_exclusive_lock(host, block); }),
         blockers_(context.node.settings.fence_timeout, context.node.settings.idle_fence_timeout),
         stalls_(context.node.settings.idle_fence_timeout),
         start_timer_(context.loop.create_timer([this] { start_serving(); })),
@@ -127,6 +128,15 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
  private:
   bool is_data_shard() const { return shard_ != metadata_shard; }
+
+  bool may_hold_exclusive_lock(HostId host, BlockIndex block) const {
+    const BlockSet blocks = BlockSet::make_single(block);
+    const auto holds_lock = [&](const auto& other) {
+      return locks_.holds_lock(other.first, blocks, LockMode::shared);
+    };
+    return locks_.holds_lock(host, blocks, LockMode::exclusive) ||
+           (unreclaimed_hosts_.contains(host) && std::ranges::none_of(host_epochs_, holds_lock));
+  }
 
   void start_serving() {
     sessions_.start_accepting();
@@ -279,7 +289,10 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
             [&](const LockRequest& request) { status = request_lock(host, request); },
             [&](const LockRelease& release) { locks_.release_lock(host, release.lock); },
             [&](const ReadRequest& request) { status = cached_io_.handle_read(host, request); },
-            [&](WriteRequest& request) { status = cached_io_.handle_write(identity, request); },
+            [&](WriteRequest& request) {
+              fencer_.on_host_write(request.blocks);
+              status = cached_io_.handle_write(identity, request);
+            },
             [&](const ZeroRequest& request) { status = cached_io_.handle_zero(identity, request); },
             [&](const CreditRequest& request) { space_.request_credit(host, request.block_count); },
             [&](const CreditReturn& credit) { space_.return_credit(host, credit.block_count); },

@@ -13,6 +13,7 @@ constexpr uint64_t cache_size_per_ring_block = 16 * block_size;
 
 // After a checkpoint, at most the block that holds the replay position is unavailable.
 static_assert((min_ring_block_count - 1) * journal_payload_size >= max_transaction_size);
+static_assert(max_record_block_count * journal_payload_size / delta_overhead < versions_per_lsn);
 
 }  // namespace
 
@@ -24,7 +25,9 @@ Transaction::Transaction(Journal& journal, uint32_t reserved_size)
 Transaction::Transaction(Transaction&& other) noexcept
     : journal_(std::exchange(other.journal_, nullptr)),
       reserved_size_(other.reserved_size_),
-      record_(std::move(other.record_)) {}
+      record_(std::move(other.record_)),
+      is_deferred_(other.is_deferred_),
+      write_through_blocks_(std::move(other.write_through_blocks_)) {}
 
 Transaction::~Transaction() {
   if (journal_ != nullptr) {
@@ -63,7 +66,21 @@ void Transaction::write_delta(BlockPin& pin, size_t payload_offset, ByteView dat
   record_.reserve(reserved_size_);
   record_.resize(size);
   encode_into(&record_[offset], delta);
-  apply_delta(delta, pin.modify_bytes(*journal_->metadata_group_));
+  const MutableByteView block = pin.modify_bytes(*journal_->metadata_group_);
+  apply_delta(delta, block);
+
+  MetadataBlockHeader header = get_block_header(block);
+  if (is_deferred_) {
+    if (std::exchange(header.intent, journal_->intent_) == journal_->intent_) {
+      return;
+    }
+    journal_->intent_blocks_.insert(delta.block);
+  }
+  header.uses_write_intents = 1;
+  set_block_header(block, header);
+  if (std::ranges::count(write_through_blocks_, delta.block) == 0) {
+    write_through_blocks_.push_back(delta.block);
+  }
 }
 
 JournalPosition Transaction::finish() {
@@ -73,7 +90,11 @@ JournalPosition Transaction::finish() {
     return journal.end_position_;
   }
   encode_into(record_.data(), static_cast<uint32_t>(record_.size() - record_overhead));
-  return journal.append_record(record_);
+  const JournalPosition position = journal.append_record(record_);
+  if (!write_through_blocks_.empty()) {
+    journal.volume_.write_through(write_through_blocks_);
+  }
+  return position;
 }
 
 Journal::Journal(const NodeContext& context, Volume& volume)
@@ -83,6 +104,7 @@ Journal::Journal(const NodeContext& context, Volume& volume)
       metadata_group_(volume.create_write_group(journal_group_.get())),
       ring_(std::clamp<uint64_t>(context.node.settings.host.cache_size / cache_size_per_ring_block,
                                  min_ring_block_count, max_ring_block_count)),
+      intent_(make_write_intent(volume.get_identity())),
       grant_timer_(context.loop.create_timer([this] { grant_space(); })),
       checkpoint_timer_(context.loop.create_timer([this] { start_checkpoint(); })) {
   volume_.set_mapping_journal(journal_group_.get());
@@ -101,19 +123,53 @@ Task<Status> Journal::open() {
   std::vector<Task<Status>> pins;
   pins.reserve(ring_.size());
   for (uint32_t slot = 0; slot < ring_.size(); ++slot) {
-    pins.push_back(pin_slot(slot));
+    pins.push_back(pin_ring_block(get_ring_begin(host) + slot, ring_[slot]));
   }
-  co_return co_await run_concurrently(std::move(pins));
+  const Status status = co_await run_concurrently(std::move(pins));
+  co_await flush_ring();
+  co_return status;
 }
 
-Task<Status> Journal::pin_slot(uint32_t slot) {
-  const BlockIndex block = get_ring_begin(volume_.get_identity().host) + slot;
+// A block that this epoch has not pinned before is obsolete, so zeros can replace a lost one.
+Task<Status> Journal::pin_ring_block(BlockIndex block, BlockPin& output) {
   Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, LockMode::exclusive);
   if (!pin) {
     co_return forward_error(pin);
   }
-  ring_[slot] = std::move(*pin);
+  output = std::move(*pin);
+  if (is_block_damaged(output.get_bytes())) {
+    std::ranges::fill(output.modify_bytes(*journal_group_), 0);
+  }
   co_return {};
+}
+
+Task<> Journal::flush_ring() {
+  co_await await_callback([this](auto done) { volume_.flush(*journal_group_, std::move(done)); });
+}
+
+Task<Status> Journal::rewrite_ring_block(BlockIndex block) {
+  const uint64_t slot = block - get_ring_begin(volume_.get_identity().host);
+  Status status;
+  if (slot < ring_.size()) {
+    ring_[slot].modify_bytes(*journal_group_);
+  } else {
+    BlockPin pin;
+    status = co_await pin_ring_block(block, pin);
+  }
+  co_await flush_ring();
+  co_return status;
+}
+
+void Journal::replace_block(BlockPin& pin, ByteView payload, BlockState state) {
+  FENCEVOL_CHECK(pin.get_mode() == LockMode::exclusive && payload.size() <= metadata_payload_size);
+  const MutableByteView block = pin.modify_bytes(*metadata_group_);
+  set_block_header(
+      block, {.version = get_block_version(block) + 1, .state = state, .uses_write_intents = 1});
+  // `payload` may be the block's own.
+  Bytes padded(payload.begin(), payload.end());
+  padded.resize(metadata_payload_size);
+  std::ranges::copy(padded, &block[metadata_header_size]);
+  volume_.write_through(std::array{pin.get_block()});
 }
 
 std::optional<Transaction> Journal::try_start_transaction(uint32_t size) {
@@ -192,6 +248,7 @@ Task<> Journal::commit(JournalPosition position) {
 Task<> Journal::write_in_place() {
   const JournalPosition end = end_position_;
   const uint64_t count = appended_count_;
+  clear_write_intents();
   co_await await_callback([&](auto done) { volume_.flush(*metadata_group_, std::move(done)); });
   record_checkpoint(end, count);
 }
@@ -216,9 +273,26 @@ void Journal::start_checkpoint() {
   if (std::exchange(is_checkpoint_running_, true)) {
     return;
   }
+  clear_write_intents();
   volume_.flush(*metadata_group_, [this, end = end_position_, count = appended_count_] {
     is_checkpoint_running_ = false;
     record_checkpoint(end, count);
+  });
+}
+
+// A cached block has every change, and the next deferred one sets the intent again. A block that a
+// request has pinned, or whose exclusive lock is gone, keeps its intent, which is always safe.
+void Journal::clear_write_intents() {
+  std::erase_if(intent_blocks_, [this](BlockIndex block) {
+    BlockPin pin = volume_.try_pin_block(block, LockMode::exclusive);
+    if (!pin) {
+      return !volume_.try_pin_block(block, LockMode::shared);
+    }
+    MetadataBlockHeader header = get_block_header(pin.get_bytes());
+    if (std::exchange(header.intent, {}) == intent_) {
+      set_block_header(pin.modify_bytes(*metadata_group_), header);
+    }
+    return true;
   });
 }
 

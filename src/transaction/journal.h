@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/codec.h"
 #include "runtime/task.h"
@@ -18,16 +19,24 @@ constexpr uint32_t get_transaction_size(size_t write_count, size_t byte_count) {
   return static_cast<uint32_t>(record_overhead + write_count * delta_overhead + byte_count);
 }
 
-inline constexpr uint32_t max_transaction_size = 10 * kibibyte;
+inline constexpr uint32_t max_transaction_size = 11 * kibibyte;
 
 // Reserved journal space, and an atomic change of metadata blocks. Start it before taking any pin,
 // so that no pin, and hence no callback, waits for journal space. From the first write to finish()
 // the caller must not suspend, flush or unpin. A transaction without writes needs no finish().
+//
+// finish() also writes the changed blocks in place, in one record of the shard's log, so that the
+// loss of a journal block cannot undo a committed transaction.
 class Transaction {
  public:
   Transaction(Transaction&& other) noexcept;
   Transaction& operator=(Transaction&&) = delete;
   ~Transaction();
+
+  // Leaves the blocks to the next checkpoint, except that a block is first written in place with
+  // this host's WriteIntent. Only for blocks whose readers tolerate BlockState::incomplete. Call it
+  // before the first write.
+  void defer_write_back() { is_deferred_ = true; }
 
   // Changes the payload of the exclusively pinned block at once. Only differing bytes are logged.
   void write_bytes(BlockPin& pin, size_t payload_offset, ByteView data);
@@ -53,6 +62,8 @@ class Transaction {
   Journal* journal_;
   uint32_t reserved_size_;
   Bytes record_;
+  bool is_deferred_ = false;
+  std::vector<BlockIndex> write_through_blocks_;
 };
 
 class Journal {
@@ -76,6 +87,12 @@ class Journal {
   // Completes when every finished transaction is committed in place.
   Task<> write_in_place();
 
+  // Replaces the exclusively pinned block by `payload` and zeros, without a journal record. The
+  // write commits in order with the transactions; write_in_place() waits for it.
+  void replace_block(BlockPin& pin, ByteView payload, BlockState state = BlockState::intact);
+  // Commits the cached contents of `block`, which is in this host's ring, again.
+  Task<Status> rewrite_ring_block(BlockIndex block);
+
   // Counts the transactions since the last checkpoint. Checkpoints precede the volume's own
   // write-back, so only a lock callback or cache pressure writes one of them in place earlier.
   uint64_t get_transaction_count() const { return appended_count_ - checkpointed_count_; }
@@ -95,13 +112,17 @@ class Journal {
   void schedule_checkpoint();
   void start_checkpoint();
   void record_checkpoint(JournalPosition position, uint64_t transaction_count);
-  Task<Status> pin_slot(uint32_t slot);
+  void clear_write_intents();
+  Task<Status> pin_ring_block(BlockIndex block, BlockPin& output);
+  Task<> flush_ring();
 
   NodeContext context_;
   Volume& volume_;
   std::unique_ptr<WriteGroup> journal_group_;
   std::unique_ptr<WriteGroup> metadata_group_;
   std::vector<BlockPin> ring_;
+  WriteIntent intent_;
+  std::set<BlockIndex> intent_blocks_;  // Those whose `intent_` the next checkpoint clears.
 
   JournalPosition replay_position_ = 0;
   JournalPosition committed_position_ = 0;

@@ -41,6 +41,15 @@ constexpr BlockIndex get_ring_begin(HostId host) {
   return journal_region_begin + BlockIndex{to_integer(host)} * max_ring_block_count;
 }
 
+constexpr bool is_journal_block(BlockIndex block) {
+  return block >= journal_region_begin && block < journal_region_end;
+}
+
+// Requires is_journal_block().
+constexpr HostId get_ring_owner(BlockIndex block) {
+  return static_cast<HostId>((block - journal_region_begin) / max_ring_block_count);
+}
+
 // Writes the header and the checksum of `block`, whose payload is already set.
 void seal_journal_block(const JournalBlockHeader& header, MutableByteView block);
 

@@ -47,7 +47,7 @@ class BlockImages {
   };
 
   static Task<Status> read_extent(ReplayStorage& storage, ExtentIndex extent, ExtentImage& image) {
-    Result<Bytes> data = co_await storage.read_blocks({extent, image.mask});
+    Result<Bytes> data = co_await read_available_blocks(storage, {extent, image.mask});
     if (!data) {
       co_return forward_error(data);
     }
@@ -59,41 +59,84 @@ class BlockImages {
   std::map<ExtentIndex, ExtentImage> extents_;
 };
 
-// Returns the stream of `host` from its newest replay position up to the first gap (I20).
-Result<Bytes> assemble_stream(BlockImages& ring, HostIdentity host) {
-  std::map<uint64_t, ByteView> payloads;
-  JournalPosition position = 0;
+// The blocks of one host epoch in its ring.
+struct RingContents {
+  struct Block {
+    uint32_t slot = 0;
+    ByteView payload;
+  };
+
+  // Returns whether block `sequence`, which was not found, can be in an unreadable slot.
+  bool may_be_unreadable(uint64_t sequence) const {
+    if (sequence == 0) {
+      return unreadable_slots.contains(0);
+    }
+    const auto previous = blocks.find(sequence - 1);
+    if (previous == blocks.end()) {
+      return !unreadable_slots.empty();
+    }
+    const uint32_t slot = previous->second.slot;
+    // The ring size is not stored, so the highest slot in use can be the last one.
+    return unreadable_slots.contains(slot + 1) ||
+           (slot == highest_slot && unreadable_slots.contains(0));
+  }
+
+  std::map<uint64_t, Block> blocks;  // By sequence.
+  std::set<uint32_t> unreadable_slots;
+  uint32_t highest_slot = 0;
+  JournalPosition replay_position = 0;  // The newest in `blocks`.
+};
+
+struct JournalStream {
+  Bytes data;
+  bool is_truncated = false;  // As ReplaySummary::is_truncated.
+};
+
+Result<RingContents> parse_ring(BlockImages& ring, HostIdentity host) {
+  RingContents contents;
   for (uint32_t slot = 0; slot < max_ring_block_count; ++slot) {
     const ByteView block = ring.get_block(get_ring_begin(host.host) + slot);
+    if (get_block_state(block) == BlockState::lost) {
+      contents.unreadable_slots.insert(slot);
+      continue;
+    }
     const auto parsed = parse_journal_block(block);
     if (!parsed) {
       return make_error(ErrorCode::corruption, "journal of host {}, slot {}: {}", host.host, slot,
                         parsed.error().message);
     }
     if (const std::optional<JournalBlockHeader>& header = *parsed; header && header->host == host) {
-      payloads[header->sequence] = block.subspan(journal_header_size, header->used_size);
-      position = std::max(position, header->replay_position);
+      contents.blocks[header->sequence] = {slot,
+                                           block.subspan(journal_header_size, header->used_size)};
+      contents.highest_slot = slot;
+      contents.replay_position = std::max(contents.replay_position, header->replay_position);
     }
   }
+  return contents;
+}
 
-  Bytes stream;
-  size_t offset = position % journal_payload_size;
-  for (uint64_t sequence = position / journal_payload_size; payloads.contains(sequence);
-       ++sequence) {
-    const ByteView payload = payloads[sequence];
+// Returns the stream from the replay position up to the first gap. I20: an unreadable block is not
+// a gap.
+JournalStream assemble_stream(const RingContents& ring) {
+  JournalStream stream;
+  size_t offset = ring.replay_position % journal_payload_size;
+  for (uint64_t sequence = ring.replay_position / journal_payload_size;; ++sequence) {
+    const auto block = ring.blocks.find(sequence);
+    if (block == ring.blocks.end()) {
+      stream.is_truncated = ring.may_be_unreadable(sequence);
+      return stream;
+    }
+    const ByteView payload = block->second.payload;
     const ByteView unread = payload.subspan(std::min(std::exchange(offset, 0), payload.size()));
-    stream.insert(stream.end(), unread.begin(), unread.end());
+    stream.data.insert(stream.data.end(), unread.begin(), unread.end());
     if (payload.size() < journal_payload_size) {
-      break;
+      return stream;
     }
   }
-  return stream;
 }
 
 bool is_valid_delta(const BlockDelta& delta) {
-  const bool is_in_journal =
-      delta.block >= journal_region_begin && delta.block < journal_region_end;
-  return delta.block < max_block_count && !is_in_journal && !delta.data.empty() &&
+  return delta.block < max_block_count && !is_journal_block(delta.block) && !delta.data.empty() &&
          delta.payload_offset + delta.data.size() <= metadata_payload_size;
 }
 
@@ -124,6 +167,10 @@ Result<ReplaySummary> apply_records(const std::vector<Record>& records, BlockIma
     bool is_applied = false;
     for (const BlockDelta& delta : record) {
       const MutableByteView block = images.get_block(delta.block);
+      if (get_block_state(block) == BlockState::lost) {
+        summary.lost_blocks.insert(delta.block);
+        continue;
+      }
       const uint64_t version = get_block_version(block);
       if (version < delta.predecessor_version) {
         return make_error(ErrorCode::corruption,
@@ -161,11 +208,11 @@ Task<Result<ReplaySummary>> replay_journal(ReplayStorage& storage, HostIdentity 
   if (const Status status = co_await ring.read_blocks(storage); !status) {
     co_return forward_error(status);
   }
-  const Result<Bytes> stream = assemble_stream(ring, host);
+  const Result<JournalStream> stream = parse_ring(ring, host).map(assemble_stream);
   if (!stream) {
     co_return forward_error(stream);
   }
-  const Result<std::vector<Record>> records = parse_records(*stream, host);
+  const Result<std::vector<Record>> records = parse_records(stream->data, host);
   if (!records) {
     co_return forward_error(records);
   }
@@ -179,7 +226,11 @@ Task<Result<ReplaySummary>> replay_journal(ReplayStorage& storage, HostIdentity 
   if (const Status status = co_await images.read_blocks(storage); !status) {
     co_return forward_error(status);
   }
-  co_return apply_records(*records, images, storage);
+  Result<ReplaySummary> summary = apply_records(*records, images, storage);
+  if (summary) {
+    summary->is_truncated = stream->is_truncated;
+  }
+  co_return summary;
 }
 
 }  // namespace fencevol

@@ -195,6 +195,10 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     return cached == nullptr ? BlockPin{} : make_pin(*cached, mode);
   }
 
+  void write_through(std::span<const BlockIndex> blocks) override {
+    get_shard(metadata_shard).get_pipeline().write_through(blocks);
+  }
+
   void request_block_space(const BlockPin& pin, Callback<bool> done) override {
     get_shard(metadata_shard).request_block_space(pin.get_block(), std::move(done));
   }

@@ -130,10 +130,14 @@ class Volume {
   virtual void execute_direct(ExtentAddress extent, ByteRange range, DirectOperation operation,
                               Callback<Result<Bytes>> done) = 0;
 
-  // The metadata shard. A block that was never written is all zeros.
+  // The metadata shard. A block that was never written is all zeros, and the primary replaces
+  // one that has no intact copy by an image that says so.
   virtual void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done) = 0;
   // Returns an empty pin unless pin_block() would complete at once.
   virtual BlockPin try_pin_block(BlockIndex block, LockMode mode) = 0;
+  // Sends the dirty `blocks` at once, as one atomic write. They belong to a group with a journal,
+  // and a flush of that journal also waits for this write.
+  virtual void write_through(std::span<const BlockIndex> blocks) = 0;
   // I18: asks whether the stores have space for a block that was never written. The caller keeps
   // the exclusive `pin` until `done`.
   virtual void request_block_space(const BlockPin& pin, Callback<bool> done) = 0;

@@ -186,6 +186,16 @@ LockClient::WritebackState WritePipeline::write_back(const BlockSet& blocks) {
   return state;
 }
 
+void WritePipeline::write_through(std::span<const BlockIndex> blocks) {
+  BlockBatch batch;
+  for (const BlockIndex block : blocks) {
+    batch.push_back(cache_.find_block(shard_, block));
+  }
+  GroupWrites& journal = *batch.front()->group->journal_;
+  send_blocks({batch.data(), batch.size()}, nullptr);
+  journal.last_sequence_ = sent_sequence_;
+}
+
 void WritePipeline::queue_recalled_blocks(std::span<CachedBlock* const> blocks) {
   increment_counter<"volume.recall_queued">();
   for (CachedBlock* block : blocks) {

@@ -90,6 +90,8 @@ class WritePipeline {
   // Beyond the limit of writes in flight it only queues the blocks, and must be called again at the
   // commit of the sequence that it returns.
   LockClient::WritebackState write_back(const BlockSet& blocks);
+  // As Volume::write_through().
+  void write_through(std::span<const BlockIndex> blocks);
   void write_back_in_background();
   // Makes the blocks that are dirty now due for the background write-back. An overwrite holds space
   // credit until it commits, which a write of new blocks may need (I18).

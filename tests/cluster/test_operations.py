@@ -250,6 +250,7 @@ def test_scrub_repairs_corrupt_blocks_and_check_replays_the_journals(unstarted_c
     disk, block = cluster.create_disk(), b"scrub this block" * 256
     with open_disk(cluster.hosts[0], disk) as handle:
         handle.pwrite(block, 0)
+        handle.pwrite(b"only the first mapping is written in place", MIB)
         handle.flush()
         assert "journals: 2 of 2 are valid" in cluster.run_cli("check")
         corrupt_stored_copies(cluster.targets[0], block)

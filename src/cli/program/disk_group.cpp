@@ -107,6 +107,8 @@ class DiskGroup final : public CommandGroup {
       line_.add_timeout_option(*command, 2min);
     }
     add_policy_flags(importer);
+    exporter.add_flag("--salvage", image_options_.salvages,
+                      "Write zeros in place of unreadable ranges, and list them");
     importer.add_flag("--raw", image_options_.is_raw,
                       "Copy the bytes even if FILE has another format, such as qcow2");
     exporter.add_flag("--overwrite", image_options_.may_overwrite,

@@ -41,8 +41,20 @@ class InspectionGroup final : public CommandGroup {
         line_.get_root(), "check",
         "Verify the maps, bitmaps and journals, and compare the replicas",
         [this](AdminContext context) {
-          return check_cluster(context, line_.get_format(), line_.get_timeout());
+          return check_cluster(context, check_options_, line_.get_format(), line_.get_timeout());
         });
+    CLI::Option* repair = check.add_flag(
+        "--repair", check_options_.repairs,
+        "Rebuild lost metadata, free leaked extents, and list the data that is lost");
+    check
+        .add_option("--zero-lost", check_options_.zeroed_disks,
+                    "Make the lost data of these disks read as zeros instead of failing")
+        ->type_name("DISK")
+        ->needs(repair);
+    check
+        .add_flag("--allow-degraded", check_options_.allows_degraded,
+                  "Repair although a target that is not in sync may have intact copies")
+        ->needs(repair);
     line_.add_json_flag(check);
     line_.add_timeout_option(check, 1h);
     CLI::App& scrub = line_.add_admin_command(
@@ -73,6 +85,7 @@ class InspectionGroup final : public CommandGroup {
 
   CommandLine& line_;
   LockReportOptions report_options_;
+  CheckOptions check_options_;
   TopOptions top_options_;
 };
 

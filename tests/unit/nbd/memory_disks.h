@@ -68,6 +68,7 @@ class MemoryDiskManager final : public DiskManager {
   void describe_disk(std::string, Callback<Result<DiskDescription>>) override { abort(); }
   void delete_disks(std::vector<std::string>, Callback<Status>) override { abort(); }
   void resize_disk(std::string, uint64_t, bool, Callback<Status>) override { abort(); }
+  void repair_metadata(RepairOptions, Callback<Result<RepairReport>>) override { abort(); }
   void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }
   void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
     abort();

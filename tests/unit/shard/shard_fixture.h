@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "protocol/byte_range.h"
 #include "protocol/stamp_table.h"
@@ -52,7 +53,11 @@ class MemoryLog final : public PrimaryLog {
     if (are_reads_stalled) {
       return;
     }
-    if (blocks.mask.intersects(corrupt_blocks)) {
+    bool is_corrupt = blocks.mask.intersects(corrupt_blocks);
+    blocks.mask.for_each_block([&](uint32_t offset) {
+      is_corrupt |= unreadable_blocks.contains(blocks.get_block(offset));
+    });
+    if (is_corrupt) {
       done(make_error(ErrorCode::corruption, "a block of extent {} is corrupt", blocks.extent));
       return;
     }
@@ -75,6 +80,15 @@ class MemoryLog final : public PrimaryLog {
   }
 
   bool has_changes_after(Lsn lsn) const override { return committed_state_.position.lsn > lsn; }
+  std::vector<BlockSet> list_mapped_blocks() const override {
+    std::vector<BlockSet> blocks;
+    blocks.reserve(blocks_.size());
+    for (const auto& [block, data] : blocks_) {
+      blocks.push_back(BlockSet::make_single(block));
+    }
+    return blocks;
+  }
+
   uint64_t get_live_block_count() const override { return blocks_.size(); }
   uint64_t get_quota() const override { return quota_; }
   uint64_t get_unassigned_block_count() const override { return capacity - quota_; }
@@ -160,8 +174,9 @@ class MemoryLog final : public PrimaryLog {
   bool is_quota_frozen = false;
   bool refuses_writes = false;
   uint64_t read_count = 0;
-  bool are_reads_stalled = false;  // Such a read never completes.
-  BlockMask corrupt_blocks;        // Of every extent.
+  bool are_reads_stalled = false;          // Such a read never completes.
+  BlockMask corrupt_blocks;                // Of every extent.
+  std::set<BlockIndex> unreadable_blocks;  // Each until its next write commits.
 
  private:
   void commit_tail() {
@@ -176,6 +191,7 @@ class MemoryLog final : public PrimaryLog {
       for (size_t index = 0; index < write->blocks.size(); ++index) {
         const ByteView block = data.subspan(index * block_size, block_size);
         blocks_[write->blocks[index]].assign(block.begin(), block.end());
+        unreadable_blocks.erase(write->blocks[index]);
       }
     } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
       zero->blocks.mask.for_each_block(

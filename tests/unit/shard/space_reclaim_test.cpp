@@ -76,11 +76,16 @@ TEST_F(SpaceReclaim, AReplayAfterAFailoverKeepsTheSpaceOfItsAdmittedBlock) {
   ASSERT_TRUE(wait_for_result(start_space_request(0, logged)));
   Transaction transaction = simulator.run_task(journal.start_transaction(max_transaction_size));
   transaction.write_value(logged, uint64_t{7});
-  simulator.run_task(journal.commit(transaction.finish()));
+  // The journal record commits, and the failover drops the write in place.
+  simulator.run_for(10ms);
+  log.hold_commits(true);
+  transaction.finish();
+  simulator.run_for(10ms);
+  log.commit_records(1);
   ASSERT_EQ(log.get_live_block_count(), 1U);
 
   cut_off_host(0);
-  restart_primary(metadata_shard, true);
+  restart_primary(metadata_shard, false);
   const auto request = start_space_request(1, other);
   simulator.run_for(1s);
   set_host_state(0, HostState::fencing);

@@ -33,16 +33,23 @@ class StorageCopy final : public ReplayStorage {
 
   Task<Result<Bytes>> read_blocks(BlockSet blocks) override {
     Bytes data;
+    bool is_readable = true;
     blocks.mask.for_each_block([&](uint32_t offset) {
+      is_readable &= !unreadable_blocks.contains(blocks.get_block(offset));
       const Bytes& block = get_block(blocks.get_block(offset));
       data.insert(data.end(), block.begin(), block.end());
     });
+    if (!is_readable) {
+      co_return make_error(ErrorCode::corruption, "extent {} is unreadable", blocks.extent);
+    }
     co_return data;
   }
 
   void write_block(BlockIndex block, ByteView data) override {
     blocks_[block].assign(data.begin(), data.end());
   }
+
+  std::set<BlockIndex> unreadable_blocks;
 
  private:
   MemoryLog& log_;
@@ -58,6 +65,11 @@ class JournalTest : public ShardFixture {
 
   void open_journal(const HostSettings& settings = {}) {
     start_cluster(settings);
+    // With its write intent already in place, a deferred transaction writes only the journal.
+    for (BlockIndex block = 0; block < block_count; ++block) {
+      Bytes& image = logs[0]->get_blocks()[block] = Bytes(block_size);
+      set_block_header(image, {.intent = make_write_intent(writer)});
+    }
     ClusterConfig& config = simulator.get_cluster_config();
     const NodeContext context = simulator.start_process(config.hosts[0].name).get_context();
     journal.emplace(context, *hosts[0].volume);
@@ -69,6 +81,9 @@ class JournalTest : public ShardFixture {
     for (const uint64_t end = transaction_count + count; transaction_count < end;) {
       Transaction transaction = co_await journal->start_transaction(
           get_transaction_size(2 * block_count, (sizeof(uint64_t) + filler_size) * block_count));
+      if (is_deferred) {
+        transaction.defer_write_back();
+      }
       std::vector<BlockPin> pins(block_count);
       for (BlockIndex block = 0; block < block_count; ++block) {
         pins[block] = *co_await pin_metadata_block(*hosts[0].volume, block, LockMode::exclusive);
@@ -92,6 +107,7 @@ class JournalTest : public ShardFixture {
   }
 
   std::optional<Journal> journal;
+  bool is_deferred = true;
   uint64_t transaction_count = 0;
   JournalPosition position = 0;
   TaskScope tasks;
@@ -141,6 +157,59 @@ TEST_F(JournalTest, AChecksumFailureIsNotAGap) {
   storage.get_block(ring_begin + 2)[1000] ^= 1;
   EXPECT_EQ(replay(storage).error().code, ErrorCode::corruption);
   EXPECT_EQ(storage.get_counter(0), 0);
+}
+
+TEST_F(JournalTest, OnlyAnUnreadableBlockOfTheLiveStreamTruncatesTheReplay) {
+  open_journal();
+  commit_transactions(10, 700);
+  simulator.run_task(journal->write_in_place());
+  const uint64_t first_live_slot = position / journal_payload_size;
+  commit_transactions(10, 700);
+  const uint64_t last_live_slot = position / journal_payload_size;
+  for (uint64_t slot = 0; slot < max_ring_block_count; ++slot) {
+    StorageCopy storage(*logs[0]);
+    storage.unreadable_blocks = {ring_begin + slot};
+    const bool is_live = slot >= first_live_slot && slot <= last_live_slot;
+    EXPECT_EQ(replay(storage).value().is_truncated, is_live) << slot;
+    EXPECT_EQ(storage.get_counter(0) == 20, !is_live) << slot;
+  }
+}
+
+TEST_F(JournalTest, EveryLossInAWrappingRingIsDetectedOrHarmless) {
+  open_journal({.cache_size = 256 * kibibyte});
+  while (transaction_count < 100) {
+    commit_transactions(1, 300);
+    for (uint64_t slot = 0; slot < 5; ++slot) {
+      StorageCopy storage(*logs[0]);
+      storage.unreadable_blocks = {ring_begin + slot};
+      ASSERT_TRUE(replay(storage).value().is_truncated ||
+                  storage.get_counter(0) == transaction_count)
+          << "slot " << slot << " after transaction " << transaction_count;
+    }
+  }
+}
+
+TEST_F(JournalTest, ReplaySkipsAndReportsAnUnreadableMetadataBlock) {
+  open_journal();
+  commit_transactions(3, 0);
+  StorageCopy storage(*logs[0]);
+  storage.unreadable_blocks = {1};
+  EXPECT_EQ(replay(storage).value().lost_blocks, storage.unreadable_blocks);
+  EXPECT_EQ(storage.get_counter(1), 0);
+  EXPECT_EQ(storage.get_counter(2), 3);
+}
+
+TEST_F(JournalTest, ACommittedTransactionIsInPlaceUnlessItIsDeferred) {
+  open_journal();
+  is_deferred = false;
+  simulator.run_task(append_transactions(1, 0));
+  logs[0]->hold_commits(true);
+  tasks.spawn(journal->commit(position));
+  while (!tasks.is_empty()) {
+    logs[0]->commit_records(1);
+    simulator.run_for(10ms);
+  }
+  EXPECT_EQ(StorageCopy(*logs[0]).get_counter(0), 1);
 }
 
 TEST_F(JournalTest, AMissingPredecessorIsAnError) {

@@ -1,0 +1,79 @@
+"""Makes metadata blocks unreadable: finds their copies in the store files by their contents."""
+
+import struct
+from collections.abc import Callable, Iterable
+
+from harness import Node
+
+BLOCK_SIZE = 4096
+PAYLOAD_OFFSET = 16
+
+BlockPredicate = Callable[[bytes], bool]
+
+
+def corrupt_blocks(targets: Iterable[Node], is_selected: BlockPredicate) -> None:
+    """Flips the last bit of each selected block, and fails if a target has none."""
+    for target in targets:
+        with (target.directory / "data/store").open("r+b") as file:
+            blocks = enumerate(iter(lambda: file.read(BLOCK_SIZE), b""))
+            selected = [(index, block) for index, block in blocks if is_selected(block)]
+            assert selected, f"{target.name} has no such block"
+            for index, block in selected:
+                file.seek((index + 1) * BLOCK_SIZE - 1)
+                file.write(bytes([block[-1] ^ 0x80]))
+
+
+def unpack_payload(block: bytes, layout: str, used_size: int) -> tuple[int, ...] | None:
+    """Returns the leading fields of a young metadata block with at most `used_size` bytes."""
+    is_metadata = 0 < int.from_bytes(block[:8], "little") < 10_000
+    if not is_metadata or len(block.rstrip(b"\0")) > PAYLOAD_OFFSET + used_size:
+        return None
+    return struct.unpack_from(layout, block, PAYLOAD_OFFSET)
+
+
+def is_superblock(block: bytes) -> bool:
+    return block.startswith(b"FVOLDISK", PAYLOAD_OFFSET)
+
+
+def is_bitmap(block: bytes) -> bool:
+    """Matches a bitmap that has had a free, and has one of its first 32 extents allocated."""
+    fields = unpack_payload(block, "<QI", 16)
+    return fields is not None and 0 < fields[0] < 1000 and fields[1] > 1
+
+
+def is_reservation_batch(block: bytes) -> bool:
+    """Matches a batch, returned or not, that held the first extents of a group."""
+    return unpack_payload(block, "<16x4H", 528) == (0, 1, 2, 3)
+
+
+def is_stamp_block(block: bytes) -> bool:
+    """Matches the metadata shard's copy of a group's first stamps."""
+    stamps = unpack_payload(block, "<4Q", BLOCK_SIZE)
+    return stamps is not None and len(set(stamps)) == 1 and stamps[0] != 0
+
+
+def match_slot_pool(used_count: int) -> BlockPredicate:
+    return lambda block: unpack_payload(block, "<II", 8) == (used_count, 0)
+
+
+def match_catalog_page(name: str) -> BlockPredicate:
+    prefix = struct.pack("<?II", False, 1, len(name)) + name.encode()
+    return lambda block: block.startswith(prefix, PAYLOAD_OFFSET)
+
+
+def match_header(disk_id: int) -> BlockPredicate:
+    return lambda block: unpack_payload(block, "<QBI", BLOCK_SIZE) == (disk_id, 1, 0)
+
+
+def match_map_block(mapped_extent: int) -> BlockPredicate:
+    """Matches a map block whose first mapped entry has the index `mapped_extent`."""
+    offset = PAYLOAD_OFFSET + 4 * mapped_extent
+    return lambda block: any(block[offset:offset + 4]) and not any(block[PAYLOAD_OFFSET:offset])
+
+
+def match_journal_blocks(host_id: int, sequences: range = range(1 << 32)) -> BlockPredicate:
+    def is_selected(block: bytes) -> bool:
+        magic, owner, sequence = struct.unpack_from("<4x8s12xI8xQ", block)
+        return bool(magic == b"FVOLJRNL" and owner == host_id and sequence in sequences)
+
+    return is_selected

@@ -1,0 +1,236 @@
+"""Metadata blocks without an intact copy: what keeps working, and `check --repair`."""
+
+import json
+
+import nbd
+import pytest
+
+import store_damage
+from clients import QemuClient, open_disk, run_qemu_io
+from harness import FENCEVOL, KIB, MIB, run_command, wait_until
+from store_damage import corrupt_blocks, match_journal_blocks
+
+MAP_SPAN = 1020 * MIB
+VICTIM_SIZE = MAP_SPAN + 4 * MIB
+DATA_OFFSET = 700 * MIB
+IS_VICTIM_MAP = store_damage.match_map_block(DATA_OFFSET // MIB)
+
+
+@pytest.fixture
+def cluster(unstarted_cluster):
+    """Has data on the disks "victim" and "other". No host caches their metadata."""
+    cluster = unstarted_cluster
+    settings = ["target.cache_size=0", "host.dirty_timeout=10min", "host-1:host.cache_size=4M"]
+    cluster.start_cluster(volume_size="4G", settings=settings)
+    cluster.run_cli("disk", "create", "victim", "other", "--size", VICTIM_SIZE)
+    writes = [f"write -P 1 {offset} 64k" for offset in (DATA_OFFSET, MAP_SPAN)]
+    run_qemu_io(cluster.hosts[1], "victim", *writes)
+    run_qemu_io(cluster.hosts[1], "other", "write -P 2 0 64k")
+    for host in cluster.hosts:
+        host.restart_process()
+    return cluster
+
+
+def run_check(cluster, *options):
+    command = [FENCEVOL, "--config", cluster.config_path, "check", "--json", *options]
+    result = run_command(*command, check=False)
+    report = json.loads(result.stdout)
+    assert (result.returncode == 0) == (report["problems"] == [])
+    return report
+
+
+def repair_metadata(cluster):
+    """Returns the lost ranges."""
+    report = run_check(cluster, "--repair")
+    assert report["problems"] == [] and report["damaged_blocks"] == []
+    repeated = run_check(cluster, "--repair")
+    assert repeated["repairs"] == [] and repeated["lost_ranges"] == report["lost_ranges"]
+    return [(lost["disk"], lost["offset"], lost["length"]) for lost in report["lost_ranges"]]
+
+
+def verify_other_disks(cluster):
+    for host in cluster.hosts:
+        commands = ["write -P 3 8M 2M", "read -P 3 8M 2M", "discard 8M 2M", "read -P 0 8M 2M"]
+        run_qemu_io(host, "other", *commands, "read -P 2 0 64k")
+    added = cluster.create_disk()
+    run_qemu_io(cluster.hosts[1], added, "read -P 0 0 1M", "write -P 4 0 1M")
+    cluster.run_cli("disk", "delete", added)
+
+
+def assert_read_fails(handle, offset):
+    with pytest.raises(nbd.Error) as failure:
+        handle.pread(4 * KIB, offset)
+    assert failure.value.errno == "EIO"
+
+
+def delete_all_disks(cluster):
+    cluster.run_cli("disk", "delete", "victim", "other")
+    report = run_check(cluster)
+    assert report["problems"] == [] and report["metadata"]["mapped_extent_count"] == 0
+    cluster.run_cli("scrub")
+
+
+def save_first_writes(cluster, extents):
+    """Writes the first block of each of the victim's `extents` through host-1."""
+    writes = [f"write -P 5 {extent}M 4k" for extent in extents]
+    run_qemu_io(cluster.hosts[1], "victim", *writes, "flush")
+
+
+def kill_host_and_corrupt_journal(cluster, is_selected):
+    cluster.hosts[1].kill_process()
+    # This commit follows every journal write that host-1 had in flight.
+    cluster.create_disk()
+    corrupt_blocks(cluster.targets, is_selected)
+    assert cluster.list_events("replay") == []
+
+
+@pytest.mark.parametrize(
+    "kind, is_selected",
+    [
+        ("superblock", store_damage.is_superblock),
+        ("slot pool", store_damage.match_slot_pool(2)),
+        ("catalog page", store_damage.match_catalog_page("victim")),
+        ("disk header", store_damage.match_header(1)),
+        ("bitmap", store_damage.is_bitmap),
+        ("extent stamps", store_damage.is_stamp_block),
+        ("reservation batch", store_damage.is_reservation_batch),
+    ],
+)
+def test_repair_rebuilds_a_lost_block_without_loss(cluster, kind, is_selected):
+    corrupt_blocks(cluster.targets, is_selected)
+    report = run_check(cluster)
+    assert {block["kind"] for block in report["damaged_blocks"]} == {kind}
+    assert kind in report["problems"][0] and "check --repair" in report["problems"][-1]
+    for host in cluster.hosts:
+        host.restart_process()
+    verify_other_disks(cluster)
+
+    assert repair_metadata(cluster) == []
+    verify_other_disks(cluster)
+    with open_disk(cluster.hosts[0], "victim") as handle:
+        assert handle.get_size() == VICTIM_SIZE
+        assert handle.pread(128 * KIB, DATA_OFFSET) == b"\1" * 64 * KIB + bytes(64 * KIB)
+        handle.pwrite(bytes(512), 0)
+    delete_all_disks(cluster)
+
+
+def test_lost_map_block_loses_only_its_range(cluster):
+    corrupt_blocks(cluster.targets, IS_VICTIM_MAP)
+    verify_other_disks(cluster)
+    with open_disk(cluster.hosts[1], "victim") as handle:
+        assert_read_fails(handle, DATA_OFFSET)
+        assert repair_metadata(cluster) == [("victim", 0, MAP_SPAN)]
+        assert f'disk "victim", offset 0, length {MAP_SPAN}' in cluster.run_cli("check")
+        assert handle.pread(4 * KIB, MAP_SPAN) == b"\1" * 4 * KIB
+        handle.pwrite(b"\6" * 4 * KIB, 0)
+        for offset in (4 * KIB, DATA_OFFSET):
+            assert_read_fails(handle, offset)
+        verify_other_disks(cluster)
+
+        assert "--repair" in cluster.run_failing_cli("check", "--zero-lost", "victim")
+        assert "'absent'" in cluster.run_failing_cli("check", "--repair", "--zero-lost", "absent")
+        report = run_check(cluster, "--repair", "--zero-lost", "victim")
+        zeroed = {"disk": "victim", "offset": 4 * KIB, "length": MAP_SPAN - 4 * KIB}
+        assert report["zeroed_ranges"] == [zeroed] and report["lost_ranges"] == []
+        assert handle.pread(8 * KIB, 0) == b"\6" * 4 * KIB + bytes(4 * KIB)
+    delete_all_disks(cluster)
+
+
+def test_export_salvages_the_readable_ranges(cluster):
+    def export_victim(*lost_ranges):
+        image = cluster.scratch_directory / "image"
+        command = ["disk", "export", "victim", image, "--quiet"]
+        assert "--salvage" in cluster.run_failing_cli(*command) and not image.exists()
+        result = run_command(FENCEVOL, "--config", cluster.config_path, *command, "--salvage")
+        assert result.stderr.count("unreadable") == len(lost_ranges)
+        for offset, length in lost_ranges:
+            assert f"offset {offset}, length {length}\n" in result.stderr
+        with image.open("rb") as file:
+            image.unlink()
+            head = file.read(12 * KIB)
+            file.seek(MAP_SPAN)
+            assert file.read(64 * KIB) == b"\1" * 64 * KIB
+        return head
+
+    corrupt_blocks(cluster.targets, IS_VICTIM_MAP)
+    assert export_victim((0, MAP_SPAN)) == bytes(12 * KIB)
+    repair_metadata(cluster)
+    run_qemu_io(cluster.hosts[1], "victim", "write -P 6 4k 4k")
+    head = export_victim((0, 4 * KIB), (8 * KIB, MAP_SPAN - 8 * KIB))
+    assert head == bytes(4 * KIB) + b"\6" * 4 * KIB + bytes(4 * KIB)
+
+
+def test_repair_restores_blocks_from_the_cache_of_a_host(cluster):
+    with QemuClient(cluster.hosts[1], "victim", reconnect_delay=0) as client:
+        assert client.run_request(f"write -f -P 7 {DATA_OFFSET} 4k")
+        for is_selected in (IS_VICTIM_MAP, store_damage.match_header(1), match_journal_blocks(1)):
+            corrupt_blocks(cluster.targets, is_selected)
+        kinds = {block["kind"] for block in run_check(cluster)["damaged_blocks"]}
+        assert kinds == {"map", "disk header", "journal"}
+        assert repair_metadata(cluster) == []
+        assert client.run_request("write -P 7 0 4k")
+    run_qemu_io(cluster.hosts[0], "victim", f"read -P 7 {DATA_OFFSET} 4k")
+    delete_all_disks(cluster)
+
+
+def test_repair_waits_for_a_target_that_may_have_an_intact_copy(cluster):
+    cluster.targets[1].stop_process()
+    cluster.wait_for_exclusion(cluster.targets[1])
+    corrupt_blocks(cluster.targets[:1], IS_VICTIM_MAP)
+    assert "--allow-degraded" in cluster.run_failing_cli("check", "--repair")
+    cluster.targets[1].start_process()
+    cluster.wait_for_health("redundant")
+    assert repair_metadata(cluster) == []
+    run_qemu_io(cluster.hosts[0], "victim", f"read -P 1 {DATA_OFFSET} 64k")
+
+
+def test_repair_of_a_single_copy_holds_after_its_peer_returns(cluster):
+    cluster.targets[1].stop_process()
+    cluster.wait_for_exclusion(cluster.targets[1])
+    corrupt_blocks(cluster.targets[:1], IS_VICTIM_MAP)
+    assert run_check(cluster, "--repair", "--allow-degraded")["damaged_blocks"] == []
+    cluster.targets[1].start_process()
+    cluster.wait_for_health("redundant")
+    assert repair_metadata(cluster) == [("victim", 0, MAP_SPAN)]
+    delete_all_disks(cluster)
+
+
+def test_obsolete_journal_block_costs_nothing(cluster):
+    # The mappings fill more than half of host-1's ring of 64 blocks, which starts a checkpoint.
+    filler = cluster.create_disk(3000 * MIB)
+    run_qemu_io(cluster.hosts[1], filler, "write -z 0 1500M", "write -z 1500M 1500M")
+    extents = range(10)
+    save_first_writes(cluster, extents)
+    kill_host_and_corrupt_journal(cluster, match_journal_blocks(1, range(1)))
+    cluster.run_cli("host", "fence", "host-1")
+    reads = [f"read -P 5 {extent}M 4k" for extent in extents]
+    run_qemu_io(cluster.hosts[0], "victim", *reads, "read -P 0 800M 4k")
+    cluster.hosts[1].start_process()
+    cluster.run_cli("disk", "delete", filler)
+    delete_all_disks(cluster)
+
+
+@pytest.mark.parametrize("restarts_targets", [False, True])
+def test_lost_journal_block_fails_only_ranges_that_it_may_have_mapped(cluster, restarts_targets):
+    save_first_writes(cluster, range(4))
+    kill_host_and_corrupt_journal(cluster, match_journal_blocks(1))
+    for target in cluster.targets if restarts_targets else []:
+        target.restart_process()
+        cluster.wait_for_state(target, "in_sync")
+    cluster.run_cli("host", "fence", "host-1")
+    cluster.hosts[1].start_process()
+    wait_until(lambda: cluster.list_events("corruption"), "the damage is reported")
+    verify_other_disks(cluster)
+
+    with open_disk(cluster.hosts[0], "victim") as handle:
+        assert_read_fails(handle, 3 * MIB)
+        assert repair_metadata(cluster) == [
+            ("victim", MIB, DATA_OFFSET - MIB),
+            ("victim", DATA_OFFSET + MIB, MAP_SPAN - DATA_OFFSET - MIB),
+        ]
+        assert_read_fails(handle, 3 * MIB)
+        assert handle.pread(4 * KIB, 0) == b"\5" * 4 * KIB
+        assert handle.pread(4 * KIB, DATA_OFFSET) == b"\1" * 4 * KIB
+        assert handle.pread(4 * KIB, MAP_SPAN + MIB) == bytes(4 * KIB)
+    verify_other_disks(cluster)
+    delete_all_disks(cluster)
