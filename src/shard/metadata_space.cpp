@@ -29,43 +29,49 @@ void MetadataSpace::finish_recovery() {
 }
 
 void MetadataSpace::request_block(HostId host, BlockIndex block) {
-  requests_[block] = host;
+  requests_[block] = {host};
   answer_requests();
 }
 
 void MetadataSpace::cancel_requests(HostId host) {
-  std::erase_if(requests_, [host](const auto& request) { return request.second == host; });
+  std::erase_if(requests_, [host](const auto& request) { return request.second.host == host; });
 }
 
 void MetadataSpace::on_quota_answer(bool is_refused) {
-  answer_requests(is_refused);
+  is_quota_refused_ = is_refused;
+  answer_requests();
 }
 
 void MetadataSpace::run_maintenance() {
   release_settled_blocks();
+  if (std::exchange(is_quota_refused_, false)) {
+    for (auto& [block, request] : requests_) {
+      ++request.refusal_count;
+    }
+  }
   answer_requests();
 }
 
-// A request for which the quota has no room waits for a higher one, unless that has been refused.
-void MetadataSpace::answer_requests(bool is_quota_refused) {
+// A request for which the quota has no room waits for a higher one, up to max_refusal_count times.
+void MetadataSpace::answer_requests() {
   if (is_recovering_) {
     return;
   }
   while (!requests_.empty()) {
-    const auto [block, host] = *requests_.begin();
-    const bool is_admitted = try_admit_block(host, block);
-    if (!is_admitted && !is_quota_refused) {
+    const auto [block, request] = *requests_.begin();
+    const bool is_admitted = try_admit_block(request.host, block);
+    if (!is_admitted && request.refusal_count < max_refusal_count) {
       break;
     }
     if (!is_admitted) {
       increment_counter<"shard.no_metadata_space">();
     }
     requests_.erase(requests_.begin());
-    sender_.send_message(host, MetadataSpaceReply{block, is_admitted});
+    sender_.send_message(request.host, MetadataSpaceReply{block, is_admitted});
   }
   adjust_quota(log_, {.used_count = count_needed_blocks(),
                       .awaited_count = requests_.size(),
-                      .may_raise = !is_quota_refused});
+                      .may_raise = !is_quota_refused_});
 }
 
 // I18: every committing target has set the block's space aside before the host can log a change of

@@ -29,7 +29,12 @@ class MetadataSpace {
   void run_maintenance();
 
  private:
-  void answer_requests(bool is_quota_refused = false);
+  struct BlockRequest {
+    HostId host{};
+    uint32_t refusal_count = 0;
+  };
+
+  void answer_requests();
   bool try_admit_block(HostId host, BlockIndex block);
   void release_settled_blocks();
   bool is_stored(BlockIndex block) const;
@@ -39,9 +44,10 @@ class MetadataSpace {
   const LockMaster& locks_;
   HostSender& sender_;
   bool is_recovering_ = true;
-  std::map<BlockIndex, HostId> requests_;
+  std::map<BlockIndex, BlockRequest> requests_;
   std::map<BlockIndex, HostId> admitted_;
   BlockIndex next_checked_block_ = 0;
+  bool is_quota_refused_ = false;  // Since the last run_maintenance().
 };
 
 }  // namespace fencevol

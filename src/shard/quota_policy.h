@@ -5,6 +5,10 @@
 
 namespace fencevol {
 
+// A request for space fails after this many refused quotas. Each takes a commit and a tick, in
+// which the hosts can return recalled credit, and the other shards can lower their quotas.
+inline constexpr uint32_t max_refusal_count = 6;
+
 struct SpaceDemand {
   uint64_t used_count = 0;     // Live, uncommitted, or promised to hosts.
   uint64_t awaited_count = 0;  // By requests that wait for a higher quota.

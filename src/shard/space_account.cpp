@@ -9,9 +9,6 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t min_fair_share_blocks = 4;
-// A write fails after this many refusals. Each takes a commit and a tick, in which the hosts can
-// return recalled credit, and the other shards can lower their quotas.
-constexpr uint32_t max_refusal_count = 6;
 
 }  // namespace
 

@@ -27,19 +27,20 @@ uint64_t obtain_quota(TestCluster& cluster, size_t shard, uint64_t block_count) 
   return service.get_log().get_quota();
 }
 
-void wait_for_last_commit(TestCluster& cluster) {
-  PrimaryLog& log = get_service(cluster).get_log();
+void wait_for_last_commit(TestCluster& cluster, size_t shard) {
+  PrimaryLog& log = get_service(cluster, shard).get_log();
   EXPECT_TRUE(
       cluster.wait_until([&] { return log.get_committed_position() == log.get_state().position; }));
 }
 
-void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count) {
+void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count,
+                  size_t shard) {
   constexpr uint64_t record_block_count = 32;
   for (uint64_t offset = 0; offset < block_count; offset += record_block_count) {
     std::vector<BlockIndex> blocks(std::min(record_block_count, block_count - offset));
     std::iota(blocks.begin(), blocks.end(), first_block + offset);
-    get_service(cluster).write_blocks(blocks);
-    wait_for_last_commit(cluster);
+    get_service(cluster, shard).write_blocks(blocks);
+    wait_for_last_commit(cluster, shard);
   }
 }
 

@@ -13,9 +13,10 @@ ClusterOptions make_idle_options(uint32_t extent_count, uint64_t store_size);
 OracleService& get_service(TestCluster& cluster, size_t shard = data_shard);
 // Waits for the answer, and returns the quota.
 uint64_t obtain_quota(TestCluster& cluster, size_t shard, uint64_t block_count);
-void wait_for_last_commit(TestCluster& cluster);
+void wait_for_last_commit(TestCluster& cluster, size_t shard = data_shard);
 // Returns once the blocks are committed.
-void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count);
+void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count,
+                  size_t shard = data_shard);
 void exclude_target_0(TestCluster& cluster);
 
 }  // namespace fencevol

@@ -245,6 +245,24 @@ TEST_F(Quota, OfAnExcludedReplicaStaysReserved) {
   EXPECT_FALSE(log.may_raise_quota());
 }
 
+// An override can leave sole copies that exceed one store. Here the services ignore their quotas.
+TEST_F(Quota, SoleCopiesThatExceedOneStoreBecomeRedundantAfterDiscards) {
+  start_slow_resync();
+  wait_for_primary(2, "target-0");
+  cluster_.kill_target(1);
+  write_blocks(cluster_, 0, 16 * blocks_per_extent, 2);
+  set_latency_to_target_0(100us);
+  cluster_.start_target(1);
+  cluster_.run_for(10s);
+  ASSERT_EQ(cluster_.get_entry(2).in_sync, std::vector{TargetId{0}});
+  ASSERT_EQ(cluster_.get_entry(data_shard).in_sync, std::vector{TargetId{1}});
+
+  for (ExtentIndex extent = 0; extent < 12; ++extent) {
+    get_service(cluster_).zero_blocks({extent, BlockMask::make_full()});
+  }
+  cluster_.verify_replicas();
+}
+
 // Target 1 is the primary of data_shard, which target 0 is still copying, and of in_sync_shard. The
 // quotas cover target 1's whole store.
 class LoweredQuota : public Quota {
