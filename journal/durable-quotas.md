@@ -80,3 +80,8 @@ Freed space now reaches another shard after a commit, not after a message. A wri
 store had been full for 300 ms used to fail at once, and would have overtaken that commit. Each write
 now counts its own refusals, and each refusal includes a commit, so a slow disk or a failing backup
 prolongs the wait instead of failing the write.
+
+A refused raise was at first repeated at the next tick. The idle shards lower their quotas in the same
+tick, so it came one commit too early. The test of a paused host's credit then failed for 7 of 60
+scenario seeds. Repeating it after 10 ms left 6 of 100, where the writer had just missed a tick. With
+idle shards also adjusting their quotas between ticks, none of 200 fails.

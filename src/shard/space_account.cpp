@@ -9,11 +9,17 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t min_fair_share_blocks = 4;
+// A writer can wait for the headroom of an idle shard, which therefore also adjusts between ticks.
+constexpr Duration idle_adjustment_delay = 25ms;
+constexpr Duration refused_quota_retry_delay = 10ms;
 
 }  // namespace
 
 SpaceAccount::SpaceAccount(EventLoop& loop, PrimaryLog& log, HostSender& sender)
-    : log_(log), sender_(sender), waiter_timer_(loop.create_timer([this] { serve_waiters(); })) {}
+    : log_(log),
+      sender_(sender),
+      waiter_timer_(loop.create_timer([this] { serve_waiters(); })),
+      retry_timer_(loop.create_timer([this] { update_quota(); })) {}
 
 void SpaceAccount::finish_recovery() {
   if (std::exchange(is_recovering_, false)) {
@@ -85,6 +91,9 @@ uint64_t SpaceAccount::grant_credit(HostId host, uint64_t block_count) {
 
 void SpaceAccount::on_quota_answer(bool is_refused) {
   is_quota_refused_ = is_refused;
+  if (is_refused) {
+    retry_timer_->start(refused_quota_retry_delay);
+  }
   waiter_timer_->start(0ns);
 }
 
@@ -104,6 +113,7 @@ void SpaceAccount::rebalance() {
   }
   has_served_waiter_ = false;
   serve_waiters();
+  waiter_timer_->start_unless_pending(idle_adjustment_delay);
 }
 
 uint64_t SpaceAccount::get_used_blocks() const {
@@ -130,7 +140,7 @@ void SpaceAccount::update_quota() {
     adjust_quota(log_, {.used_count = get_used_blocks(),
                         .awaited_count = awaited_blocks_,
                         .has_headroom = !is_scarce(),
-                        .may_raise = !is_quota_refused_,
+                        .may_raise = !retry_timer_->is_pending(),
                         .may_lower = !has_served_waiter_});
   }
 }

@@ -75,6 +75,7 @@ class SpaceAccount {
   bool has_served_waiter_ = false;
   bool is_quota_refused_ = false;  // Since the last rebalance().
   std::unique_ptr<Timer> waiter_timer_;
+  std::unique_ptr<Timer> retry_timer_;
 };
 
 }  // namespace fencevol
