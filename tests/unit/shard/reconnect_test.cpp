@@ -47,7 +47,7 @@ class Reconnect : public ShardFixture {
     Bytes& output = buffers.emplace_back(large_size);
     auto read =
         start_operation<Status>([&](auto done) { hosts[0].volume->read(extent, 0, output, done); });
-    simulator.run_for(10ms);
+    simulator.run_for(50ms);  // The grant can arrive with the first 8 KiB of the reply.
     return read;
   }
 
@@ -114,8 +114,9 @@ TEST_F(Reconnect, LessFrequentResetsAreReportedAfterEightSessions) {
 
 TEST_F(Reconnect, AHolderWhoseReadReplyNeverArrivesIsReported) {
   start_slow_read();
-  start_write(1, 0, Bytes(block_size, 2));
+  const auto write = start_write(1, 0, Bytes(block_size, 2));
   expect_holder_reported(500ms, 18s);
+  EXPECT_FALSE(write->has_value()) << "host 0 did not hold the lock";
 }
 
 TEST_F(Reconnect, AHostKeepsItsSessionWhileOneReplyArrivesFor16Seconds) {
