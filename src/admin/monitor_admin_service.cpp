@@ -155,12 +155,7 @@ class RequestHandler {
         [this, version] { return monitor_->get_view().version >= version; });
   }
 
-  // I23: after the override of a monitor, the policy first raises the epoch floor.
-  bool can_propose() const {
-    const Consensus& consensus = monitor_->get_consensus();
-    return consensus.can_propose() &&
-           consensus.get_generations().get_epoch_floor() <= monitor_->get_view().epoch_floor;
-  }
+  bool can_propose() const { return monitor_->get_consensus().can_propose(); }
 
   const NodeContext context_;
   Monitor* const monitor_;

@@ -200,7 +200,8 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
                     fmt::format("forced primary of shard {} at position {}:{}; the floor was {}:{}",
                                 shard, report->last_position.epoch, report->last_position.lsn,
                                 entry.committed_floor.epoch, entry.committed_floor.lsn));
-    entry.epoch = std::max(entry.epoch, evidence.floors.get_floor(shard).epoch);
+    entry.epoch = std::max(
+        {entry.epoch, evidence.floors.get_floor(shard).epoch, ShardEpoch{evidence.epoch_floor}});
     for (const TargetEvidence& replica : evidence.targets) {
       if (const ShardReport* log = replica.find_report(shard)) {
         entry.epoch = std::max(entry.epoch, log->last_position.epoch);
