@@ -8,6 +8,7 @@ are history; [docs/](../docs/) describes the present.
 - [consensus](consensus.md): Own consensus, against etcd or a Raft library
 - [monitor-generations](monitor-generations.md): Keeping a replaced monitor's or target's machine from acting again
 - [operations](operations.md): Changing a running cluster: `min_copies`, drains, addresses, store growth
+- [overrides](overrides.md): What `force` may discard: extent stamps, staged metadata, and whom to fence
 
 ## Replication and the store
 

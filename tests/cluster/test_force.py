@@ -1,6 +1,7 @@
 """What clients see after `force` has made an outdated target the only copy (I23)."""
 
 import os
+import shutil
 import signal
 
 from clients import QemuClient, assert_same_bytes, open_disk, read_range, run_qemu_io
@@ -21,7 +22,7 @@ def force_target(cluster, target):
         peer_states = [state for name, state in states.items() if name != target.name]
         reports = cluster.get_node_status(target)["shards"]
         has_reports = states[target.name] != "down" and len(reports) == len(status["shards"])
-        return peer_states == ["down"] and has_reports
+        return status["quorum"] and peer_states == ["down"] and has_reports
 
     wait_until(is_ready, f"only {target.name} reports")
     return cluster.run_cli("force", target.name, "--accept-data-loss")
@@ -54,6 +55,20 @@ def test_a_host_that_only_read_a_discarded_write_stops_serving_it(cluster):
     for host in cluster.hosts:
         run_qemu_io(host, disk, "read -P 1 0 4k")
     check_with_both_targets(cluster)
+
+
+def test_a_client_of_a_stopped_host_does_not_resume(cluster):
+    host = cluster.hosts[0]
+    disk = cluster.create_disk()
+    with QemuClient(host, disk, reconnect_delay=1) as client:
+        assert client.run_request("write -f -P 1 0 4k")
+        exclude_target(cluster, cluster.targets[1])
+        assert client.run_request("write -f -P 2 0 4k")
+        host.stop_process()
+        replace_current_target(cluster)
+        host.start_process()
+        run_qemu_io(host, disk, "read -P 1 0 4k")
+        assert not client.run_request("read 0 4k")
 
 
 def test_a_client_of_a_paused_host_does_not_continue(cluster):
@@ -97,3 +112,29 @@ def test_a_new_disk_shows_no_data_of_a_deleted_one_after_half_a_resync(unstarted
     for start in range(0, size, MIB):
         assert_same_bytes(data[start + written_size:start + MIB], bytes(MIB - written_size))
     check_with_both_targets(cluster)
+
+
+def test_host_epochs_do_not_repeat_after_old_monitors_are_forced(cluster):
+    host, monitors = cluster.hosts[0], cluster.monitors[:2]
+    disk = cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 4k")
+    for monitor in monitors:
+        shutil.copytree(monitor.directory / "data", cluster.scratch_directory / monitor.name)
+    for _ in range(2):
+        host.restart_process()
+        run_qemu_io(host, disk, "write -P 2 0 4k")
+    used_epoch = cluster.get_node_status(host)["epoch"]
+
+    cluster.cut_power(cluster.nodes)
+    for monitor in monitors:
+        old_copy = cluster.scratch_directory / monitor.name
+        shutil.copytree(old_copy, monitor.directory / "data", dirs_exist_ok=True)
+        monitor.start_process()
+    for monitor in monitors:
+        cluster.run_cli("force", monitor.name, "--accept-data-loss")
+    cluster.targets[1].start_process()
+    force_target(cluster, cluster.targets[1])
+    host.start_process()
+    wait_until(lambda: cluster.get_node_status(host)["has_lease"], f"{host.name} has rejoined")
+    assert cluster.get_node_status(host)["epoch"] > used_epoch
+    run_qemu_io(host, disk, "read -P 2 0 4k")
