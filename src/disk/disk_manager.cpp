@@ -312,10 +312,10 @@ class DiskManagerImpl final : public DiskManager {
   MetadataStore store_;
   Catalog catalog_{store_};
   ExtentStamps stamps_{store_};
-  ForeignData foreign_data_{store_, stamps_};
   Reservations reservations_{store_, stamps_};
   ExtentAllocator allocator_{store_, reservations_};
   ExtentMap map_{store_, allocator_};
+  ForeignData foreign_data_{store_, stamps_, catalog_, map_};
   DiskIo io_{store_, map_};
   OpenDiskTable open_disks_{volume_, io_};
   WriterTable writers_{volume_, catalog_, io_};

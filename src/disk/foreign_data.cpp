@@ -8,6 +8,8 @@ namespace fencevol {
 namespace {
 
 constexpr Duration fencing_poll_interval = 10ms;
+// No disk has this id.
+constexpr AdvisoryResource recovery_resource{AdvisoryNamespace::disk_maintenance, UINT64_MAX - 1};
 
 void add_problem(std::vector<std::string>& problems, const std::vector<VolumeExtent>& extents,
                  std::string_view description) {
@@ -42,19 +44,27 @@ Task<Status> ForeignData::run_recovery(uint64_t volume_epoch) {
                             &HostEntry::state) != 0) {
     co_await sleep_for(store_.get_context().loop, fencing_poll_interval);
   }
-  Transaction transaction = co_await store_.get_journal().start_transaction(
-      get_transaction_size(1, sizeof(VolumeSuperblock)));
-  auto superblock =
-      co_await store_.pin_value<VolumeSuperblock>(superblock_index, LockMode::exclusive);
-  if (!superblock || superblock->value.recovered_volume_epoch == volume_epoch) {
+  AdvisoryLockGuard lock;
+  co_await lock.acquire(store_.get_volume(), recovery_resource, LockMode::exclusive, true);
+  if (const auto superblock = co_await store_.read_value<VolumeSuperblock>(superblock_index);
+      !superblock || superblock->recovered_volume_epoch == volume_epoch) {
     co_return superblock ? Status{} : forward_error(superblock);
   }
   if (Status status = co_await discard_foreign_data(); !status) {
     co_return status;
   }
+  Transaction transaction = co_await store_.get_journal().start_transaction(
+      get_transaction_size(1, sizeof(VolumeSuperblock)));
+  auto superblock =
+      co_await store_.pin_value<VolumeSuperblock>(superblock_index, LockMode::exclusive);
+  if (!superblock) {
+    co_return forward_error(superblock);
+  }
   superblock->value.recovered_volume_epoch = volume_epoch;
   transaction.write_value(superblock->pin, superblock->value);
-  transaction.finish();
+  const JournalPosition position = transaction.finish();
+  // The pin keeps every open waiting, so no disk is in use if a crash repeats the recovery.
+  co_await store_.get_journal().commit(position);
   co_return {};
 }
 
@@ -69,7 +79,27 @@ Task<Status> ForeignData::discard_foreign_data() {
       "volume_recovery", store_.get_context().node.name,
       fmt::format("zeroed {} free extents, and {} that held the data of another reservation",
                   scan.free_extents.size(), scan.mismatched_extents.size()));
-  co_return co_await write_data_copies(scan.mismatched_blocks);
+  std::set<VolumeExtent> unstamped_extents;
+  const Status status =
+      co_await for_each_index(scan.mismatched_blocks.size(), scan_concurrency, [&](uint64_t index) {
+        return restore_stamps(scan.mismatched_blocks[index], unstamped_extents);
+      });
+  if (!status || unstamped_extents.empty()) {
+    co_return status;
+  }
+  // I18: these extents are empty, and no write may reach them under the wrong stamp.
+  increment_counter<"disk.unstamped_extents_freed">();
+  co_return co_await unmap_extents(store_, catalog_, map_, std::move(unstamped_extents));
+}
+
+Task<Status> ForeignData::restore_stamps(const MismatchedBlock& mismatched,
+                                         std::set<VolumeExtent>& unstamped_extents) {
+  Status status = co_await stamps_.write_data_copy(mismatched.block);
+  if (status || status.error().code != ErrorCode::no_space) {
+    co_return status;
+  }
+  unstamped_extents.insert(mismatched.extents.begin(), mismatched.extents.end());
+  co_return {};
 }
 
 Task<Result<std::vector<std::string>>> ForeignData::list_problems() {
@@ -102,13 +132,9 @@ Task<Status> ForeignData::resolve_problems(RepairReport& report) {
     report.actions.push_back(
         fmt::format("rewrote the stamps of {} extents", scan.mismatched_extents.size()));
   }
-  co_return co_await write_data_copies(scan.mismatched_blocks);
-}
-
-Task<Status> ForeignData::write_data_copies(const std::vector<StampBlock>& blocks) {
-  return for_each_index(blocks.size(), scan_concurrency, [this, &blocks](uint64_t index) {
-    return stamps_.write_data_copy(blocks[index]);
-  });
+  co_return co_await for_each_index(
+      scan.mismatched_blocks.size(), scan_concurrency,
+      [&](uint64_t index) { return stamps_.write_data_copy(scan.mismatched_blocks[index].block); });
 }
 
 Task<Status> ForeignData::scan_volume(Scan& scan) {
@@ -150,19 +176,22 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
   // An unreadable copy proves nothing about the owner of the data.
   const Result<Bytes> actual = co_await stamps_.read_data_copy(block);
   std::vector<VolumeExtent> foreign_extents;
-  bool has_mismatch = false;
+  MismatchedBlock mismatched{block};
   for (uint32_t bit = begin; bit < end; ++bit) {
     const bool is_free = !group.allocated.test(bit);
     const bool is_mismatched = !actual || is_block_damaged(pin->get_bytes()) ||
                                get_stamp(*actual, bit - begin) != get_stamp(expected, bit - begin);
-    has_mismatch = has_mismatch || is_mismatched;
+    const VolumeExtent extent = store_.get_geometry().get_extent(block.group, bit);
+    if (is_mismatched) {
+      mismatched.extents.push_back(extent);
+    }
     if (group.occupied.test(bit) && (is_free || is_mismatched)) {
-      foreign_extents.push_back(store_.get_geometry().get_extent(block.group, bit));
-      (is_free ? scan.free_extents : scan.mismatched_extents).push_back(foreign_extents.back());
+      foreign_extents.push_back(extent);
+      (is_free ? scan.free_extents : scan.mismatched_extents).push_back(extent);
     }
   }
-  if (has_mismatch) {
-    scan.mismatched_blocks.push_back(block);
+  if (!mismatched.extents.empty()) {
+    scan.mismatched_blocks.push_back(std::move(mismatched));
   }
   if (scan.action == Action::discard) {
     co_await store_.zero_extents(foreign_extents);

@@ -3,13 +3,15 @@
 #pragma once
 
 #include "disk/extent_stamps.h"
+#include "disk/extent_unmapper.h"
 
 namespace fencevol {
 
 // All operations are safe while other hosts work.
 class ForeignData {
  public:
-  ForeignData(MetadataStore& store, ExtentStamps& stamps) : store_(store), stamps_(stamps) {}
+  ForeignData(MetadataStore& store, ExtentStamps& stamps, Catalog& catalog, ExtentMap& map)
+      : store_(store), stamps_(stamps), catalog_(catalog), map_(map) {}
 
   // Discards all foreign data, unless a host has done so in this volume epoch. It must succeed
   // before a disk is opened. After a crash or a failure, the next call starts again.
@@ -23,11 +25,16 @@ class ForeignData {
  private:
   enum class Action : uint8_t { report, discard };
 
+  struct MismatchedBlock {
+    StampBlock block;
+    std::vector<VolumeExtent> extents;  // Those whose stamps differ.
+  };
+
   struct Scan {
     Action action{};
     std::vector<VolumeExtent> free_extents;        // They hold data.
     std::vector<VolumeExtent> mismatched_extents;  // They hold data, and their stamps differ.
-    std::vector<StampBlock> mismatched_blocks;
+    std::vector<MismatchedBlock> mismatched_blocks;
   };
 
   struct GroupState {
@@ -37,7 +44,8 @@ class ForeignData {
 
   Task<Status> run_recovery(uint64_t volume_epoch);
   Task<Status> discard_foreign_data();
-  Task<Status> write_data_copies(const std::vector<StampBlock>& blocks);
+  Task<Status> restore_stamps(const MismatchedBlock& mismatched,
+                              std::set<VolumeExtent>& unstamped_extents);
   Task<Status> scan_volume(Scan& scan);
   Task<Status> scan_group(GroupIndex group, Scan& scan);
   Task<Status> scan_stamp_block(StampBlock block, const GroupState& group, Scan& scan);
@@ -45,6 +53,8 @@ class ForeignData {
 
   MetadataStore& store_;
   ExtentStamps& stamps_;
+  Catalog& catalog_;
+  ExtentMap& map_;
   uint64_t recovered_volume_epoch_ = 0;
 };
 

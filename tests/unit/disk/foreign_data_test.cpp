@@ -147,17 +147,15 @@ TEST_F(ReusedExtents, CheckFindsForeignData) {
   expect_one_problem("8 extents, such as 0, are free but hold data");
 }
 
-TEST_F(ReusedExtents, NoDiskOpensUntilTheStoreHasSpaceForTheStamps) {
+TEST_F(ReusedExtents, ExtentsWhoseStampsDoNotFitAreFreed) {
   const uint64_t capacity = std::exchange(cluster.logs[1]->capacity, 0);
   cluster.roll_back({after[0], blank[1]});
-  const auto disk = cluster.run_operation<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
-    cluster.get_manager(0).open_disk(
-        "new", [] { return false; }, done);
-  });
-  EXPECT_EQ(get_error_code(disk), ErrorCode::no_space);
+  cluster.expect_blocks("new", {0, 0});
+  EXPECT_EQ(cluster.check_metadata(0).mapped_extent_count, 0U);
   cluster.logs[1]->capacity = capacity;
   cluster.simulator.run_for(1s);
-  cluster.expect_blocks("new", {0, 0});
+  cluster.save_blocks("new", 2, 0xC);
+  expect_no_problem();
 }
 
 // Each rollback takes every shard from a random instant of any earlier history.
