@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from clients import QemuClient, assert_same_bytes, open_disk, read_range, run_qemu_io
 from harness import KIB, MIB, wait_until
 
@@ -41,7 +43,8 @@ def check_with_both_targets(cluster):
     cluster.run_cli("check")
 
 
-def test_a_host_that_only_read_a_discarded_write_stops_serving_it(cluster):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_host_that_only_read_a_discarded_write_stops_serving_it(cluster, is_paused):
     writer, reader = cluster.hosts
     disk = cluster.create_disk()
     run_qemu_io(writer, disk, "write -P 1 0 4k")
@@ -49,7 +52,10 @@ def test_a_host_that_only_read_a_discarded_write_stops_serving_it(cluster):
     run_qemu_io(writer, disk, "write -P 2 0 4k")
     with QemuClient(reader, disk, reconnect_delay=0) as client:
         assert client.run_request("read -P 2 0 4k")
+        if is_paused:
+            reader.pause_process()
         output = replace_current_target(cluster)
+        reader.resume_process()
         assert not client.run_request("read 0 4k")
     assert "every client is stale" in output
     for host in cluster.hosts:
@@ -69,21 +75,6 @@ def test_a_client_of_a_stopped_host_does_not_resume(cluster):
         host.start_process()
         run_qemu_io(host, disk, "read -P 1 0 4k")
         assert not client.run_request("read 0 4k")
-
-
-def test_a_client_of_a_paused_host_does_not_continue(cluster):
-    writer, reader = cluster.hosts
-    disk = cluster.create_disk()
-    run_qemu_io(writer, disk, "write -P 1 0 4k")
-    exclude_target(cluster, cluster.targets[1])
-    run_qemu_io(writer, disk, "write -P 2 0 4k")
-    with QemuClient(reader, disk, reconnect_delay=0) as client:
-        assert client.run_request("read -P 2 0 4k")
-        reader.pause_process()
-        replace_current_target(cluster)
-        reader.resume_process()
-        assert not client.run_request("read 0 4k")
-    run_qemu_io(reader, disk, "read -P 1 0 4k")
 
 
 def test_a_new_disk_shows_no_data_of_a_deleted_one_after_half_a_resync(unstarted_cluster):
