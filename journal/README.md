@@ -67,6 +67,7 @@ are history; [docs/](../docs/) describes the present.
 
 ## Testing
 
+- [simulated-overrides](simulated-overrides.md): Checking `force`, deletes and shrinks in random runs
 - [simulator](simulator.md): The simulator and its checkers
 - [benchmark-verifier](benchmark-verifier.md): How the load generator verifies every read
 - [promise-check](promise-check.md): The independent check of the guarantees on real processes

@@ -139,8 +139,9 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool 
     co_return co_await truncate_disk(*entry, size, false);
   }
   // Shrinking leaves the rest of the last block as it is, since writing it needs store space.
+  // I23: an override can also keep a shrink and undo its discards in the last extent.
   const Status status =
-      co_await discard_range(entry->id, entry->size, round_up(entry->size, block_size));
+      co_await discard_range(entry->id, entry->size, round_up(entry->size, extent_size));
   if (!status) {
     co_return status;
   }

@@ -15,6 +15,12 @@ bool overlaps_any(const std::vector<Interval>& intervals, const Interval& interv
                              [&](const Interval& other) { return other.overlaps(interval); });
 }
 
+bool has_rollback(const History& history, const Interval& interval) {
+  return std::ranges::any_of(history.rollbacks, [&](const RollbackRecord& rollback) {
+    return interval.overlaps({rollback.time, rollback.time});
+  });
+}
+
 // Returns the connections of `client` and the epochs of its host.
 std::vector<std::string> describe_client(const History& history, size_t client) {
   std::vector<std::string> lines;
@@ -85,23 +91,26 @@ bool is_outcome_justified(const History& history, Outcome outcome, const ClientR
     case Outcome::no_space:
       return history.is_space_limited;
     case Outcome::not_found:
-      return history.disks[client.disk].is_deletion_requested();
+      return !history.must_exist(client.disk, time);
     case Outcome::failure:
-      return may_be_stale(history, client, time) || may_be_superseded(history, client, time) ||
+      return may_be_stale(history, client, time) ||
+             has_rollback(history, {client.start_time, time}) ||
+             may_be_superseded(history, client, time) ||
              may_have_outdated_reads(history, client, time);
     default:
       return true;
   }
 }
 
-bool is_size_possible(const DiskRecord& disk, const ConnectionRecord& connection) {
-  bool is_possible = connection.cell_count == count_cells(disk.size);
-  for (const TruncationRecord& truncation : disk.truncations) {
-    is_possible = is_possible || (truncation.cell_count == connection.cell_count &&
-                                  truncation.start_time <= connection.answer_time &&
-                                  truncation.regrowth_time >= connection.connect_time);
-  }
-  return is_possible;
+bool is_size_possible(const History& history, const ConnectionRecord& connection) {
+  const DiskRecord& disk = history.disks[history.clients[connection.client].disk];
+  return connection.cell_count == count_cells(disk.size) ||
+         std::ranges::any_of(disk.truncations, [&](const TruncationRecord& truncation) {
+           const Interval shrunk{truncation.start_time, truncation.regrowth_time};
+           return truncation.cell_count == connection.cell_count &&
+                  (shrunk.overlaps({connection.connect_time, connection.answer_time}) ||
+                   history.may_be_discarded(shrunk, connection.answer_time));
+         });
 }
 
 // Returns whether the disk was certainly smaller than the size in the handshake, at some time
@@ -113,7 +122,8 @@ bool is_size_outdated(const History& history, const OperationRecord& operation) 
       [&](const TruncationRecord& truncation) {
         return truncation.cell_count < connection.cell_count &&
                (truncation.is_deletion() || connection.answer_time < truncation.start_time) &&
-               truncation.end_time < operation.start_time;
+               truncation.end_time < operation.start_time &&
+               !history.may_be_discarded(truncation.get_interval(), connection.answer_time);
       });
 }
 
@@ -159,8 +169,7 @@ std::optional<Violation> check_block_atomicity(const History& history) {
 std::optional<Violation> check_disk_sizes(const History& history) {
   for (size_t index = 0; index < history.connections.size(); ++index) {
     const ConnectionRecord& connection = history.connections[index];
-    if (connection.outcome == Outcome::success &&
-        !is_size_possible(history.disks[history.clients[connection.client].disk], connection)) {
+    if (connection.outcome == Outcome::success && !is_size_possible(history, connection)) {
       return Violation{"size", fmt::format("an open reported {} cells: {}", connection.cell_count,
                                            history.describe_connection(index))};
     }
@@ -221,6 +230,43 @@ std::optional<Violation> check_stale_clients(const History& history) {
   return std::nullopt;
 }
 
+std::optional<Violation> check_hosts_after_rollback(const History& history) {
+  for (size_t index = 0; index < history.epochs.size(); ++index) {
+    const size_t volume_epoch = history.get_volume_epoch(index);
+    for (const ConnectionRecord& connection : history.connections) {
+      if (connection.outcome == Outcome::success &&
+          connection.answer_time < history.epochs[index].end_time &&
+          history.get_volume_epoch(connection.epoch) > volume_epoch) {
+        return Violation{"I23", "a disk was opened after a rollback, before the end of " +
+                                    history.describe_epoch(index)};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_clients_after_rollback(const History& history) {
+  // A host forgets a client that closes its connection itself.
+  std::vector<size_t> first_volume_epochs(history.clients.size(), SIZE_MAX);
+  std::vector<bool> is_stale(history.connections.size());
+  for (size_t index = 0; index < history.connections.size(); ++index) {
+    const ConnectionRecord& connection = history.connections[index];
+    if (connection.outcome == Outcome::success) {
+      const size_t volume_epoch = history.get_volume_epoch(connection.epoch);
+      size_t& first = first_volume_epochs[connection.client];
+      is_stale[index] = first < volume_epoch;
+      first = connection.is_closed_by_client ? SIZE_MAX : std::min(first, volume_epoch);
+    }
+  }
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const OperationRecord& operation = history.operations[index];
+    if (operation.outcome == Outcome::success && is_stale[operation.connection]) {
+      return report_operation(history, "I23", "a client continued after a rollback", index);
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Violation> check_errors(const History& history) {
   for (size_t index = 0; index < history.connections.size(); ++index) {
     const ConnectionRecord& connection = history.connections[index];
@@ -253,9 +299,9 @@ std::optional<Violation> check_fences(const History& history) {
   for (size_t index = 0; index < history.epochs.size(); ++index) {
     const EpochRecord& epoch = history.epochs[index];
     const Duration join_time = std::exchange(previous_end_times[epoch.host], epoch.end_time);
-    if (epoch.is_fenced &&
-        !overlaps_any(history.hosts[epoch.host].disruptions,
-                      {join_time - margin, std::min(epoch.fencing_time, epoch.end_time)})) {
+    const Duration fencing_time = std::min(epoch.fencing_time, epoch.end_time);
+    if (epoch.is_fenced && !has_rollback(history, {fencing_time, fencing_time}) &&
+        !overlaps_any(history.hosts[epoch.host].disruptions, {join_time - margin, fencing_time})) {
       return Violation{"fencing", "no fault justifies a fence: " + history.describe_epoch(index)};
     }
   }
@@ -263,9 +309,10 @@ std::optional<Violation> check_fences(const History& history) {
 }
 
 std::optional<Violation> check_history(const History& history) {
-  for (const auto check : {check_data_origin, check_cell_linearizability, check_block_atomicity,
-                           check_disk_sizes, check_leases, check_stale_clients, check_single_writer,
-                           check_takeover_reads, check_errors, check_fences}) {
+  for (const auto check : {check_data_origin, check_hosts_after_rollback,
+                           check_cell_linearizability, check_block_atomicity, check_disk_sizes,
+                           check_leases, check_stale_clients, check_clients_after_rollback,
+                           check_single_writer, check_takeover_reads, check_errors, check_fences}) {
     if (auto violation = check(history)) {
       return violation;
     }

@@ -9,6 +9,7 @@ namespace fencevol {
 
 // P1, P2, P5, P6, and the effects of P3, P7 and I7: each cell is linearizable, except that a fenced
 // epoch may lose its unsaved writes from its epoch bump on. P8: a shrink writes zeros.
+// I23: that holds for each volume epoch, together with what its rollbacks must have kept.
 std::optional<Violation> check_cell_linearizability(const History& history);
 
 // P8: a read returns only zeros or what a client wrote to that cell of that disk.
@@ -26,6 +27,13 @@ std::optional<Violation> check_leases(const History& history);
 
 // P7: a client that was connected when its host was fenced never succeeds in a later epoch.
 std::optional<Violation> check_stale_clients(const History& history);
+
+// I23: no disk is opened in a volume epoch until every host epoch of the earlier ones has ended.
+std::optional<Violation> check_hosts_after_rollback(const History& history);
+
+// I23: a client that has its disk open, also across a clean stop of its host, never succeeds in a
+// later volume epoch.
+std::optional<Violation> check_clients_after_rollback(const History& history);
 
 // A request fails only for a cause that the history shows.
 std::optional<Violation> check_errors(const History& history);

@@ -26,6 +26,7 @@ class Client {
   // Reads one extent after another, until a request does not succeed.
   Task<Outcome> read_whole_disk();
 
+  size_t get_host() const { return host_; }
   SimulatedProcess& get_process() const { return process_; }
   // The tasks of this scope end with the process.
   TaskScope& get_tasks() { return tasks_; }

@@ -128,11 +128,12 @@ Task<size_t> SimulatedCluster::create_disk(size_t host, uint64_t size, Duration 
   const size_t disk = history_.disks.size();
   history_.disks.push_back({disk_with_same_name ? history_.disks[*disk_with_same_name].name
                                                 : fmt::format("disk-{}", disk),
-                            size});
+                            size,
+                            {get_time()}});
   const Result<std::monostate> result =
       co_await call_host(get_controller_loop(), get_config().hosts[host].address,
                          CreateDisksRequest{{history_.disks[disk].name}, size, policy}, timeout);
-  history_.disks[disk].creation_time = result ? get_time() : never;
+  history_.disks[disk].creation.end = result ? get_time() : never;
   log_info("creation of disk {} as {}: {}", disk, history_.disks[disk].name,
            describe_result(result));
   if (policy == DiskPolicy::single_writer) {
@@ -231,6 +232,7 @@ void SimulatedCluster::format_node(ClusterNode& node) {
   const Status status = simulator_.run_task(format(process.get_context()));
   FENCEVOL_CHECK(status, "format of {}: {}", node.get_name(), status.error().message);
   process.kill_process();
+  node.formatted_disk = node.machine.get_disk().take_snapshot();
 }
 
 void SimulatedCluster::check_exit(const ClusterNode& node) {
@@ -257,6 +259,7 @@ std::string describe_health_problems(const ClusterStatus& status, const ClusterC
           fmt::format("shard {} is not served: {}; ", shard, status.shards[shard].waiting_reason);
     }
   }
+  text += status.view.unverified_shards.empty() ? "" : "an override is not verified; ";
   text += status.hosts.size() == config.hosts.size() ? "" : "some hosts have not joined; ";
   for (const HostStatus& host : status.hosts) {
     if (host.state != HostState::active || !host.has_lease) {

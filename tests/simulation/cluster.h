@@ -21,6 +21,7 @@ struct ClusterNode {
   SimulatedProcess* process = nullptr;  // The newest one.
   Node* node = nullptr;                 // Valid while is_running(), once the process has run.
   bool may_exit = false;                // A fault allows this process to exit with an error.
+  DiskSnapshot formatted_disk;
 };
 
 class SimulatedCluster {

@@ -43,17 +43,23 @@ std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
                             move_node,
                             stall_follower_disks,
                             restore_old_sole_copy};
+  faults.insert(faults.end(), {force_target_after_data_loss, force_target_after_data_loss,
+                               force_rebooted_monitors});
   if (profile == FaultProfile::sequential) {
-    faults.insert(faults.end(),
-                  {pause_node_briefly, pause_node_briefly, remove_monitor_majority,
-                   isolate_all_hosts, stall_both_targets, corrupt_disk, corrupt_disk, corrupt_disk,
-                   restore_old_disks, restore_old_disks, restore_old_disks});
+    faults.insert(faults.end(), {pause_node_briefly, pause_node_briefly, remove_monitor_majority,
+                                 isolate_all_hosts, stall_both_targets, corrupt_disk, corrupt_disk,
+                                 corrupt_disk, restore_old_disks, restore_old_disks,
+                                 restore_old_disks, force_monitors_after_disk_loss});
   }
   const double removal_probability = random.draw_one_of({0.0, 0.5, 0.8});
   const Fault kept = random.draw_element(faults);
   std::erase_if(faults, [&](Fault fault) {
     return fault != kept && random.draw_chance(removal_probability);
   });
+  if (profile == FaultProfile::overrides) {
+    faults.insert(faults.end(), faults.size(), force_target_after_data_loss);
+    faults.push_back(force_rebooted_monitors);
+  }
   return faults;
 }
 

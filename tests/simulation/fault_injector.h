@@ -15,6 +15,8 @@ enum class FaultProfile : uint8_t {
   concurrent,
   // As `concurrent`, but only old disks and the faults that can hide one. No seed chooses it.
   old_disks,
+  // As `concurrent`, but half of the faults end with `force`. No seed chooses it.
+  overrides,
 };
 
 // Injects faults for `duration`, and returns when the last one has been undone.

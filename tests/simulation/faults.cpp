@@ -15,7 +15,7 @@ Duration FaultContext::draw_fault_duration() {
 Task<> FaultContext::sleep_until_burst(Duration duration) {
   const Duration lead_time = std::min(duration, random.draw_duration(0ms, 4ms));
   co_await cluster.sleep(duration - lead_time);
-  workload_.start_burst(random.draw_between(20, 120));
+  workload.start_burst(random.draw_between(20, 120));
   co_await cluster.sleep(lead_time);
 }
 

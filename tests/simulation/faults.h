@@ -18,7 +18,7 @@ struct SpareMachine {
 class FaultContext {
  public:
   FaultContext(SimulatedCluster& cluster, Workload& workload)
-      : cluster(cluster), random(cluster.get_random()), workload_(workload) {}
+      : cluster(cluster), random(cluster.get_random()), workload(workload) {}
 
   // Mostly short, often near the protocol's timeouts, and rarely beyond idle_fence_timeout.
   Duration draw_fault_duration();
@@ -39,6 +39,7 @@ class FaultContext {
 
   SimulatedCluster& cluster;
   Random& random;
+  Workload& workload;
   std::vector<std::string> fault_log;
   std::map<std::pair<size_t, size_t>, int> cut_counts;  // By source and destination machine.
   // The fault model allows one monitor and one target at a time whose disk has lost data.
@@ -48,9 +49,9 @@ class FaultContext {
   std::map<size_t, SpareMachine> spare_machines;  // By machine.
   std::map<std::string, uint64_t> fault_counts;
   bool is_operator_busy = false;
+  bool may_discard_data = false;  // By forcing a target.
 
  private:
-  Workload& workload_;
   std::set<size_t> claimed_machines_;
 };
 
@@ -59,6 +60,9 @@ Task<> kill_node(FaultContext& context);
 Task<> cut_node_power(FaultContext& context);
 Task<> crash_many_nodes(FaultContext& context);
 Task<> restart_node_cleanly(FaultContext& context);
+// Stops a claimed node, and kills it if that takes too long. A host may then be fenced for
+// `downtime`.
+Task<> stop_node_cleanly(FaultContext& context, ClusterNode& node, Duration downtime);
 Task<> pause_node(FaultContext& context);
 Task<> starve_node(FaultContext& context);
 Task<> change_clock(FaultContext& context);
@@ -89,6 +93,15 @@ Task<> grow_volume(FaultContext& context);
 Task<> move_node(FaultContext& context);
 // Restarts a claimed monitor or target at a new address.
 Task<> change_address(FaultContext& context, ClusterNode& node);
+
+// Runs `episode` unless another operator's episode is running.
+Task<> run_exclusively(FaultContext& context, Task<> episode);
+
+// Faults beyond the fault model, after which the operator runs `force`.
+Task<> force_target_after_data_loss(FaultContext& context);
+Task<> force_rebooted_monitors(FaultContext& context);
+// No other fault may be active, since a host or target must offer the newest view.
+Task<> force_monitors_after_disk_loss(FaultContext& context);
 
 // Faults that, one at a time, must get no host fenced.
 Task<> pause_node_briefly(FaultContext& context);

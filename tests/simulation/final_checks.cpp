@@ -93,7 +93,8 @@ Task<Status> access_disk(SimulatedCluster& cluster, size_t host, size_t disk,
   // Leaves the client's callback before its process ends.
   co_await cluster.sleep(0ns);
   client.get_process().kill_process();
-  if (outcome != Outcome::success) {
+  if (outcome != Outcome::success &&
+      (outcome != Outcome::not_found || written_block || cluster.get_history().must_exist(disk))) {
     co_return make_error(ErrorCode::io_error, "a new client of disk-{} on host-{} got {}", disk,
                          host, get_outcome_name(outcome));
   }
@@ -142,9 +143,9 @@ Task<Status> check_metadata(SimulatedCluster& cluster) {
   const History& history = cluster.get_history();
   for (size_t index = 0; index < history.disks.size(); ++index) {
     const DiskRecord& disk = history.disks[index];
-    const bool must_exist = disk.is_created() && !disk.is_deletion_requested();
+    const bool must_exist = history.must_exist(index);
     if (history.is_identified_by_name(index) &&
-        (is_listed(*disks, disk) ? disk.get_deletion_time() != never : must_exist)) {
+        (is_listed(*disks, disk) ? history.must_be_deleted(index) : must_exist)) {
       co_return make_error(ErrorCode::corruption, "the acknowledged {} of {} was lost",
                            must_exist ? "creation" : "deletion", disk.name);
     }
@@ -156,8 +157,7 @@ Task<Status> read_back_disks(SimulatedCluster& cluster, size_t host) {
   const History& history = cluster.get_history();
   std::vector<Task<Status>> reads;
   for (size_t disk = 0; disk < history.disks.size(); ++disk) {
-    const DiskRecord& record = history.disks[disk];
-    if (record.has_cells && record.is_created() && !record.is_deletion_requested()) {
+    if (history.disks[disk].has_cells && history.is_identified_by_name(disk)) {
       reads.push_back(access_disk(cluster, host, disk));
     }
   }
@@ -165,16 +165,16 @@ Task<Status> read_back_disks(SimulatedCluster& cluster, size_t host) {
 }
 
 Task<Status> empty_and_reuse_volume(SimulatedCluster& cluster) {
-  const Result<std::vector<DiskInfo>> disks = co_await list_disks(cluster);
+  Result<std::vector<DiskInfo>> disks = co_await list_disks(cluster);
   if (!disks) {
     co_return forward_error(disks);
   }
   const size_t host_count = cluster.get_config().hosts.size();
   Status status;
-  for (size_t disk = 0; status && disk < cluster.get_history().disks.size(); ++disk) {
-    if (is_listed(*disks, cluster.get_history().disks[disk]) &&
-        cluster.get_history().is_identified_by_name(disk)) {
-      status = co_await cluster.delete_disk(disk % host_count, disk, request_timeout);
+  for (size_t count = cluster.get_history().disks.size(); status && count > 0; --count) {
+    const std::string& name = cluster.get_history().disks[count - 1].name;
+    if (std::erase_if(*disks, [&](const DiskInfo& disk) { return disk.name == name; }) != 0) {
+      status = co_await cluster.delete_disk(count % host_count, count - 1, request_timeout);
     }
   }
   const size_t disk = co_await cluster.create_disk(0, extent_size, request_timeout);

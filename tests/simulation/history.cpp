@@ -40,17 +40,41 @@ bool DiskRecord::is_deletion_requested() const {
   return std::ranges::any_of(truncations, &TruncationRecord::is_deletion);
 }
 
-Duration DiskRecord::get_deletion_time() const {
-  Duration time = never;
-  for (const TruncationRecord& truncation : truncations) {
-    time = truncation.is_deletion() ? std::min(time, truncation.end_time) : time;
-  }
-  return time;
+size_t History::get_volume_epoch(size_t epoch_index) const {
+  return std::ranges::upper_bound(rollbacks, epochs[epoch_index].start_time, {},
+                                  &RollbackRecord::time) -
+         rollbacks.begin();
+}
+
+bool History::may_be_discarded(const Interval& command, Duration time) const {
+  return std::ranges::any_of(rollbacks, [&](const RollbackRecord& rollback) {
+    return rollback.time <= time && command.end > rollback.copy_time &&
+           std::ranges::any_of(epochs, [&](const EpochRecord& epoch) {
+             return epoch.start_time < rollback.time && command.start <= epoch.end_time;
+           });
+  });
+}
+
+bool History::must_exist(size_t disk, Duration time) const {
+  return disks[disk].is_created() && !disks[disk].is_deletion_requested() &&
+         !may_be_discarded(disks[disk].creation, time);
+}
+
+bool History::must_be_deleted(size_t disk) const {
+  return std::ranges::any_of(disks[disk].truncations, [&](const TruncationRecord& truncation) {
+    return truncation.is_deletion() && truncation.end_time != never &&
+           !may_be_discarded(truncation.get_interval());
+  });
 }
 
 bool History::is_identified_by_name(size_t disk) const {
-  return std::ranges::count(disks | std::views::drop(disk), disks[disk].name, &DiskRecord::name) ==
-         1;
+  for (size_t other = 0; other < disks.size(); ++other) {
+    if (other != disk && disks[other].name == disks[disk].name &&
+        (other > disk || !must_be_deleted(other))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Duration History::compute_latest_effect_time(const OperationRecord& write) const {

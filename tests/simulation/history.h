@@ -41,9 +41,17 @@ struct EpochRecord {
   Duration revocation_time = never;  // See HostEntry::revoked_epoch.
 };
 
+// An operator's override that ended every host epoch, and may have discarded committed data. The
+// host epochs that start between two rollbacks form one volume epoch.
+struct RollbackRecord {
+  Duration time{};       // When a monitor first sent a view that shows it.
+  Duration copy_time{};  // The forced copy has everything that was committed before this time.
+};
+
 // A shrink or a deletion that was not refused.
 struct TruncationRecord {
   bool is_deletion() const { return cell_count == 0; }
+  Interval get_interval() const { return {start_time, end_time}; }
 
   CellIndex cell_count = 0;  // The new size.
   Duration start_time{};
@@ -53,14 +61,12 @@ struct TruncationRecord {
 
 // A disk that reuses the name of a deleted one has a record of its own.
 struct DiskRecord {
-  bool is_created() const { return creation_time != never; }
+  bool is_created() const { return creation.end != never; }
   bool is_deletion_requested() const;
-  // Returns when the deletion was acknowledged, or `never`.
-  Duration get_deletion_time() const;
 
   std::string name;
   uint64_t size = 0;
-  Duration creation_time = never;  // Of the acknowledgement.
+  Interval creation;  // From the request to the acknowledgement.
   std::vector<TruncationRecord> truncations;
   bool has_cells = true;  // False if its writers are not in History::clients.
   // When the single-writer policy was requested, and when that was acknowledged.
@@ -117,6 +123,14 @@ struct History {
   const EpochRecord& get_epoch(const OperationRecord& operation) const {
     return epochs[get_epoch_index(operation)];
   }
+  // Returns the number of rollbacks before the start of the host epoch at `epoch_index`.
+  size_t get_volume_epoch(size_t epoch_index) const;
+  // Returns whether a rollback up to `time` can have undone a command that ran during `command`.
+  bool may_be_discarded(const Interval& command, Duration time = never) const;
+  // Whether the acknowledged commands imply that `disk` exists at `time`, and that it no longer
+  // does.
+  bool must_exist(size_t disk, Duration time = never) const;
+  bool must_be_deleted(size_t disk) const;
   // Returns whether the name of `disk` cannot belong to another disk now.
   bool is_identified_by_name(size_t disk) const;
   // P3 and I7 bound a write that failed or has no answer: by the epoch bump and by the next open.
@@ -127,7 +141,8 @@ struct History {
   std::string describe_epoch(size_t index) const;
 
   std::vector<HostHistory> hosts;
-  std::vector<EpochRecord> epochs;  // Ordered by start_time.
+  std::vector<EpochRecord> epochs;        // Ordered by start_time.
+  std::vector<RollbackRecord> rollbacks;  // Ordered by time.
   std::vector<DiskRecord> disks;
   std::vector<ClientRecord> clients;
   std::vector<ConnectionRecord> connections;  // Ordered by connect_time.

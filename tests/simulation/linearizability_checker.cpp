@@ -12,6 +12,7 @@
 
 #include "base/units.h"
 #include "simulation/checkers.h"
+#include "simulation/retained_history.h"
 #include "simulation/single_writer_checker.h"
 
 namespace fencevol {
@@ -25,7 +26,8 @@ struct WriteFacts {
   bool may_be_lost = false;
 };
 
-std::vector<WriteFacts> compute_write_facts(const History& history) {
+std::vector<WriteFacts> compute_write_facts(const History& history,
+                                            const RetainedHistory& retained) {
   std::map<std::pair<size_t, size_t>, Duration> last_flush_starts;  // By epoch and disk.
   std::vector<size_t> last_successful_epochs(history.clients.size());
   for (const OperationRecord& operation : history.operations) {
@@ -55,14 +57,15 @@ std::vector<WriteFacts> compute_write_facts(const History& history) {
          takeover_time < std::min(epoch.fencing_time, epoch.end_time));
     const Duration latest_effect_time = std::min(history.compute_latest_effect_time(operation),
                                                  std::max(takeover_time, operation.start_time));
-    facts.push_back({latest_effect_time, epoch.is_fenced && !is_saved});
+    const bool may_be_discarded = retained.operations[facts.size()] == Retention::uncertain;
+    facts.push_back({latest_effect_time, (epoch.is_fenced && !is_saved) || may_be_discarded});
   }
   return facts;
 }
 
 struct Group {
   size_t write = no_index;  // None for the initial zeros, and for those of a shrink.
-  const TruncationRecord* shrink = nullptr;
+  const ZeroedTail* shrink = nullptr;
   Duration write_start_time = Duration::min();
   std::vector<size_t> reads;
   Duration earliest_end = Duration::min();
@@ -72,9 +75,14 @@ struct Group {
 
 class CellChecker {
  public:
-  CellChecker(const History& history, const std::vector<WriteFacts>& facts, CellIndex cell,
+  CellChecker(const History& history, const std::vector<WriteFacts>& facts,
+              const std::vector<ZeroedTail>& zeroed_tails, CellIndex cell,
               const std::vector<size_t>& operations)
-      : history_(history), facts_(facts), cell_(cell), operations_(operations) {}
+      : history_(history),
+        facts_(facts),
+        zeroed_tails_(zeroed_tails),
+        cell_(cell),
+        operations_(operations) {}
 
   std::optional<Violation> check_cell() {
     if (auto violation = build_groups()) {
@@ -105,13 +113,9 @@ class CellChecker {
     return read.values[cell_ - read.cells.begin];
   }
 
-  const DiskRecord& get_disk() const {
-    return history_.disks[history_.get_client(history_.operations[operations_.front()]).disk];
-  }
-
   bool is_acknowledged(const Group& group) const {
     return group.write != no_index ? history_.operations[group.write].outcome == Outcome::success
-                                   : group.shrink != nullptr && group.shrink->end_time != never;
+                                   : group.shrink != nullptr && group.shrink->is_certain;
   }
 
   Group make_group(size_t write) const {
@@ -144,12 +148,12 @@ class CellChecker {
         zero_groups_.push_back(make_group(index));
       }
     }
-    for (const TruncationRecord& truncation : get_disk().truncations) {
-      if (!truncation.is_deletion() && truncation.cell_count <= cell_) {
-        zero_groups_.push_back({.shrink = &truncation,
-                                .write_start_time = truncation.start_time,
-                                .earliest_end = truncation.end_time,
-                                .latest_start = truncation.start_time});
+    for (const ZeroedTail& tail : zeroed_tails_) {
+      if (tail.first_cell <= cell_) {
+        zero_groups_.push_back({.shrink = &tail,
+                                .write_start_time = tail.interval.start,
+                                .earliest_end = tail.interval.end,
+                                .latest_start = tail.interval.start});
       }
     }
     for (const size_t index : operations_) {
@@ -231,7 +235,8 @@ class CellChecker {
   }
 
   std::string describe_cell() const {
-    return fmt::format("cell {} of {}", format_cell(cell_), get_disk().name);
+    const size_t disk = history_.get_client(history_.operations[operations_.front()]).disk;
+    return fmt::format("cell {} of {}", format_cell(cell_), history_.disks[disk].name);
   }
 
   // Names the promise that fits best; the same history can break several.
@@ -303,6 +308,7 @@ class CellChecker {
 
   const History& history_;
   const std::vector<WriteFacts>& facts_;
+  const std::vector<ZeroedTail>& zeroed_tails_;
   const CellIndex cell_;
   const std::vector<size_t>& operations_;
   std::vector<Group> groups_;  // Of the writes of nonzero values, ordered by earliest_end.
@@ -313,9 +319,9 @@ class CellChecker {
 
 using BlockOperations = std::map<std::pair<size_t, uint64_t>, std::vector<size_t>>;
 
-// Returns the successful reads and all writes of each block, by disk and block index. It omits the
+// Returns the retained reads and writes of each block, by disk and block index. It omits the
 // blocks in which every operation wrote or returned only zeros.
-BlockOperations group_by_block(const History& history) {
+BlockOperations group_by_block(const History& history, const RetainedHistory& retained) {
   BlockOperations blocks;
   for (const OperationRecord& operation : history.operations) {
     const size_t disk = history.get_client(operation).disk;
@@ -329,7 +335,7 @@ BlockOperations group_by_block(const History& history) {
   }
   for (size_t index = 0; index < history.operations.size(); ++index) {
     const OperationRecord& operation = history.operations[index];
-    if (operation.kind != OperationKind::read || operation.outcome == Outcome::success) {
+    if (retained.operations[index] != Retention::ignored) {
       const size_t disk = history.get_client(operation).disk;
       const auto end =
           blocks.lower_bound({disk, divide_round_up(operation.cells.end, cells_per_block)});
@@ -342,12 +348,10 @@ BlockOperations group_by_block(const History& history) {
   return blocks;
 }
 
-}  // namespace
-
-std::optional<Violation> check_cell_linearizability(const History& history) {
-  const std::vector<WriteFacts> facts = compute_write_facts(history);
+std::optional<Violation> check_cells(const History& history, const RetainedHistory& retained) {
+  const std::vector<WriteFacts> facts = compute_write_facts(history, retained);
   std::vector<size_t> cell_operations;
-  for (const auto& [key, operations] : group_by_block(history)) {
+  for (const auto& [key, operations] : group_by_block(history, retained)) {
     const CellRange cells = CellRange::make_blocks(key.second);
     for (CellIndex cell = cells.begin; cell < cells.end; ++cell) {
       cell_operations.clear();
@@ -361,9 +365,31 @@ std::optional<Violation> check_cell_linearizability(const History& history) {
       if (!is_read) {
         continue;
       }
-      if (auto violation = CellChecker(history, facts, cell, cell_operations).check_cell()) {
+      if (auto violation =
+              CellChecker(history, facts, retained.zeroed_tails[key.first], cell, cell_operations)
+                  .check_cell()) {
         return violation;
       }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Violation> check_cell_linearizability(const History& history) {
+  for (size_t volume_epoch = 0; volume_epoch <= history.rollbacks.size(); ++volume_epoch) {
+    std::optional<Violation> violation =
+        check_cells(history, compute_retained_history(history, volume_epoch));
+    if (violation && volume_epoch > 0) {
+      const RollbackRecord& rollback = history.rollbacks[volume_epoch - 1];
+      violation->message +=
+          fmt::format(" ({} after the rollback at {} to the copy of {})", violation->promise,
+                      format_time(rollback.time), format_time(rollback.copy_time));
+      violation->promise = "I23";
+    }
+    if (violation) {
+      return violation;
     }
   }
   return std::nullopt;

@@ -58,6 +58,9 @@ void MembershipObserver::record_view(const View& view) {
     return;
   }
   check_succession(view);
+  if (!view_.shards.empty() && view.volume_epoch != view_.volume_epoch) {
+    record_rollback();
+  }
   for (const HostEntry& entry : view.hosts) {
     update_epochs(entry);
   }
@@ -119,6 +122,13 @@ void MembershipObserver::check_succession(const View& view) {
   if (!is_successor) {
     on_violation_(
         {"I16", fmt::format("view {} undoes a change of view {}", view.version, view_.version)});
+  }
+}
+
+void MembershipObserver::record_rollback() {
+  history_.rollbacks.push_back({simulator_.get_time(), copy_time_.value_or(never)});
+  if (!copy_time_) {
+    on_violation_({"I23", "the volume epoch changed without an operator's override"});
   }
 }
 

@@ -22,12 +22,18 @@ class MembershipObserver {
   void set_views_may_be_lost(bool value) { may_views_be_lost_ = value; }
   // The host's current epoch, or the one that it is about to start, may end with a clean leave.
   void record_stop_request(size_t host);
+  // A rollback is a violation, except between these calls. See RollbackRecord::copy_time.
+  void allow_rollback(Duration copy_time) {
+    copy_time_ = std::min(copy_time, copy_time_.value_or(never));
+  }
+  void forbid_rollback() { copy_time_.reset(); }
 
  private:
   void record_view(const View& view);
   void record_lease_grant(size_t monitor, size_t host);
   void parse_output(const OutputBatch& batch);
   void check_succession(const View& view);
+  void record_rollback();
   void update_epochs(const HostEntry& entry);
 
   Simulator& simulator_;
@@ -36,6 +42,7 @@ class MembershipObserver {
   Callback<> on_change_;
   bool may_views_be_lost_ = false;
   View view_;
+  std::optional<Duration> copy_time_;
   std::map<uint64_t, View> views_;                       // By version.
   std::map<size_t, size_t> newest_epochs_;               // Index in History::epochs, by host.
   std::map<size_t, std::vector<Duration>> grant_times_;  // By host, then by monitor.

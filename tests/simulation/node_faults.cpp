@@ -80,6 +80,23 @@ Task<> remove_monitor_majority(FaultContext& context) {
   co_await run_concurrently(std::move(crashes));
 }
 
+Task<> stop_node_cleanly(FaultContext& context, ClusterNode& node, Duration downtime) {
+  // A host that stops while it joins, or that cannot finish, leaves an epoch to fence.
+  if (is_joining_host(context.cluster, node)) {
+    context.record_disruption(node, stop_timeout + downtime);
+  }
+  context.cluster.request_stop(node);
+  const Duration deadline = context.cluster.get_time() + stop_timeout;
+  while (node.is_running() && context.cluster.get_time() < deadline) {
+    co_await context.cluster.sleep(20ms);
+  }
+  if (node.is_running()) {
+    context.record_fault("kill_after_stop_timeout", node.get_name());
+    context.record_disruption(node, downtime);
+    node.process->kill_process();
+  }
+}
+
 Task<> restart_node_cleanly(FaultContext& context) {
   ClusterNode* node = context.claim_any_node();
   if (node == nullptr) {
@@ -87,20 +104,7 @@ Task<> restart_node_cleanly(FaultContext& context) {
   }
   const Duration downtime = context.draw_fault_duration();
   context.record_fault("clean_restart", describe_fault(*node, downtime));
-  // A host that stops while it joins, or that cannot finish, leaves an epoch to fence.
-  if (is_joining_host(context.cluster, *node)) {
-    context.record_disruption(*node, stop_timeout + downtime);
-  }
-  context.cluster.request_stop(*node);
-  const Duration deadline = context.cluster.get_time() + stop_timeout;
-  while (node->is_running() && context.cluster.get_time() < deadline) {
-    co_await context.cluster.sleep(20ms);
-  }
-  if (node->is_running()) {
-    context.record_fault("kill_after_stop_timeout", node->get_name());
-    context.record_disruption(*node, downtime);
-    node->process->kill_process();
-  }
+  co_await stop_node_cleanly(context, *node, downtime);
   co_await context.sleep_until_burst(downtime);
   context.release_node(*node);
 }

@@ -72,7 +72,9 @@ std::optional<bool> is_disk_refused(const ClusterStatus& status, TargetId target
   bool is_accepted = node.shards.size() == status.shards.size();
   for (const ShardReport& report : node.shards) {
     const ShardEntry& entry = status.view.get_shard(report.shard);
-    if (entry.in_sync == std::vector{target} && report.last_position < entry.committed_floor) {
+    // The last report of a serving target can be older than the floor.
+    if (entry.in_sync == std::vector{target} && report.role == ReplicaRole::waiting &&
+        report.last_position < entry.committed_floor) {
       return true;
     }
     is_accepted = is_accepted && status.shards.at(to_integer(report.shard)).is_serving;

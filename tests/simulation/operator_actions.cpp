@@ -33,14 +33,6 @@ Task<bool> try_set_drained(SimulatedCluster& cluster, const ClusterNode& target,
   co_return changes.has_value();
 }
 
-// The commands share one configuration, so one episode runs at a time.
-Task<> run_exclusively(FaultContext& context, Task<> episode) {
-  if (!std::exchange(context.is_operator_busy, true)) {
-    co_await episode;
-    context.is_operator_busy = false;
-  }
-}
-
 Task<> run_drain(FaultContext& context) {
   SimulatedCluster& cluster = context.cluster;
   const ClusterNode& target = *context.random.draw_element(cluster.get_nodes(Role::target));
@@ -103,6 +95,14 @@ Task<> run_address_change(FaultContext& context, ClusterNode& node) {
 }
 
 }  // namespace
+
+// The commands share one configuration, so one episode runs at a time.
+Task<> run_exclusively(FaultContext& context, Task<> episode) {
+  if (!std::exchange(context.is_operator_busy, true)) {
+    co_await episode;
+    context.is_operator_busy = false;
+  }
+}
 
 Task<> drain_target(FaultContext& context) {
   return run_exclusively(context, run_drain(context));

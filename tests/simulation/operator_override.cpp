@@ -23,6 +23,7 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
   }
   const std::string& name = cluster.get_node(Role::target, to_integer(target)).get_name();
   context.record_fault(target == stale ? "operator_override_old_disk" : "operator_override", name);
+  cluster.get_observer().allow_rollback(never);
   const auto shards =
       co_await force_primary(cluster.get_controller_loop(), cluster.get_config(), name);
   co_await cluster.sleep(10ms);

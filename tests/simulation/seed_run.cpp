@@ -54,14 +54,17 @@ RunPlan draw_plan(uint64_t seed, const RunOptions& options) {
       node.settings = settings;
     }
   }
-  // The applications' checks assume that no request fails for lack of space.
+  // The applications' checks assume that no request fails for lack of space, and that no
+  // committed data is discarded.
   plan.has_applications = (random.draw_chance(0.5) || options.has_applications) &&
-                          !plan.fills_store && !plan.is_volume_small;
+                          !plan.fills_store && !plan.is_volume_small &&
+                          plan.profile != FaultProfile::overrides;
   return plan;
 }
 
 std::string describe_plan(const RunPlan& plan) {
-  static constexpr std::array profile_names{"none", "sequential", "concurrent", "old-disks"};
+  static constexpr std::array profile_names{"none", "sequential", "concurrent", "old-disks",
+                                            "overrides"};
   const ClusterConfig& config = plan.config;
   const Settings& settings = config.hosts[0].settings;
   return fmt::format(
@@ -83,6 +86,7 @@ class SeedRun {
         workload_(cluster_, plan.fills_store),
         has_applications_(plan.has_applications) {
     cluster_.get_history().is_space_limited = plan.fills_store || plan.is_volume_small;
+    faults_.may_discard_data = !plan.has_applications;
     Random& random = cluster_.get_random();
     NetworkOptions& network = cluster_.get_network().get_options();
     network.min_buffer_size = random.draw_one_of({8 * kibibyte, 256 * kibibyte});
@@ -190,6 +194,7 @@ class SeedRun {
     }
     counts["run.fenced_epoch"] =
         std::ranges::count_if(cluster_.get_history().epochs, &EpochRecord::is_fenced);
+    counts["run.rollback"] = cluster_.get_history().rollbacks.size();
     counts["run.too_few_faults"] = faults_.fault_log.size() < min_fault_count ? 1 : 0;
     counts["run.simulated_second"] = cluster_.get_time() / 1s;
     counts["run.scheduler_event"] = cluster_.get_simulator().get_scheduler().get_event_count();

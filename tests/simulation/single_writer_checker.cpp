@@ -12,6 +12,15 @@ bool modifies_disk(const OperationRecord& operation) {
   return operation.kind != OperationKind::read && operation.kind != OperationKind::flush;
 }
 
+// Returns from when the policy certainly applies in the volume epoch of `operation`.
+Duration get_policy_start_time(const History& history, const OperationRecord& operation) {
+  const DiskRecord& disk = history.disks[history.get_client(operation).disk];
+  return history.may_be_discarded({disk.policy_request_time, disk.policy_start_time},
+                                  history.get_epoch(operation).start_time)
+             ? never
+             : disk.policy_start_time;
+}
+
 // Returns, for each connection, the time by which the host had numbered its client. A client that
 // closes its connection itself may count as new when it reconnects.
 std::vector<Duration> compute_latest_open_times(const History& history) {
@@ -93,7 +102,7 @@ std::vector<Duration> compute_takeover_times(const History& history) {
   for (const OperationRecord& operation : history.operations) {
     const size_t client = history.connections[operation.connection].client;
     if (modifies_disk(operation) && operation.outcome == Outcome::success &&
-        operation.start_time > history.disks[history.clients[client].disk].policy_start_time) {
+        operation.start_time > get_policy_start_time(history, operation)) {
       first_write_ends[client] = std::min(first_write_ends[client], operation.end_time);
     }
   }
@@ -203,8 +212,7 @@ std::optional<Violation> check_takeover_reads(const History& history) {
     if (read.kind != OperationKind::read || read.outcome != Outcome::success ||
         first_write == nullptr || first_write->connection != read.connection ||
         first_write->outcome != Outcome::success ||
-        std::min(read.start_time, first_write->start_time) <
-            history.disks[history.get_client(read).disk].policy_start_time) {
+        std::min(read.start_time, first_write->start_time) < get_policy_start_time(history, read)) {
       continue;
     }
     if (const std::optional<size_t> write_index = find_outdating_write(history, read)) {

@@ -12,7 +12,7 @@ class TemporaryDisk {
  public:
   TemporaryDisk(SimulatedCluster& cluster, Workload& workload, const DiskPlan& plan)
       : cluster_(cluster), random_(cluster.get_random()), workload_(workload), plan_(plan) {
-    plan_.immediate_request_count = 12;
+    plan_.immediate_request_count = 4 * plan.extent_count;
     plan_.whole_read_probability = 0.5;
   }
 
@@ -63,7 +63,7 @@ class TemporaryDisk {
   }
 
   Task<Status> send_command(Command command) {
-    const size_t host = random_.draw_index(cluster_.get_config().hosts.size());
+    const size_t host = workload_.draw_host();
     if (command == Command::shrink) {
       return cluster_.shrink_disk(host, plan_.disk, choose_cell_count(), admin_timeout);
     }
@@ -114,6 +114,15 @@ Task<> run_temporary_disks(SimulatedCluster& cluster, Workload& workload) {
       increment_counter<"workload.disk_name_reused">();
       disk_with_same_name = plan->disk;
     }
+  }
+}
+
+Task<> run_large_temporary_disk(SimulatedCluster& cluster, Workload& workload) {
+  co_await workload.wait_for_turn(cluster.get_controller_loop());
+  if (std::optional<DiskPlan> plan = co_await workload.create_disk(20, 2)) {
+    plan->write_probability = 0.9;
+    TemporaryDisk disk(cluster, workload, *plan);
+    co_await disk.run_until_deletion();
   }
 }
 

@@ -8,5 +8,7 @@ namespace fencevol {
 
 // Uses one disk after another, until the workload stops.
 Task<> run_temporary_disks(SimulatedCluster& cluster, Workload& workload);
+// Uses one disk with more extents than a host usually has reserved.
+Task<> run_large_temporary_disk(SimulatedCluster& cluster, Workload& workload);
 
 }  // namespace fencevol

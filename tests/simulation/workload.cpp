@@ -94,9 +94,8 @@ Task<std::optional<DiskPlan>> Workload::create_disk(uint64_t max_extent_count, u
                 .flush_probability = random.draw_one_of({0.01, 0.1, 0.25}),
                 .zero_probability = random.draw_one_of({0.0, 0.03, 0.1}),
                 .write_probability = random.draw_one_of({0.2, 0.5, 0.7})};
-  const size_t host = random.draw_index(cluster_.get_config().hosts.size());
-  plan.disk = co_await cluster_.create_disk(host, plan.extent_count * extent_size, admin_timeout,
-                                            policy, disk_with_same_name);
+  plan.disk = co_await cluster_.create_disk(draw_host(), plan.extent_count * extent_size,
+                                            admin_timeout, policy, disk_with_same_name);
   co_return cluster_.get_history().disks[plan.disk].is_created() ? std::optional(plan)
                                                                  : std::nullopt;
 }
@@ -165,6 +164,37 @@ Task<Status> Workload::start_bulk_slot(uint64_t extent_count, uint64_t max_reque
   co_return Status{};
 }
 
+std::map<size_t, DiskPlan> Workload::list_disk_plans() const {
+  std::map<size_t, DiskPlan> plans;
+  for (const ClientState& state : clients_) {
+    if (!cluster_.get_history().must_be_deleted(state.plan.disk)) {
+      plans.try_emplace(state.plan.disk, state.plan);
+    }
+  }
+  return plans;
+}
+
+void Workload::start_readers(size_t client_count, Duration max_client_lifetime) {
+  for (auto& [disk, plan] : list_disk_plans()) {
+    plan.write_probability = plan.zero_probability = 0;
+    plan.whole_read_probability = 1;
+    for (size_t count = client_count; count > 0; --count) {
+      tasks_.spawn(supervise_client({.disk = plan, .max_client_lifetime = max_client_lifetime}));
+    }
+  }
+}
+
+void Workload::start_extent_reuse() {
+  for (auto& [disk, plan] : list_disk_plans()) {
+    if (cluster_.get_random().draw_chance(0.5)) {
+      plan.zero_probability = 1;
+      plan.immediate_request_count = 8;
+      tasks_.spawn(supervise_client({.disk = plan, .max_client_lifetime = 1s}));
+    }
+  }
+  tasks_.spawn(run_large_temporary_disk(cluster_, *this));
+}
+
 Task<> Workload::run_slot(SlotPlan plan) {
   while (!is_stopping_) {
     co_await supervise_client(plan);
@@ -206,13 +236,20 @@ Task<> Workload::supervise_client(SlotPlan plan) {
   }
 }
 
+size_t Workload::draw_host() {
+  const size_t host_count = cluster_.get_config().hosts.size();
+  const size_t host = cluster_.get_random().draw_index(host_count);
+  return host == read_only_host_ ? (host + 1) % host_count : host;
+}
+
 std::optional<size_t> Workload::choose_host(std::optional<size_t> preferred_host) {
   Random& random = cluster_.get_random();
   const size_t host = preferred_host && random.draw_chance(0.6)
                           ? *preferred_host
                           : random.draw_index(cluster_.get_config().hosts.size());
-  return cluster_.get_node(Role::host, host).machine.has_power() ? std::optional(host)
-                                                                 : std::nullopt;
+  return cluster_.get_node(Role::host, host).machine.has_power() && host != read_only_host_
+             ? std::optional(host)
+             : std::nullopt;
 }
 
 Task<> Workload::run_client(Client& client, ClientState& state) {
@@ -297,6 +334,9 @@ Task<Outcome> Workload::make_random_request(Client& client, ClientState& state) 
   }
   const bool is_fua = random.draw_chance(plan.flush_probability / 2);
   CellRange cells = clamp_cells(choose_cells(plan), client);
+  if (client.get_host() == read_only_host_) {
+    return client.execute_request(OperationKind::read, cells);
+  }
   if (random.draw_chance(plan.zero_probability)) {
     if (random.draw_chance(0.3)) {
       const uint64_t extent = random.draw_index(plan.extent_count);

@@ -50,6 +50,15 @@ class Workload {
   Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span,
                                             DiskPolicy policy = DiskPolicy::shared,
                                             std::optional<size_t> disk_with_same_name = {});
+  // Starts, for each disk that may exist, `client_count` clients that only read.
+  void start_readers(size_t client_count, Duration max_client_lifetime);
+  // The clients of `host` send only reads and flushes, and no further client or command starts
+  // there.
+  void set_read_only_host(std::optional<size_t> host) { read_only_host_ = host; }
+  size_t draw_host();
+  // Starts clients that trim extents of the existing disks, and a large temporary disk that uses up
+  // the hosts' reservations and then takes those extents.
+  void start_extent_reuse();
   // Starts one client, and returns when it ends, fails, or stalls for too long.
   Task<> supervise_client(SlotPlan plan);
 
@@ -72,6 +81,8 @@ class Workload {
   Task<Status> start_bulk_slot(uint64_t extent_count, uint64_t max_request_block_count);
   // A slot is a VM: it replaces its client when that ends, fails, or stalls for too long.
   Task<> run_slot(SlotPlan plan);
+  // Returns the plan of each disk that has had a client and may still exist.
+  std::map<size_t, DiskPlan> list_disk_plans() const;
   std::optional<size_t> choose_host(std::optional<size_t> preferred_host);
 
   Task<> run_client(Client& client, ClientState& state);
@@ -85,6 +96,7 @@ class Workload {
   SimulatedCluster& cluster_;
   const bool fills_store_;
   bool is_stopping_ = false;
+  std::optional<size_t> read_only_host_;
   uint64_t burst_request_count_ = 0;
   std::list<std::weak_ptr<Timer>> think_timers_;
   std::deque<ClientState> clients_;

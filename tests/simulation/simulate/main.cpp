@@ -92,7 +92,8 @@ int run_program(int argument_count, char** argument_values) {
   const std::map<std::string, FaultProfile> profiles{{"none", FaultProfile::none},
                                                      {"sequential", FaultProfile::sequential},
                                                      {"concurrent", FaultProfile::concurrent},
-                                                     {"old-disks", FaultProfile::old_disks}};
+                                                     {"old-disks", FaultProfile::old_disks},
+                                                     {"overrides", FaultProfile::overrides}};
   std::string profile;
   CLI::App app("Runs fencevol clusters with random faults in the simulator.");
   app.option_defaults()->always_capture_default();

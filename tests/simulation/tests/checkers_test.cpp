@@ -327,6 +327,152 @@ TEST_F(Checkers, DeletedDiskMayNotBeUsed) {
   EXPECT_EQ(find_broken_promise(), "size");
 }
 
+// Host 0 saves a write by 4 s. At 20 s an override goes back to the copy of 5 s, and at 21 s both
+// hosts are fenced. Each then has a new client, whose connection has the index of the host plus 2.
+class RolledBackVolume : public Checkers {
+ protected:
+  RolledBackVolume() {
+    history.disks[0].creation = {0s, 0s};
+    add_request(OperationKind::flush, 0, 3, 4);
+    roll_back_volume(20, 5);
+  }
+
+  void roll_back_volume(int time, int copy_time) {
+    history.rollbacks.push_back({time * 1s, copy_time * 1s});
+    for (size_t host = 0; host < 2; ++host) {
+      history.hosts[host].disruptions.clear();
+      EpochRecord& epoch = history.epochs[history.epochs.size() - 2];
+      epoch.is_fenced = true;
+      epoch.fencing_time = time * 1s;
+      epoch.end_time = epoch.fencing_time + 1s;
+      history.epochs.push_back({.host = host, .start_time = (time + 2) * 1s});
+      history.clients.push_back({.host = host, .start_time = (time + 3) * 1s});
+      connect_client(history.clients.size() - 1, history.epochs.size() - 1, time + 3);
+    }
+  }
+
+  CellValue save_write(size_t connection, int time) {
+    const CellValue value = add_request(OperationKind::write, connection, time, time + 1);
+    history.operations[value].is_fua = true;
+    return value;
+  }
+
+  const CellValue copied_value = add_request(OperationKind::write, 0, 1, 2);
+};
+
+TEST_F(RolledBackVolume, MayLoseOnlyWritesThatWereSavedAfterTheCopy) {
+  add_read(1, 8, 9, save_write(0, 6));
+  add_read(2, 24, 25, copied_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.rollbacks[0].copy_time = 7s;
+  EXPECT_EQ(find_broken_promise(), "I23");
+}
+
+TEST_F(RolledBackVolume, KeepsAWriteThatWasFlushedBeforeTheCopy) {
+  add_read(2, 24, 25, zero_value);
+  EXPECT_EQ(find_broken_promise(), "I23");
+  history.operations[1].end_time = 6s;
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+TEST_F(RolledBackVolume, KeepsAWriteThatAnotherHostHadReadBeforeTheCopy) {
+  history.rollbacks[0].copy_time = 10s;
+  add_read(0, 8, 9, add_request(OperationKind::write, 0, 6, 7));
+  add_read(2, 24, 25, copied_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations[3].connection = 1;
+  EXPECT_EQ(find_broken_promise(), "I23");
+}
+
+TEST_F(RolledBackVolume, LossMayNotShowInTheOldVolumeEpoch) {
+  save_write(0, 6);
+  add_read(1, 20, 21, copied_value);
+  EXPECT_EQ(find_broken_promise(), "P2/P6");
+}
+
+TEST_F(RolledBackVolume, HostsAgreeOnWhatWasKept) {
+  const CellValue later_value = save_write(0, 6);
+  add_read(2, 24, 25, zero_value);
+  add_read(3, 26, 27, zero_value);
+  for (const CellValue first : {copied_value, later_value}) {
+    for (const CellValue second : {copied_value, later_value}) {
+      history.operations[3].values = {first, first};
+      history.operations[4].values = {second, second};
+      EXPECT_EQ(find_broken_promise(), first == second ? "none" : "I23");
+    }
+  }
+}
+
+TEST_F(RolledBackVolume, LaterWriteMayNotBeLost) {
+  save_write(2, 24);
+  add_read(3, 26, 27, copied_value);
+  EXPECT_EQ(find_broken_promise(), "I23");
+}
+
+TEST_F(RolledBackVolume, SecondRollbackKeepsWhatWasReadBeforeItsCopy) {
+  add_read(2, 24, 25, save_write(0, 6));
+  roll_back_volume(40, 30);
+  add_read(4, 44, 45, copied_value);
+  EXPECT_EQ(find_broken_promise(), "I23");
+  history.rollbacks[1].copy_time = 5s;
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+TEST_F(RolledBackVolume, ClientOfAStoppedHostMayNotContinue) {
+  history.epochs[1] = {.host = 1, .end_time = 10s, .is_stop_requested = true};
+  add_request(OperationKind::flush, connect_client(1, 3, 24), 25, 26, Outcome::failure);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations.back().outcome = Outcome::success;
+  EXPECT_EQ(find_broken_promise(), "I23");
+}
+
+TEST_F(RolledBackVolume, JustifiesNoLaterErrorOrFence) {
+  add_request(OperationKind::flush, 2, 25, 26, Outcome::failure);
+  EXPECT_EQ(find_broken_promise(), "error");
+  history.epochs[2].is_fenced = true;
+  history.epochs[2].fencing_time = 24s;
+  EXPECT_EQ(find_broken_promise(), "fencing");
+}
+
+TEST_F(RolledBackVolume, HostMayNotKeepItsEpoch) {
+  history.epochs[1] = {.host = 1};
+  EXPECT_EQ(find_broken_promise(), "I23");
+}
+
+TEST_F(RolledBackVolume, MayRestoreOnlyADiskThatWasDeletedAfterTheCopy) {
+  history.disks[0].truncations.push_back({0, 6s, 7s});
+  add_read(2, 24, 25, zero_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations.back().values = {copied_value, copied_value};
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.rollbacks[0].copy_time = 8s;
+  EXPECT_EQ(find_broken_promise(), "size");
+}
+
+TEST_F(RolledBackVolume, MayLoseOnlyADiskThatWasCreatedAfterTheCopy) {
+  history.connections[2].outcome = Outcome::not_found;
+  EXPECT_EQ(find_broken_promise(), "error");
+  history.disks[0].creation.end = 6s;
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+TEST_F(RolledBackVolume, ShrinkThatWasKeptMayNotExposeOldDataAfterARegrowth) {
+  history.disks[0].truncations.push_back({1, 6s, 7s, 24s});
+  add_read(connect_client(3, 3, 25), 26, 27, copied_value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.connections[2].cell_count = 1;
+  EXPECT_EQ(find_broken_promise(), "I23");
+}
+
+TEST_F(RolledBackVolume, ReusedNameIsAmbiguousOnlyIfTheDeletionMayBeUndone) {
+  history.disks[0].truncations.push_back({0, 6s, 7s});
+  history.disks.push_back({history.disks[0].name});
+  EXPECT_FALSE(history.is_identified_by_name(1));
+  history.rollbacks[0].copy_time = 8s;
+  EXPECT_TRUE(history.is_identified_by_name(1));
+  EXPECT_FALSE(history.is_identified_by_name(0));
+}
+
 TEST(Cells, DecodingDetectsForeignAndCorruptBytes) {
   const CellRange range{7, 9};
   Bytes data = encode_cells(1, range, 42);

@@ -25,6 +25,7 @@ class InterruptedResync : public Scenario, public testing::WithParamInterface<in
     EXPECT_EQ(report.value().problems, std::vector<std::string>{});
     const Status status = simulator.run_task(compare_replicas(cluster));
     EXPECT_TRUE(status) << status.error().message;
+    Scenario::TearDown();
   }
 
   size_t create_disk() { return disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s)); }
@@ -51,6 +52,7 @@ class InterruptedResync : public Scenario, public testing::WithParamInterface<in
     network.get_link(get_target(0).machine, get_target(1).machine).conditions = {};
     cluster.start_node(get_target(1));
     simulator.run_for(2s);
+    cluster.get_observer().allow_rollback(0s);
     ASSERT_TRUE(simulator.run_task(
         force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));
     ASSERT_TRUE(simulator.run_until([&] { return count_fences() == 2; }));

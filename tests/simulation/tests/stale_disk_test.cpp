@@ -71,6 +71,7 @@ TEST_F(OldMonitorDisks, LogOfATargetExposesThemAfterAFullPowerCut) {
   for (const ShardStatus& shard : fetch_status().shards) {
     EXPECT_NE(shard.waiting_reason.find("the monitors' state is old"), std::string::npos);
   }
+  cluster.get_observer().allow_rollback(never);
   ASSERT_TRUE(simulator.run_task(
       force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));
   wait_until_healthy();
@@ -116,6 +117,7 @@ TEST_F(OldMonitorDisks, ServeNothingWhileAnExcludedTargetIsDown) {
   for (const ShardStatus& shard : fetch_status().shards) {
     EXPECT_NE(shard.waiting_reason.find("state is old: target-1"), std::string::npos);
   }
+  cluster.get_observer().allow_rollback(never);
   ASSERT_TRUE(simulator.run_task(
       force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));
   wait_until_healthy();
