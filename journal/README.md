@@ -15,6 +15,7 @@ are history; [docs/](../docs/) describes the present.
 - [replication-catch-up](replication-catch-up.md): One resync mechanism, driven by a cursor
 - [false-exclusions](false-exclusions.md): Why overload and packet loss excluded running targets
 - [replication-disk-proof](replication-disk-proof.md): Proving that a target's disk is current
+- [exact-floor](exact-floor.md): Syncing a sole copy's position on the monitors, and cold starts
 - [store-design](store-design.md): A log-structured store, against a write-ahead log with updates in place
 - [store-checkpoints](store-checkpoints.md): Checkpoints and the index
 - [store-compaction](store-compaction.md): Compaction: finding a victim's blocks, the policy, the pacing
