@@ -28,6 +28,9 @@ std::optional<std::string> find_shard_wait_reason(const View& view, const Eviden
                        report.shard, report.last_position.epoch, report.last_position.lsn,
                        commit.witness, commit.position.epoch, commit.position.lsn);
   }
+  if (view.get_shard(report.shard).is_floor_lost) {
+    return "most monitors have rebooted and lost the floor; waiting for an operator to force it";
+  }
   if (!evidence.are_floors_final) {
     return "waiting for the floors of a majority of the monitors";
   }

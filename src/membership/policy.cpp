@@ -40,6 +40,7 @@ void confirm_exclusions(PolicyRound& round) {
     if (!round.view.shards[index].unconfirmed_exclusions.empty() &&
         find_serving_report(round.view, round.evidence, ShardId{index}) != nullptr) {
       round.draft.edit_view().shards[index].unconfirmed_exclusions.clear();
+      round.draft.edit_view().shards[index].is_floor_lost = false;
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "membership/state_file.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -37,6 +38,7 @@ struct Marker {
   volatile uint64_t durable_write_id;
   volatile uint64_t pending_write_id;
   volatile uint64_t floor_sequence;  // Of the last durable write of the floors.
+  std::array<LogPosition, 33> floors;
 };
 
 Marker& get_marker(VolatileRegion& region) {
@@ -243,18 +245,8 @@ Task<Result<std::optional<StoredState>>> StateFile::load_state() {
 }
 
 Task<Floors> StateFile::load_floors() {
-  Floors floors;
-  for (uint32_t index = 0; index < slot_count; ++index) {
-    const std::optional<Slot> slot =
-        co_await read_slot(index * slot_size + state_size, file_alignment);
-    const std::optional<StoredFloors> stored =
-        slot ? decode<StoredFloors>(slot->payload) : std::nullopt;
-    if (stored && stored->cluster_id == context_.cluster.cluster_id) {
-      floor_sequence_ = std::max(floor_sequence_, stored->sequence);
-      floors.merge_floors(stored->floors);
-    }
-  }
-  co_return floors;
+  const auto& positions = get_marker(*marker_).floors;
+  co_return Floors{{positions.begin(), positions.end()}};
 }
 
 Task<Status> StateFile::save(ConsensusState state) {
@@ -285,14 +277,13 @@ Task<Status> StateFile::save(ConsensusState state) {
 }
 
 Task<Status> StateFile::save_floors(Floors floors) {
-  const StoredFloors stored{context_.cluster.cluster_id, floor_sequence_ + 1, std::move(floors)};
-  const Status status = co_await write_slot(stored.sequence % slot_count * slot_size + state_size,
-                                            file_alignment, stored);
-  if (status) {
-    floor_sequence_ = stored.sequence;
-    get_marker(*marker_).floor_sequence = floor_sequence_;
+  auto& positions = get_marker(*marker_).floors;
+  for (size_t index = 0; index < floors.positions.size(); ++index) {
+    positions.at(index).lsn = floors.positions[index].lsn;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    positions.at(index).epoch = floors.positions[index].epoch;
   }
-  co_return status;
+  co_return {};
 }
 
 }  // namespace fencevol

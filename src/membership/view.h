@@ -87,6 +87,7 @@ struct ShardEntry {
   // Excluded targets, until a primary serves without them. They take part in every commit until the
   // primary adopts the exclusion, so they may hold commits beyond committed_floor (I16).
   std::vector<TargetId> unconfirmed_exclusions;
+  bool is_floor_lost = false;  // From a cold start with one in-sync target until that serves.
 };
 
 struct View {

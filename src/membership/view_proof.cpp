@@ -94,6 +94,7 @@ void confirm_view(const Evidence& evidence, ViewDraft& draft) {
   }
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     ShardEntry& entry = draft.edit_shard(ShardId{index});
+    entry.is_floor_lost = entry.in_sync.size() == 1;
     entry.unconfirmed_exclusions = entry.replicas;
     std::erase_if(entry.unconfirmed_exclusions,
                   [&entry](TargetId target) { return entry.is_in_sync(target); });
