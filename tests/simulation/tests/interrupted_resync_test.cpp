@@ -6,12 +6,12 @@
 namespace fencevol {
 namespace {
 
-constexpr uint64_t old_extent_count = 8;
-constexpr uint64_t new_extent_count = 48;  // More than the host has reserved before the deletion.
-constexpr uint64_t old_block_count = 12;   // Of each extent.
+constexpr uint64_t kept_extent_count = 8;
+constexpr uint64_t reused_extent_count = 48;
+constexpr uint64_t old_block_count = 12;  // Of each extent.
 constexpr uint64_t new_block_count = 8;
 
-// The parameter is the duration of the resync in milliseconds. It takes about 2.2 s in all.
+// The parameter is the duration of the resync in milliseconds. It takes about 550 ms in all.
 class InterruptedResync : public Scenario, public testing::WithParamInterface<int> {
  protected:
   InterruptedResync() : Scenario(64 * mebibyte, 2) {}
@@ -42,9 +42,17 @@ class InterruptedResync : public Scenario, public testing::WithParamInterface<in
     return values;
   }
 
+  // The host returns its reservations, and writes its journal in place.
+  void restart_host() {
+    cluster.request_stop(get_host(0));
+    ASSERT_TRUE(simulator.run_until([&] { return !get_host(0).is_running(); }));
+    cluster.start_node(get_host(0));
+    simulator.run_for(1s);
+  }
+
   void force_joiner_during_resync() {
     network.get_link(get_target(0).machine, get_target(1).machine).conditions.bytes_per_second =
-        1 * mebibyte;
+        4 * mebibyte;
     cluster.start_node(get_target(1));
     simulator.run_for(GetParam() * 1ms);
     get_target(0).machine.cut_power();
@@ -83,29 +91,28 @@ class InterruptedResync : public Scenario, public testing::WithParamInterface<in
 
 TEST_P(InterruptedResync, EachDiskKeepsItsOwnDataAndShowsNoOther) {
   const size_t kept_disk = disk;
-  const std::vector<CellValue> kept_values = save_extents(old_extent_count, old_block_count);
+  const std::vector<CellValue> kept_values = save_extents(kept_extent_count, old_block_count);
   const size_t old_disk = create_disk();
-  const std::vector<CellValue> old_values = save_extents(old_extent_count, old_block_count);
+  const std::vector<CellValue> old_values = save_extents(reused_extent_count, old_block_count);
   get_target(1).process->kill_process();
   ASSERT_TRUE(simulator.run_task(cluster.delete_disk(0, old_disk, 10s)));
-  const size_t new_disk = create_disk();
-  const std::vector<CellValue> new_values = save_extents(new_extent_count, new_block_count);
-  for (int index = 0; index < 60; ++index) {
+  restart_host();
+  const size_t new_disk = create_disk();  // It reuses the extents of the old one.
+  const std::vector<CellValue> new_values = save_extents(reused_extent_count, new_block_count);
+  for (int index = 0; index < 10; ++index) {
     create_disk();  // These make the copy of the metadata take a while.
   }
-  cluster.request_stop(get_host(0));  // It writes its journal in place.
-  ASSERT_TRUE(simulator.run_until([&] { return !get_host(0).is_running(); }));
-  cluster.start_node(get_host(0));
+  restart_host();
   force_joiner_during_resync();
 
-  EXPECT_EQ(count_kept_extents(kept_disk, kept_values), old_extent_count);
+  EXPECT_EQ(count_kept_extents(kept_disk, kept_values), kept_extent_count);
   const std::optional<uint64_t> old_count = count_kept_extents(old_disk, old_values);
   const std::optional<uint64_t> new_count = count_kept_extents(new_disk, new_values);
   EXPECT_NE(old_count.has_value(), new_count.has_value());
   EXPECT_GT(new_count.value_or(1), 0U) << "its data was copied together with the metadata";
 }
 
-INSTANTIATE_TEST_SUITE_P(Instants, InterruptedResync, testing::Range(0, 2000, 200));
+INSTANTIATE_TEST_SUITE_P(Instants, InterruptedResync, testing::Range(0, 500, 50));
 
 }  // namespace
 }  // namespace fencevol
