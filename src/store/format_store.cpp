@@ -55,10 +55,10 @@ Task<Result<bool>> check_may_overwrite(StoreFile& file, StoreParameters paramete
   co_return make_error(ErrorCode::already_exists, "{}", existing.error().message);
 }
 
-// The superblock comes first, so an interrupted format leaves a store whose owner is known. The
-// roots carry the new nonce, so that store fails to open.
+// A first superblock shows that a store whose format is interrupted has this owner and no data.
 Task<Status> write_empty_store(StoreFile& file, Superblock superblock) {
-  if (const Status status = co_await repair_superblock(file, superblock); !status) {
+  const Superblock incomplete{superblock.parameters, incomplete_format_nonce, superblock.layout};
+  if (const Status status = co_await repair_superblock(file, incomplete); !status) {
     co_return status;
   }
   const StoreLayout& layout = superblock.layout;
@@ -72,7 +72,7 @@ Task<Status> write_empty_store(StoreFile& file, Superblock superblock) {
       }
     }
   }
-  co_return Status{};
+  co_return co_await repair_superblock(file, superblock);
 }
 
 }  // namespace
@@ -110,7 +110,7 @@ Task<Status> format_store(NodeContext context, StoreParameters parameters, Forma
   if (mode == FormatMode::reinitialize) {
     increment_counter<"store.reinitialized">();
   }
-  const StoreNonce nonce{context.loop.get_random()};
+  const StoreNonce nonce{std::max<uint64_t>(context.loop.get_random(), 1)};
   co_return co_await write_empty_store(**file, {std::move(parameters), nonce, *layout});
 }
 

@@ -166,6 +166,10 @@ Task<Result<StoreParameters>> read_store_parameters(NodeContext context) {
   }
   const Result<Superblock> superblock =
       co_await identify_store(**file, StoreOwner::make_for_node(context));
+  if (superblock && superblock->nonce == incomplete_format_nonce) {
+    co_return make_error(ErrorCode::not_found, "the format of store {} was interrupted",
+                         context.node.store_path);
+  }
   co_return superblock.map(&Superblock::parameters);
 }
 

@@ -92,7 +92,8 @@ Task<Status> format_store(NodeContext context, StoreParameters parameters, Forma
 Task<Result<uint64_t>> grow_store(NodeContext context, std::optional<uint64_t> size,
                                   Function<Status()> extend_file);
 
-// Fails with ErrorCode::not_found if the path does not exist, and otherwise like identify_store().
+// Fails with ErrorCode::not_found if the path does not exist or its format was interrupted, and
+// otherwise like identify_store().
 Task<Result<StoreParameters>> read_store_parameters(NodeContext context);
 
 // Gives a store that has no intact superblock one with `parameters`. Nothing in such a store names

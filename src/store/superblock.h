@@ -9,6 +9,8 @@ namespace fencevol {
 // A random value that is chosen by each format and never leaves the store. It tells the store's own
 // structures from those of an earlier format, and from anything that a tenant writes as data.
 enum class StoreNonce : uint64_t {};
+// The superblock has this nonce until the format is complete.
+inline constexpr StoreNonce incomplete_format_nonce{};
 
 // Precedes the superblock. Every structure of version 1 is valid in version 2.
 struct StoreFormatTag {

@@ -35,6 +35,7 @@ class StoreHarness {
   void begin_open();
   Status open();
   void kill_process();
+  void restart_process();
   void cut_power(PowerLossMode mode = PowerLossMode::any);
 
   Store& get_store() { return *target_->store; }
@@ -65,8 +66,6 @@ class StoreHarness {
     std::unique_ptr<Store> store;
     TaskScope tasks;
   };
-
-  void restart_process();
 
   SimulatedMachine& machine_;
   Target* target_ = nullptr;

@@ -76,6 +76,27 @@ TEST_F(StoreTest, FormatRejectsASmallStoreWithoutCreatingIt) {
   EXPECT_TRUE(get_disk().list_files().empty());
 }
 
+TEST_F(StoreTest, InterruptedFormatLeavesABlankOrUsableStore) {
+  std::optional<Status> status;
+  for (Duration duration{}; !status; duration += 100us) {
+    SCOPED_TRACE(fmt::format("duration={} us", duration / 1us));
+    restart_process();
+    get_disk().erase_files();
+    process->create_object<TaskScope>().spawn(
+        format_store(process->get_context(), parameters, FormatMode::reinitialize),
+        [&](Status result) { status = std::move(result); });
+    simulator.run_for(duration);
+    restart_process();
+    const auto stored = simulator.run_task(read_store_parameters(process->get_context()));
+    if (!stored) {
+      ASSERT_EQ(stored.error().code, ErrorCode::not_found);
+      ASSERT_FALSE(status);
+      ASSERT_TRUE(format(FormatMode::reinitialize));
+    }
+    ASSERT_TRUE(open());
+  }
+}
+
 TEST_F(StoreTest, MissingStoreIsNotFound) {
   get_disk().erase_files();
   EXPECT_EQ(get_open_error(), ErrorCode::not_found);
