@@ -87,6 +87,7 @@ are history; [docs/](../docs/) describes the present.
 - [bugs-runtime](bugs-runtime.md): Bugs in streams and files
 - [review](review.md): Faults found by reading the code against the guarantees and invariants
 - [review-space](review-space.md): A second reading of late fixes, and an audit of crash consistency
+- [review-old-disks](review-old-disks.md): A second reading of the exact floor, cold starts, store faults and their tests
 - [review-audit](review-audit.md): A second reading of the changes before the final audit
 - [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
 - [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes

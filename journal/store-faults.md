@@ -52,6 +52,7 @@ that causes the problem. The view therefore records the store's mount point.
 Exiting at once destroys an unlinked only copy. Staying for ever lets `min_copies = 2` count a copy that no restart
 finds. The monitors treat the target as drained, and it exits when it is in no in-sync set. It keeps acknowledging
 writes while it is alone: the alternative stops the volume for a mere rename, and protects none of the earlier data.
+A [review](review-old-disks.md) later chose that alternative.
 
 ## Copy-on-write
 

@@ -262,7 +262,7 @@ bool Consensus::has_reported(MonitorId peer) const {
 
 // I16. Either enough current monitors have reported to intersect every majority that included this
 // one, or every monitor has, and nothing shows that a majority of the disks lacks writes.
-void Consensus::continue_recovery(bool is_confirmed_by_members) {
+void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_time) {
   if (!is_collecting_reports()) {
     return;
   }
@@ -282,14 +282,15 @@ void Consensus::continue_recovery(bool is_confirmed_by_members) {
   if (current_count >= majority) {
     finish_recovery();
   } else if (has_all_reports && is_confirmed_by_members) {
-    start_cold();
+    start_cold(wall_time);
   }
 }
 
-// I22: the disks that have reported may all be old copies.
-void Consensus::start_cold() {
+// I22: the disks that have reported may all be old copies, which lack an earlier cold start too.
+void Consensus::start_cold(Duration wall_time) {
   Generation& cold_start = state_.generations.cold_start;
-  cold_start = {std::max(cold_start, state_.view->confirmed_cold_start).number + 1, process_};
+  const uint64_t known_number = std::max(cold_start, state_.view->confirmed_cold_start).number;
+  cold_start = {make_epoch_floor(known_number, wall_time), process_};
   finish_recovery();
 }
 
@@ -315,7 +316,7 @@ Status Consensus::force_recovery(const ViewPointer& member_view, Duration wall_t
       std::max(state_.generations.get_epoch_floor(), state_.view->epoch_floor), wall_time);
   state_.term = std::max(state_.term + 1, floor);
   start_recovery(floor);
-  start_cold();
+  start_cold(wall_time);
   return {};
 }
 

@@ -71,7 +71,7 @@ class Consensus {
   void handle_disconnect(MonitorId peer);
   void finish_write(TimePoint now);
   // Ends the recovery if there are enough reports. `is_confirmed_by_members`: see MemberViews.
-  void continue_recovery(bool is_confirmed_by_members);
+  void continue_recovery(bool is_confirmed_by_members, Duration wall_time);
   // Requires can_propose(). `view.version` follows that of the committed view.
   void propose(View view);
   // Operator override of I16. `member_view` is the newest view that a member offered, or null.
@@ -119,7 +119,7 @@ class Consensus {
   void start_campaign(TimePoint now);
   void start_recovery(uint64_t min_generation = 0);
   void collect_report(ConsensusMessage message);
-  void start_cold();
+  void start_cold(Duration wall_time);
   void finish_recovery();
 
   const MonitorId self_;

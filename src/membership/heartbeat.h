@@ -60,6 +60,7 @@ struct Heartbeat {
   Duration lease_timeout{};
   Duration lease_held_duration{};
   uint64_t view_version = 0;
+  Generation confirmed_cold_start;  // Of the same view.
   // Bit m is set if monitor m does not answer the sender; the receiver relays the heartbeat to it.
   uint32_t unreachable_monitors = 0;
   bool is_urgent = false;  // Carries a new request, so the leader acts on it at once.

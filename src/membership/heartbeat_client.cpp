@@ -146,7 +146,8 @@ void HeartbeatClient::send_heartbeats() {
                 .sequence = ++sequence_,
                 .send_time = now.time_since_epoch(),
                 .lease_timeout = context_.node.settings.lease_timeout,
-                .view_version = view_ ? view_->version : 0};
+                .view_version = view_ ? view_->version : 0,
+                .confirmed_cold_start = view_ ? view_->confirmed_cold_start : Generation{}};
   auto& heartbeat = std::get<Heartbeat>(message);
   {
     const std::scoped_lock lock(mutex_);
@@ -213,7 +214,7 @@ Status HeartbeatClient::handle_view_update(ViewUpdate update) {
     return make_error(ErrorCode::protocol_violation, "view has cluster_id {:x}; expected {:x}",
                       to_integer(update.view.cluster_id), to_integer(context_.cluster.cluster_id));
   }
-  if (view_ && update.view.version <= view_->version) {
+  if (view_ && update.view.get_id() <= view_->get_id()) {
     return {};
   }
   Result<View> view = apply_view_update(view_.get(), std::move(update));

@@ -52,7 +52,8 @@ void HeartbeatServer::handle_message(uint64_t session_id, MemberMessage& message
   if (!is_congested) {
     session.connection->send(acknowledgement);
   }
-  session.view_version = std::max(session.view_version, heartbeat.view_version);
+  session.view_id =
+      std::max(session.view_id, ViewId{heartbeat.confirmed_cold_start, heartbeat.view_version});
   send_view_update(session);
 }
 
@@ -143,10 +144,12 @@ void HeartbeatServer::publish_view(ViewPointer view) {
 
 void HeartbeatServer::send_view_update(Session& session) {
   const ViewPointer& view = history_.get_view();
-  if (view && view->version > session.view_version && session.incarnation != Incarnation{} &&
+  if (view && view->get_id() > session.view_id && session.incarnation != Incarnation{} &&
       session.connection->get_stream().get_queued_bytes() <= max_queued_bytes) {
-    session.connection->send(history_.make_update(session.view_version));
-    session.view_version = view->version;
+    // A view from before the cold start may be a lost one, to which the changes do not apply.
+    const bool has_base = session.view_id.cold_start == view->confirmed_cold_start;
+    session.connection->send(history_.make_update(has_base ? session.view_id.version : 0));
+    session.view_id = view->get_id();
   }
 }
 

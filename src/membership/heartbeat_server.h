@@ -44,7 +44,7 @@ class HeartbeatServer {
     std::unique_ptr<Connection<MemberMessage, MonitorMessage>> connection;
     TimePoint receive_time;
     Incarnation incarnation{};  // Zero until its first heartbeat.
-    uint64_t view_version = 0;  // The member has this view, or it is on its way.
+    ViewId view_id;             // The member has this view, or it is on its way.
   };
 
   void accept_stream(std::unique_ptr<Stream> stream);

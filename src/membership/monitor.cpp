@@ -169,8 +169,9 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   acknowledgement.generations = consensus_.get_generations();
   if (heartbeat.find_target() != nullptr) {
     acknowledgement.floors = floors_.get_floors();
-  } else if (acknowledgement.generations.cold_start > accepted.confirmed_cold_start) {
-    return acknowledgement;  // I22: a lost view may have fenced the host.
+  } else if (acknowledgement.generations.cold_start > accepted.confirmed_cold_start ||
+             heartbeat.confirmed_cold_start != accepted.confirmed_cold_start) {
+    return acknowledgement;  // I22: a lost view may have started or ended the host's epoch.
   }
   if (const ViewPointer& committed = consensus_.get_committed_view()) {
     acknowledgement.lease_duration = grantor_.grant_lease(heartbeat, accepted, *committed, now);
@@ -289,7 +290,8 @@ void Monitor::schedule_step(bool is_policy_due) {
 
 void Monitor::run_step() {
   const TimePoint now = context_.loop.get_time();
-  consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now));
+  consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now),
+                               context_.loop.get_wall_time());
   links_.close_replaced_links();
   track_leadership();
   publish_committed_view();

@@ -4,6 +4,11 @@
 
 namespace fencevol {
 
+bool View::has_min_copies(ShardId shard) const {
+  const auto has_store = [this](TargetId target) { return !get_target(target).is_store_lost; };
+  return std::ranges::count_if(get_shard(shard).in_sync, has_store) >= min_copies;
+}
+
 bool View::is_host_held(std::string_view name) const {
   return std::ranges::any_of(
       hosts, [name](const HostEntry& host) { return host.is_held && host.name == name; });

@@ -89,14 +89,24 @@ struct ShardEntry {
   std::vector<TargetId> unconfirmed_exclusions;
 };
 
+// Orders views. Versions repeat after a cold start with old disks (I22).
+struct ViewId {
+  auto operator<=>(const ViewId&) const = default;
+
+  Generation cold_start;
+  uint64_t version = 0;
+};
+
 struct View {
+  ViewId get_id() const { return {confirmed_cold_start, version}; }
   // Returns null if `host` has never joined.
   const HostEntry* find_host(HostId host) const {
     return to_integer(host) < hosts.size() ? &hosts[to_integer(host)] : nullptr;
   }
   const ShardEntry& get_shard(ShardId shard) const { return shards.at(to_integer(shard)); }
   const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
-  bool has_min_copies(ShardId shard) const { return get_shard(shard).in_sync.size() >= min_copies; }
+  // A lost store is no copy, because it would not survive a crash of its target.
+  bool has_min_copies(ShardId shard) const;
   bool is_host_held(std::string_view name) const;
   bool is_unverified(ShardId shard) const {
     return std::ranges::count(unverified_shards, shard) != 0;

@@ -68,6 +68,7 @@ void Primary::advance_commit() {
   // I22. No host learns of the commits before StartEpoch until that is committed too.
   if (floor_client_) {
     if (lsn >= start_lsn_) {
+      core_.proof.record_durable_lsn(lsn);  // I17: the marker covers every floor.
       floor_client_->request_floor(lsn);
     }
     lsn = std::min(lsn, std::max(floor_client_->get_saved_lsn(), start_lsn_ - 1));
@@ -333,7 +334,7 @@ void Primary::fill_report(ShardReport& report) const {
                                         core_.get_target_name(report.change->peer));
   } else if (!service_) {
     report.waiting_reason = fmt::format("committing the log of shard epoch {}", epoch_);
-  } else if (!has_min_copies()) {
+  } else if (core_.get_entry().in_sync.size() < core_.view->min_copies) {
     report.waiting_reason = fmt::format(
         "writes wait for another in-sync target, because min_copies is {}", core_.view->min_copies);
   } else if (!may_raise_quota()) {

@@ -18,7 +18,7 @@ class PrimaryLog {
 
   // Includes uncommitted records.
   virtual const ShardState& get_state() const = 0;
-  // Stands still while the shard has fewer in-sync targets than View::min_copies, and is zero if it
+  // Stands still while the shard has fewer copies than View::min_copies, and is zero if it
   // has had too few for the whole shard epoch. read() then also returns newer versions.
   virtual LogPosition get_committed_position() const = 0;
   virtual bool has_min_copies() const { return true; }

@@ -54,7 +54,7 @@ bool Replica::has_same_generations(const View& first, const View& second, Target
 
 void Replica::adopt_view(ViewPointer view) {
   const ShardEntry& entry = view->get_shard(core_.shard);
-  if (core_.view && view->version <= core_.view->version) {
+  if (core_.view && view->get_id() <= core_.view->get_id()) {
     return;
   }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));

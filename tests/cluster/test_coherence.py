@@ -82,9 +82,11 @@ def test_concurrent_first_writes_to_an_extent_share_one_allocation(handles):
 
 
 @pytest.mark.parametrize("successor_index", [0, 1])
+@pytest.mark.parametrize("is_shared", [True, False])
 def test_requests_of_a_closed_connection_never_follow_its_successor(
-    shared_cluster, disk, successor_index
+    shared_cluster, is_shared, successor_index
 ):
+    disk = shared_cluster.create_disk(is_shared=is_shared)
     # First writes are slow, so most of the requests are unfinished or unread at the close.
     requests = b"".join(
         encode_request(COMMAND_WRITE, index % 64 * MIB, 1) + b"o" for index in range(4096)

@@ -2,9 +2,10 @@
 
 import shutil
 
+import nbd
 import pytest
 
-from clients import run_qemu_io
+from clients import connect_handle, run_qemu_io
 from harness import wait_until
 
 OLD_PATTERN = 1
@@ -53,6 +54,12 @@ def wait_for_reason(cluster, text):
         return status["quorum"] and any(text in reason for reason in reasons)
 
     wait_until(has_reason, f"a shard waits because of {text!r}")
+
+
+def force_first_target(cluster):
+    """Ends a cold start that waits for target-1."""
+    wait_for_reason(cluster, "waiting for target-1 to compare logs")
+    cluster.run_cli("force", "target-0", "--accept-data-loss")
 
 
 @pytest.fixture
@@ -129,11 +136,43 @@ def test_old_monitors_that_lack_only_a_host_epoch_replay_its_journal(cluster):
     verify_pattern(cluster, disk, OLD_PATTERN)
 
 
+@pytest.mark.parametrize("cold_start_end", ["reports", "force"])
+def test_host_with_a_lost_view_serves_nothing_from_its_cache(cluster, disk, cold_start_end):
+    *other_nodes, host = cluster.nodes
+    old_nodes = [*cluster.monitors, cluster.targets[0]]
+    host.stop_process()
+    copy_disks(old_nodes)
+    # The lost views include a cold start, and outnumber those that follow the second one.
+    cluster.cut_power(cluster.monitors)
+    start_nodes([*cluster.monitors, host])
+    force_first_target(cluster)
+    for _ in range(10):
+        cluster.wait_for_state(host, "active")
+        cluster.run_cli("host", "fence", host.name)
+    save_pattern(host, disk, NEW_PATTERN)
+    handle = connect_handle(host, disk)
+    assert handle.pread(1, 0) == bytes([NEW_PATTERN])
+    host.pause_process()
+    cluster.cut_power(other_nodes)
+
+    exchange_disks(cluster, old_nodes)
+    start_nodes([*old_nodes, cluster.hosts[0]])
+    if cold_start_end == "force":
+        force_first_target(cluster)
+    else:
+        cluster.targets[1].start_process()
+    run_qemu_io(cluster.hosts[0], disk, f"read -P {OLD_PATTERN} 0 400k")
+    host.resume_process()
+    with pytest.raises(nbd.Error):
+        handle.pread(1, 0)
+    cluster.wait_for_state(host, "active")
+    verify_pattern(cluster, disk, OLD_PATTERN)
+
+
 def test_cold_start_without_a_target_needs_one_override_and_loses_nothing(cluster, disk):
     cluster.cut_power(cluster.nodes)
     start_nodes([*cluster.monitors, cluster.targets[0], *cluster.hosts])
-    wait_for_reason(cluster, "waiting for target-1 to compare logs")
-    cluster.run_cli("force", "target-0", "--accept-data-loss")
+    force_first_target(cluster)
     verify_pattern(cluster, disk, OLD_PATTERN)
     cluster.reopen_cluster()
     cluster.run_cli("check")

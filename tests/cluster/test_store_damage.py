@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 from clients import connect_handle, open_disk, run_qemu_io
+from harness import wait_until
 from store_files import (
     assert_written_disk_is_intact,
     create_written_disk,
@@ -57,6 +58,35 @@ def test_damaged_data_in_the_last_batch_is_an_error_for_one_block(cluster, fault
                     reader.pread(BLOCK_SIZE, index * BLOCK_SIZE)
             else:
                 assert reader.pread(BLOCK_SIZE, index * BLOCK_SIZE) == block
+
+
+def test_damaged_data_of_a_batch_that_waits_for_the_floor_needs_no_force(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["lease_timeout=4s", "fence_timeout=5s"])
+    target, store_path = cluster.targets[0], get_store_path(cluster.targets[0])
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    handle, block = connect_handle(cluster.hosts[0], disk), os.urandom(BLOCK_SIZE)
+    handle.pwrite(os.urandom(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
+    for monitor in cluster.monitors[1:]:
+        monitor.pause_process()
+    state_path = cluster.monitors[0].directory / "data" / "monitor.state"
+
+    def read_floors():
+        state = state_path.read_bytes()
+        return [state[end - BLOCK_SIZE:end] for end in (len(state) // 2, len(state))]
+
+    floors = read_floors()
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(block)), 0, flags=nbd.CMD_FLAG_FUA)
+    wait_until(lambda: block in store_path.read_bytes(), "the store has the block")
+    wait_until(lambda: read_floors() != floors, "monitor-0 has its position")
+    target.kill_process()
+    for monitor in cluster.monitors[1:]:
+        monitor.resume_process()
+
+    damage_blocks(target, [store_path.read_bytes().index(block)])
+    target.start_process()
+    run_qemu_io(cluster.hosts[1], disk, "read -P 7 4k 4k")
 
 
 @pytest.mark.parametrize("damaged_count", [1, 2])

@@ -4,8 +4,10 @@ import os
 import shutil
 import signal
 
+import nbd
 import pytest
 
+from clients import open_disk, run_qemu_io
 from harness import FENCEVOL, MIB, run_failing_command, wait_until
 from loop_device import attach_loop_device, resize_loop_device
 from store_files import (
@@ -76,6 +78,27 @@ def test_only_current_copy_is_kept_until_the_peer_has_it(cluster):
     assert_written_disk_is_intact(cluster, disk)
 
 
+def test_write_is_not_saved_while_only_a_lost_store_has_it(cluster):
+    target, peer = cluster.targets
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    data = nbd.Buffer.from_bytearray(bytearray([9] * 4096))
+    with open_disk(cluster.hosts[0], disk) as handle:
+        handle.pwrite(b"\x08" * 4096, 0, nbd.CMD_FLAG_FUA)
+        get_store_path(target).unlink()
+        wait_until(lambda: cluster.list_events("store_lost"), "the monitors know")
+        cookie = handle.aio_pwrite(data, 0, flags=nbd.CMD_FLAG_FUA)
+        handle.poll(3000)
+        assert not handle.aio_command_completed(cookie)
+        assert cluster.get_status()["health"] == "writes_wait"
+        peer.start_process()
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
+    wait_for_exit(target)
+    run_qemu_io(cluster.hosts[1], disk, "read -P 9 0 4k", "read -P 7 4k 4M")
+    assert cluster.list_events("fencing") == []
+
+
 def test_loss_of_the_only_current_store_cancels_the_drain_of_the_peer(cluster):
     target, peer = cluster.targets
     cluster.run_cli("target", "drain", peer.name)
@@ -98,7 +121,7 @@ def test_data_survives_the_loss_of_both_stores(cluster):
     for monitor in cluster.monitors:
         monitor.resume_process()
     wait_until(lambda: len(cluster.list_events("store_lost")) >= 2, "the monitors know")
-    assert cluster.wait_for_health("degraded")
+    assert cluster.wait_for_health("writes_wait")
     for command in (["check"], ["scrub"], ["target", "drain", second.name]):
         assert "is lost" in cluster.run_failing_cli(*command)
     assert_stop_is_refused(first)

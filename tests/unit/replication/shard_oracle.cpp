@@ -116,7 +116,8 @@ void OracleService::run_operation() {
   const uint32_t first = draw_below(options.blocks_per_extent);
   const uint32_t end = std::min(first + 1 + draw_below(3), options.blocks_per_extent);
   const uint32_t choice = draw_below(20);
-  if (choice == 0 && pending_read_count_ < 4) {
+  // Without min_copies a service must not read what it has written; see PrimaryLog.
+  if (choice == 0 && pending_read_count_ < 4 && log_.has_min_copies()) {
     read_extent(extent);
   } else if (choice <= 3) {
     zero_blocks({extent, BlockMask::make_range(first, end)});
