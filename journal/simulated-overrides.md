@@ -48,6 +48,7 @@ blocks in which every operation wrote or returned zeros.
 | The view went backwards, and no host got a lease again. | Forced monitors with empty disks restarted at term 1. The third monitor returned with a higher term and an older view, and won. | at least 1 of 1,000 default seeds |
 | No disk could be opened after a rollback. | The recovery wrote a stamp block, and the store was full. | 4 of 700 `overrides` seeds |
 | A regrown disk returned data from before its shrink. | The rollback kept the shrink and lost its discards. Growth zeroed only the rest of the last block, not of the last extent. | 1 of 700 |
+| The same, although the shrink preceded the copy time. | Only growth zeroed the rest of a partial last block. The rollback kept the growth and lost that write. | 1 of 900 |
 | A forced old copy failed reads of a block. | The copy had a torn last batch. The floor was beyond it, so it counted as durable and damaged. | 1 of 800 |
 
 The last fix is partial: if the floor lies exactly in the torn batch, nothing tells it from a damaged one. The generator

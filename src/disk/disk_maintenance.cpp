@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/counters.h"
+#include "base/log.h"
 #include "base/units.h"
 #include "disk/disk_name.h"
 #include "runtime/concurrency.h"
@@ -138,8 +139,7 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool 
   if (size < entry->size) {
     co_return co_await truncate_disk(*entry, size, false);
   }
-  // Shrinking leaves the rest of the last block as it is, since writing it needs store space.
-  // I23: an override can also keep a shrink and undo its discards in the last extent.
+  // I23: an override can keep a shrink and undo its zeroing of the last extent.
   const Status status =
       co_await discard_range(entry->id, entry->size, round_up(entry->size, extent_size));
   if (!status) {
@@ -284,6 +284,14 @@ Task<Status> DiskMaintenance::finish_cleanup(CatalogEntry& entry) {
                                                round_up(entry.cleanup_limit, extent_size));
   if (!status) {
     co_return status;
+  }
+  // P8: the rest of the last block. A full store refuses that only if the block holds no data.
+  // An unreadable block must not block the cleanup; a growth tries again.
+  const Status tail_status =
+      co_await discard_range(entry.id, entry.size, round_up(entry.size, block_size));
+  if (!tail_status && tail_status.error().code != ErrorCode::no_space) {
+    log_warning("cannot zero the end of disk '{}' after its shrink: {}", entry.name,
+                tail_status.error().message);
   }
   entry.cleanup_limit = 0;
   Task<Status> task =

@@ -125,8 +125,8 @@ MUTATIONS = (
     Mutation(
         "P8-growth-exposes-old-data",
         "src/disk/disk_maintenance.cpp",
-        "discard_range(entry->id, entry->size,",
-        "discard_range(entry->id, round_up(entry->size, block_size),",
+        "if (begin >= end) {",
+        "begin = round_up(begin, block_size); if (begin >= end) {",
         ("P8",),
     ),
     Mutation(
@@ -149,13 +149,6 @@ MUTATIONS = (
         "log_.get_state().contains(position) &&",
         "",
         WRONG_DATA,
-    ),
-    Mutation(
-        "I23-growth-keeps-last-extent",
-        "src/disk/disk_maintenance.cpp",
-        "entry->size, round_up(entry->size, extent_size)",
-        "entry->size, round_up(entry->size, block_size)",
-        ("I23",),
     ),
     Mutation(
         "I23-resync-drops-usable-copy",

@@ -1,0 +1,75 @@
+// A rollback keeps a disk's new size, and loses the zeros that were written with it.
+#include "simulation/tests/scenario.h"
+
+namespace fencevol {
+namespace {
+
+class ResizeRollback : public Scenario {
+ protected:
+  void SetUp() override {
+    Scenario::SetUp();
+    Client& writer = open_client(0);
+    old_value_ = save_blocks(writer, 0, 2);
+    writer.get_process().kill_process();
+  }
+
+  void shrink_to_one_cell() {
+    ASSERT_TRUE(simulator.run_task(cluster.shrink_disk(0, disk, 1, 10s)));
+  }
+  void regrow_disk() { ASSERT_TRUE(simulator.run_task(cluster.regrow_disk(0, disk, 10s))); }
+
+  void stop_second_target() {
+    cluster.get_observer().allow_rollback(cluster.get_time());
+    get_target(1).process->kill_process();
+  }
+
+  // The first shard group holds the disk's data, and another one the metadata.
+  void force_second_target_with_new_metadata() {
+    for (const auto& loop : get_target(0).process->get_loops()) {
+      if (loop->get_name().ends_with("shard-group-0")) {
+        loop->pause_loop();
+      }
+    }
+    cluster.start_node(get_target(1));
+    ASSERT_TRUE(simulator.run_until([&] {
+      return cluster.get_observer().get_view().get_shard(metadata_shard).is_in_sync(TargetId{1});
+    }));
+    get_target(0).machine.cut_power();
+    simulator.run_for(3s);
+    ASSERT_TRUE(simulator.run_task(
+        force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));
+    cluster.start_node(get_target(0));
+    wait_until_healthy();
+    ASSERT_EQ(history.rollbacks.size(), 1U);
+  }
+
+  void expect_old_data_only_in_first_cell() {
+    std::vector<CellValue> expected(2 * cells_per_block, zero_value);
+    expected.front() = old_value_;
+    ASSERT_EQ(run_request(open_client(1), OperationKind::read, CellRange::make_blocks(0, 2)),
+              Outcome::success);
+    EXPECT_EQ(history.operations.back().values, expected);
+  }
+
+ private:
+  CellValue old_value_ = 0;
+};
+
+TEST_F(ResizeRollback, GrowthAfterItExposesNoOldData) {
+  stop_second_target();
+  shrink_to_one_cell();
+  force_second_target_with_new_metadata();
+  regrow_disk();
+  expect_old_data_only_in_first_cell();
+}
+
+TEST_F(ResizeRollback, GrowthBeforeItExposesNoOldData) {
+  shrink_to_one_cell();
+  stop_second_target();
+  regrow_disk();
+  force_second_target_with_new_metadata();
+  expect_old_data_only_in_first_cell();
+}
+
+}  // namespace
+}  // namespace fencevol
