@@ -54,7 +54,7 @@ def test_host_that_has_never_joined_can_be_held(cluster):
     run_qemu_io(new_host, disk, "write -P 1 0 4k")
 
 
-@pytest.mark.parametrize("is_stopped", [False], ids=["active"])
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["active", "stopped"])
 def test_client_from_before_a_hold_stays_stale(cluster, is_stopped):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
     with QemuClient(host, disk, reconnect_delay=3) as client:
