@@ -1,4 +1,4 @@
-// Frees extents whose disks are unknown.
+// Removes the mappings of extents whose disks are unknown.
 #pragma once
 
 #include <set>
@@ -11,5 +11,10 @@ namespace fencevol {
 // Scans the map of every disk, and frees each of `extents` that is mapped. No disk may be open.
 Task<Status> unmap_extents(MetadataStore& store, Catalog& catalog, ExtentMap& map,
                            std::set<VolumeExtent> extents);
+
+// Replaces each mapping of one of `extents` by lost data; Journal::write_in_place() waits for the
+// commit. The extents stay leaked until a repair.
+Task<Status> mark_extents_lost(MetadataStore& store, Catalog& catalog,
+                               std::set<VolumeExtent> extents);
 
 }  // namespace fencevol

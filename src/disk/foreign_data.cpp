@@ -79,6 +79,9 @@ Task<Status> ForeignData::discard_foreign_data() {
       "volume_recovery", store_.get_context().node.name,
       fmt::format("zeroed {} free extents, and {} that held the data of another reservation",
                   scan.free_extents.size(), scan.mismatched_extents.size()));
+  if (Status status = co_await discard_unverifiable_data(scan.unverifiable_extents); !status) {
+    co_return status;
+  }
   std::set<VolumeExtent> unstamped_extents;
   const Status status =
       co_await for_each_index(scan.mismatched_blocks.size(), scan_concurrency, [&](uint64_t index) {
@@ -90,6 +93,27 @@ Task<Status> ForeignData::discard_foreign_data() {
   // I18: these extents are empty, and no write may reach them under the wrong stamp.
   increment_counter<"disk.unstamped_extents_freed">();
   co_return co_await unmap_extents(store_, catalog_, map_, std::move(unstamped_extents));
+}
+
+// The data may be another disk's, or a saved write of this one, so a read may return neither it nor
+// zeros. The marks commit first, because a repeated recovery finds only extents that hold data.
+Task<Status> ForeignData::discard_unverifiable_data(const std::vector<VolumeExtent>& extents) {
+  if (extents.empty()) {
+    co_return {};
+  }
+  Task<Status> marking = mark_extents_lost(store_, catalog_, {extents.begin(), extents.end()});
+  if (Status status = co_await marking; !status) {
+    co_return status;
+  }
+  co_await store_.get_journal().write_in_place();
+  store_.get_context().events.record_event(
+      "corruption", store_.get_context().node.name,
+      fmt::format("the data of {} extents is lost, because their stamps are unreadable; run "
+                  "`fencevol check --repair`",
+                  extents.size()));
+  co_await store_.zero_extents(extents);
+  store_.release_extent_locks(extents);
+  co_return {};
 }
 
 Task<Status> ForeignData::restore_stamps(const MismatchedBlock& mismatched,
@@ -175,17 +199,20 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
   const ByteView expected = get_block_payload(pin->get_bytes());
   // An unreadable copy proves nothing about the owner of the data.
   const Result<Bytes> actual = co_await stamps_.read_data_copy(block);
+  const bool is_unreadable = !actual || is_block_damaged(pin->get_bytes());
   std::vector<VolumeExtent> foreign_extents;
   MismatchedBlock mismatched{block};
   for (uint32_t bit = begin; bit < end; ++bit) {
     const bool is_free = !group.allocated.test(bit);
-    const bool is_mismatched = !actual || is_block_damaged(pin->get_bytes()) ||
-                               get_stamp(*actual, bit - begin) != get_stamp(expected, bit - begin);
+    const bool is_mismatched =
+        is_unreadable || get_stamp(*actual, bit - begin) != get_stamp(expected, bit - begin);
     const VolumeExtent extent = store_.get_geometry().get_extent(block.group, bit);
     if (is_mismatched) {
       mismatched.extents.push_back(extent);
     }
-    if (group.occupied.test(bit) && (is_free || is_mismatched)) {
+    if (group.occupied.test(bit) && !is_free && is_unreadable && scan.action == Action::discard) {
+      scan.unverifiable_extents.push_back(extent);
+    } else if (group.occupied.test(bit) && (is_free || is_mismatched)) {
       foreign_extents.push_back(extent);
       (is_free ? scan.free_extents : scan.mismatched_extents).push_back(extent);
     }

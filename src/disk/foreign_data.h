@@ -35,6 +35,8 @@ class ForeignData {
     std::vector<VolumeExtent> free_extents;        // They hold data.
     std::vector<VolumeExtent> mismatched_extents;  // They hold data, and their stamps differ.
     std::vector<MismatchedBlock> mismatched_blocks;
+    // Only for Action::discard. They hold data, and a copy of their stamp is unreadable.
+    std::vector<VolumeExtent> unverifiable_extents;
   };
 
   struct GroupState {
@@ -44,6 +46,7 @@ class ForeignData {
 
   Task<Status> run_recovery(uint64_t volume_epoch);
   Task<Status> discard_foreign_data();
+  Task<Status> discard_unverifiable_data(const std::vector<VolumeExtent>& extents);
   Task<Status> restore_stamps(const MismatchedBlock& mismatched,
                               std::set<VolumeExtent>& unstamped_extents);
   Task<Status> scan_volume(Scan& scan);

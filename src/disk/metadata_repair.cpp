@@ -91,14 +91,15 @@ Task<Status> MetadataRepair::rewrite_cached_block(BlockIndex block, RepairReport
 // The creation lock of all buckets also excludes other repairs.
 Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& damaged_blocks,
                                               RepairReport& report) {
-  if (Status status = co_await foreign_data_.recover_volume(); !status) {
-    co_return status;
-  }
   AdvisoryLockGuard lock;
   co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
   CatalogRepair catalog_repair(store_, catalog_, report);
   std::vector<BlockIndex> map_blocks;
   Status status = co_await catalog_repair.repair_pages();
+  // The recovery can need the whole catalog.
+  if (status) {
+    status = co_await foreign_data_.recover_volume();
+  }
   if (status) {
     status = co_await for_each_index(damaged_blocks.size(), 1, [&](uint64_t index) {
       return prepare_block(damaged_blocks[index], map_blocks, report);

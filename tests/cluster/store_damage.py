@@ -52,6 +52,12 @@ def is_stamp_block(block: bytes) -> bool:
     return stamps is not None and len(set(stamps)) == 1 and stamps[0] != 0
 
 
+def is_stamp_copy(block: bytes) -> bool:
+    """Matches a data shard's copy of a group's first stamps."""
+    stamp = block[:8]
+    return len(set(stamp)) > 2 and block.startswith(4 * stamp) and block.endswith(bytes(16))
+
+
 def match_slot_pool(used_count: int) -> BlockPredicate:
     return lambda block: unpack_payload(block, "<II", 8) == (used_count, 0)
 

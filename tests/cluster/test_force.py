@@ -6,8 +6,9 @@ import signal
 
 import pytest
 
+import store_damage
 from clients import QemuClient, assert_same_bytes, open_disk, read_range, run_qemu_io
-from harness import KIB, MIB, wait_until
+from harness import KIB, MIB, run_command, wait_until
 
 
 def exclude_target(cluster, target):
@@ -129,3 +130,28 @@ def test_host_epochs_do_not_repeat_after_old_monitors_are_forced(cluster):
     wait_until(lambda: cluster.get_node_status(host)["has_lease"], f"{host.name} has rejoined")
     assert cluster.get_node_status(host)["epoch"] > used_epoch
     run_qemu_io(host, disk, "read -P 2 0 4k")
+
+
+@pytest.mark.parametrize("loses_page", [False, True])
+@pytest.mark.parametrize("is_selected", [store_damage.is_stamp_block, store_damage.is_stamp_copy])
+def test_unreadable_stamps_never_turn_saved_data_into_zeros(cluster, is_selected, loses_page):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 4k")
+    host.restart_process()
+    cluster.targets[1].stop_process()
+    cluster.wait_for_exclusion(cluster.targets[1])
+    run_qemu_io(host, disk, "write -P 2 4k 4k")
+    store_damage.corrupt_blocks(cluster.targets[1:], is_selected)
+    if loses_page:
+        store_damage.corrupt_blocks(cluster.targets[1:], store_damage.match_catalog_page(disk))
+    replace_current_target(cluster)
+
+    read = run_command("qemu-io", "-f", "raw", "-c", "read 0 4k", host.get_uri(disk), check=False)
+    assert read.returncode != 0
+    cluster.targets[0].start_process()
+    cluster.wait_for_health("redundant")
+    assert f"offset 0, length {MIB}\n" in cluster.run_cli("check", "--repair")
+    with QemuClient(host, disk, reconnect_delay=0) as client:
+        assert not client.run_request("read 0 4k")
+    run_qemu_io(host, disk, "write -P 3 0 4k", "read -P 3 0 4k", "read -P 0 1M 1M")
+    cluster.run_cli("check")
