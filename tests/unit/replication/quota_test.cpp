@@ -245,6 +245,20 @@ TEST_F(Quota, OfAnExcludedReplicaStaysReserved) {
   EXPECT_FALSE(log.may_raise_quota());
 }
 
+// A refusal would mean that the store is full.
+TEST_F(Quota, ALostConnectionDoesNotRefuseARaise) {
+  constexpr size_t raised_shard = 4;
+  start_slow_resync();
+  wait_for_primary(raised_shard, "target-0");
+  ASSERT_EQ(cluster_.get_entry(data_shard).in_sync.size(), 1U);
+  OracleService& service = get_service(cluster_, raised_shard);
+  service.request_quota(1000);
+  cluster_.get_network().reset_connections(cluster_.get_machine(0), cluster_.get_machine(1));
+  ASSERT_TRUE(cluster_.wait_until([&] { return service.get_quota_refusal().has_value(); }));
+  EXPECT_EQ(service.get_quota_refusal(), false);
+  EXPECT_EQ(service.get_log().get_quota(), 1000U);
+}
+
 // An override can leave sole copies that exceed one store. Here the services ignore their quotas.
 TEST_F(Quota, SoleCopiesThatExceedOneStoreBecomeRedundantAfterDiscards) {
   start_slow_resync();
