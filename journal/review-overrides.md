@@ -11,6 +11,7 @@ c304b6d, a50c271, 251b648 and 58e548b, and tried them on real processes with qem
 | A host has only read a discarded write | The writer restarted, killed, fenced, held, or stopped and held; a held host that never joined; `disk release` | The reader is stale, and the hosts agree |
 | A host loses its runtime directory | Twice; with a lost summary block; with a `force`; in a full store | The client is stale |
 | Delete and shrink under a stopped host | Full store; after a rollback, fence or hold; lost superblock; all other nodes restarted | Refused |
+| Both client blocks of a stopped host are lost | The host restarts; a repair and a fence | Deletes are refused until then. Now a test |
 | Hold | Paused host; power cut; host removed and added again; rollback | It lasts |
 | A store full of data, and then 3,000 creations | Four hosts fenced; power cut; `force`; first writes to other shards | No wait, and `check` passes |
 | A lost block on the forced target | Journal, bitmap, superblock, reservation batch | The saved data, or `EIO` |
@@ -40,6 +41,9 @@ under the lost flag was rejected too: a repeated recovery runs beside clients, a
 | `RefusesARegionOfAnUnknownFormat` | `DamageOfAnyByteMakesOnlyTheClientsStale` is stricter |
 | `SpaceReclaim`, `JournalTest`, `Reconnect`, `StoreTest`, `AllocationTest`, the scrub test | Adapted setup, and assertions as strict |
 | The observers and `may_be_stale()` | Exempt only skipped epochs and revocations that the view records |
+| `FencedStopTest` | Follows a changed behaviour: `host fence` now also makes a flushed client of a stopping host stale |
+| The edits of 47c74be and d34c1b7 | As strict, except that `OracleService` now reads nothing below `min_copies`, not even unchanged blocks |
+| `test_write_with_one_copy_is_not_read` | Failed, because a rollback makes its reader stale. A read that returns must still have the old value, and a new client must read it. This edit is part of the review, so it needs another reader |
 | `test_client_from_before_a_hold_stays_stale` | Its case of a stopped host was disabled. It now runs |
 
 ## Three intermittent failures

@@ -83,3 +83,13 @@ def match_journal_blocks(host_id: int, sequences: range = range(1 << 32)) -> Blo
         return bool(magic == b"FVOLJRNL" and owner == host_id and sequence in sequences)
 
     return is_selected
+
+
+def match_client_summary(pid: int) -> BlockPredicate:
+    """Matches a summary whose only process is `pid`."""
+    processes = struct.pack("<II", 1, pid)
+    return lambda block: unpack_payload(block, "<QI", 120) == (0, 1) and processes in block
+
+
+def match_reserved_disk(host_epoch: int, disk_id: int) -> BlockPredicate:
+    return lambda block: unpack_payload(block, "<Q?IQ", 21) == (host_epoch, False, 1, disk_id)

@@ -234,3 +234,24 @@ def test_lost_journal_block_fails_only_ranges_that_it_may_have_mapped(cluster, r
         assert handle.pread(4 * KIB, MAP_SPAN + MIB) == bytes(4 * KIB)
     verify_other_disks(cluster)
     delete_all_disks(cluster)
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+def test_lost_client_blocks_protect_the_disks_of_a_stopped_host(cluster, is_fenced):
+    host = cluster.hosts[1]
+    with QemuClient(host, "victim", reconnect_delay=0) as client:
+        epoch = cluster.get_node_status(host)["epoch"]
+        host.stop_process()
+        corrupt_blocks(cluster.targets, store_damage.match_client_summary(client.process.pid))
+        corrupt_blocks(cluster.targets, store_damage.match_reserved_disk(epoch, 1))
+        assert len(run_check(cluster)["damaged_blocks"]) == 2
+        assert "host-1 has stopped" in cluster.run_failing_cli("disk", "delete", "victim")
+        if is_fenced:
+            assert repair_metadata(cluster) == []
+            assert "host-1 has stopped" in cluster.run_failing_cli("disk", "delete", "victim")
+            cluster.run_cli("host", "fence", host.name)
+        else:
+            host.start_process()
+            client.wait_for_reconnect()
+            verify_other_disks(cluster)
+    delete_all_disks(cluster)

@@ -7,7 +7,7 @@ import pytest
 
 from harness import wait_until
 from history import CELL_SIZE
-from library import Disk
+from library import Disk, LibraryError
 from scenario import find_node_status
 
 
@@ -42,5 +42,11 @@ def test_write_with_one_copy_is_not_read(unstarted_scenario, first_index):
             scenario.kill_nodes(scenario.hosts[0])
         scenario.heal_faults()
         wait_until(read.done, "the read has returned")
-    assert read.result() == old, f"{is_read_early=}"
-    assert reader.read_bytes(0, CELL_SIZE) == old
+    # The killed host cannot confirm the forced log, so a rollback makes the reader stale.
+    if is_read_early or read.exception() is None:
+        assert read.result() == old, f"{is_read_early=}"
+    else:
+        assert str(read.exception()).startswith("STALE:")
+    with pytest.raises(LibraryError, match="^STALE:"):
+        reader.read_bytes(0, CELL_SIZE)
+    assert Disk(scenario.hosts[2], scenario.shared_disk.name).read_bytes(0, CELL_SIZE) == old
