@@ -89,6 +89,7 @@ are history; [docs/](../docs/) describes the present.
 - [review-space](review-space.md): A second reading of late fixes, and an audit of crash consistency
 - [review-old-disks](review-old-disks.md): A second reading of the exact floor, cold starts, store faults and their tests
 - [review-audit](review-audit.md): A second reading of the changes before the final audit
+- [review-overrides](review-overrides.md): Overrides, quotas, metadata repair and client guards, where they meet
 - [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
 - [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes
 - [audit-structure](audit-structure.md): The layout, duplicates, dead code and the manual
