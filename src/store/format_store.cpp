@@ -39,7 +39,8 @@ Task<Result<bool>> check_may_overwrite(StoreFile& file, StoreParameters paramete
   const Result<Superblock> existing =
       co_await identify_store(file, {parameters.cluster_id, parameters.target});
   if (existing || existing.error().code == ErrorCode::corruption) {
-    if (mode == FormatMode::reinitialize) {
+    if (mode == FormatMode::reinitialize ||
+        (existing && existing->nonce == incomplete_format_nonce)) {
       co_return !existing;
     }
     co_return make_error(ErrorCode::already_exists,

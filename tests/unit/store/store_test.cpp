@@ -91,7 +91,7 @@ TEST_F(StoreTest, InterruptedFormatLeavesABlankOrUsableStore) {
     if (!stored) {
       ASSERT_EQ(stored.error().code, ErrorCode::not_found);
       ASSERT_FALSE(status);
-      ASSERT_TRUE(format(FormatMode::reinitialize));
+      ASSERT_TRUE(format());
     }
     ASSERT_TRUE(open());
   }
