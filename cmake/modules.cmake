@@ -12,11 +12,20 @@ function(add_directory_library target directory)
   target_link_libraries(${target} ${scope} ${ARGN})
 endfunction()
 
-# Defines fencevol_<name> from src/<name>; ARGN lists its dependencies.
-function(add_module name)
-  add_directory_library(fencevol_${name} ${PROJECT_SOURCE_DIR}/src/${name} ${ARGN})
+# Defines a library from src/<path>, such as fencevol_target_store; ARGN lists its dependencies.
+function(add_module path)
+  string(REPLACE / _ name ${path})
+  add_directory_library(fencevol_${name} ${PROJECT_SOURCE_DIR}/src/${path} ${ARGN})
   # Edge counters let the fuzzers of tests/fuzz link the objects of the ordinary ASan build.
   if(FENCEVOL_SANITIZERS MATCHES address)
     target_compile_options(fencevol_${name} PRIVATE -fsanitize-coverage=inline-8bit-counters,pc-table)
   endif()
+endfunction()
+
+# Adds the subdirectories ARGN of src/<name> to fencevol_<name>.
+function(add_module_directories name)
+  foreach(directory ${ARGN})
+    file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/${directory}/*.cpp)
+    target_sources(fencevol_${name} PRIVATE ${sources})
+  endforeach()
 endfunction()

@@ -1,20 +1,19 @@
 find_package(GTest REQUIRED)
 
-add_directory_library(fencevol_simulator ${CMAKE_CURRENT_SOURCE_DIR}/simulator fencevol_runtime)
+add_directory_library(fencevol_simulator ${CMAKE_CURRENT_SOURCE_DIR}/simulation/simulator
+                      fencevol_runtime)
 target_include_directories(fencevol_simulator INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 include_directories(${CMAKE_CURRENT_SOURCE_DIR})
 
-# unit/<module>/ becomes the program <module>_test, linked with fencevol_<module>.
+# unit/<module>/ becomes the program <module>_test.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(module ${modules})
   file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
   add_executable(${module}_test ${sources})
   set_target_properties(${module}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-  target_link_libraries(${module}_test fencevol_${module} fencevol_simulator GTest::gtest_main)
+  target_link_libraries(${module}_test fencevol_roles fencevol_simulator GTest::gtest_main)
 endforeach()
-# These run against real shard servers.
-target_link_libraries(transaction_test fencevol_shard)
-target_link_libraries(disk_test fencevol_shard)
+target_link_libraries(bench_test fencevol_bench)
 target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
 target_link_options(runtime_test PRIVATE LINKER:--wrap=send) # See unit/runtime/send_mock.h.
 
@@ -25,10 +24,6 @@ if(FENCEVOL_SANITIZERS MATCHES address)
   add_subdirectory(fuzz)
 endif()
 add_subdirectory(simulation)
-add_subdirectory(restart_benchmark)
-add_subdirectory(application_benchmark)
-add_subdirectory(runtime_benchmark)
-add_subdirectory(store_benchmark)
 
 target_compile_definitions(base_test PRIVATE FENCEVOL_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/unit/store/fixtures/version-1.tar.xz

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "bench/verify/disk_model.h"
-#include "runtime/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 namespace fencevol::bench {
 

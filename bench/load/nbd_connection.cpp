@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "nbd/wire.h"
+#include "protocol/nbd_wire.h"
 
 namespace fencevol::bench {
 namespace {

@@ -7,7 +7,7 @@
 #include <unistd.h>
 
 #include "bench/load/spawn.h"
-#include "runtime/sockets.h"
+#include "runtime/net/sockets.h"
 
 namespace fencevol::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <sys/types.h>
 
 #include "base/posix.h"
-#include "runtime/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 namespace fencevol::bench {
 

@@ -4,10 +4,10 @@
 #include <fstream>
 #include <random>
 
-#include "admin/host_admin.h"
 #include "base/config_loader.h"
 #include "bench/metadata/sequential_client.h"
 #include "bench/tool/report.h"
+#include "host/host_admin.h"
 #include "runtime/system_runtime.h"
 
 namespace fencevol::bench {

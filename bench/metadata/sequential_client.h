@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bench/load/nbd_connection.h"
-#include "runtime/task.h"
+#include "runtime/loop/task.h"
 
 namespace fencevol::bench {
 

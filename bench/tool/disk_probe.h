@@ -5,7 +5,7 @@
 
 #include "base/posix.h"
 #include "bench/load/histogram.h"
-#include "runtime/file.h"
+#include "runtime/file/file.h"
 
 namespace fencevol::bench {
 

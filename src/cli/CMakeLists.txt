@@ -1,6 +1,7 @@
-add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_node fencevol_client
+add_directory_library(fencevol_cli ${CMAKE_CURRENT_SOURCE_DIR} fencevol_roles fencevol_client
                       nlohmann_json::nlohmann_json PkgConfig::archive PkgConfig::httplib
                       PkgConfig::prometheus)
+add_module_directories(cli commands local_cluster metrics)
 
 file(GLOB sources CONFIGURE_DEPENDS program/*.cpp)
 add_executable(fencevol ${sources})

@@ -1,6 +1,6 @@
 #include "cli/admin_client.h"
 
-#include "admin/monitor_admin.h"
+#include "monitor/monitor_admin.h"
 
 namespace fencevol {
 namespace {

@@ -1,11 +1,11 @@
 // Requests from the command line to the nodes of a cluster.
 #pragma once
 
-#include "admin/host_admin.h"
-#include "admin/target_admin.h"
 #include "base/config_loader.h"
-#include "runtime/concurrency.h"
+#include "host/host_admin.h"
+#include "runtime/loop/concurrency.h"
 #include "runtime/system_runtime.h"
+#include "target/target_admin.h"
 
 namespace fencevol {
 

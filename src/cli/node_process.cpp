@@ -12,11 +12,11 @@
 
 #include "base/log.h"
 #include "base/units.h"
-#include "cli/metrics_server.h"
-#include "node/node.h"
-#include "runtime/system_files.h"
+#include "cli/metrics/metrics_server.h"
+#include "cluster/node.h"
+#include "runtime/file/system_files.h"
 #include "runtime/system_runtime.h"
-#include "store/store.h"
+#include "target/store/store.h"
 
 namespace fencevol {
 namespace {

@@ -1,10 +1,10 @@
-// The caller's side of admin/host_transfer.h.
+// The caller's side of host/host_transfer.h.
 #pragma once
 
 #include <map>
 
-#include "admin/host_transfer.h"
 #include "cli/admin_client.h"
+#include "host/host_transfer.h"
 
 namespace fencevol {
 

@@ -4,7 +4,7 @@
 
 #include "client/failure.h"
 #include "client/reply_reader.h"
-#include "nbd/application_wire.h"
+#include "protocol/application_wire.h"
 
 namespace fencevol::client {
 namespace {

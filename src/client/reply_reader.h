@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "nbd/wire.h"
+#include "protocol/nbd_wire.h"
 
 namespace fencevol::client {
 

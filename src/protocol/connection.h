@@ -6,7 +6,7 @@
 
 #include "base/callback.h"
 #include "base/codec.h"
-#include "runtime/stream.h"
+#include "runtime/net/stream.h"
 
 namespace fencevol {
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "protocol/connection.h"
-#include "runtime/task.h"
+#include "runtime/loop/task.h"
 
 namespace fencevol {
 

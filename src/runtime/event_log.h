@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 namespace fencevol {
 

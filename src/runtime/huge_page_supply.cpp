@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "runtime/file.h"
+#include "runtime/file/file.h"
 #include "runtime/mapping_mutex.h"
 
 namespace fencevol {

@@ -2,7 +2,7 @@
 
 #include "base/config.h"
 #include "runtime/event_log.h"
-#include "runtime/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 namespace fencevol {
 

@@ -1,7 +1,7 @@
 // Identifies local processes through /proc.
 #pragma once
 
-#include "runtime/stream.h"
+#include "runtime/net/stream.h"
 
 namespace fencevol {
 

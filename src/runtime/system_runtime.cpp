@@ -13,13 +13,13 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/log.h"
-#include "runtime/acceptor.h"
-#include "runtime/mapped_region.h"
-#include "runtime/mount_points.h"
-#include "runtime/network.h"
+#include "runtime/file/mapped_region.h"
+#include "runtime/file/mount_points.h"
+#include "runtime/file/system_files.h"
+#include "runtime/net/acceptor.h"
+#include "runtime/net/network.h"
+#include "runtime/net/socket_stream.h"
 #include "runtime/process.h"
-#include "runtime/socket_stream.h"
-#include "runtime/system_files.h"
 
 namespace fencevol {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "runtime/event_loop.h"
-#include "runtime/task.h"
+#include "runtime/loop/event_loop.h"
+#include "runtime/loop/task.h"
 
 namespace fencevol {
 

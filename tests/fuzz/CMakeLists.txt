@@ -5,7 +5,7 @@ function(add_fuzzer name)
   set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
-  target_link_libraries(${name}_fuzzer fencevol_node fencevol_simulator GTest::gtest)
+  target_link_libraries(${name}_fuzzer fencevol_roles fencevol_simulator GTest::gtest)
   add_dependencies(fuzzers ${name}_fuzzer)
 endfunction()
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fuzz/fuzz_target.h"
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 

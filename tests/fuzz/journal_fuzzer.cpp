@@ -1,11 +1,11 @@
 // Replays a journal with arbitrary headers and records, behind their checksums.
 // A replay must stay outside the journals, and a second one must change nothing (I19).
 #include "base/codec.h"
+#include "cluster/journal_format.h"
+#include "cluster/metadata_block.h"
 #include "fuzz/fuzz_target.h"
-#include "simulator/simulator.h"
-#include "transaction/journal_format.h"
-#include "transaction/metadata_block.h"
-#include "transaction/replay.h"
+#include "simulation/simulator/simulator.h"
+#include "target/fencing/replay.h"
 
 namespace fencevol {
 namespace {

@@ -1,8 +1,8 @@
 // Damages the state file of a monitor, behind its checksum. The monitor must refuse the file, or
 // run and answer.
-#include "admin/monitor_admin.h"
+#include "cluster/node.h"
 #include "fuzz/file_samples.h"
-#include "node/node.h"
+#include "monitor/monitor_admin.h"
 
 namespace fencevol {
 namespace {

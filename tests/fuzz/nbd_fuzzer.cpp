@@ -1,9 +1,9 @@
 // Sends a mixture of well-framed options, well-framed requests and raw bytes to the NBD server. It
 // must release every handle and all memory once the client has gone.
 #include "fuzz/fuzz_target.h"
-#include "nbd/application_request.h"
-#include "nbd/server.h"
-#include "simulator/simulator.h"
+#include "host/nbd/application_request.h"
+#include "host/nbd/server.h"
+#include "simulation/simulator/simulator.h"
 #include "unit/nbd/memory_disks.h"
 
 namespace fencevol {

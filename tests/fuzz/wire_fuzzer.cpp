@@ -1,10 +1,10 @@
 // Decodes the input as a message of each protocol between nodes, alone and as a stream of frames.
-#include "admin/host_transfer.h"
+#include "cli/metrics/node_statistics.h"
 #include "fuzz/fuzz_target.h"
-#include "membership/peer_links.h"
-#include "node/node_statistics.h"
+#include "host/host_transfer.h"
+#include "monitor/peer_links.h"
 #include "protocol/shard_messages.h"
-#include "replication/messages.h"
+#include "target/replication/messages.h"
 
 namespace fencevol {
 namespace {

@@ -1,9 +1,9 @@
 // A client process of the application protocol, with one connection and one task.
 #pragma once
 
-#include "nbd/application_wire.h"
-#include "runtime/task.h"
-#include "simulator/simulator.h"
+#include "protocol/application_wire.h"
+#include "runtime/loop/task.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 

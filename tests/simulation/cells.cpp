@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "protocol/geometry.h"
-#include "simulator/random.h"
+#include "simulation/simulator/random.h"
 
 namespace fencevol {
 namespace {

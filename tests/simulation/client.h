@@ -2,7 +2,7 @@
 #pragma once
 
 #include "simulation/nbd_client.h"
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 

@@ -1,8 +1,8 @@
 #include "simulation/cluster.h"
 
-#include "admin/host_admin.h"
 #include "base/check.h"
 #include "base/log.h"
+#include "host/host_admin.h"
 #include "simulation/checkers.h"
 
 namespace fencevol {

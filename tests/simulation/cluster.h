@@ -1,9 +1,9 @@
 // The production nodes on simulated machines, and a controller process that no fault reaches.
 #pragma once
 
-#include "admin/monitor_admin.h"
-#include "disk/disk_manager.h"
-#include "node/node.h"
+#include "cluster/node.h"
+#include "host/disk/disk_manager.h"
+#include "monitor/monitor_admin.h"
 #include "simulation/client.h"
 #include "simulation/membership_observer.h"
 

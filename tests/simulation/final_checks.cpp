@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "admin/host_admin.h"
-#include "admin/target_admin.h"
+#include "host/host_admin.h"
+#include "target/target_admin.h"
 
 namespace fencevol {
 namespace {

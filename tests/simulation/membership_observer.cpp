@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "membership/heartbeat.h"
+#include "cluster/heartbeat.h"
 #include "protocol/channels.h"
 
 namespace fencevol {

@@ -4,9 +4,9 @@
 
 #include <map>
 
-#include "membership/view.h"
+#include "cluster/view.h"
 #include "simulation/history.h"
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 

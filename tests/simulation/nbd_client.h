@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "nbd/wire.h"
-#include "runtime/task.h"
+#include "protocol/nbd_wire.h"
+#include "runtime/loop/task.h"
 #include "simulation/history.h"
 
 namespace fencevol {

@@ -1,5 +1,5 @@
 // The options of `lock`, `compare-and-write` and `bit`.
-#include "cli/application_commands.h"
+#include "cli/commands/application_commands.h"
 #include "cli/program/command_line.h"
 
 namespace fencevol {

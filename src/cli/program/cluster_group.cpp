@@ -1,5 +1,5 @@
 // The options of `cluster ...`.
-#include "cli/local_cluster.h"
+#include "cli/local_cluster/local_cluster.h"
 #include "cli/program/command_line.h"
 
 namespace fencevol {

@@ -1,6 +1,6 @@
 // The options of `disk ...`.
-#include "cli/disk_commands.h"
-#include "cli/image_commands.h"
+#include "cli/commands/disk_commands.h"
+#include "cli/commands/image_commands.h"
 #include "cli/program/command_line.h"
 
 namespace fencevol {

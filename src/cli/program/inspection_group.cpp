@@ -1,10 +1,10 @@
 // The options of the commands that report or verify the cluster's state.
-#include "cli/check_commands.h"
-#include "cli/locks_command.h"
-#include "cli/maintenance_commands.h"
+#include "cli/commands/check_commands.h"
+#include "cli/commands/locks_command.h"
+#include "cli/commands/maintenance_commands.h"
+#include "cli/commands/status_command.h"
+#include "cli/commands/top_command.h"
 #include "cli/program/command_line.h"
-#include "cli/status_command.h"
-#include "cli/top_command.h"
 
 namespace fencevol {
 namespace {

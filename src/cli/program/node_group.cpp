@@ -1,14 +1,14 @@
 // The options of the commands that set up, run and maintain nodes.
-#include "cli/force_command.h"
-#include "cli/format_command.h"
-#include "cli/hold_commands.h"
-#include "cli/local_config.h"
-#include "cli/maintenance_commands.h"
+#include "cli/commands/force_command.h"
+#include "cli/commands/format_command.h"
+#include "cli/commands/hold_commands.h"
+#include "cli/commands/maintenance_commands.h"
+#include "cli/commands/operation_commands.h"
+#include "cli/local_cluster/local_config.h"
+#include "cli/local_cluster/readiness.h"
 #include "cli/node_process.h"
-#include "cli/operation_commands.h"
 #include "cli/program/command_line.h"
-#include "cli/readiness.h"
-#include "runtime/tls.h"
+#include "runtime/net/tls.h"
 
 namespace fencevol {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "simulation/seed_run.h"
 #include "simulation/simulate/worker_pool.h"
-#include "simulator/log_sink.h"
+#include "simulation/simulator/log_sink.h"
 
 namespace fencevol {
 namespace {

@@ -1,8 +1,8 @@
 // The host's administration requests and its clean stop, at the start and the end of an epoch.
 #include <gtest/gtest.h>
 
-#include "admin/host_admin.h"
-#include "nbd/registry_file.h"
+#include "host/host_admin.h"
+#include "host/nbd/registry_file.h"
 #include "simulation/cluster.h"
 
 namespace fencevol {

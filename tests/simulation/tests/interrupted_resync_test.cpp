@@ -1,5 +1,5 @@
 // I23: the source of a resync is lost at many instants of it, and the joiner is forced.
-#include "admin/host_admin.h"
+#include "host/host_admin.h"
 #include "simulation/final_checks.h"
 #include "simulation/tests/scenario.h"
 

@@ -2,8 +2,8 @@
 // take. FENCEVOL_HOST_COUNT sets the size; docs/performance-scale.md has the results.
 #include <ctime>
 
+#include "simulation/simulator/environment.h"
 #include "simulation/tests/scenario.h"
-#include "simulator/environment.h"
 
 namespace fencevol {
 namespace {

@@ -1,6 +1,6 @@
 // min_copies, drains and the replacement of nodes.
-#include "admin/cluster_health.h"
 #include "base/counters.h"
+#include "monitor/cluster_health.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {

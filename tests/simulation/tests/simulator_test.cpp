@@ -1,4 +1,4 @@
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 #include <gtest/gtest.h>
 

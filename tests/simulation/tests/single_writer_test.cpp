@@ -1,5 +1,5 @@
-#include "admin/host_admin.h"
-#include "disk/read_set.h"
+#include "host/disk/read_set.h"
+#include "host/host_admin.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {

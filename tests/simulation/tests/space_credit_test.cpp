@@ -1,5 +1,5 @@
 #include "simulation/tests/space_scenario.h"
-#include "store/store_layout.h"
+#include "target/store/store_layout.h"
 
 namespace fencevol {
 namespace {

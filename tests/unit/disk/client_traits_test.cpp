@@ -1,4 +1,4 @@
-#include "disk/client_traits.h"
+#include "host/disk/client_traits.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 // random instants, primaries restart and a check runs. FENCEVOL_SEED_COUNT sets the seed count.
 #include <set>
 
-#include "simulator/environment.h"
+#include "simulation/simulator/environment.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {

@@ -1,6 +1,6 @@
 #include "unit/disk/disk_cluster.h"
 
-#include "runtime/concurrency.h"
+#include "runtime/loop/concurrency.h"
 
 namespace fencevol {
 

@@ -2,8 +2,8 @@
 // controls.
 #pragma once
 
-#include "disk/disk_manager.h"
-#include "disk/layout.h"
+#include "host/disk/disk_manager.h"
+#include "host/disk/layout.h"
 #include "unit/shard/shard_fixture.h"
 
 namespace fencevol {

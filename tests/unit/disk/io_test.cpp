@@ -1,4 +1,4 @@
-#include "disk/flush_predictor.h"
+#include "host/disk/flush_predictor.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {

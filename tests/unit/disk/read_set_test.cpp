@@ -1,4 +1,4 @@
-#include "disk/read_set.h"
+#include "host/disk/read_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "disk/transient_locks.h"
+#include "host/disk/transient_locks.h"
 
 #include "unit/shard/shard_fixture.h"
 

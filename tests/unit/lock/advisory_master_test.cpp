@@ -1,4 +1,4 @@
-#include "lock/advisory_master.h"
+#include "target/locks/advisory_master.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "lock/conflict_index.h"
+#include "target/locks/conflict_index.h"
 
 #include <gtest/gtest.h>
 

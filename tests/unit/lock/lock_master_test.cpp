@@ -1,9 +1,9 @@
-#include "lock/lock_master.h"
+#include "target/locks/lock_master.h"
 
 #include <gtest/gtest.h>
 
 #include "recording_sender.h"
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 namespace {

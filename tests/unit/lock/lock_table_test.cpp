@@ -1,4 +1,4 @@
-#include "lock/lock_table.h"
+#include "target/locks/lock_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "membership/lease_grantor.h"
-#include "membership/renewable_lease.h"
+#include "cluster/renewable_lease.h"
+#include "monitor/lease_grantor.h"
 
 namespace fencevol {
 namespace {

@@ -2,8 +2,8 @@
 // monitor's state file produces them. Such a slot counts as corrupt.
 #include <gtest/gtest.h>
 
-#include "membership/state_file.h"
-#include "simulator/simulator.h"
+#include "monitor/recovery/state_file.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 namespace {

@@ -1,11 +1,11 @@
-#include "membership/policy.h"
+#include "monitor/policy/policy.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <deque>
 
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 namespace {

@@ -1,7 +1,7 @@
 // Random faults against the rules of ViewChecker, followed by a check of liveness.
 // FENCEVOL_SEED_COUNT sets the number of seeds, and FENCEVOL_FIRST_SEED the first one.
 
-#include "simulator/environment.h"
+#include "simulation/simulator/environment.h"
 #include "unit/membership/test_cluster.h"
 
 namespace fencevol {

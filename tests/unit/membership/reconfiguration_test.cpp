@@ -1,9 +1,9 @@
 // The refusals that the cluster tests cannot reach.
-#include "membership/reconfiguration.h"
+#include "monitor/policy/reconfiguration.h"
 
 #include <gtest/gtest.h>
 
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 namespace {

@@ -1,5 +1,5 @@
 // I16 for a replaced monitor whose old machine returns with its disk and its marker.
-#include "membership/reconfiguration.h"
+#include "monitor/policy/reconfiguration.h"
 #include "unit/membership/test_cluster.h"
 
 namespace fencevol {

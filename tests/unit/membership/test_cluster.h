@@ -8,9 +8,9 @@
 #include <map>
 
 #include "base/codec.h"
-#include "membership/member.h"
-#include "membership/monitor.h"
-#include "simulator/simulator.h"
+#include "cluster/member.h"
+#include "monitor/monitor.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 

@@ -1,9 +1,9 @@
-#include "nbd/client_registry.h"
+#include "host/nbd/client_registry.h"
 
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol::nbd {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <set>
 
-#include "disk/disk_manager.h"
-#include "runtime/task.h"
+#include "host/disk/disk_manager.h"
+#include "runtime/loop/task.h"
 
 namespace fencevol::nbd {
 

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "nbd/server.h"
+#include "host/nbd/server.h"
 #include "unit/nbd/memory_disks.h"
 #include "unit/nbd/test_client.h"
 

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "nbd/wire.h"
-#include "simulator/simulator.h"
+#include "protocol/nbd_wire.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol::nbd {
 

@@ -1,6 +1,6 @@
-#include "admin/monitor_admin.h"
+#include "monitor/monitor_admin.h"
 
-#include "node/node.h"
+#include "cluster/node.h"
 #include "unit/membership/test_cluster.h"
 
 namespace fencevol {

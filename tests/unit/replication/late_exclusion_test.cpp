@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "simulator/environment.h"
+#include "simulation/simulator/environment.h"
 #include "test_cluster.h"
 
 namespace fencevol {

@@ -1,4 +1,4 @@
-#include "replication/log_history.h"
+#include "target/replication/log_history.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
-#include "simulator/environment.h"
+#include "simulation/simulator/environment.h"
 #include "test_cluster.h"
 
 namespace fencevol {

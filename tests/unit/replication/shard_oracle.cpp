@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "replication/log_history.h"
+#include "target/replication/log_history.h"
 
 namespace fencevol {
 

@@ -5,8 +5,8 @@
 #include <map>
 #include <vector>
 
-#include "replication/primary_log.h"
 #include "runtime/node_context.h"
+#include "target/replication/primary_log.h"
 
 namespace fencevol {
 

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/counters.h"
-#include "replication/log_history.h"
+#include "target/replication/log_history.h"
 
 namespace fencevol {
 

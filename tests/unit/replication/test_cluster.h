@@ -4,10 +4,10 @@
 
 #include <deque>
 
-#include "membership/monitor.h"
-#include "replication/replica_set.h"
+#include "monitor/monitor.h"
 #include "shard_oracle.h"
-#include "simulator/simulator.h"
+#include "simulation/simulator/simulator.h"
+#include "target/replication/replica_set.h"
 
 namespace fencevol {
 

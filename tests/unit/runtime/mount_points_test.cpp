@@ -1,4 +1,4 @@
-#include "runtime/mount_points.h"
+#include "runtime/file/mount_points.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/codec.h"
-#include "runtime/preamble.h"
+#include "runtime/net/preamble.h"
 #include "runtime/process.h"
 #include "unit/runtime/system_fixture.h"
 

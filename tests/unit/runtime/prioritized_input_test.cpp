@@ -2,8 +2,8 @@
 // input is at the receiver when send() returns. Loopback TCP can delay it, or drop it.
 #include <deque>
 
-#include "runtime/preamble.h"
-#include "runtime/socket_stream.h"
+#include "runtime/net/preamble.h"
+#include "runtime/net/socket_stream.h"
 #include "unit/runtime/system_fixture.h"
 
 namespace fencevol {

@@ -1,7 +1,7 @@
 // The Stream contract, on both transports.
 #include <deque>
 
-#include "runtime/local_input_budget.h"
+#include "runtime/net/local_input_budget.h"
 #include "unit/runtime/send_mock.h"
 #include "unit/runtime/system_fixture.h"
 

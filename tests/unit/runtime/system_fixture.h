@@ -9,9 +9,9 @@
 #include <random>
 
 #include "base/check.h"
-#include "runtime/sockets.h"
+#include "runtime/net/sockets.h"
+#include "runtime/net/tls.h"
 #include "runtime/system_runtime.h"
-#include "runtime/tls.h"
 
 namespace fencevol {
 

@@ -1,4 +1,4 @@
-#include "runtime/task.h"
+#include "runtime/loop/task.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "shard/blocker_tracker.h"
+#include "target/fencing/blocker_tracker.h"
 
 #include <gtest/gtest.h>
 

@@ -6,11 +6,11 @@
 #include <deque>
 #include <set>
 
+#include "host/cache/volume.h"
 #include "protocol/byte_range.h"
 #include "protocol/stamp_table.h"
-#include "shard/shard_server.h"
-#include "simulator/simulator.h"
-#include "volume/volume.h"
+#include "simulation/simulator/simulator.h"
+#include "target/service/shard_server.h"
 
 namespace fencevol {
 

@@ -1,7 +1,7 @@
 // I18: a new primary promises no space twice.
-#include "shard/space_account.h"
+#include "host/journal/journal.h"
 #include "shard_fixture.h"
-#include "transaction/journal.h"
+#include "target/space/space_account.h"
 #include "unit/lock/recording_sender.h"
 
 namespace fencevol {
@@ -159,7 +159,7 @@ TEST_F(SpaceReclaim, OnlyRefusedQuotaRequestsFailAWrite) {
     account.wait_for_space(HostId{0}, 1, [&](bool is_free) { has_failed = !is_free; });
     for (int tick = 0; tick < 20; ++tick) {
       account.on_quota_answer(is_refused);
-      account.rebalance();
+      account.rebalance_quota();
     }
     EXPECT_EQ(has_failed, is_refused);
   }

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "base/counters.h"
-#include "store/checkpoint_format.h"
-#include "store/checksummed_value.h"
+#include "target/store/checkpoint_format.h"
+#include "target/store/checksummed_value.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {

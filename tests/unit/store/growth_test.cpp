@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "store/store_ownership.h"
+#include "target/store/store_ownership.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {

@@ -1,8 +1,8 @@
 // A store on a simulated machine, and test data whose content identifies its version.
 #pragma once
 
-#include "simulator/simulator.h"
-#include "store/store.h"
+#include "simulation/simulator/simulator.h"
+#include "target/store/store.h"
 
 namespace fencevol {
 

@@ -10,7 +10,7 @@
 #include <fstream>
 
 #include "base/codec.h"
-#include "store/checksummed_value.h"
+#include "target/store/checksummed_value.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {

@@ -1,7 +1,7 @@
 // A real Journal writes to the metadata shard; the tests replay copies of what was committed.
-#include "transaction/journal.h"
+#include "host/journal/journal.h"
 
-#include "transaction/replay.h"
+#include "target/fencing/replay.h"
 #include "unit/shard/shard_fixture.h"
 
 namespace fencevol {

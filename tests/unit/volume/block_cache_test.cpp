@@ -1,4 +1,4 @@
-#include "volume/block_cache.h"
+#include "host/cache/block_cache.h"
 
 #include <gtest/gtest.h>
 

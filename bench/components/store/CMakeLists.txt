@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(store_benchmark ${sources})
+set_target_properties(store_benchmark PROPERTIES OUTPUT_NAME fencevol-store-bench)
+target_link_libraries(store_benchmark fencevol_target_store CLI11::CLI11)
+target_include_directories(store_benchmark PRIVATE ${PROJECT_SOURCE_DIR})

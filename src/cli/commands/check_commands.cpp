@@ -1,0 +1,244 @@
+#include "cli/commands/check_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/commands/disk_commands.h"
+#include "cli/commands/metadata_repair_command.h"
+#include "host/disk/block_kind.h"
+#include "monitor/monitor_admin.h"
+
+namespace fencevol {
+namespace {
+
+// A shard that moves between the targets during a comparison can be missed by both.
+constexpr int max_comparison_attempt_count = 5;
+constexpr Duration journal_check_timeout = 1min;
+
+using Comparisons = std::map<ShardId, ReplicaComparison>;
+
+Task<Comparisons> compare_replicas(AdminContext context, size_t shard_count, Duration timeout) {
+  Comparisons comparisons;
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    comparisons[ShardId{index}] = {.outcome = ComparisonOutcome::unavailable,
+                                   .detail = "no primary answered"};
+  }
+  const auto is_unavailable = [](const auto& entry) {
+    return entry.second.outcome == ComparisonOutcome::unavailable;
+  };
+  for (int attempt = 0;
+       attempt < max_comparison_attempt_count && std::ranges::any_of(comparisons, is_unavailable);
+       ++attempt) {
+    co_await sleep_for(context.loop, attempt * 100ms);
+    const auto responses = co_await call_each_target(context, CompareReplicasRequest{}, timeout);
+    for (const auto& response : responses) {
+      for (const ReplicaComparison& shard : response.value_or(CompareReplicasResponse{}).shards) {
+        const auto known = comparisons.find(shard.shard);
+        if (known != comparisons.end() &&
+            (is_unavailable(*known) || shard.outcome == ComparisonOutcome::different)) {
+          known->second = shard;
+        }
+      }
+    }
+    if (!std::ranges::all_of(responses, &Result<CompareReplicasResponse>::has_value)) {
+      break;
+    }
+  }
+  co_return comparisons;
+}
+
+Task<Json> check_blocks(AdminContext context, const View& view, Duration timeout,
+                        std::vector<std::string>& problems) {
+  Json output = Json::array();
+  const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
+  if (!blocks) {
+    problems.push_back("the metadata blocks were not read: " + blocks.error().message);
+    co_return output;
+  }
+  for (const auto& [block, state] : *blocks) {
+    const bool is_lost = state == BlockState::lost;
+    problems.push_back(
+        describe_metadata_block(block) +
+        (is_lost ? " has no intact copy" : " may lack changes of a lost journal block"));
+    output.push_back({{"block", block},
+                      {"kind", get_block_kind_name(block)},
+                      {"state", is_lost ? "lost" : "incomplete"}});
+  }
+  co_return output;
+}
+
+Json format_lost_data(const std::vector<LostData>& lost_data) {
+  Json output = Json::array();
+  for (const LostData& lost : lost_data) {
+    for (const DiskRange& range : lost.ranges) {
+      output.push_back(
+          {{"disk", lost.disk_name}, {"offset", range.offset}, {"length", range.length}});
+    }
+  }
+  return output;
+}
+
+Task<Json> check_journals(AdminContext context, const View& view, Duration timeout,
+                          std::vector<std::string>& problems) {
+  size_t valid_count = 0;
+  uint64_t transaction_count = 0;
+  for (uint32_t index = 0; index < view.hosts.size(); ++index) {
+    const HostEntry& host = view.hosts[index];
+    const CheckJournalRequest request{{HostId{index}, host.epoch}};
+    auto response = co_await call_metadata_primary(context, view, request, timeout);
+    if (response && response->is_truncated && host.state == HostState::active) {
+      response = make_error(ErrorCode::corruption, "a block that it needs has no intact copy");
+    }
+    if (response) {
+      ++valid_count;
+      transaction_count += response->transaction_count;
+    } else if (response.error().code == ErrorCode::corruption) {
+      problems.push_back(fmt::format("the journal of {} cannot be replayed: {}", host.name,
+                                     response.error().message));
+    } else {
+      problems.push_back("the journals were not checked: " + response.error().message);
+      break;
+    }
+  }
+  co_return Json{{"count", view.hosts.size()},
+                 {"valid_count", valid_count},
+                 {"pending_transaction_count", transaction_count}};
+}
+
+Status report_problems(const char* command, const std::vector<std::string>& problems) {
+  if (problems.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::corruption, "{} found problems:\n  {}", command,
+                    fmt::join(problems, "\n  "));
+}
+
+void print_ranges(std::string_view label, const Json& ranges) {
+  for (const Json& range : ranges) {
+    fmt::print("{}: disk {}, offset {}, length {}\n", label, range["disk"].dump(),
+               range["offset"].dump(), range["length"].dump());
+  }
+}
+
+void print_check_text(const Json& output) {
+  for (const Json& action : output["repairs"]) {
+    fmt::print("repair: {}\n", action.get<std::string>());
+  }
+  print_ranges("zeroed", output["zeroed_ranges"]);
+  print_ranges("lost data", output["lost_ranges"]);
+  if (!output["lost_ranges"].empty()) {
+    fmt::print(
+        "reads of lost data fail until it is overwritten, or until `fencevol check --repair "
+        "--zero-lost DISK`\n");
+  }
+  if (const Json& metadata = output["metadata"]; !metadata.is_null()) {
+    fmt::print("metadata: {} disks, {} mapped extents, {} reserved extents, {} problems\n",
+               metadata["disk_count"].dump(), metadata["mapped_extent_count"].dump(),
+               metadata["reserved_extent_count"].dump(), metadata["problem_count"].dump());
+  }
+  const Json& journals = output["journals"];
+  fmt::print("journals: {} of {} are valid, with {} pending transactions\n",
+             journals["valid_count"].dump(), journals["count"].dump(),
+             journals["pending_transaction_count"].dump());
+  fmt::print("replicas: {} of {} shards are equal\n", output["shards"]["equal_count"].dump(),
+             output["shards"]["count"].dump());
+}
+
+}  // namespace
+
+Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFormat format,
+                           Duration timeout) {
+  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  if (!status) {
+    co_return forward_error(status);
+  }
+  if (!status->has_quorum) {
+    co_return make_error(ErrorCode::unavailable, "the monitors have no quorum");
+  }
+  std::vector<std::string> problems;
+  RepairReport repair;
+  if (options.repairs) {
+    const Status repaired =
+        co_await repair_metadata(context, status->view, options, timeout, repair);
+    if (!repaired) {
+      problems.push_back("the repair is incomplete: " + repaired.error().message);
+    }
+  }
+  Json output{{"repairs", repair.actions},
+              {"zeroed_ranges", format_lost_data(repair.zeroed_data)},
+              {"lost_ranges", Json::array()},
+              {"metadata", nullptr}};
+  output["damaged_blocks"] = co_await check_blocks(context, status->view, timeout, problems);
+  bool needs_repair = !output["damaged_blocks"].empty();
+  if (const Result<DiskCheckReport> report = co_await check_metadata(context, timeout)) {
+    problems.insert(problems.end(), report->problems.begin(), report->problems.end());
+    needs_repair |= !report->problems.empty();
+    output["lost_ranges"] = format_lost_data(report->lost_data);
+    output["metadata"] = {{"disk_count", report->disk_count},
+                          {"mapped_extent_count", report->mapped_extent_count},
+                          {"reserved_extent_count", report->reserved_extent_count},
+                          {"problem_count", report->problems.size()}};
+  } else {
+    problems.push_back("the metadata was not checked: " + report.error().message);
+  }
+  output["journals"] = co_await check_journals(context, status->view,
+                                               std::min(timeout, journal_check_timeout), problems);
+  const Comparisons comparisons =
+      co_await compare_replicas(context, status->view.shards.size(), timeout);
+  size_t equal_count = 0;
+  for (const auto& [shard, comparison] : comparisons) {
+    if (comparison.outcome == ComparisonOutcome::equal) {
+      ++equal_count;
+    } else {
+      problems.push_back(fmt::format(
+          "the replicas of shard {} {}: {}", shard,
+          comparison.outcome == ComparisonOutcome::different ? "differ" : "were not compared",
+          comparison.detail));
+    }
+  }
+  output["shards"] = {{"count", comparisons.size()}, {"equal_count", equal_count}};
+  if (needs_repair && !options.repairs) {
+    problems.emplace_back("the metadata needs `fencevol check --repair`");
+  }
+  output["problems"] = problems;
+  format == OutputFormat::json ? print_json(output) : print_check_text(output);
+  co_return report_problems("check", problems);
+}
+
+Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {
+  const auto responses = co_await call_each_target(context, ScrubRequest{}, timeout);
+  Table table{{"TARGET", "SHARD", "VERIFIED BLOCKS", "REPAIRED", "UNREPAIRED"}};
+  Json replicas = Json::array();
+  std::vector<std::string> problems;
+  for (size_t index = 0; index < responses.size(); ++index) {
+    const std::string& name = context.cluster.targets[index].name;
+    if (!responses[index]) {
+      problems.push_back(fmt::format("{}: {}", name, responses[index].error().message));
+      continue;
+    }
+    for (const ScrubReport& report : responses[index]->shards) {
+      table.push_back({name, fmt::to_string(to_integer(report.shard)),
+                       fmt::to_string(report.verified_block_count),
+                       fmt::to_string(report.repaired_block_count),
+                       fmt::to_string(report.unrepaired_block_count)});
+      replicas.push_back({{"target", name},
+                          {"shard", report.shard},
+                          {"verified_block_count", report.verified_block_count},
+                          {"repaired_block_count", report.repaired_block_count},
+                          {"unrepaired_block_count", report.unrepaired_block_count}});
+      if (!report.is_complete) {
+        problems.push_back(fmt::format("{}: shard {} is not in sync", name, report.shard));
+      }
+      if (report.unrepaired_block_count != 0) {
+        problems.push_back(fmt::format("{}: shard {} has {} corrupt blocks without a copy", name,
+                                       report.shard, report.unrepaired_block_count));
+      }
+    }
+  }
+  format == OutputFormat::json ? print_json({{"replicas", replicas}, {"problems", problems}})
+                               : print_table(table);
+  co_return report_problems("scrub", problems);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,194 @@
+#include "cli/commands/disk_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace fencevol {
+namespace {
+
+constexpr int max_query_attempt_count = 3;
+
+// True if the host may have stopped in the middle of the request.
+bool is_interruption(const Error& error) {
+  return error.code == ErrorCode::timeout || error.code == ErrorCode::connection_closed ||
+         error.code == ErrorCode::unavailable;
+}
+
+template <class Request>
+Task<Result<typename Request::Response>> query_host(AdminContext context, Request request,
+                                                    Duration timeout) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<const NodeConfig*> host = co_await find_ready_host(context);
+    if (!host) {
+      co_return forward_error(host);
+    }
+    auto response = co_await call_host(context.loop, (*host)->address, request, timeout);
+    if (response || !is_interruption(response.error()) ||
+        response.error().code == ErrorCode::timeout || attempt == max_query_attempt_count) {
+      co_return add_error_context((*host)->name, std::move(response));
+    }
+  }
+}
+
+template <class Request>
+Task<Status> send_change(AdminContext context, Request request, Duration timeout) {
+  const Result<const NodeConfig*> host = co_await find_ready_host(context);
+  if (!host) {
+    co_return forward_error(host);
+  }
+  const auto response =
+      co_await call_host(context.loop, (*host)->address, std::move(request), timeout);
+  if (!response && is_interruption(response.error())) {
+    co_return make_error(response.error().code,
+                         "{}: {}; the change may have taken effect or may still do so, see "
+                         "`fencevol disk list`",
+                         (*host)->name, response.error().message);
+  }
+  co_return response.map([](std::monostate) {});
+}
+
+}  // namespace
+
+Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
+                          DiskPolicy policy, Duration timeout) {
+  return send_change(context, CreateDisksRequest{std::move(names), size, policy}, timeout);
+}
+
+Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout) {
+  return send_change(context, DeleteDisksRequest{std::move(names)}, timeout);
+}
+
+Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, bool may_shrink,
+                         Duration timeout) {
+  return send_change(context, ResizeDiskRequest{std::move(name), size, may_shrink}, timeout);
+}
+
+Task<Status> rename_disk(AdminContext context, std::string name, std::string new_name,
+                         Duration timeout) {
+  return send_change(context, RenameDiskRequest{std::move(name), std::move(new_name)}, timeout);
+}
+
+Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> names,
+                             DiskPolicy policy, Duration timeout) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    const SetDiskPolicyRequest request{names[index], policy};
+    if (const Status status = co_await send_change(context, request, timeout); !status) {
+      co_return add_error_context(fmt::format("cannot set the policy of '{}', after {} of {} disks",
+                                              names[index], index, names.size()),
+                                  status);
+    }
+  }
+  co_return {};
+}
+
+Task<Status> release_disk(AdminContext context, std::string name, Duration timeout) {
+  if (const auto disk = co_await query_host(context, DescribeDiskRequest{name}, timeout); !disk) {
+    co_return forward_error(disk);
+  }
+  const std::vector<NodeConfig>& hosts = context.cluster.hosts;
+  const auto call = [&](const NodeConfig& host) {
+    return call_host(context.loop, host.address, ReleaseDiskRequest{name}, query_timeout);
+  };
+  const auto answers = co_await call_each_node<ReleaseDiskRequest::Response>(hosts, call);
+  size_t released_count = 0;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    if (!answers[index]) {
+      print_note(fmt::format("warning: {} may keep disk '{}' open: {}", hosts[index].name, name,
+                             answers[index].error().message));
+      continue;
+    }
+    for (const uint32_t pid : *answers[index]) {
+      fmt::print("{} has closed disk '{}' for process {}\n", hosts[index].name, name, pid);
+      ++released_count;
+    }
+  }
+  if (released_count == 0) {
+    fmt::print("no host that answered keeps disk '{}' open for a disconnected client\n", name);
+  }
+  co_return {};
+}
+
+Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout) {
+  return query_host(context, ListDisksRequest{}, timeout);
+}
+
+Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout) {
+  auto disks = co_await fetch_disks(context, timeout);
+  if (!disks) {
+    co_return forward_error(disks);
+  }
+  std::ranges::sort(*disks, {}, &DiskInfo::name);
+  Json entries = Json::array();
+  Table table{{"NAME", "SIZE"}};
+  for (const DiskInfo& disk : *disks) {
+    entries.push_back({{"name", disk.name}, {"size", disk.size}, {"id", disk.id}});
+    table.push_back({disk.name, format_size(disk.size)});
+  }
+  format == OutputFormat::json ? print_json(entries) : print_table(table);
+  co_return {};
+}
+
+Task<Status> print_disk_description(AdminContext context, std::string name, OutputFormat format,
+                                    Duration timeout) {
+  const auto disk = co_await query_host(context, DescribeDiskRequest{name}, timeout);
+  if (!disk) {
+    co_return forward_error(disk);
+  }
+  const DiskUsers users = co_await find_disk_users(context, name);
+  const char* policy = disk->policy == DiskPolicy::single_writer ? "single-writer" : "shared";
+  if (format == OutputFormat::json) {
+    print_json({{"name", disk->info.name},
+                {"size", disk->info.size},
+                {"id", disk->info.id},
+                {"allocated_size", disk->allocated_size},
+                {"policy", policy},
+                {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
+                {"open_hosts", users.hosts},
+                {"suspended_hosts", disk->suspended_hosts},
+                {"unreachable_hosts", users.unreachable_hosts}});
+    co_return {};
+  }
+  const auto format_bytes = [](uint64_t size) {
+    return fmt::format("{} ({} bytes)", format_rounded_size(size), size);
+  };
+  Table table{
+      {"name", disk->info.name},
+      {"size", format_bytes(disk->info.size)},
+      {"allocated", format_bytes(disk->allocated_size)},
+      {"policy", policy},
+      {"open on", users.hosts.empty() ? "-" : fmt::to_string(fmt::join(users.hosts, ", "))}};
+  if (!disk->suspended_hosts.empty()) {
+    table.push_back({"suspended on", fmt::to_string(fmt::join(disk->suspended_hosts, ", "))});
+  }
+  if (!disk->writer_host.empty()) {
+    table.push_back({"last writer", disk->writer_host});
+  }
+  if (!users.unreachable_hosts.empty()) {
+    table.push_back({"unreachable", fmt::to_string(fmt::join(users.unreachable_hosts, ", "))});
+  }
+  print_table(table);
+  co_return {};
+}
+
+Task<DiskUsers> find_disk_users(AdminContext context, std::string name) {
+  const std::vector<Result<HostStatistics>> hosts = co_await fetch_host_statistics(context);
+  const auto has_name = [&name](const auto& entry) { return entry.second.disk.name == name; };
+  DiskUsers users;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    if (!hosts[index]) {
+      users.unreachable_hosts.push_back(context.cluster.hosts[index].name);
+    } else if (std::ranges::any_of(hosts[index]->traffic.disks, has_name)) {
+      users.hosts.push_back(context.cluster.hosts[index].name);
+    }
+  }
+  co_return users;
+}
+
+Task<Result<DiskCheckReport>> check_metadata(AdminContext context, Duration timeout) {
+  co_return co_await query_host(context, CheckMetadataRequest{}, timeout);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,100 @@
+#include "cli/commands/force_command.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/config_loader.h"
+#include "cli/commands/store_salvage.h"
+#include "cli/output.h"
+#include "monitor/monitor_admin.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration outcome_timeout = 30s;
+constexpr Duration poll_interval = 20ms;
+
+// No fence completes while a shard has no primary or too few copies.
+bool is_outcome_final(const ClusterStatus& status, const std::vector<ShardId>& forced_shards) {
+  const View& view = status.view;
+  if (!status.has_quorum || std::ranges::any_of(forced_shards, [&](ShardId shard) {
+        return view.is_unverified(shard);
+      })) {
+    return false;
+  }
+  for (uint32_t index = 0; index < status.shards.size(); ++index) {
+    if (!status.shards[index].is_serving &&
+        std::ranges::count(forced_shards, ShardId{index}) == 0) {
+      return true;
+    }
+    if (!view.has_min_copies(ShardId{index})) {
+      return true;
+    }
+  }
+  return std::ranges::count(view.hosts, HostState::fencing, &HostEntry::state) == 0;
+}
+
+Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
+                     uint64_t previous_volume_epoch) {
+  const TimePoint deadline = context.loop.get_time() + outcome_timeout;
+  while (context.loop.get_time() < deadline) {
+    const Result<ClusterStatus> status =
+        co_await fetch_cluster_status(context.loop, context.cluster);
+    if (!status || !is_outcome_final(*status, forced_shards)) {
+      co_await sleep_for(context.loop, poll_interval);
+      continue;
+    }
+    if (status->view.volume_epoch == previous_volume_epoch) {
+      fmt::print("these shards have every saved write, so the clients continue\n");
+    } else {
+      fmt::print(
+          "saved writes may be lost, so every client is stale; restart the VMs, and check their "
+          "file systems\n");
+    }
+    co_return;
+  }
+  print_note(fmt::format("the outcome is not final after {} s; `fencevol events` will show it",
+                         outcome_timeout / 1s));
+}
+
+Task<Status> force_target(AdminContext context, std::string name) {
+  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  if (!status) {
+    co_return forward_error(status);
+  }
+  const auto shards = co_await force_primary(context.loop, context.cluster, name);
+  if (!shards) {
+    co_return forward_error(shards);
+  }
+  for (const ShardId shard : *shards) {
+    fmt::print("{} is the primary and the only in-sync target of shard {}\n", name, shard);
+  }
+  co_await print_outcome(context, *shards, status->view.volume_epoch);
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> force_node(AdminContext context, std::string name) {
+  const Result<NodeReference> node = find_node(context.cluster, name);
+  if (!node) {
+    co_return forward_error(node);
+  }
+  if (node->role == NodeRole::host) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "{} is a host; only a monitor or a target can be forced", name);
+  }
+  if (node->role == NodeRole::target) {
+    if (const Result<bool> is_serving = co_await salvage_store_if_needed(context, *node->config);
+        !is_serving || *is_serving) {
+      co_return is_serving.map(
+          [](bool) { fmt::print("every shard serves; no saved write is lost\n"); });
+    }
+    co_return co_await force_target(context, name);
+  }
+  const Status status = co_await force_monitor(context.loop, context.cluster, name);
+  co_return status.map([&name] { fmt::print("{} accepts its state as current\n", name); });
+}
+
+}  // namespace fencevol

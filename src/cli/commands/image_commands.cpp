@@ -1,0 +1,391 @@
+#include "cli/commands/image_commands.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/checksum.h"
+#include "base/units.h"
+#include "cli/commands/disk_commands.h"
+#include "cli/commands/image_file.h"
+#include "cli/commands/image_format.h"
+#include "cli/transfer_client.h"
+#include "host/disk/disk_name.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t worker_count = 12;
+// An import flushes this often, so that it leaves the host's dirty limit to other clients.
+constexpr uint64_t flush_interval_bytes = 16 * mebibyte;
+constexpr Duration poll_interval = 200ms;
+constexpr Duration logged_progress_interval = 5s;
+constexpr Duration max_cleanup_timeout = 20s;
+constexpr int max_cleanup_attempt_count = 10;
+
+volatile std::sig_atomic_t is_interrupted = 0;
+
+// The first SIGINT, SIGTERM or SIGHUP sets `is_interrupted`; a repetition ends the process.
+void catch_termination_signals() {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action {};
+    if (::sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+      action.sa_handler = [](int) { is_interrupted = 1; };
+      action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+      ::sigaction(signal_number, &action, nullptr);
+    }
+  }
+}
+
+// Copies one disk in pieces of at most max_transfer_length, and prints the progress.
+class Transfer {
+ public:
+  Transfer(EventLoop& loop, const NodeConfig& host, const ImageOptions& options, Duration timeout)
+      : loop_(loop),
+        client_(loop, host, timeout),
+        is_quiet_(options.is_quiet),
+        salvages_(options.salvages),
+        poll_timer_(loop.create_timer([this] { poll_state(); })) {
+    catch_termination_signals();
+    poll_timer_->start(poll_interval);
+  }
+
+  Task<Result<DiskInfo>> open_disk(std::string name, bool is_writable) {
+    Result<DiskInfo> disk = co_await client_.run_command(TransferOpen{name, is_writable});
+    size_ = disk ? disk->size : 0;
+    co_return disk;
+  }
+
+  Task<Status> import_image(const SourceImage& image) {
+    Status status = co_await for_each_index(worker_count, worker_count,
+                                            [&](uint64_t) { return import_pieces(image); });
+    if (status) {
+      status = co_await run_command(TransferFlush{});  // TransferClose reports no flush error.
+    }
+    co_return co_await finish_transfer(status);
+  }
+
+  Task<Status> export_image(const DestinationImage& image, bool allows_changes) {
+    Status status = co_await read_disk(&image);
+    if (status && !allows_changes) {
+      const uint64_t exported_digest = digest_;
+      status = co_await read_disk(nullptr);
+      if (status && digest_ != exported_digest) {
+        status = make_error(ErrorCode::busy,
+                            "it changed during the export; stop or pause its writer, or add "
+                            "--allow-changes to accept an inconsistent image");
+      }
+    }
+    status = co_await finish_transfer(status);
+    for (const DiskRange range : merge_ranges(unreadable_ranges_)) {
+      print_note(fmt::format("unreadable, exported as zeros: offset {}, length {}", range.offset,
+                             range.length));
+    }
+    co_return status;
+  }
+
+ private:
+  // Sets digest_, and writes the data to `image` unless that is null.
+  Task<Status> read_disk(const DestinationImage* image) {
+    position_ = 0;
+    digest_ = 0;
+    progress_prefix_ = image != nullptr ? "" : "verified ";
+    Status status;
+    while (status && position_ < size_) {
+      const auto runs = co_await client_.run_command(TransferAllocation{position_});
+      if (!runs) {
+        co_return forward_error(runs);
+      }
+      status = co_await export_runs(image, *runs);
+    }
+    co_return status;
+  }
+
+  Task<Status> import_pieces(const SourceImage& image) {
+    while (position_ < size_) {
+      const uint64_t data_offset = image.skip_hole(position_);
+      if (data_offset == size_) {
+        position_ = size_;
+        break;
+      }
+      const uint64_t offset = data_offset / max_transfer_length * max_transfer_length;
+      position_ = std::min(size_, offset + max_transfer_length);
+      if (Status status = co_await import_piece(image, {offset, position_ - offset}); !status) {
+        client_.abort_requests(status.error());
+        co_return status;
+      }
+    }
+    co_return {};
+  }
+
+  Task<Status> import_piece(const SourceImage& image, ImageRange piece) {
+    const Result<Bytes> data = image.read_range(piece);
+    if (!data) {
+      co_return forward_error(data);
+    }
+    const std::vector<ImageRange> runs = find_nonzero_runs(*data);
+    if (runs.empty()) {
+      // Returns to the event loop, which reports the progress through a long range of zeros.
+      co_await await_callback([this](auto done) { loop_.post(std::move(done)); });
+      co_return check_interruption();
+    }
+    Status status = co_await for_each_index(runs.size(), runs.size(), [&](uint64_t index) {
+      const ByteView bytes = ByteView(*data).subspan(runs[index].offset, runs[index].length);
+      data_bytes_ += bytes.size();
+      return run_command(
+          TransferWrite{piece.offset + runs[index].offset, {bytes.begin(), bytes.end()}});
+    });
+    if (status && data_bytes_ >= next_flush_bytes_) {
+      next_flush_bytes_ = data_bytes_ + flush_interval_bytes;
+      status = co_await run_command(TransferFlush{});
+    }
+    co_return status;
+  }
+
+  Task<Status> export_runs(const DestinationImage* image, const std::vector<AllocationRun>& runs) {
+    const bool reads_holes = image != nullptr && !image->is_sparse();
+    std::vector<std::pair<ImageRange, bool>> pieces;
+    uint64_t end = position_;
+    for (const AllocationRun& run : runs) {
+      uint64_t offset = std::exchange(end, end + run.length);
+      for (; offset < end && (run.is_allocated || reads_holes); offset += max_transfer_length) {
+        pieces.emplace_back(
+            ImageRange{offset, std::min<uint64_t>(max_transfer_length, end - offset)}, run.is_lost);
+      }
+    }
+    Status status = co_await for_each_index(pieces.size(), worker_count, [&](uint64_t index) {
+      const auto [piece, is_lost] = pieces[index];
+      position_ = piece.offset;
+      return is_lost && salvages_ ? export_zeros(image, piece) : export_piece(image, piece);
+    });
+    position_ = end;
+    co_return status;
+  }
+
+  Task<Status> export_piece(const DestinationImage* image, ImageRange piece) {
+    const Result<Bytes> data = co_await client_.run_command(
+        TransferRead{piece.offset, static_cast<uint32_t>(piece.length)});
+    if (!data && data.error().code == ErrorCode::corruption) {
+      co_return co_await salvage_piece(image, piece, data.error());
+    }
+    if (!data) {
+      co_return forward_error(data);
+    }
+    // The sum depends neither on the order of the pieces nor on whether holes are read.
+    for (const ImageRange& run : find_nonzero_runs(*data)) {
+      digest_ += (2 * (piece.offset + run.offset) + 1) *
+                 compute_crc64(ByteView(*data).subspan(run.offset, run.length));
+    }
+    if (image == nullptr) {
+      co_return {};
+    }
+    data_bytes_ += piece.length;
+    co_return image->write_range(piece.offset, *data);
+  }
+
+  Task<Status> salvage_piece(const DestinationImage* image, ImageRange piece, Error error) {
+    if (!salvages_) {
+      co_return make_error(error.code, "{}; add --salvage to export the readable ranges",
+                           error.message);
+    }
+    if (piece.length <= block_size) {
+      co_return co_await export_zeros(image, piece);
+    }
+    co_return co_await for_each_index(
+        divide_round_up(piece.length, block_size), worker_count, [&](uint64_t index) {
+          const uint64_t offset = index * block_size;
+          return export_piece(image, {piece.offset + offset,
+                                      std::min<uint64_t>(block_size, piece.length - offset)});
+        });
+  }
+
+  Task<Status> export_zeros(const DestinationImage* image, ImageRange piece) {
+    if (image == nullptr) {
+      co_return {};
+    }
+    append_range(unreadable_ranges_, {piece.offset, piece.length});
+    co_return image->is_sparse() ? Status{} : image->write_range(piece.offset, Bytes(piece.length));
+  }
+
+  template <class Command>
+  Task<Status> run_command(Command command) {
+    co_return (co_await client_.run_command(std::move(command))).map([](std::monostate) {});
+  }
+
+  Task<Status> finish_transfer(Status status) {
+    if (status) {
+      status = co_await run_command(TransferClose{});
+    }
+    status = status.and_then(check_interruption);
+    poll_timer_->cancel();
+    if (!status) {
+      client_.abort_requests(status.error());
+    }
+    if (!is_quiet_ && (status || is_terminal_)) {
+      print_progress("\n");
+    }
+    co_return status;
+  }
+
+  static Status check_interruption() {
+    return is_interrupted == 0 ? Status{} : make_error(ErrorCode::unavailable, "interrupted");
+  }
+
+  void poll_state() {
+    poll_timer_->start(poll_interval);
+    if (const Status status = check_interruption(); !status) {
+      client_.abort_requests(status.error());
+    } else if (!is_quiet_ && (is_terminal_ || loop_.get_time() >= next_log_time_)) {
+      next_log_time_ = loop_.get_time() + logged_progress_interval;
+      print_progress(is_terminal_ ? "" : "\n");
+    }
+  }
+
+  void print_progress(std::string_view line_end) const {
+    const uint64_t elapsed_ms = std::max<int64_t>((loop_.get_time() - start_time_) / 1ms, 1);
+    fmt::print(stderr, "{}{}{}% of {}, {} of data, {}/s{}", is_terminal_ ? "\r\x1b[K" : "",
+               progress_prefix_, 100 * position_ / std::max<uint64_t>(size_, 1),
+               format_rounded_size(size_), format_rounded_size(data_bytes_),
+               format_rounded_size(data_bytes_ * 1000 / elapsed_ms), line_end);
+  }
+
+  EventLoop& loop_;
+  TransferClient client_;
+  const bool is_quiet_;
+  const bool salvages_;
+  const bool is_terminal_ = ::isatty(STDERR_FILENO) != 0;
+  const TimePoint start_time_ = loop_.get_time();
+  TimePoint next_log_time_ = start_time_ + logged_progress_interval;
+  std::unique_ptr<Timer> poll_timer_;
+  uint64_t size_ = 0;
+  uint64_t position_ = 0;  // The pieces before it have been started.
+  uint64_t data_bytes_ = 0;
+  uint64_t digest_ = 0;
+  std::string_view progress_prefix_;
+  std::vector<DiskRange> unreadable_ranges_;
+  uint64_t next_flush_bytes_ = flush_interval_bytes;
+};
+
+Task<Result<const NodeConfig*>> select_host(AdminContext context, std::string name) {
+  co_return name.empty() ? co_await find_ready_host(context)
+                         : find_node(context.cluster, NodeRole::host, name);
+}
+
+Result<SourceImage> open_raw_image(const ImageOptions& options) {
+  Result<SourceImage> image = SourceImage::open_image(options.path);
+  if (!image) {
+    return image;
+  }
+  if (image->get_size() == 0) {
+    return make_error(ErrorCode::invalid_argument, "{} is empty", options.path);
+  }
+  if (options.is_raw) {
+    return image;
+  }
+  const auto format = detect_container_format(*image);
+  if (!format) {
+    return forward_error(format);
+  }
+  if (*format) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the format of {} is {}, and only raw images are imported; unpack it or "
+        "run `qemu-img convert -O raw` first, or add --raw to copy its bytes unchanged",
+        options.path, **format);
+  }
+  return image;
+}
+
+Task<Status> check_name_is_free(AdminContext context, std::string name, Duration timeout) {
+  if (Status status = validate_disk_name(name); !status) {
+    co_return status;
+  }
+  const auto disks = co_await fetch_disks(context, timeout);
+  if (disks && std::ranges::count(*disks, name, &DiskInfo::name) != 0) {
+    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists", name);
+  }
+  co_return disks.map([](const std::vector<DiskInfo>&) {});
+}
+
+// The deletion is refused until the host has noticed that the transfer's connection is closed.
+Task<> delete_incomplete_disk(AdminContext context, std::string name, Duration timeout) {
+  for (int attempt = 1;; ++attempt) {
+    const Status status =
+        co_await delete_disks(context, std::vector{name}, std::min(timeout, max_cleanup_timeout));
+    if (status || status.error().code == ErrorCode::not_found) {
+      co_return;
+    }
+    if (status.error().code != ErrorCode::busy || attempt == max_cleanup_attempt_count) {
+      print_note(fmt::format("run `fencevol disk delete {}`, which failed here: {}", name,
+                             status.error().message));
+      co_return;
+    }
+    co_await sleep_for(context.loop, poll_interval);
+  }
+}
+
+}  // namespace
+
+Task<Status> import_disk(AdminContext context, ImageOptions options, DiskPolicy policy,
+                         Duration timeout) {
+  const Result<SourceImage> image = open_raw_image(options);
+  if (!image) {
+    co_return forward_error(image);
+  }
+  Status status = co_await check_name_is_free(context, options.disk_name, timeout);
+  if (!status) {
+    co_return status;
+  }
+  const Result<const NodeConfig*> host = co_await select_host(context, options.host_name);
+  if (!host) {
+    co_return forward_error(host);
+  }
+  const std::string temporary_name =
+      fmt::format("incomplete-import-{:016x}", context.loop.get_random());
+  Transfer transfer(context.loop, **host, options, timeout);
+  status = co_await create_disks(context, std::vector{temporary_name}, image->get_size(), policy,
+                                 timeout);
+  if (status) {
+    status = (co_await transfer.open_disk(temporary_name, true)).map([](const DiskInfo&) {});
+  }
+  if (status) {
+    status =
+        (co_await transfer.import_image(*image)).and_then([&] { return image->check_unchanged(); });
+  }
+  if (status) {
+    status = co_await rename_disk(context, temporary_name, options.disk_name, timeout);
+  }
+  if (!status) {
+    co_await delete_incomplete_disk(context, temporary_name, timeout);
+  }
+  co_return add_error_context(fmt::format("cannot import {}", options.path), status);
+}
+
+Task<Status> export_disk(AdminContext context, ImageOptions options, Duration timeout) {
+  const Result<const NodeConfig*> host = co_await select_host(context, options.host_name);
+  if (!host) {
+    co_return forward_error(host);
+  }
+  const DiskUsers users = co_await find_disk_users(context, options.disk_name);
+  Transfer transfer(context.loop, **host, options, timeout);
+  const Result<DiskInfo> disk = co_await transfer.open_disk(options.disk_name, false);
+  DestinationImage image;
+  Status status = disk.and_then([&](const DiskInfo& info) {
+    return image.create_image(options.path, info.size, options.may_overwrite);
+  });
+  if (!status) {
+    co_return status;
+  }
+  if (!users.hosts.empty()) {
+    print_note(fmt::format(
+        "warning: disk '{}' is open on {}; the image is not a snapshot if a client writes",
+        options.disk_name, users.hosts.front()));
+  }
+  status = (co_await transfer.export_image(image, options.allows_changes)).and_then([&] {
+    return image.commit_image();
+  });
+  co_return add_error_context(fmt::format("cannot export disk '{}'", options.disk_name), status);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,137 @@
+#include "cli/local_cluster/readiness.h"
+
+#include "base/units.h"
+#include "cli/output.h"
+#include "monitor/monitor_admin.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration poll_interval = 25ms;
+constexpr Duration progress_interval = 5s;
+// A restarted host waits for its previous epoch to be fenced, and without quorum indefinitely.
+constexpr Duration host_epoch_timeout = 10s;
+
+// Each function returns what is not ready, or an empty string.
+
+std::string describe_unready_part(const ClusterStatus& status, ReadinessGoal goal) {
+  if (goal == ReadinessGoal::quorum && status.has_quorum) {
+    return "";
+  }
+  for (const MonitorStatus& monitor : status.monitors) {
+    if (monitor.state == MonitorState::down || monitor.state == MonitorState::waiting) {
+      return fmt::format("{} is {} {}", monitor.name, get_state_name(monitor.state),
+                         monitor.waiting_reason);
+    }
+  }
+  if (!status.has_quorum) {
+    return "the monitors have no quorum";
+  }
+  for (size_t index = 0; index < status.shards.size(); ++index) {
+    if (!status.shards[index].is_serving) {
+      return fmt::format("shard {}: {}", index, status.shards[index].waiting_reason);
+    }
+  }
+  for (const TargetStatus& target : status.targets) {
+    if (target.state != TargetState::in_sync &&
+        (target.state != TargetState::drained || goal == ReadinessGoal::redundant)) {
+      return fmt::format("{} is {}", target.name, get_state_name(target.state));
+    }
+  }
+  return "";
+}
+
+std::string describe_unready_host(const NodeConfig& host, const Result<HostReadiness>& readiness) {
+  if (readiness && readiness->is_ready) {
+    return "";
+  }
+  return host.name + ": " + (readiness ? readiness->waiting_reason : readiness.error().message);
+}
+
+Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
+  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  std::string reason = status ? describe_unready_part(*status, goal) : status.error().message;
+  if (!reason.empty() || goal == ReadinessGoal::quorum) {
+    co_return reason;
+  }
+  const std::vector<NodeConfig>& hosts = context.cluster.hosts;
+  const auto answers = co_await call_each_node<HostReadiness>(hosts, [&](const NodeConfig& host) {
+    return call_host(context.loop, host.address, HostReadinessRequest{}, query_timeout);
+  });
+  for (size_t index = 0; index < hosts.size() && reason.empty(); ++index) {
+    if (!status->view.is_host_held(hosts[index].name)) {
+      reason = describe_unready_host(hosts[index], answers[index]);
+    }
+  }
+  co_return reason;
+}
+
+// The probes use the bound address, so they bypass a proxy in front of the node.
+Task<std::string> probe_listener(EventLoop& loop, const LocalNode& node) {
+  const auto events =
+      co_await fetch_node_events(loop, node.get_role(), get_bound_address(node.get_config()));
+  co_return events ? "" : events.error().message;
+}
+
+Task<std::string> probe_host(EventLoop& loop, const NodeConfig& host) {
+  const auto readiness =
+      co_await call_host(loop, get_bound_address(host), HostReadinessRequest{}, query_timeout);
+  if (readiness && readiness->is_held) {
+    print_note(readiness->waiting_reason);
+    co_return "";
+  }
+  co_return describe_unready_host(host, readiness);
+}
+
+// Fails with ErrorCode::timeout if `probe` keeps returning a reason.
+Task<Status> poll_until_ready(EventLoop& loop, std::span<const LocalNode> nodes, Duration timeout,
+                              Function<Task<std::string>()> probe) {
+  const TimePoint start_time = loop.get_time();
+  TimePoint next_note_time = start_time + progress_interval;
+  while (true) {
+    const std::string reason = co_await probe();
+    for (const LocalNode& node : nodes) {
+      if (Status status = node.check_running(); !status) {
+        co_return status;
+      }
+    }
+    if (reason.empty()) {
+      co_return {};
+    }
+    if (loop.get_time() - start_time >= timeout) {
+      co_return make_error(ErrorCode::timeout, "running, but not ready after {}: {}",
+                           format_duration(timeout), reason);
+    }
+    if (loop.get_time() >= next_note_time) {
+      print_note("waiting: " + reason);
+      next_note_time = loop.get_time() + progress_interval;
+    }
+    co_await sleep_for(loop, poll_interval);
+  }
+}
+
+}  // namespace
+
+Task<Status> wait_for_cluster(AdminContext context, std::span<const LocalNode> nodes,
+                              ReadinessGoal goal, Duration timeout) {
+  return poll_until_ready(context.loop, nodes, timeout,
+                          [context, goal] { return probe_cluster(context, goal); });
+}
+
+Task<Status> wait_for_node(AdminContext context, const LocalNode& node, Duration timeout) {
+  EventLoop& loop = context.loop;
+  Status status = co_await poll_until_ready(loop, {&node, 1}, timeout,
+                                            [&] { return probe_listener(loop, node); });
+  if (!status || node.get_role() != NodeRole::host) {
+    co_return status;
+  }
+  status = co_await poll_until_ready(loop, {&node, 1}, std::min(timeout, host_epoch_timeout),
+                                     [&] { return probe_host(loop, node.get_config()); });
+  if (!status && status.error().code == ErrorCode::timeout) {
+    print_note(status.error().message);
+    co_return {};
+  }
+  co_return status;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,14 @@
+// The Prometheus metrics of a node. docs/monitoring.md lists them.
+#pragma once
+
+#include <string>
+
+#include "cluster/node.h"
+
+namespace fencevol {
+
+// Returns the text exposition format.
+std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node,
+                           const NodeStatistics& statistics);
+
+}  // namespace fencevol

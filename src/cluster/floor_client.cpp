@@ -1,0 +1,72 @@
+#include "cluster/floor_client.h"
+
+#include "protocol/channels.h"
+
+namespace fencevol {
+
+FloorClient::FloorClient(EventLoop& loop, const ViewPointer& view, ShardId shard,
+                         Callback<> on_advance)
+    : loop_(loop),
+      view_(view),
+      shard_(shard),
+      epoch_(view->get_shard(shard).epoch),
+      on_advance_(std::move(on_advance)),
+      links_(view->monitors.size()),
+      answers_(links_.size()) {
+  maintain_links({});
+}
+
+void FloorClient::request_floor(Lsn lsn) {
+  if (lsn <= requested_lsn_) {
+    return;
+  }
+  requested_lsn_ = lsn;
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    if (links_[index].connection) {
+      send_request(MonitorId{index});
+    }
+  }
+}
+
+void FloorClient::maintain_links(Duration timeout) {
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const MonitorId monitor{index};
+    MonitorLink& link = links_[index];
+    if (link.unanswered_since && loop_.get_time() - *link.unanswered_since > timeout) {
+      link = {};
+    }
+    if (!link.connection) {
+      std::unique_ptr<Stream> stream =
+          loop_.connect({view_->monitors[index].address, floor_channel});
+      stream->prioritize_traffic();
+      link.connection = std::make_unique<Connection<FloorReply, FloorRequest>>(
+          std::move(stream), [this, monitor](FloorReply& reply) { handle_reply(monitor, reply); },
+          [&link](const Error&) { link = {}; });
+    }
+    if (saved_lsn_ < requested_lsn_) {
+      send_request(monitor);
+    }
+  }
+}
+
+void FloorClient::send_request(MonitorId monitor) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  link.unanswered_since = link.unanswered_since.value_or(loop_.get_time());
+  link.connection->send({{view_->cluster_id, monitor, static_cast<uint32_t>(links_.size())},
+                         shard_,
+                         {epoch_, requested_lsn_}});
+}
+
+void FloorClient::handle_reply(MonitorId monitor, const FloorReply& reply) {
+  links_[to_integer(monitor)].unanswered_since.reset();
+  if (reply.position.epoch != epoch_) {
+    return;
+  }
+  answers_.set_answer(monitor, reply.position.lsn, reply.generations);
+  if (const std::optional<Lsn> lsn = answers_.find_majority_value(); lsn > saved_lsn_) {
+    saved_lsn_ = *lsn;
+    on_advance_();
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,23 @@
+// I22: while a shard has one in-sync target, that target commits a record only once a majority of
+// the monitors has its position on disk. No leader takes part. models/floor.pml checks this.
+#pragma once
+
+#include <vector>
+
+#include "cluster/heartbeat.h"
+
+namespace fencevol {
+
+// From a primary, on floor_channel. `position` is durable on its disk, and of its own shard epoch.
+struct FloorRequest {
+  MonitorIdentity receiver;
+  ShardId shard{};
+  LogPosition position;
+};
+
+struct FloorReply {
+  LogPosition position;  // The shard's floor on the monitor's disk.
+  Generations generations;
+};
+
+}  // namespace fencevol

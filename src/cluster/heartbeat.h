@@ -1,0 +1,88 @@
+// The messages between members (hosts and targets) and monitors, on heartbeat_channel.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "cluster/floors.h"
+#include "cluster/reports.h"
+#include "cluster/view_update.h"
+
+namespace fencevol {
+
+constexpr size_t get_majority(size_t monitor_count) {
+  return monitor_count / 2 + 1;
+}
+
+// Returns a duration after which, on this clock, `duration` has passed on every clock whose rate
+// is within 5% of real time.
+constexpr Duration add_drift_margin(Duration duration) {
+  return duration + duration / 8;
+}
+
+// Names the monitor that the sender believes it is talking to. A node with another list of
+// monitors would count majorities wrongly, so a mismatch is rejected.
+struct MonitorIdentity {
+  ClusterId cluster_id{};
+  MonitorId monitor{};
+  uint32_t monitor_count = 0;
+  bool operator==(const MonitorIdentity&) const = default;
+};
+
+struct HostHeartbeat {
+  std::string name;
+  std::string address;
+  std::optional<HostIdentity> identity;  // The epoch in progress, whose lease is to be renewed.
+  HostEpoch ended_epoch{};  // The process completes no more I/O under this or an earlier epoch.
+  bool is_leaving = false;  // Requests `stopped` for `identity`. Without one: does not rejoin.
+  HostReport report;
+  // Clients rely on the lease of `ended_epoch` until it expires, so its fencing must wait for that.
+  bool has_promised_lease = false;
+};
+
+struct TargetHeartbeat {
+  TargetId target{};
+  std::vector<ShardReport> shards;
+  std::string address;
+  BootId boot_id{};
+  StoreReport store;
+};
+
+struct Heartbeat {
+  const HostHeartbeat* find_host() const { return std::get_if<HostHeartbeat>(&member); }
+  const TargetHeartbeat* find_target() const { return std::get_if<TargetHeartbeat>(&member); }
+
+  MonitorIdentity receiver;
+  Incarnation incarnation{};
+  uint64_t sequence = 0;
+  Duration send_time{};  // On the sender's clock.
+  Duration lease_timeout{};
+  Duration lease_held_duration{};
+  uint64_t view_version = 0;
+  Generation confirmed_cold_start;  // Of the same view.
+  // Bit m is set if monitor m does not answer the sender; the receiver relays the heartbeat to it.
+  uint32_t unreachable_monitors = 0;
+  bool is_urgent = false;  // Carries a new request, so the leader acts on it at once.
+  std::variant<HostHeartbeat, TargetHeartbeat> member;
+};
+
+struct HeartbeatAcknowledgement {
+  Duration send_time{};       // Of the heartbeat.
+  HostEpoch epoch{};          // Of the heartbeat; zero for a target.
+  Duration lease_duration{};  // Counted from send_time. Zero if the lease is not renewed.
+  // From a waiting monitor: the member's view is newer than its own, and an override would use it.
+  bool is_view_requested = false;
+  std::optional<uint64_t> accepted_version;  // Of the view, from a monitor that is current.
+  Generations generations;
+  Floors floors;  // For a target.
+};
+
+struct HeartbeatRejection {
+  std::string reason;
+};
+
+using MemberMessage = std::variant<Heartbeat, View>;
+using MonitorMessage = std::variant<HeartbeatAcknowledgement, ViewUpdate, HeartbeatRejection>;
+
+}  // namespace fencevol

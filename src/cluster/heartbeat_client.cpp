@@ -1,0 +1,242 @@
+#include "cluster/heartbeat_client.h"
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "base/overloaded.h"
+#include "protocol/channels.h"
+
+namespace fencevol {
+namespace {
+
+// A monitor that has been silent for this many ticks gets the heartbeats through the others.
+constexpr uint32_t relay_tick_count = 2;
+
+}  // namespace
+
+HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content)
+    : context_(context.with_loop(context.runtime.create_loop("heartbeat"))),
+      incarnation_(Incarnation{context.loop.get_random() | 1}),
+      content_(std::move(content)),
+      locator_(context_),
+      links_(context.cluster.monitors.size()),
+      accepted_versions_(links_.size()) {
+  context_.loop.post([this] {
+    // The node's other listeners have the same address, and end the process if it is in use.
+    if (const Status status = locator_.listen(); !status) {
+      log_warning("monitors cannot announce a new address: {}", status.error().message);
+    }
+    timer_ = context_.loop.create_timer([this] { run_tick(); });
+    run_tick();
+  });
+}
+
+void HeartbeatClient::serve_loop(EventLoop& loop, Callback<ViewPointer> on_view) {
+  const std::scoped_lock lock(mutex_);
+  ServedLoop& served = served_loops_.emplace_back(loop, std::move(on_view));
+  if (is_view_fresh_) {
+    post_view(served);
+  }
+}
+
+void HeartbeatClient::post_view(ServedLoop& served) {
+  if (!served.on_view || std::exchange(served.is_view_posted, true)) {
+    return;
+  }
+  served.loop.post([this, &served] {
+    std::unique_lock lock(mutex_);
+    served.is_view_posted = false;
+    ViewPointer view = view_;
+    lock.unlock();
+    served.on_view(std::move(view));
+  });
+}
+
+uint32_t HeartbeatClient::count_ticks(Duration duration) const {
+  return std::max<uint32_t>(duration / context_.node.settings.heartbeat_interval, 2);
+}
+
+void HeartbeatClient::run_tick() {
+  timer_->start(context_.node.settings.heartbeat_interval);
+  const bool was_stuck = std::exchange(is_stuck_, !probe_served_loops());
+  if (is_stuck_) {
+    if (!was_stuck) {
+      increment_counter<"membership.served_loop_stuck">();
+      log_warning("a data thread has run nothing for lease_timeout; heartbeats are suspended");
+    }
+    return;
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    maintain_link(MonitorId{index});
+  }
+  send_heartbeats();
+}
+
+// Returns false if a loop is stuck. A loop that is merely busy still runs its probe.
+bool HeartbeatClient::probe_served_loops() {
+  const uint32_t stuck_tick_count = count_ticks(context_.node.settings.lease_timeout);
+  const std::scoped_lock lock(mutex_);
+  bool is_responsive = true;
+  for (ServedLoop& served : served_loops_) {
+    const uint32_t tick_count = served.probe_tick_count++;
+    if (tick_count == 0) {
+      served.loop.post([&served] { served.probe_tick_count = 0; });
+    }
+    is_responsive = is_responsive && tick_count < stuck_tick_count;
+  }
+  return is_responsive;
+}
+
+void HeartbeatClient::maintain_link(MonitorId monitor) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  if (++link.silent_tick_count > relay_tick_count) {
+    link.is_answering = false;
+  }
+  // After an outage a new connection is quicker than the retransmission timer of the old one.
+  if (link.connection &&
+      link.silent_tick_count > count_ticks(context_.node.settings.lease_timeout * 4 / 5)) {
+    increment_counter<"membership.monitor_link_timeout">();
+    close_link(monitor, {ErrorCode::timeout, "no answer to heartbeats"});
+  }
+  if (!link.connection) {
+    link.silent_tick_count = 0;
+    link.offered_view_version = 0;
+    const std::vector<std::string> addresses = locator_.list_addresses(view_.get(), monitor);
+    link.address = addresses[link.connection_count++ % addresses.size()];
+    link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
+        context_.loop.connect({link.address, heartbeat_channel}),
+        [this, monitor](MonitorMessage& message) { handle_message(monitor, message); },
+        [this, monitor](const Error& error) { close_link(monitor, error); });
+  }
+}
+
+void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  if (link.logged_error != error.message) {
+    link.logged_error = error.message;
+    log_warning("{}: {}", context_.cluster.monitors[to_integer(monitor)].name, error.message);
+  }
+  link.is_answering = false;
+  link.connection.reset();
+  accepted_versions_.erase_answer(monitor);
+}
+
+void HeartbeatClient::close_moved_links() {
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const MonitorId monitor{index};
+    if (std::ranges::count(locator_.list_addresses(view_.get(), monitor), links_[index].address) ==
+        0) {
+      increment_counter<"membership.monitor_link_replaced">();
+      links_[index] = {};
+      accepted_versions_.erase_answer(monitor);
+    }
+  }
+}
+
+void HeartbeatClient::send_heartbeats() {
+  if (is_stuck_) {
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  MemberMessage message =
+      Heartbeat{.receiver = {.cluster_id = context_.cluster.cluster_id,
+                             .monitor_count = static_cast<uint32_t>(links_.size())},
+                .incarnation = incarnation_,
+                .sequence = ++sequence_,
+                .send_time = now.time_since_epoch(),
+                .lease_timeout = context_.node.settings.lease_timeout,
+                .view_version = view_ ? view_->version : 0,
+                .confirmed_cold_start = view_ ? view_->confirmed_cold_start : Generation{}};
+  auto& heartbeat = std::get<Heartbeat>(message);
+  {
+    const std::scoped_lock lock(mutex_);
+    heartbeat.member = content_.member;
+    heartbeat.is_urgent = std::exchange(is_urgent_, false);
+    if (content_.lease) {
+      heartbeat.lease_held_duration = content_.lease->get_held_duration(now);
+    }
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    heartbeat.unreachable_monitors |= links_[index].is_answering ? 0 : 1U << index;
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    if (links_[index].connection) {
+      heartbeat.receiver.monitor = MonitorId{index};
+      links_[index].connection->send(message);
+    }
+  }
+}
+
+void HeartbeatClient::handle_message(MonitorId monitor, MonitorMessage& message) {
+  std::visit(Overloaded{[&](const HeartbeatAcknowledgement& acknowledgement) {
+                          handle_acknowledgement(monitor, acknowledgement);
+                        },
+                        [&](ViewUpdate& update) {
+                          if (const Status status = handle_view_update(std::move(update));
+                              !status) {
+                            close_link(monitor, status.error());
+                          }
+                        },
+                        [&](const HeartbeatRejection& rejection) {
+                          close_link(monitor, {ErrorCode::invalid_argument, rejection.reason});
+                        }},
+             message);
+}
+
+void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
+                                             const HeartbeatAcknowledgement& acknowledgement) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  link.silent_tick_count = 0;
+  link.is_answering = true;
+  link.logged_error.clear();
+  if (acknowledgement.is_view_requested && view_ && view_->version > link.offered_view_version) {
+    link.offered_view_version = view_->version;
+    link.connection->send(*view_);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!is_view_fresh_ && acknowledgement.accepted_version) {
+    initial_floors_.merge_floors(acknowledgement.floors);
+    accepted_versions_.set_answer(monitor, *acknowledgement.accepted_version,
+                                  acknowledgement.generations);
+    publish_view_if_fresh();
+  }
+  if (content_.lease && content_.lease->get_epoch() == acknowledgement.epoch) {
+    // I1: counted from the sending of the heartbeat, so no delay can lengthen the lease.
+    content_.lease->add_grant(monitor,
+                              TimePoint{acknowledgement.send_time + acknowledgement.lease_duration},
+                              acknowledgement.generations, context_.loop.get_time());
+  }
+}
+
+Status HeartbeatClient::handle_view_update(ViewUpdate update) {
+  if (update.view.cluster_id != context_.cluster.cluster_id) {
+    return make_error(ErrorCode::protocol_violation, "view has cluster_id {:x}; expected {:x}",
+                      to_integer(update.view.cluster_id), to_integer(context_.cluster.cluster_id));
+  }
+  if (view_ && update.view.get_id() <= view_->get_id()) {
+    return {};
+  }
+  Result<View> view = apply_view_update(view_.get(), std::move(update));
+  if (!view) {
+    return forward_error(view);
+  }
+  const std::scoped_lock lock(mutex_);
+  view_ = std::make_shared<const View>(std::move(*view));
+  close_moved_links();
+  publish_view_if_fresh();
+  return {};
+}
+
+// I16: a majority had accepted every view that was committed before this process started.
+void HeartbeatClient::publish_view_if_fresh() {
+  const auto is_covered = [this](uint64_t version) { return view_ && version <= view_->version; };
+  is_view_fresh_ = is_view_fresh_ || accepted_versions_.has_majority(is_covered);
+  if (is_view_fresh_) {
+    for (ServedLoop& served : served_loops_) {
+      post_view(served);
+    }
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,97 @@
+// The heartbeat thread of a host or target: renews its lease and receives views.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cluster/heartbeat.h"
+#include "cluster/monitor_locator.h"
+#include "cluster/renewable_lease.h"
+#include "protocol/connection.h"
+
+namespace fencevol {
+
+// Thread-safe. Destroyed only after the loops of the process have stopped.
+class HeartbeatClient {
+ public:
+  struct Content {
+    std::variant<HostHeartbeat, TargetHeartbeat> member;
+    std::shared_ptr<RenewableLease> lease;  // Null while a host has no epoch.
+  };
+
+  HeartbeatClient(const NodeContext& context, Content content);
+
+  Incarnation get_incarnation() const { return incarnation_; }
+  // Covers every floor that was saved before the process started. Requires a published view.
+  const Floors& get_initial_floors() const { return initial_floors_; }
+
+  // Sends no heartbeats while `loop` is stuck. Calls `on_view`, unless it is null, on `loop` with
+  // the current view and with newer ones.
+  void serve_loop(EventLoop& loop, Callback<ViewPointer> on_view);
+
+  // Calls `edit` under a mutex. If it returns true, a heartbeat is sent at once.
+  template <class Editor>
+  void edit_content(Editor edit) {
+    const std::scoped_lock lock(mutex_);
+    if (edit(content_) && !std::exchange(is_urgent_, true)) {
+      context_.loop.post([this] { send_heartbeats(); });
+    }
+  }
+
+ private:
+  struct ServedLoop {
+    EventLoop& loop;
+    Callback<ViewPointer> on_view;
+    // Ticks since the loop was sent a probe that it has not run yet; zero if there is none.
+    std::atomic<uint32_t> probe_tick_count = 0;
+    bool is_view_posted = false;  // Guarded by mutex_.
+  };
+
+  struct MonitorLink {
+    std::unique_ptr<Connection<MonitorMessage, MemberMessage>> connection;
+    std::string address;
+    size_t connection_count = 0;
+    // Timeouts count ticks, so that a pause of this process does not expire them.
+    uint32_t silent_tick_count = 0;
+    bool is_answering = true;
+    uint64_t offered_view_version = 0;
+    std::string logged_error;
+  };
+
+  void run_tick();
+  bool probe_served_loops();
+  void maintain_link(MonitorId monitor);
+  void close_link(MonitorId monitor, const Error& error);
+  void close_moved_links();
+  void send_heartbeats();
+  void handle_message(MonitorId monitor, MonitorMessage& message);
+  void handle_acknowledgement(MonitorId monitor, const HeartbeatAcknowledgement& acknowledgement);
+  Status handle_view_update(ViewUpdate update);
+  void post_view(ServedLoop& served);  // Requires mutex_.
+  void publish_view_if_fresh();        // Requires mutex_.
+  uint32_t count_ticks(Duration duration) const;
+
+  const NodeContext context_;  // Of the heartbeat thread.
+  const Incarnation incarnation_;
+
+  std::mutex mutex_;
+  Content content_;
+  bool is_urgent_ = false;
+  std::list<ServedLoop> served_loops_;
+  ViewPointer view_;  // Written by the heartbeat thread only, which reads it without the mutex.
+  bool is_view_fresh_ = false;
+  Floors initial_floors_;  // Constant once is_view_fresh_.
+
+  // Of the heartbeat thread.
+  MonitorLocator locator_;
+  std::vector<MonitorLink> links_;
+  MonitorAnswers<uint64_t> accepted_versions_;  // Until is_view_fresh_.
+  std::unique_ptr<Timer> timer_;
+  uint64_t sequence_ = 0;
+  bool is_stuck_ = false;
+};
+
+}  // namespace fencevol

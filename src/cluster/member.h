@@ -1,0 +1,85 @@
+// How hosts and targets take part in membership. Each member sends heartbeats from a thread of
+// its own, and stops sending them while one of the loops that it serves is stuck.
+#pragma once
+
+#include <memory>
+
+#include "base/callback.h"
+#include "cluster/reports.h"
+#include "runtime/node_context.h"
+
+namespace fencevol {
+
+using ViewPointer = std::shared_ptr<const View>;
+
+// Thread-safe and lock-free. A lease can lapse and return; that of an ended host epoch never
+// returns.
+class Lease {
+ public:
+  virtual ~Lease() = default;
+
+  virtual bool is_held(TimePoint now) const = 0;
+  // For how long the lease has been held without interruption; zero if it is not held.
+  virtual Duration get_held_duration(TimePoint now) const = 0;
+  // Returns the time at which the lease ends unless it is renewed; the past if it is not held. The
+  // epoch is not `fenced` before that time, even if the host learns of its fencing earlier.
+  virtual TimePoint promise_expiry() const = 0;
+};
+
+// Called on the loop that the HostMember was created on.
+class HostMemberObserver {
+ public:
+  virtual ~HostMemberObserver() = default;
+
+  // `view` shows this process as active under `identity`.
+  virtual void on_epoch_start(HostIdentity identity, std::shared_ptr<const Lease> lease,
+                              ViewPointer view) = 0;
+  // A newer view, during an epoch.
+  virtual void on_view(ViewPointer view) = 0;
+  // The host is being fenced. Before it returns, the observer drops all state of the epoch and
+  // stops completing I/O. The member then confirms that to the monitors, and rejoins.
+  virtual void on_epoch_end() = 0;
+  // Called for every view, before the other calls. A held host starts no epoch.
+  virtual void on_hold_state(bool /*is_held*/) {}
+};
+
+class HostMember {
+ public:
+  virtual ~HostMember() = default;
+
+  virtual void set_report(HostReport report) = 0;
+  // Requests the state `stopped`, which skips fence records and journal replay: every write of the
+  // epoch must be committed in place, and none may follow. Calls `done` once the epoch has ended,
+  // with ErrorCode::stale if it ended by fencing. The member does not rejoin afterwards.
+  virtual void leave(Callback<Status> done) = 0;
+};
+
+std::unique_ptr<HostMember> create_host_member(const NodeContext& context,
+                                               HostMemberObserver& observer);
+
+// Thread-safe.
+class TargetMember {
+ public:
+  virtual ~TargetMember() = default;
+
+  virtual TargetId get_target_id() const = 0;
+  virtual Incarnation get_incarnation() const = 0;
+  virtual const Lease& get_lease() const = 0;
+  // Whether `view` names this machine as the target. The target acts on no other view (I16).
+  virtual bool is_named_in(const View& view) const = 0;
+  // Calls `on_view` on `loop` with the current view, once there is one, and with each newer view,
+  // provided that it names this machine.
+  // The first is at least as new as every view that was committed before the process started.
+  virtual void subscribe(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
+  // The same for a target that has no store yet. Includes the views that do not name this machine,
+  // since a cold start needs its reports first. Their floors cover every earlier process (I22).
+  virtual void subscribe_without_store(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
+  // A change of `role`, `change` or `fencing` is sent at once, the rest with the next heartbeat.
+  virtual void set_shard_report(ShardReport report) = 0;
+  // StoreState::unavailable withdraws the shard reports.
+  virtual void set_store_report(StoreReport report) = 0;
+};
+
+std::unique_ptr<TargetMember> create_target_member(const NodeContext& context);
+
+}  // namespace fencevol

@@ -1,0 +1,38 @@
+// The three roles. Each function is called on the main loop; `context` outlives its result.
+#pragma once
+
+#include <any>
+#include <memory>
+
+#include "runtime/loop/task.h"
+#include "runtime/node_context.h"
+
+namespace fencevol {
+
+// What a node reports about itself for metrics.
+struct NodeStatistics {
+  std::any by_role;  // A ClusterStatus, TargetStatisticsResponse or HostStatistics.
+};
+
+// A running node. It reports a failure to start or continue through Runtime::exit_with_error().
+// It is destroyed after its loops have stopped, at any point of its life.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  // Fails if the end of the process would destroy data.
+  virtual Status check_may_stop() { return {}; }
+  // Starts a clean stop, and calls `done` on the main loop when the process may exit.
+  virtual void shut_down(Callback<> done) = 0;
+  virtual Task<Result<NodeStatistics>> collect_statistics() = 0;
+};
+
+std::unique_ptr<Node> start_monitor_node(const NodeContext& context);
+std::unique_ptr<Node> start_target_node(const NodeContext& context);
+std::unique_ptr<Node> start_host_node(const NodeContext& context);
+
+// Write the initial state of a node of a new cluster (I3). They refuse to overwrite data.
+Task<Status> format_monitor_node(NodeContext context);
+Task<Status> format_target_node(NodeContext context);
+
+}  // namespace fencevol

@@ -1,0 +1,37 @@
+// A member's side of a lease (I1).
+#pragma once
+
+#include <atomic>
+
+#include "cluster/member.h"
+#include "cluster/monitor_answers.h"
+
+namespace fencevol {
+
+class RenewableLease final : public Lease {
+ public:
+  // `epoch` is zero for a target.
+  RenewableLease(HostEpoch epoch, size_t monitor_count) : epoch_(epoch), grants_(monitor_count) {}
+
+  bool is_held(TimePoint now) const override { return now < expiry_.load() && !is_revoked_.load(); }
+  Duration get_held_duration(TimePoint now) const override;
+  TimePoint promise_expiry() const override;
+
+  bool is_promised(TimePoint now) const { return now < promised_expiry_.load(); }
+  HostEpoch get_epoch() const { return epoch_; }
+  // Called from one thread only. The lease runs until the grants of a majority have expired.
+  void add_grant(MonitorId monitor, TimePoint expiry, const Generations& generations,
+                 TimePoint now);
+  // Ends the lease for ever. Thread-safe.
+  void revoke() { is_revoked_.store(true); }
+
+ private:
+  const HostEpoch epoch_;
+  MonitorAnswers<TimePoint> grants_;  // The expiry of each monitor's longest grant.
+  std::atomic<TimePoint> expiry_{};
+  std::atomic<TimePoint> held_since_{};
+  mutable std::atomic<TimePoint> promised_expiry_{};
+  std::atomic<bool> is_revoked_ = false;
+};
+
+}  // namespace fencevol

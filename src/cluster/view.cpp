@@ -1,0 +1,51 @@
+#include "cluster/view.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace fencevol {
+
+bool View::has_min_copies(ShardId shard) const {
+  const auto has_store = [this](TargetId target) { return !get_target(target).is_store_lost; };
+  return std::ranges::count_if(get_shard(shard).in_sync, has_store) >= min_copies;
+}
+
+bool View::is_host_held(std::string_view name) const {
+  return std::ranges::any_of(
+      hosts, [name](const HostEntry& host) { return host.is_held && host.name == name; });
+}
+
+bool View::is_in_any_sync_set(TargetId target) const {
+  return std::ranges::any_of(
+      shards, [target](const ShardEntry& entry) { return entry.is_in_sync(target); });
+}
+
+bool View::is_fully_in_sync(TargetId target) const {
+  return std::ranges::all_of(shards, [target](const ShardEntry& entry) {
+    return entry.is_in_sync(target) == entry.is_replica(target);
+  });
+}
+
+bool View::is_leaving(TargetId target) const {
+  const TargetEntry& entry = get_target(target);
+  return entry.is_drained ||
+         (entry.is_store_lost && !std::ranges::all_of(targets, &TargetEntry::is_store_lost));
+}
+
+TargetId View::get_preferred_primary(ShardId shard) const {
+  const std::vector<TargetId>& replicas = get_shard(shard).replicas;
+  const auto found =
+      std::ranges::find_if(replicas, [this](TargetId target) { return !is_leaving(target); });
+  return found != replicas.end() ? *found : replicas.front();
+}
+
+bool View::is_out_of_service(TargetId target) const {
+  return is_leaving(target) && std::ranges::count(shards, target, &ShardEntry::primary) == 0;
+}
+
+std::string describe_hold(std::string_view host_name) {
+  return fmt::format("{0} is fenced and held until `fencevol host unfence {0}`", host_name);
+}
+
+}  // namespace fencevol

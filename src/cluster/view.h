@@ -1,0 +1,161 @@
+// The view: the one value that the monitors agree on.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/config.h"
+#include "base/identifiers.h"
+#include "base/time.h"
+#include "cluster/generations.h"
+#include "protocol/record.h"
+
+namespace fencevol {
+
+inline constexpr uint32_t max_host_count = 4096;  // The metadata layout has room for this many.
+inline constexpr size_t max_name_size = 200;      // Of a node's name, and of its address.
+
+enum class HostState : uint8_t { active, fencing, fenced, stopped };
+
+struct HostEntry {
+  bool has_epoch() const { return state == HostState::active || state == HostState::fencing; }
+  HostEpoch get_last_started_epoch() const {
+    return has_epoch() ? epoch : HostEpoch{to_integer(epoch) - 1};
+  }
+  void revoke_clients() { revoked_epoch = get_last_started_epoch(); }
+
+  std::string name;
+  std::string address;
+  HostState state{};
+  // Starts at 1. Incremented by the change to `fenced` or `stopped`; the host then rejoins under
+  // the incremented value.
+  HostEpoch epoch{};
+  Incarnation incarnation{};  // The process that is, or last was, active.
+  bool is_removed = false;    // Not listed once its epoch has ended. Cleared if it rejoins.
+  // I6: no client of this or an earlier epoch resumes in a later one, even after a clean stop.
+  HostEpoch revoked_epoch{};
+  bool is_held = false;  // It starts no epoch; see host_hold.h.
+  bool operator==(const HostEntry&) const = default;
+};
+
+// The monitors accept a target or a monitor only from the address in its entry.
+struct TargetEntry {
+  std::string name;
+  std::string address;
+  bool is_drained = false;  // It hands its shards over, and then leaves every in-sync set.
+  // I16: the machine that is the target now. Each change of it changes `generation`, which voids
+  // every earlier proof of a disk: a marker cannot know what another machine has acknowledged.
+  BootId boot_id{};
+  uint64_t generation = 0;
+  bool is_store_lost = false;  // See StoreState::lost.
+  // Where its store was last open. A missing store is not replaced while that is not mounted.
+  std::string store_mount_point;
+};
+
+struct MonitorEntry {
+  std::string name;
+  std::string address;
+  uint64_t address_version = 0;  // Of the view that changed `address`; zero if none has.
+};
+
+// A decision of the monitors, kept in the view so that it outlives the leader that made it.
+struct StoredEvent {
+  Duration wall_time{};  // Of the proposal.
+  std::string leader_name;
+  std::string kind;
+  std::string subject;
+  std::string detail;
+};
+
+struct ShardEntry {
+  bool is_replica(TargetId target) const { return std::ranges::count(replicas, target) != 0; }
+  bool is_in_sync(TargetId target) const { return std::ranges::count(in_sync, target) != 0; }
+
+  ShardEpoch epoch{};  // Incremented by every change or restart of the primary (I14).
+  // Incremented by every change, except by a rise of committed_floor or a confirmed exclusion.
+  uint64_t revision = 0;
+  TargetId primary{};
+  // The only process that may serve in `epoch`; zero while there is none.
+  Incarnation primary_incarnation{};
+  std::vector<TargetId> replicas;  // The first is the preferred primary.
+  std::vector<TargetId> in_sync;   // Includes `primary`.
+  // A position that is known to be committed. A disk that ends before it is stale (I16).
+  LogPosition committed_floor;
+  // The epoch that the last operator override started; zero if there was none.
+  ShardEpoch override_epoch{};
+  // Excluded targets, until a primary serves without them. They take part in every commit until the
+  // primary adopts the exclusion, so they may hold commits beyond committed_floor (I16).
+  std::vector<TargetId> unconfirmed_exclusions;
+};
+
+// Orders views. Versions repeat after a cold start with old disks (I22).
+struct ViewId {
+  auto operator<=>(const ViewId&) const = default;
+
+  Generation cold_start;
+  uint64_t version = 0;
+};
+
+struct View {
+  ViewId get_id() const { return {confirmed_cold_start, version}; }
+  // Returns null if `host` has never joined.
+  const HostEntry* find_host(HostId host) const {
+    return to_integer(host) < hosts.size() ? &hosts[to_integer(host)] : nullptr;
+  }
+  const ShardEntry& get_shard(ShardId shard) const { return shards.at(to_integer(shard)); }
+  const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
+  // A lost store is no copy, because it would not survive a crash of its target.
+  bool has_min_copies(ShardId shard) const;
+  bool is_host_held(std::string_view name) const;
+  bool is_unverified(ShardId shard) const {
+    return std::ranges::count(unverified_shards, shard) != 0;
+  }
+  template <class Epoch>
+  Epoch raise_to_floor(Epoch epoch) const {
+    return std::max(epoch, Epoch{epoch_floor});
+  }
+  bool is_in_any_sync_set(TargetId target) const;
+  // Whether `target` is in sync for every shard of which it is a replica.
+  bool is_fully_in_sync(TargetId target) const;
+  // Whether `target` is drained, or has lost its store while another target has not.
+  bool is_leaving(TargetId target) const;
+  // Returns the first replica that is not leaving.
+  TargetId get_preferred_primary(ShardId shard) const;
+  // Whether `target` is leaving and the primary of no shard, so that it is kept out of sync.
+  bool is_out_of_service(TargetId target) const;
+
+  ClusterId cluster_id{};
+  uint64_t version = 0;  // Members see committed views only, in ascending order, possibly not all.
+  uint64_t volume_size = 0;
+  std::vector<HostEntry> hosts;
+  std::vector<TargetEntry> targets;
+  std::vector<ShardEntry> shards;  // The metadata shard, then the data shards.
+  // No monitor grants a longer lease. It never decreases, so it also bounds the leases that a
+  // monitor granted before it restarted with another configuration (I2).
+  Duration max_lease_timeout{};
+  // No record is acknowledged to a host while its shard has fewer in-sync targets.
+  uint32_t min_copies = 1;
+  std::vector<MonitorEntry> monitors;
+  // Incremented by every reconfiguration, which voids the delayed requests of earlier commands.
+  uint64_t operator_revision = 0;
+  std::vector<StoredEvent> events;  // The newest ones. Members do not receive them.
+  // I23: changes whenever an override may have discarded commits, which ends every host epoch.
+  uint64_t volume_epoch = 0;
+  // Every new epoch is at least this. It exceeds those of the views that a forced monitor has lost.
+  uint64_t epoch_floor = 0;
+  // Forced shards, which serve no host until it is known whether they have lost commits.
+  std::vector<ShardId> unverified_shards;
+  Generation confirmed_cold_start;  // See view_proof.h.
+};
+
+struct HostIdentity {
+  HostId host{};
+  HostEpoch epoch{};
+  auto operator<=>(const HostIdentity&) const = default;
+};
+
+// Returns the message that tells the operator and clients why the host does not serve.
+std::string describe_hold(std::string_view host_name);
+
+}  // namespace fencevol

@@ -1,0 +1,145 @@
+#include "host/cache/block_cache.h"
+
+#include "base/check.h"
+
+namespace fencevol {
+namespace {
+
+// The allocator's header and the block's share of the hash table.
+constexpr size_t bookkeeping_size = 64;
+constexpr size_t extent_memory = sizeof(BlockCache::ExtentContents) + 48;
+constexpr size_t protected_percent = 80;
+
+}  // namespace
+
+BlockCache::BlockCache(uint64_t size) : size_(size) {}
+
+void BlockCache::set_lock_memory(uint64_t byte_count) {
+  lock_memory_ = byte_count;
+  evict_blocks(0);
+}
+
+// Blocks keep at least half of a small cache.
+size_t BlockCache::get_capacity() const {
+  const uint64_t table_memory = std::min(lock_memory_ + extents_.size() * extent_memory, size_ / 2);
+  return (size_ - table_memory) / (sizeof(CachedBlock) + bookkeeping_size);
+}
+
+BlockCache::ExtentContents& BlockCache::get_or_create_contents(ShardId shard, ExtentIndex extent) {
+  std::unique_ptr<ExtentContents>& contents = extents_[make_key(shard, extent)];
+  if (!contents) {
+    contents = std::make_unique<ExtentContents>();
+  }
+  return *contents;
+}
+
+BlockCache::ExtentContents BlockCache::get_contents(ShardId shard, ExtentIndex extent) const {
+  const auto found = extents_.find(make_key(shard, extent));
+  return found == extents_.end() ? ExtentContents{} : *found->second;
+}
+
+CachedBlock* BlockCache::find_block(ShardId shard, BlockIndex block) const {
+  const auto found = blocks_.find(make_key(shard, block));
+  return found == blocks_.end() ? nullptr : found->second.get();
+}
+
+std::unique_ptr<CachedBlock> BlockCache::evict_blocks(size_t free_count) {
+  std::unique_ptr<CachedBlock> entry;
+  while (blocks_.size() + free_count > get_capacity() &&
+         !(probation_.empty() && protected_.empty())) {
+    entry = extract_block(probation_.empty() ? protected_.front() : probation_.front());
+  }
+  return entry;
+}
+
+CachedBlock& BlockCache::insert_pinned_block(ShardId shard, BlockIndex block) {
+  std::unique_ptr<CachedBlock> entry = evict_blocks(1);
+  if (!entry) {
+    entry = std::make_unique_for_overwrite<CachedBlock>();
+  }
+  entry->shard = shard;
+  entry->block = block;
+  entry->pin_count = 1;
+  entry->is_evicted_first = false;
+  ExtentContents& contents = get_or_create_contents(shard, block / blocks_per_extent);
+  contents.cached.set(block % blocks_per_extent);
+  contents.zero.reset(block % blocks_per_extent);
+  const auto [inserted, is_new] = blocks_.emplace(make_key(shard, block), std::move(entry));
+  FENCEVOL_CHECK(is_new, "block {} of shard {} is already cached", block, shard);
+  return *inserted->second;
+}
+
+void BlockCache::add_zero_blocks(ShardId shard, const BlockSet& blocks) {
+  if (!blocks.mask.is_empty()) {
+    get_or_create_contents(shard, blocks.extent).zero |= blocks.mask;
+  }
+}
+
+void BlockCache::drop_blocks(ShardId shard, const BlockSet& blocks) {
+  const auto found = extents_.find(make_key(shard, blocks.extent));
+  if (found == extents_.end()) {
+    return;
+  }
+  ExtentContents& contents = *found->second;
+  const BlockMask cached = contents.cached & blocks.mask;
+  contents.zero -= blocks.mask;
+  if ((contents.cached | contents.zero).is_empty()) {
+    extents_.erase(found);
+  }
+  cached.for_each_block(
+      [&](uint32_t offset) { extract_block(*find_block(shard, blocks.get_block(offset))); });
+}
+
+void BlockCache::pin_block(CachedBlock& block) {
+  if (block.pin_count++ == 0) {
+    block.eviction_hook.unlink();
+  }
+}
+
+void BlockCache::unpin_block(CachedBlock& block) {
+  if (--block.pin_count == 0) {
+    link_block(block);
+  }
+}
+
+void BlockCache::touch_block(CachedBlock& block) {
+  block.is_evicted_first = false;
+  protected_count_ += std::exchange(block.is_protected, true) ? 0 : 1;
+  if (block.pin_count == 0) {
+    block.eviction_hook.unlink();
+    link_block(block);
+  }
+}
+
+std::unique_ptr<CachedBlock> BlockCache::extract_block(CachedBlock& block) {
+  FENCEVOL_CHECK(block.pin_count == 0, "block {} of shard {} is dropped while it is in use",
+                 block.block, block.shard);
+  block.eviction_hook.unlink();
+  protected_count_ -= std::exchange(block.is_protected, false) ? 1 : 0;
+  const auto extent = extents_.find(make_key(block.shard, block.block / blocks_per_extent));
+  extent->second->cached.reset(block.block % blocks_per_extent);
+  if ((extent->second->cached | extent->second->zero).is_empty()) {
+    extents_.erase(extent);
+  }
+  const auto found = blocks_.find(make_key(block.shard, block.block));
+  std::unique_ptr<CachedBlock> entry = std::move(found->second);
+  blocks_.erase(found);
+  return entry;
+}
+
+void BlockCache::link_block(CachedBlock& block) {
+  if (block.is_evicted_first) {
+    probation_.push_front(block);
+    return;
+  }
+  (block.is_protected ? protected_ : probation_).push_back(block);
+  if (protected_count_ * 100 > get_capacity() * protected_percent && !protected_.empty()) {
+    CachedBlock& demoted = protected_.front();
+    protected_.pop_front();
+    demoted.is_protected = false;
+    --protected_count_;
+    probation_.push_back(demoted);
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,104 @@
+// Coherent reads and writes of one shard: combines its locks, cached blocks and session.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "host/cache/shard_reader.h"
+#include "host/cache/write_pipeline.h"
+#include "host/locks/advisory_client.h"
+#include "host/session/primary_session.h"
+
+namespace fencevol {
+
+// The data and metadata methods implement those of Volume with the same meaning.
+class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
+ public:
+  class Delegate {
+   public:
+    virtual Ping make_ping() = 0;
+    virtual void on_grant() = 0;
+    virtual void on_probe(const Probe& probe) = 0;
+
+   protected:
+    ~Delegate() = default;
+  };
+
+  ShardClient(const NodeContext& context, HostIdentity identity, ShardId shard, BlockCache& cache,
+              DirtyBudget& budget, Delegate& delegate);
+
+  void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done) {
+    reader_.read(extent, offset, output, std::move(done));
+  }
+  void write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data,
+             Callback<Status> done);
+  void zero(const BlockSet& blocks, Callback<> done);
+  void execute_atomic(ExtentIndex extent, uint32_t offset, AtomicOperation operation,
+                      Callback<Result<uint64_t>> done);
+  void execute_direct(ExtentIndex extent, ByteRange range, DirectOperation operation,
+                      Callback<Result<Bytes>> done);
+
+  // Both pin the lock and the cached block.
+  void pin_block(BlockIndex block, LockMode mode, Callback<Result<CachedBlock*>> done);
+  CachedBlock* try_pin_block(BlockIndex block, LockMode mode);
+  void unpin_block(BlockIndex block, LockMode mode);
+  void mark_dirty(BlockIndex block, GroupWrites& group);
+  void request_block_space(BlockIndex block, Callback<bool> done);
+
+  // Starts the write-back that is due and returns excess credit. Called periodically.
+  void run_maintenance();
+  bool has_pending_requests() const;
+  // The primary has reported a stall, and neither this session nor the last has had a reply.
+  bool is_stalled() const { return was_stalled_at_session_start_ && !has_reply_; }
+
+  PrimarySession& get_session() { return session_; }
+  LockClient& get_locks() { return locks_; }
+  AdvisoryClient& get_advisory_locks() { return advisory_locks_; }
+  WritePipeline& get_pipeline() { return pipeline_; }
+
+ private:
+  struct WriteOperation {
+    GroupWrites* group = nullptr;
+    BlockSet blocks;
+    ByteRange range;
+    const uint8_t* data = nullptr;
+    Callback<Status> done;
+  };
+
+  void take_write_credit(WriteOperation write);
+  void lock_for_write(WriteOperation write);
+  void write_pinned(WriteOperation write, const CarriedRead& carried);
+  void copy_to_cache(const WriteOperation& write);
+  void write_direct(WriteOperation write);
+  void cancel_reservation(uint64_t block_count);
+
+  void on_session_start() override;
+  void on_message(const PrimaryMessage& message) override;
+  Ping make_ping() override { return delegate_.make_ping(); }
+
+  LockClient::WritebackState write_back(const BlockSet& blocks) override;
+  void drop_blocks(const BlockSet& blocks) override { cache_.drop_blocks(shard_, blocks); }
+  BlockMask get_cached_blocks(ExtentIndex extent) const override {
+    return loader_.get_cached_blocks(extent);
+  }
+  uint64_t allocate_request_id() override { return loader_.allocate_request_id(); }
+
+  ShardId shard_;
+  BlockCache& cache_;
+  DirtyBudget& budget_;
+  Delegate& delegate_;
+  PrimarySession session_;
+  CreditBalance credit_;
+  WritePipeline pipeline_;
+  LockClient locks_;
+  AdvisoryClient advisory_locks_;
+  DirectClient direct_;
+  BlockLoader loader_;
+  ShardReader reader_;
+  std::map<BlockIndex, Callback<bool>> space_requests_;
+  std::set<BlockIndex> admitted_blocks_;  // A new primary must set their space aside again.
+  bool was_stalled_at_session_start_ = false;
+  bool has_reply_ = false;  // To a read, a write or a direct operation, in this session.
+};
+
+}  // namespace fencevol

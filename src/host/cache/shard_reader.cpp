@@ -1,0 +1,127 @@
+#include "host/cache/shard_reader.h"
+
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// A miss after this many adjacent cached blocks counts as part of a sequential read. Random reads
+// meet that condition only where nearly everything is cached already.
+constexpr uint32_t min_sequential_block_count = 8;
+constexpr uint32_t read_ahead_factor = 8;
+
+}  // namespace
+
+void ShardReader::read(ExtentIndex extent, uint32_t offset, MutableByteView output,
+                       Callback<Status> done) {
+  const ByteRange range{offset, static_cast<uint32_t>(output.size())};
+  ReadOperation read{{extent, range.get_blocks()}, range, output.data(), std::move(done)};
+  if (locks_.try_pin(read.blocks, LockMode::shared)) {
+    read_pinned(std::move(read), {});
+    return;
+  }
+  const PinRequest request{read.blocks, LockMode::shared, true,
+                           loader_.get_missing_blocks(read.blocks)};
+  locks_.pin(request, [this, read = std::move(read),
+                       carried = request.read_blocks](PinResult result) mutable {
+    if (result.is_direct) {
+      read_direct(std::move(read));
+    } else {
+      read_pinned(std::move(read), {result.read_id, carried});
+    }
+  });
+}
+
+// Returns the blocks that were not available.
+BlockMask ShardReader::copy_cached_blocks(const ReadOperation& read) {
+  BlockMask missing;
+  read.blocks.mask.for_each_block([&](uint32_t offset) {
+    if (CachedBlock* block = cache_.find_block(shard_, read.blocks.get_block(offset))) {
+      cache_.touch_block(*block);
+      read.range.copy_from_block(offset, block->data.data(), read.output);
+    } else if (cache_.get_contents(shard_, read.blocks.extent).zero.test(offset)) {
+      read.range.copy_from_block(offset, nullptr, read.output);
+    } else {
+      missing.set(offset);
+    }
+  });
+  return missing;
+}
+
+// Pins and returns the blocks after `read` that a sequential reader will need next. It uses only a
+// lock that the host holds, so it never calls another host back or waits for one.
+BlockMask ShardReader::pin_read_ahead(const ReadOperation& read) {
+  const BlockMask cached = loader_.get_cached_blocks(read.blocks.extent);
+  const uint32_t first = read.range.offset / block_size;
+  const uint32_t end = first + read.blocks.mask.count_blocks();
+  uint32_t run_length = 0;
+  while (run_length < first && cached.test(first - run_length - 1)) {
+    ++run_length;
+  }
+  if (!read.may_read_ahead || run_length < min_sequential_block_count) {
+    return {};
+  }
+  const uint32_t limit = std::min(end + run_length * read_ahead_factor, blocks_per_extent);
+  const BlockSet ahead{
+      read.blocks.extent,
+      loader_.get_missing_blocks({read.blocks.extent, BlockMask::make_range(end, limit)})};
+  if (ahead.mask.is_empty() || !locks_.try_pin(ahead, LockMode::shared)) {
+    return {};
+  }
+  increment_counter<"volume.read_ahead">();
+  return ahead.mask;
+}
+
+void ShardReader::read_pinned(ReadOperation read, const CarriedRead& carried) {
+  const BlockMask missing = copy_cached_blocks(read);
+  if (missing.is_empty()) {
+    locks_.unpin(read.blocks, LockMode::shared);
+    read.done({});
+    return;
+  }
+  const BlockSet ahead{read.blocks.extent, carried.id == 0 ? pin_read_ahead(read) : BlockMask{}};
+  const BlockSet fetched{ahead.extent, missing | ahead.mask};
+  loader_.fetch_blocks(
+      fetched, carried,
+      [this, fetched, ahead, read = std::move(read)](const Result<BlockData>& contents) mutable {
+        if (contents) {
+          store_fetched_blocks(read, fetched, *contents);
+        }
+        if (!ahead.mask.is_empty()) {
+          locks_.unpin(ahead, LockMode::shared);
+          if (!contents) {  // A corrupt block that the client has not asked for is not its error.
+            increment_counter<"volume.read_ahead_failed">();
+            read.may_read_ahead = false;
+            read_pinned(std::move(read), {});
+            return;
+          }
+        }
+        locks_.unpin(read.blocks, LockMode::shared);
+        read.done(contents.map([](const BlockData&) {}));
+      });
+}
+
+void ShardReader::store_fetched_blocks(const ReadOperation& read, const BlockSet& blocks,
+                                       const BlockData& contents) {
+  for_each_block_data(contents, blocks.mask, [&](uint32_t offset, const uint8_t* data) {
+    if (read.blocks.mask.test(offset)) {
+      read.range.copy_from_block(offset, data, read.output);
+    }
+    if (data != nullptr) {
+      cache_.unpin_block(loader_.pin_cached_block(blocks.get_block(offset), data));
+    }
+  });
+  cache_.add_zero_blocks(shard_, {blocks.extent, blocks.mask - contents.mapped -
+                                                     loader_.get_cached_blocks(blocks.extent)});
+}
+
+void ShardReader::read_direct(ReadOperation read) {
+  direct_.submit_operation(
+      read.blocks.extent, read.range, DirectRead{},
+      [output = read.output,
+       done = std::move(read.done)](const Result<DirectResult>& result) mutable {
+        done(result.map([&](const DirectResult& value) { std::ranges::copy(value.data, output); }));
+      });
+}
+
+}  // namespace fencevol

@@ -1,0 +1,42 @@
+// Coherent reads of one shard's data: from the cache, from the primary, or in direct mode.
+#pragma once
+
+#include "host/cache/block_loader.h"
+#include "host/locks/lock_client.h"
+#include "host/session/direct_client.h"
+
+namespace fencevol {
+
+class ShardReader {
+ public:
+  ShardReader(ShardId shard, BlockCache& cache, LockClient& locks, BlockLoader& loader,
+              DirectClient& direct)
+      : shard_(shard), cache_(cache), locks_(locks), loader_(loader), direct_(direct) {}
+
+  // See Volume::read().
+  void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done);
+
+ private:
+  struct ReadOperation {
+    BlockSet blocks;
+    ByteRange range;
+    uint8_t* output = nullptr;
+    Callback<Status> done;
+    bool may_read_ahead = true;
+  };
+
+  BlockMask copy_cached_blocks(const ReadOperation& read);
+  BlockMask pin_read_ahead(const ReadOperation& read);
+  void read_pinned(ReadOperation read, const CarriedRead& carried);
+  void store_fetched_blocks(const ReadOperation& read, const BlockSet& blocks,
+                            const BlockData& contents);
+  void read_direct(ReadOperation read);
+
+  ShardId shard_;
+  BlockCache& cache_;
+  LockClient& locks_;
+  BlockLoader& loader_;
+  DirectClient& direct_;
+};
+
+}  // namespace fencevol

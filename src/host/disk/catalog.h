@@ -1,0 +1,79 @@
+// The hash table of disks by name, and the disks' headers. Each change is one transaction.
+#pragma once
+
+#include "host/disk/disk_manager.h"
+#include "host/disk/metadata_store.h"
+
+namespace fencevol {
+
+// Its ranges are catalog buckets: the creation locks. No disk has this id.
+inline constexpr AdvisoryResource creation_resource{AdvisoryNamespace::disk_maintenance, 0};
+
+class Catalog {
+ public:
+  // Called while `page` is pinned.
+  using PageVisitor = Function<Task<Status>(uint32_t bucket, const CatalogPage& page)>;
+
+  explicit Catalog(MetadataStore& store) : store_(store) {}
+
+  static uint32_t get_bucket(std::string_view name);
+
+  // Returns the entry that owns `name`, or ErrorCode::not_found.
+  Task<Result<CatalogEntry>> find_entry(std::string name);
+  // Returns the current state of `entry`, deleted or not, or ErrorCode::not_found.
+  Task<Result<CatalogEntry>> reload_entry(CatalogEntry entry);
+  // Includes deleted entries.
+  Task<Result<std::vector<CatalogEntry>>> list_entries();
+  // Visits each disk that exists throughout the call exactly once.
+  Task<Status> for_each_page(PageVisitor visit);
+
+  // Requires the creation lock of the bucket, and that `name` is not taken. Does not commit.
+  Task<Result<JournalPosition>> insert_entry(std::string name, uint64_t size, DiskPolicy policy);
+  // The same for an entry whose header exists.
+  Task<Status> restore_entry(CatalogEntry entry);
+  // These two require the disk's maintenance lock, and complete at commit.
+  Task<Status> update_entry(CatalogEntry entry);
+  Task<Status> remove_entry(CatalogEntry entry);
+
+  // Requires the locks of insert_entry() and of update_entry(), and completes at commit.
+  Task<Status> rename_entry(CatalogEntry entry, std::string new_name);
+
+  Task<Result<DiskHeader>> read_header(uint64_t disk_id);
+  // These five complete at commit.
+  Task<Result<DiskHeader>> record_open(uint64_t disk_id);
+  // Counts as an open that is foreign to every host.
+  Task<Result<DiskHeader>> record_shrink(uint64_t disk_id);
+  // Changes nothing if the policy is `shared`, if the client is superseded, or if another
+  // client has passed its read barrier.
+  Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number,
+                                           uint64_t barrier_revision);
+  Task<Result<WriterRecord>> record_read_barrier(uint64_t disk_id);
+  Task<Status> set_policy(uint64_t disk_id, DiskPolicy policy);
+  Task<Result<OpenHistory>> get_open_history(uint64_t disk_id);
+
+ private:
+  struct Location {
+    BlockIndex block = 0;
+    CatalogEntry entry;
+  };
+
+  // Searches for the entry with `name` and `disk_id`, or without an id for the owner of `name`.
+  Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
+  Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry);
+  Task<Result<Pinned<SlotPool>>> pin_slot_pool(uint32_t index);
+  // Starts at the pool of this host, and skips one whose next free header is damaged.
+  Task<Result<Pinned<SlotPool>>> pin_pool_with_free_slot();
+  Task<Status> visit_bucket(uint32_t bucket, PageVisitor& visit);
+  Task<Result<JournalPosition>> erase_entry(BlockIndex block, uint64_t disk_id);
+  Task<Result<Pinned<DiskHeader>>> pin_header(uint64_t disk_id, LockMode mode);
+  Task<Result<DiskHeader>> update_header(uint64_t disk_id, Callback<DiskHeader&> update);
+  // Replaces the entry with the id of `entry`. The two pages may be the same.
+  Task<Result<JournalPosition>> move_entry(BlockIndex source, BlockIndex destination,
+                                           CatalogEntry entry);
+  Task<Status> commit_change(Task<Result<JournalPosition>> change);
+  Task<bool> acquire_scan_lock(AdvisoryLockGuard& lock, LockMode mode);
+
+  MetadataStore& store_;
+};
+
+}  // namespace fencevol

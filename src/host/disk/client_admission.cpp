@@ -1,0 +1,62 @@
+// The part of WriterPermit that keeps a client which is no migration from displacing another one.
+#include "base/counters.h"
+#include "host/disk/writer_gate.h"
+
+namespace fencevol {
+
+// The refusal does not make the client stale, so a VM can repeat a hot-plug later.
+Task<Status> WriterPermit::admit_client(ClientTraits traits) {
+  traits_ = traits;
+  is_geometry_probe_expected_ = traits.is_vm && is_new_client_;
+  if (traits.is_booted_vm() && is_new_client_ &&
+      gate_->record_.policy == DiskPolicy::single_writer) {
+    const bool is_in_use = co_await has_blocking_claim(ClaimKind::writer);
+    if (is_in_use) {
+      increment_counter<"disk.second_start_refused">();
+      const HostEntry* host = gate_->table_.volume_.get_view().find_host(gate_->record_.host);
+      co_return make_error(ErrorCode::stale,
+                           "the single-writer disk is in use on {}, and this QEMU has no -incoming "
+                           "option; stop the other VM or program first. {}",
+                           host != nullptr ? host->name : "a host", shared_policy_hint);
+    }
+  }
+  update_staleness();
+  // Also under the shared policy, which can change while the client is idle.
+  if (traits.is_vm) {
+    add_claim(ClaimKind::vm);
+  }
+  if (state_->has_written != 0) {
+    add_claim(ClaimKind::writer);
+  }
+  co_return {};
+}
+
+Task<Status> WriterPermit::check_claims() {
+  if (traits_.may_be_migration || state_->has_written != 0) {
+    co_return {};
+  }
+  for (const ClaimKind kind : claim_kinds) {
+    const bool is_in_use = co_await has_blocking_claim(kind);
+    if (is_in_use && state_->has_written == 0) {
+      increment_counter<"disk.write_to_claimed_disk_refused">();
+      state_->is_superseded = WriterState::refused_by_claim;
+      co_return make_superseded_error();
+    }
+  }
+  co_return {};
+}
+
+// A VM ignores newer VMs, because one of them may be its destination. A tool ignores none.
+Task<bool> WriterPermit::has_blocking_claim(ClaimKind kind) {
+  const bool includes_newer = kind == ClaimKind::vm && !traits_.is_vm;
+  return gate_->claims_.has_older_claim(
+      kind, includes_newer ? ClientClaims::open_number_limit : state_->open_number);
+}
+
+void WriterPermit::add_claim(ClaimKind kind) {
+  if (!is_stale()) {
+    claims_[static_cast<size_t>(kind)] = gate_->claims_.add_claim(kind, state_->open_number);
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,233 @@
+#include "host/disk/client_handle.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// Bounds the memory and the journal space that one client's flood of large requests can take.
+constexpr uint32_t max_large_zero_count = 2;
+
+}  // namespace
+
+ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+                           std::unique_ptr<OpenDiskTable::Reference> reference,
+                           std::shared_ptr<WriterGate> gate, uint64_t open_number,
+                           Function<bool()> is_client_closed)
+    : volume_(volume),
+      map_(map),
+      io_(io),
+      info_(std::move(info)),
+      reference_(std::move(reference)),
+      write_state_(reference_->get_write_state()),
+      permit_(std::move(gate), *reference_, open_number) {
+  reference_->set_closed_predicate(
+      [this, is_client_closed = std::move(is_client_closed)]() mutable {
+        return is_closing_ || is_client_closed();
+      });
+}
+
+void ClientHandle::admit_client(ClientTraits traits, Callback<Status> done) {
+  run_task(permit_.admit_client(traits), std::move(done));
+}
+
+void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
+  volume_.record_read(*write_state_.group);
+  if (permit_.is_read_tracked(offset, output.size())) {
+    run_task(permit_.read_tracked(offset, output), std::move(done));
+    return;
+  }
+  PinnedExtent extent = permit_.is_stale() ? PinnedExtent{} : try_pin_range(offset, output.size());
+  if (!extent.pin) {
+    run_task(io_.read(info_.id, offset, output), std::move(done));
+    return;
+  }
+  Request& request = start_request(std::move(extent.pin), std::move(done));
+  if (!extent.address) {
+    std::fill(output.begin(), output.end(), 0);
+    finish_request(request, {});
+    return;
+  }
+  volume_.read(*extent.address, offset % extent_size, output,
+               [this, &request](Status status) { finish_request(request, std::move(status)); });
+}
+
+void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
+  const bool is_flush_expected = flush_predictor_.record_write();
+  PinnedExtent extent = permit_.may_write() ? try_pin_range(offset, data.size()) : PinnedExtent{};
+  if (extent.pin && !extent.address) {
+    extent.pin.unpin();
+    if (map_.try_map_hole(write_state_, offset / extent_size)) {
+      extent = try_pin_range(offset, data.size());
+    }
+  }
+  if (!extent.address) {
+    run_modification(io_.write(write_state_, offset, data), std::move(done));
+    return;
+  }
+  Request& request = start_request(std::move(extent.pin), std::move(done));
+  request.is_flush_expected = is_flush_expected;
+  permit_.start_write();
+  volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
+                [this, &request](Status status) {
+                  permit_.finish_write();
+                  if (request.is_flush_expected) {
+                    increment_counter<"disk.early_write_back">();
+                    io_.flush(write_state_, [] {});
+                  }
+                  finish_request(request, std::move(status));
+                });
+}
+
+void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
+  Task<Status> task = io_.zero(write_state_, offset, length, deallocate);
+  run_modification(length > extent_size ? run_large_zero(std::move(task)) : std::move(task),
+                   std::move(done));
+}
+
+Task<Status> ClientHandle::run_large_zero(Task<Status> task) {
+  while (large_zero_count_ == max_large_zero_count) {
+    co_await large_zero_finished_.wait();
+  }
+  ++large_zero_count_;
+  Status status = co_await task;
+  --large_zero_count_;
+  large_zero_finished_.notify_all();
+  co_return status;
+}
+
+void ClientHandle::flush(Callback<Status> done) {
+  if (permit_.is_stale()) {
+    done(permit_.make_superseded_error());
+    return;
+  }
+  flush_predictor_.record_flush();
+  Request& request = start_request({}, std::move(done));
+  io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
+}
+
+void ClientHandle::get_allocation(uint64_t offset, uint64_t length,
+                                  Callback<Result<std::vector<AllocationRun>>> done) {
+  run_task(read_allocation(offset, length), std::move(done));
+}
+
+Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t offset,
+                                                                       uint64_t length) {
+  if (const Status status = co_await permit_.ensure_read_barrier(); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await map_.get_allocation(info_.id, offset, length);
+}
+
+void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
+                                  Callback<Result<uint64_t>> done) {
+  run_modification(io_.execute_atomic(write_state_, offset, std::move(operation)), std::move(done));
+}
+
+void ClientHandle::release_lock(RangeLockId id, Callback<Status> done) {
+  run_task(locks_.release_lock(id), std::move(done));
+}
+
+void ClientHandle::close(Callback<> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  is_closing_ = true;
+  on_closed_ = std::move(done);
+  if (operation_count_ == 0) {
+    finish_close();
+  }
+}
+
+PinnedExtent ClientHandle::try_pin_range(uint64_t offset, size_t length) const {
+  if (offset % extent_size + length > extent_size) {
+    return {};
+  }
+  return map_.try_pin_extent(info_.id, offset / extent_size);
+}
+
+ClientHandle::Request& ClientHandle::start_request(BlockPin map_pin, Callback<Status> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  ++operation_count_;
+  permit_.start_operation();
+  if (free_requests_.empty()) {
+    free_requests_.push_back(&requests_.emplace_back());
+  }
+  Request& request = *free_requests_.back();
+  free_requests_.pop_back();
+  request.map_pin = std::move(map_pin);
+  request.done = std::move(done);
+  return request;
+}
+
+// I21: the map stays pinned until the data is in the cache or committed.
+void ClientHandle::finish_request(Request& request, Status status) {
+  request.map_pin.unpin();
+  free_requests_.push_back(&request);
+  complete_operation<void>(std::move(request.done), std::move(status));
+}
+
+template <class Value>
+void ClientHandle::run_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  if (permit_.is_stale()) {
+    done(permit_.make_superseded_error());
+    return;
+  }
+  ++operation_count_;
+  permit_.start_operation();
+  tasks_.spawn(std::move(task), [this, done = std::move(done)](Result<Value> result) mutable {
+    complete_operation<Value>(std::move(done), std::move(result));
+  });
+}
+
+template <class Value>
+void ClientHandle::run_modification(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  run_task(run_with_permit(std::move(task)), std::move(done));
+}
+
+template <class Value>
+Task<Result<Value>> ClientHandle::run_with_permit(Task<Result<Value>> task) {
+  if (!permit_.may_write()) {
+    if (const Status status = co_await permit_.acquire(); !status) {
+      co_return forward_error(status);
+    }
+  }
+  permit_.start_write();
+  Result<Value> result = co_await task;
+  permit_.finish_write();
+  co_return result;
+}
+
+// I1: the lease is checked after the operation, immediately before the client learns its result.
+template <class Value>
+void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value> result) {
+  if (!volume_.is_lease_held()) {
+    increment_counter<"disk.completion_waited_for_lease">();
+    volume_.wait_for_lease([this, done = std::move(done), result = std::move(result)]() mutable {
+      complete_operation<Value>(std::move(done), std::move(result));
+    });
+    return;
+  }
+  // I6: nothing is acknowledged to a superseded client, although the operation may have happened.
+  if (permit_.is_stale()) {
+    result = permit_.make_superseded_error();
+  }
+  permit_.finish_operation();
+  // `done` may close and destroy the handle, unless a close is waiting for this operation.
+  const bool is_close_waiting = --operation_count_ == 0 && is_closing_;
+  done(std::move(result));
+  if (is_close_waiting) {
+    finish_close();
+  }
+}
+
+void ClientHandle::finish_close() {
+  io_.flush(write_state_, [this] {
+    locks_.release_all_locks();
+    permit_.release_claims();
+    reference_->release();
+    volume_.wait_for_lease(std::move(on_closed_));
+  });
+}
+
+}  // namespace fencevol

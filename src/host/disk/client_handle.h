@@ -1,0 +1,85 @@
+// The DiskHandle implementation. A read or write within one extent whose map block is cached runs
+// without a coroutine or an allocation; every other request goes to DiskIo.
+#pragma once
+
+#include <deque>
+
+#include "host/disk/flush_predictor.h"
+#include "host/disk/open_disk_table.h"
+#include "host/disk/range_locks.h"
+#include "host/disk/writer_gate.h"
+
+namespace fencevol {
+
+class ClientHandle final : public DiskHandle {
+ public:
+  ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+               std::unique_ptr<OpenDiskTable::Reference> reference,
+               std::shared_ptr<WriterGate> gate, uint64_t open_number,
+               Function<bool()> is_client_closed);
+
+  const DiskInfo& get_info() const override { return info_; }
+  void track_writer(WriterState& state) override { permit_.track_writer(state); }
+  void admit_client(ClientTraits traits, Callback<Status> done) override;
+
+  void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
+  void write(uint64_t offset, ByteView data, Callback<Status> done) override;
+  void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) override;
+  void flush(Callback<Status> done) override;
+  void get_allocation(uint64_t offset, uint64_t length,
+                      Callback<Result<std::vector<AllocationRun>>> done) override;
+  void execute_atomic(uint64_t offset, AtomicOperation operation,
+                      Callback<Result<uint64_t>> done) override;
+  RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) override {
+    return locks_.acquire_lock(lock, wait, std::move(done));
+  }
+  void cancel_lock(RangeLockId id) override { locks_.cancel_lock(id); }
+  void release_lock(RangeLockId id, Callback<Status> done) override;
+  TimePoint promise_locks() override { return volume_.promise_lease_expiry(); }
+  void close(Callback<> done) override;
+
+ private:
+  // Pooled, so that the volume's callback is two pointers, which a Callback stores inline.
+  struct Request {
+    BlockPin map_pin;
+    Callback<Status> done;
+    bool is_flush_expected = false;  // Of a write.
+  };
+
+  // Returns an empty pin unless the range lies in one extent whose map block is available.
+  PinnedExtent try_pin_range(uint64_t offset, size_t length) const;
+  Request& start_request(BlockPin map_pin, Callback<Status> done);
+  void finish_request(Request& request, Status status);
+  template <class Value>
+  void run_task(Task<Result<Value>> task, Callback<Result<Value>> done);
+  // As run_task(), for a task that modifies the disk.
+  template <class Value>
+  void run_modification(Task<Result<Value>> task, Callback<Result<Value>> done);
+  template <class Value>
+  Task<Result<Value>> run_with_permit(Task<Result<Value>> task);
+  template <class Value>
+  void complete_operation(Callback<Result<Value>> done, Result<Value> result);
+  Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
+  Task<Status> run_large_zero(Task<Status> task);
+  void finish_close();
+
+  Volume& volume_;
+  ExtentMap& map_;
+  DiskIo& io_;
+  DiskInfo info_;
+  std::unique_ptr<OpenDiskTable::Reference> reference_;
+  DiskWriteState& write_state_;
+  WriterPermit permit_;
+  RangeLocks locks_{volume_, io_, write_state_};
+  FlushPredictor flush_predictor_;
+  uint64_t operation_count_ = 0;
+  uint32_t large_zero_count_ = 0;
+  Condition large_zero_finished_;
+  bool is_closing_ = false;
+  Callback<> on_closed_;
+  std::deque<Request> requests_;
+  std::vector<Request*> free_requests_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,131 @@
+#include "host/disk/client_summary_store.h"
+
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+
+Task<Result<ClientEvidence>> ClientSummaryStore::load_evidence(BootId boot_id) {
+  const HostIdentity identity = store_.get_volume().get_identity();
+  const auto block = co_await store_.pin_value<ClientSummaryBlock>(
+      get_client_summary_block(identity.host), LockMode::exclusive);
+  if (!block) {
+    co_return forward_error(block);
+  }
+  const std::vector<ClientSummary>& summaries = block->value.summaries;
+  const auto summary = std::ranges::find(summaries, boot_id, &ClientSummary::boot_id);
+  co_return ClientEvidence{
+      .epoch = identity.epoch,
+      .revoked_epoch = store_.get_volume().get_view().find_host(identity.host)->revoked_epoch,
+      .summary = summary == summaries.end() ? ClientSummary{} : *summary,
+      .is_initialized = get_block_version(block->pin.get_bytes()) != 0,
+      .is_overridden =
+          block->value.override_epoch != get_override_epoch() && identity.epoch > HostEpoch{1}};
+}
+
+Task<Status> ClientSummaryStore::save_summary(ClientSummary summary,
+                                              std::vector<uint64_t> reserved_disk_ids) {
+  const HostIdentity identity = store_.get_volume().get_identity();
+  ReservedDiskBlock reserved_disks;
+  if (reserved_disk_ids.size() > ReservedDiskBlock::max_disk_count) {
+    reserved_disks = {.epoch = identity.epoch, .reserves_all_disks = true};
+  } else if (!reserved_disk_ids.empty()) {
+    reserved_disks = {.epoch = identity.epoch, .disk_ids = std::move(reserved_disk_ids)};
+  }
+  summary_ = std::move(summary);
+  if (std::exchange(reserved_disks_, reserved_disks) != reserved_disks) {
+    ++reservation_change_count_;
+  }
+  if (const uint64_t count = reservation_change_count_; count > committed_change_count_) {
+    const BlockIndex block = get_reserved_disk_block(identity.host);
+    const Status status = co_await update_block(block, &ClientSummaryStore::update_reserved_disks);
+    transient_locks_.release_lock(block);
+    if (!status) {
+      co_return status;
+    }
+    committed_change_count_ = std::max(committed_change_count_, count);
+  }
+  co_return co_await update_block(get_client_summary_block(identity.host),
+                                  &ClientSummaryStore::update_summaries);
+}
+
+Task<Status> ClientSummaryStore::restore_reserved_disks() {
+  if (committed_change_count_ == 0) {
+    co_return {};  // The first save_summary() writes the block.
+  }
+  const BlockIndex block = get_reserved_disk_block(store_.get_volume().get_identity().host);
+  co_return co_await store_.run_with_transient_lock<void>(
+      block, update_block(block, &ClientSummaryStore::update_reserved_disks));
+}
+
+Task<Result<std::vector<ReservingHost>>> ClientSummaryStore::list_reserving_hosts(
+    uint64_t disk_id) {
+  // Unlike this host's view, the superblock includes every host that has opened a disk.
+  const auto superblock = co_await store_.read_value<VolumeSuperblock>(superblock_index);
+  if (!superblock) {
+    co_return forward_error(superblock);
+  }
+  std::vector<ReservingHost> hosts;
+  const Status status =
+      co_await for_each_index(superblock->host_count, scan_concurrency, [&](uint64_t index) {
+        return append_if_reserving(static_cast<HostId>(index), disk_id, hosts);
+      });
+  std::ranges::sort(hosts, {}, &ReservingHost::name);
+  co_return status.map([&hosts] { return std::move(hosts); });
+}
+
+template <class Value>
+Task<Status> ClientSummaryStore::update_block(BlockIndex block,
+                                              void (ClientSummaryStore::*update)(Value&) const) {
+  Transaction transaction = co_await store_.get_journal().start_transaction(
+      get_transaction_size(1, metadata_payload_size));
+  auto pinned = co_await store_.pin_value<Value>(block, LockMode::exclusive);
+  if (!pinned) {
+    co_return forward_error(pinned);
+  }
+  (this->*update)(pinned->value);
+  transaction.write_value(pinned->pin, pinned->value);
+  const JournalPosition position = transaction.finish();
+  pinned->pin.unpin();
+  co_await store_.get_journal().commit(position);
+  co_return {};
+}
+
+void ClientSummaryStore::update_summaries(ClientSummaryBlock& block) const {
+  std::vector<ClientSummary> summaries;
+  if (!summary_.clients.is_empty()) {
+    summaries.push_back(summary_);
+  }
+  for (ClientSummary& other : block.summaries) {
+    if (other.boot_id != summary_.boot_id &&
+        summaries.size() < ClientSummaryBlock::max_summary_count) {
+      other.clients.limit_listed_count(0);
+      summaries.push_back(std::move(other));
+    }
+  }
+  block = {get_override_epoch(), std::move(summaries)};
+}
+
+Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_id,
+                                                     std::vector<ReservingHost>& hosts) {
+  const auto block = co_await store_.read_value<ReservedDiskBlock>(get_reserved_disk_block(host));
+  transient_locks_.schedule_release(get_reserved_disk_block(host));
+  if (!block) {
+    co_return forward_error(block);
+  }
+  if (!block->reserves_all_disks && std::ranges::count(block->disk_ids, disk_id) == 0) {
+    co_return {};
+  }
+  // The block's epoch exceeds the entry's if an override has restored an old view.
+  if (const HostEntry* entry = store_.get_volume().get_view().find_host(host); entry == nullptr) {
+    hosts.push_back({.name = fmt::format("host {}", host)});
+  } else if (entry->revoked_epoch < std::min(block->epoch, entry->get_last_started_epoch())) {
+    hosts.push_back({entry->name, entry->state == HostState::active});
+  }
+  co_return {};
+}
+
+ShardEpoch ClientSummaryStore::get_override_epoch() const {
+  return store_.get_volume().get_view().get_shard(metadata_shard).override_epoch;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,341 @@
+#include "host/disk/disk_manager.h"
+
+#include "base/log.h"
+#include "host/disk/client_handle.h"
+#include "host/disk/extent_search.h"
+#include "host/disk/foreign_data.h"
+#include "host/disk/metadata_check.h"
+#include "host/disk/metadata_repair.h"
+#include "host/disk/recovery_cleanup.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration background_interval = 1s;
+
+DiskInfo get_disk_info(const CatalogEntry& entry) {
+  return {entry.id, entry.name, entry.size};
+}
+
+class DiskManagerImpl final : public DiskManager {
+ public:
+  DiskManagerImpl(const NodeContext& context, Volume& volume)
+      : volume_(volume), store_(context, volume) {
+    volume_.set_probe_handler([this](const AdvisoryResource& resource, Callback<> answer) {
+      handle_probe(resource, std::move(answer));
+    });
+    tasks_.spawn(run_background_work());
+  }
+
+  void create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
+                    Callback<Status> done) override {
+    start_request(maintenance_.create_disks(std::move(names), size, policy), std::move(done));
+  }
+
+  void delete_disks(std::vector<std::string> names, Callback<Status> done) override {
+    start_request(maintenance_.delete_disks(std::move(names)), std::move(done));
+  }
+
+  void resize_disk(std::string name, uint64_t size, bool may_shrink,
+                   Callback<Status> done) override {
+    start_request(maintenance_.resize_disk(std::move(name), size, may_shrink), std::move(done));
+  }
+
+  void rename_disk(std::string name, std::string new_name, Callback<Status> done) override {
+    start_request(maintenance_.rename_disk(std::move(name), std::move(new_name)), std::move(done));
+  }
+
+  void set_policy(std::string name, DiskPolicy policy, Callback<Status> done) override {
+    start_request(set_policy(std::move(name), policy), std::move(done));
+  }
+
+  void describe_disk(std::string name, Callback<Result<DiskDescription>> done) override {
+    start_request(describe_disk(std::move(name)), std::move(done));
+  }
+
+  void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override {
+    start_request(list_disks(), std::move(done));
+  }
+
+  void find_disk(std::string name, Callback<Result<DiskInfo>> done) override {
+    start_request(find_disk(std::move(name)), std::move(done));
+  }
+
+  void open_disk(std::string name, Function<bool()> is_client_closed,
+                 Callback<Result<std::unique_ptr<DiskHandle>>> done) override {
+    start_request(open_disk(std::move(name), std::nullopt, std::move(is_client_closed)),
+                  std::move(done));
+  }
+
+  void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
+                   Callback<Result<std::unique_ptr<DiskHandle>>> done) override {
+    start_request(open_disk(std::move(disk.name), disk.id, std::move(is_client_closed)),
+                  std::move(done));
+  }
+
+  void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) override {
+    start_request(catalog_.get_open_history(disk_id), std::move(done));
+  }
+
+  void load_client_evidence(Callback<Result<ClientEvidence>> done) override {
+    start_request(summaries_.load_evidence(store_.get_context().runtime.get_boot_id()),
+                  std::move(done));
+  }
+
+  void save_client_summary(ClientSummary summary, std::vector<uint64_t> reserved_disk_ids,
+                           Callback<Status> done) override {
+    start_request(summaries_.save_summary(std::move(summary), std::move(reserved_disk_ids)),
+                  std::move(done));
+  }
+
+  void check_metadata(Callback<Result<DiskCheckReport>> done) override {
+    start_request(check_metadata(), std::move(done));
+  }
+
+  void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) override {
+    start_request(repair_.run_repair(std::move(options)), std::move(done));
+  }
+
+  void locate_extents(std::vector<ExtentAddress> extents,
+                      Callback<Result<ExtentSearchResult>> done) override {
+    start_request(search_cached_maps(store_, open_disks_.list_disks(), std::move(extents)),
+                  std::move(done));
+  }
+
+  uint64_t get_journal_transaction_count() const override {
+    return store_.get_journal().get_transaction_count();
+  }
+
+  void shut_down(Callback<> done) override {
+    is_shutting_down_ = true;
+    tasks_.spawn(shut_down(), [done = std::move(done)](std::monostate) mutable { done(); });
+  }
+
+ private:
+  template <class Value>
+  void start_request(Task<Result<Value>> task, Callback<Result<Value>> done) {
+    tasks_.spawn(run_request(std::move(task)), std::move(done));
+  }
+
+  template <class Value>
+  Task<Result<Value>> run_request(Task<Result<Value>> task) {
+    while (!open_status_) {
+      co_await state_changed_.wait();
+    }
+    Result<Value> result = make_error(ErrorCode::unavailable, "the host is shutting down");
+    if (!*open_status_) {
+      result = forward_error(*open_status_);
+    } else if (!is_shutting_down_) {
+      ++running_count_;
+      result = co_await task;
+      finish_running_task();
+    }
+    co_await wait_for_lease();
+    co_return result;
+  }
+
+  void handle_probe(const AdvisoryResource& resource, Callback<> answer) {
+    if (resource.lock_namespace == AdvisoryNamespace::open_disk) {
+      open_disks_.wait_for_closed_clients(resource.disk_id, std::move(answer));
+    } else if (resource.lock_namespace == AdvisoryNamespace::disk_writer) {
+      writers_.handle_probe(resource.disk_id, std::move(answer));
+    } else {
+      answer();
+    }
+  }
+
+  Task<> wait_for_lease() {
+    while (!volume_.is_lease_held()) {
+      co_await await_callback([this](auto done) { volume_.wait_for_lease(std::move(done)); });
+    }
+  }
+
+  void finish_running_task() {
+    if (--running_count_ == 0 && is_shutting_down_) {
+      state_changed_.notify_all();
+    }
+  }
+
+  Task<> run_background_work() {
+    const Status status = co_await store_.open();
+    if (status) {
+      allocator_.start();
+    } else {
+      log_error("cannot open the volume's metadata: {}", status.error().message);
+    }
+    open_status_ = status;
+    state_changed_.notify_all();
+    while (status) {
+      co_await sleep_for(store_.get_context().loop, background_interval);
+      if (is_shutting_down_) {
+        break;
+      }
+      ++running_count_;
+      allocator_.shrink_idle_pools();
+      co_await recovery_.run_cleanup();
+      finish_running_task();
+    }
+  }
+
+  Task<std::monostate> shut_down() {
+    while (!open_status_ || running_count_ != 0) {
+      co_await state_changed_.wait();
+    }
+    if (*open_status_) {
+      if (const Status status = co_await allocator_.stop(); !status) {
+        log_error("cannot return the host's reservations: {}", status.error().message);
+      }
+      co_await store_.get_journal().write_in_place();
+    }
+    co_await wait_for_lease();
+    co_return {};
+  }
+
+  Task<Result<std::vector<DiskInfo>>> list_disks() {
+    const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+    if (!entries) {
+      co_return forward_error(entries);
+    }
+    std::vector<DiskInfo> disks;
+    for (const CatalogEntry& entry : *entries) {
+      if (!entry.is_deleted) {
+        disks.push_back(get_disk_info(entry));
+      }
+    }
+    std::sort(disks.begin(), disks.end(),
+              [](const DiskInfo& left, const DiskInfo& right) { return left.name < right.name; });
+    co_return disks;
+  }
+
+  Task<Result<DiskCheckReport>> check_metadata() {
+    if (const Status status = co_await foreign_data_.recover_volume(); !status) {
+      co_return forward_error(status);
+    }
+    Result<DiskCheckReport> report = co_await check_disk_metadata(store_, catalog_, reservations_);
+    if (!report) {
+      co_return report;
+    }
+    const Result<std::vector<std::string>> problems = co_await foreign_data_.list_problems();
+    if (!problems) {
+      co_return forward_error(problems);
+    }
+    report->problems.insert(report->problems.end(), problems->begin(), problems->end());
+    co_return report;
+  }
+
+  Task<Result<DiskInfo>> find_disk(std::string name) {
+    const Result<CatalogEntry> entry = co_await catalog_.find_entry(std::move(name));
+    co_return entry.map(get_disk_info);
+  }
+
+  Task<Status> set_policy(std::string name, DiskPolicy policy) {
+    const Result<CatalogEntry> entry = co_await catalog_.find_entry(std::move(name));
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    const Status status = co_await catalog_.set_policy(entry->id, policy);
+    if (status) {
+      co_await writers_.announce_change(entry->id);
+    }
+    co_return status;
+  }
+
+  Task<Result<DiskDescription>> describe_disk(std::string name) {
+    const Result<DiskInfo> disk = co_await find_disk(std::move(name));
+    if (!disk) {
+      co_return forward_error(disk);
+    }
+    const Result<uint64_t> allocated_size =
+        co_await map_.count_allocated_bytes(disk->id, disk->size);
+    if (!allocated_size) {
+      co_return forward_error(allocated_size);
+    }
+    const auto reserving_hosts = co_await summaries_.list_reserving_hosts(disk->id);
+    if (!reserving_hosts) {
+      co_return forward_error(reserving_hosts);
+    }
+    std::vector<std::string> suspended_hosts;
+    std::ranges::transform(*reserving_hosts, std::back_inserter(suspended_hosts),
+                           &ReservingHost::name);
+    // Read last: it fails if the map blocks may have belonged to the slot's next disk.
+    const Result<DiskHeader> last_header = co_await store_.run_with_transient_lock(
+        get_header_block(disk->id), catalog_.read_header(disk->id));
+    co_return last_header.map([&](const DiskHeader& header) {
+      const HostEntry* host = volume_.get_view().find_host(header.writer.host);
+      return DiskDescription{*disk, header.writer.policy, *allocated_size,
+                             header.writer.open_number != 0 && host != nullptr ? host->name : "",
+                             suspended_hosts};
+    });
+  }
+
+  // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
+  Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
+                                                      std::optional<uint64_t> reopened_id,
+                                                      Function<bool()> is_client_closed) {
+    // I23: no client reads an extent before the foreign data is gone.
+    if (const Status status = co_await foreign_data_.recover_volume(); !status) {
+      co_return forward_error(status);
+    }
+    Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    auto reference = std::make_unique<OpenDiskTable::Reference>(open_disks_, get_disk_info(*entry));
+    co_await reference->wait_for_open_lock();
+    entry = co_await catalog_.reload_entry(*entry);
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    if (entry->is_deleted) {
+      co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+    }
+    allocator_.request_extents(map_.get_home_shard(entry->id, 0));
+    co_await open_disks_.probe_disk(entry->id);
+    std::shared_ptr<WriterGate> gate = writers_.get_gate(entry->id);
+    const bool is_reopened = entry->id == reopened_id;
+    Task<Result<DiskHeader>> header_task =
+        is_reopened ? catalog_.read_header(entry->id) : catalog_.record_open(entry->id);
+    const Result<DiskHeader> header = co_await header_task;
+    if (!header) {
+      co_return forward_error(header);
+    }
+    gate->apply_record(header->writer);
+    if (is_shutting_down_) {
+      co_return make_error(ErrorCode::unavailable, "the host is shutting down");
+    }
+    co_return std::make_unique<ClientHandle>(
+        volume_, map_, io_, get_disk_info(*entry), std::move(reference), std::move(gate),
+        is_reopened ? 0 : header->open_count, std::move(is_client_closed));
+  }
+
+  Volume& volume_;
+  MetadataStore store_;
+  Catalog catalog_{store_};
+  ExtentStamps stamps_{store_};
+  Reservations reservations_{store_, stamps_};
+  ExtentAllocator allocator_{store_, reservations_};
+  ExtentMap map_{store_, allocator_};
+  ForeignData foreign_data_{store_, stamps_, catalog_, map_};
+  DiskIo io_{store_, map_};
+  OpenDiskTable open_disks_{volume_, io_};
+  WriterTable writers_{volume_, catalog_, io_};
+  ClientSummaryStore summaries_{store_};
+  DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
+  MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
+                         foreign_data_, summaries_, maintenance_};
+  RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
+
+  std::optional<Status> open_status_;
+  bool is_shutting_down_ = false;
+  uint64_t running_count_ = 0;  // Tasks that may still write metadata.
+  Condition state_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume) {
+  return std::make_unique<DiskManagerImpl>(context, volume);
+}
+
+}  // namespace fencevol

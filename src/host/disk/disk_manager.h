@@ -1,0 +1,224 @@
+// The thin disks of the volume, as one host sees them during one host epoch.
+//
+// Callbacks may run inside the call that they were passed to, only while the lease is held (I1),
+// and never after Volume::close(). When the epoch ends: close the volume, destroy every DiskHandle,
+// destroy the manager, destroy the volume.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "host/cache/volume.h"
+#include "host/disk/client_summary.h"
+#include "host/disk/client_traits.h"
+#include "host/disk/disk_range.h"
+#include "host/disk/read_set.h"
+
+namespace fencevol {
+
+struct DiskInfo {
+  uint64_t id = 0;  // Never reused.
+  std::string name;
+  uint64_t size = 0;
+};
+
+// `single_writer`: a client's first write makes the older writers stale, on every host.
+enum class DiskPolicy : uint8_t { shared, single_writer };
+
+struct DiskDescription {
+  DiskInfo info;
+  DiskPolicy policy{};
+  uint64_t allocated_size = 0;  // Of the mapped extents, within the disk's size.
+  std::string writer_host;      // Of the newest writer under the policy; empty if there is none.
+  std::vector<std::string> suspended_hosts;  // Their clients of the disk wait for their restart.
+};
+
+// What the single-writer policy knows about one client process and one disk. It is part of the
+// client registry's format.
+struct WriterState {
+  static constexpr uint32_t refused_by_claim = 2;  // A value of `is_superseded`.
+
+  // Requires `is_superseded`.
+  std::string_view get_stale_reason() const {
+    if (is_superseded == refused_by_claim) {
+      return "a VM or another writer was using it when this client wrote";
+    }
+    return reads.is_outdated != 0 ? "another client has changed the disk since this client read it"
+                                  : "a newer client has written to it";
+  }
+
+  uint64_t open_number = 0;  // OpenHistory::open_count after the client's first open.
+  uint32_t has_written = 0;
+  uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
+  ReadSet reads;               // Until `has_written`.
+};
+
+struct AllocationRun {
+  uint64_t length = 0;
+  bool is_allocated = false;  // An unallocated run reads as zeros.
+  bool is_lost = false;       // Allocated, and every read of it fails.
+};
+
+// An application's advisory lock on bytes of a disk.
+struct RangeLock {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  LockMode mode{};
+};
+
+enum class RangeLockId : uint64_t {};
+
+// One client connection's use of a disk. The caller has checked that every range is nonempty and
+// within the disk; ranges have any alignment. Buffers stay valid until the callback.
+class DiskHandle {
+ public:
+  // Requires that close() has completed, or that the volume is closed.
+  virtual ~DiskHandle() = default;
+
+  virtual const DiskInfo& get_info() const = 0;
+  // Makes the handle share `state` with the client's other handles. Call it before any operation.
+  // `state` is all zeros for a new client, and outlives the handle.
+  virtual void track_writer(WriterState& state) = 0;
+  // Call it after track_writer(), as the first operation. Fails for the second start of a VM.
+  virtual void admit_client(ClientTraits traits, Callback<Status> done) = 0;
+
+  virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
+  virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
+  // Makes the range read as zeros. If `deallocate` is set, extents that it covers are freed;
+  // otherwise they are allocated.
+  virtual void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) = 0;
+  // Commits every completed write of every handle of this disk on this host, and their mapping.
+  virtual void flush(Callback<Status> done) = 0;
+  // Returns consecutive runs from `offset` that cover at least 1 and at most `length` bytes.
+  virtual void get_allocation(uint64_t offset, uint64_t length,
+                              Callback<Result<std::vector<AllocationRun>>> done) = 0;
+  // The operation's bytes lie within one block. It is committed, with its mapping, at completion.
+  virtual void execute_atomic(uint64_t offset, AtomicOperation operation,
+                              Callback<Result<uint64_t>> done) = 0;
+
+  // `done` never runs inside the call. It receives false only if `wait` is false and the range is
+  // taken. Locks conflict even if one handle holds both.
+  virtual RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) = 0;
+  // Withdraws a request whose `done` has not run, and never will.
+  virtual void cancel_lock(RangeLockId id) = 0;
+  // Flushes, then releases a granted lock. Completes once the lock master has released it.
+  virtual void release_lock(RangeLockId id, Callback<Status> done) = 0;
+  // Returns a time before which fencing takes no granted lock away. It may be in the past.
+  virtual TimePoint promise_locks() = 0;
+
+  // Waits for the handle's operations, flushes, releases its locks, and gives up the host's open
+  // lock if this was the disk's last handle. Requires that no lock request waits. `done` may
+  // destroy the handle. No operation may follow.
+  virtual void close(Callback<> done) = 0;
+};
+
+// The writers of a disk that changes of its policy have erased. A client that was suspended since
+// before the change still has to learn that one of them superseded it.
+struct ErasedWriters {
+  uint64_t revision = 0;  // Of the writer record, at the last such change.
+  uint64_t max_open_number = 0;
+};
+
+// Counts the opens of a disk by all hosts (I6). A shrink counts as an open that is foreign to all.
+struct OpenHistory {
+  uint64_t open_count = 0;
+  // The value of open_count after the last open by a host other than this one; 0 if none.
+  uint64_t last_foreign_open = 0;
+  ErasedWriters erased_writers;
+};
+
+// The ranges of a disk whose reads fail because metadata is lost.
+struct LostData {
+  std::string disk_name;
+  std::vector<DiskRange> ranges;  // Ascending, and not adjacent.
+};
+
+struct DiskCheckReport {
+  uint64_t disk_count = 0;
+  uint64_t mapped_extent_count = 0;
+  uint64_t reserved_extent_count = 0;
+  std::vector<std::string> problems;
+  std::vector<LostData> lost_data;
+};
+
+struct RepairOptions {
+  std::vector<BlockIndex> damaged_blocks;  // As the primary of the metadata shard has found them.
+  // Only rewrites the blocks of which this host has an intact copy, and those of its journal.
+  bool is_cache_only = false;
+  std::vector<std::string> zeroed_disks;  // The lost data of these disks becomes zeros.
+};
+
+struct RepairReport {
+  std::vector<std::string> actions;
+  std::vector<LostData> zeroed_data;
+};
+
+struct ExtentLocation {
+  ExtentAddress address;
+  uint64_t disk_id = 0;
+  uint64_t offset = 0;
+};
+
+struct ExtentSearchResult {
+  std::vector<DiskInfo> open_disks;
+  std::vector<ExtentLocation> locations;
+};
+
+class DiskManager {
+ public:
+  virtual ~DiskManager() = default;
+
+  // Creates all of the disks, durably, or none if a name is invalid, repeated or taken. After
+  // another error, such as a full store, the message says how many of them exist.
+  virtual void create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
+                            Callback<Status> done) = 0;
+  // Frees the extents and the store space of each disk. Attempts every name, and returns the error
+  // of the first that fails: ErrorCode::busy if a host has that disk open.
+  virtual void delete_disks(std::vector<std::string> names, Callback<Status> done) = 0;
+  // Shrinking fails unless `may_shrink` is set, and with ErrorCode::busy if the disk is open.
+  virtual void resize_disk(std::string name, uint64_t size, bool may_shrink,
+                           Callback<Status> done) = 0;
+  // Atomic. Fails with ErrorCode::busy if a host has the disk open.
+  virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done) = 0;
+  // Completes when the policy applies to the disk's current clients on every host.
+  virtual void set_policy(std::string name, DiskPolicy policy, Callback<Status> done) = 0;
+  virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done) = 0;
+  virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
+  virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
+
+  // Completes once every other host that has the disk open has answered a probe or been fenced, and
+  // this host's handles whose client has disconnected are closed (I7). `is_client_closed` is asked
+  // at every such probe; once it returns true, the caller must go on to close() the handle.
+  virtual void open_disk(std::string name, Function<bool()> is_client_closed,
+                         Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
+  // As open_disk(), for a client that already has `disk` open or had it open at a clean stop. It
+  // does not count in the OpenHistory, unless the name now belongs to another disk (I6).
+  virtual void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
+                           Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
+  virtual void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) = 0;
+  // Reads what the cluster knows about the clients that this host has had since the machine's boot.
+  virtual void load_client_evidence(Callback<Result<ClientEvidence>> done) = 0;
+  // Completes when these values, or those of a later call, are committed. A reserved disk counts as
+  // open for deletes, shrinks and renames, also after this epoch, until the clients are revoked.
+  virtual void save_client_summary(ClientSummary summary, std::vector<uint64_t> reserved_disk_ids,
+                                   Callback<Status> done) = 0;
+
+  // Verifies the catalog, maps, bitmap and reservations against one another.
+  virtual void check_metadata(Callback<Result<DiskCheckReport>> done) = 0;
+  // Rebuilds damaged blocks, records what is lost, and frees leaked extents. Safe to interrupt.
+  virtual void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) = 0;
+  // Finds those of `extents` that the cached maps of this host's open disks contain. Takes no lock.
+  virtual void locate_extents(std::vector<ExtentAddress> extents,
+                              Callback<Result<ExtentSearchResult>> done) = 0;
+  virtual uint64_t get_journal_transaction_count() const = 0;
+
+  // For a clean leave, after every handle is closed: returns the reservations and commits all
+  // metadata in place. The manager writes nothing afterwards.
+  virtual void shut_down(Callback<> done) = 0;
+};
+
+// The manager is usable at once; requests wait until it has set up its journal.
+std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume);
+
+}  // namespace fencevol

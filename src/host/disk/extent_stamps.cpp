@@ -1,0 +1,104 @@
+#include "host/disk/extent_stamps.h"
+
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+// The bits of `batch` are ascending.
+std::vector<StampBlock> list_stamp_blocks(const ReservationBatch& batch) {
+  std::vector<StampBlock> blocks;
+  for (const uint16_t bit : batch.get_bits()) {
+    if (blocks.empty() || blocks.back().index != bit / stamps_per_block) {
+      blocks.push_back({batch.group, bit / stamps_per_block});
+    }
+  }
+  return blocks;
+}
+
+}  // namespace
+
+Task<Result<BlockPin>> ExtentStamps::pin_block(StampBlock block, LockMode mode) {
+  Result<BlockPin> pin = co_await store_.pin_block(get_stamp_block(block), mode);
+  if (pin && mode == LockMode::exclusive && is_block_damaged(pin->get_bytes())) {
+    const Bytes copy = (co_await read_data_copy(block)).value_or(Bytes(block_size));
+    store_.get_journal().replace_block(*pin, ByteView(copy).first(metadata_payload_size));
+  }
+  store_.schedule_lock_release(get_stamp_block(block));
+  co_return pin;
+}
+
+// I11: only the holder of the bitmap pins several of these blocks, so their order is free.
+Task<Result<ExtentStamps::BlockPins>> ExtentStamps::pin_batch_blocks(ReservationBatch batch) {
+  const std::vector<StampBlock> blocks = list_stamp_blocks(batch);
+  BlockPins pins;
+  const Status status = co_await for_each_index(blocks.size(), blocks.size(), [&](uint64_t index) {
+    return add_block_pin(blocks[index], pins);
+  });
+  if (!status) {
+    co_return forward_error(status);
+  }
+  co_return pins;
+}
+
+Task<Status> ExtentStamps::add_block_pin(StampBlock block, BlockPins& pins) {
+  Result<BlockPin> pin = co_await pin_block(block, LockMode::exclusive);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  const BlockPin& added = pins[block.index] = std::move(*pin);
+  co_return co_await store_.ensure_block_space(added);
+}
+
+JournalPosition ExtentStamps::finish_reservation(Transaction& transaction,
+                                                 const ReservationBatch& batch, BlockPins pins) {
+  // A counter would repeat after an override has discarded its last increments.
+  const ExtentStamp stamp = store_.get_context().loop.get_random();
+  for (auto& [index, pin] : pins) {
+    const ByteView payload = get_block_payload(pin.get_bytes());
+    Bytes stamps(payload.begin(), payload.end());
+    for (const uint16_t bit : batch.get_bits()) {
+      if (bit / stamps_per_block == index) {
+        encode_into(&stamps[bit % stamps_per_block * sizeof(stamp)], stamp);
+      }
+    }
+    transaction.write_bytes(pin, 0, stamps);
+  }
+  last_reservation_position_ = transaction.finish();
+  return last_reservation_position_;
+}
+
+Task<Status> ExtentStamps::write_batch_copies(ReservationBatch batch) {
+  const std::vector<StampBlock> blocks = list_stamp_blocks(batch);
+  co_return co_await for_each_index(blocks.size(), blocks.size(),
+                                    [&](uint64_t index) { return write_data_copy(blocks[index]); });
+}
+
+// The pin orders the copies of different versions of the block.
+Task<Status> ExtentStamps::write_data_copy(StampBlock block) {
+  const Result<BlockPin> pin = co_await pin_block(block, LockMode::shared);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  // A crash would undo an uncommitted stamp, together with the free of its extent.
+  co_await store_.get_journal().commit(last_reservation_position_);
+  DirectWrite write{Bytes(block_size)};
+  std::ranges::copy(get_block_payload(pin->get_bytes()), write.data.begin());
+  Task<Result<Bytes>> access = access_data_copy(block, std::move(write));
+  const Result<Bytes> result = co_await access;
+  co_return result.map([](const Bytes&) {});
+}
+
+Task<Result<Bytes>> ExtentStamps::read_data_copy(StampBlock block) {
+  return access_data_copy(block, DirectRead{});
+}
+
+Task<Result<Bytes>> ExtentStamps::access_data_copy(StampBlock block, DirectOperation operation) {
+  const ExtentAddress extent = store_.get_geometry().get_stamp_extent(block.group);
+  const ByteRange range{block.index * block_size, block_size};
+  co_return co_await await_callback<Result<Bytes>>([&](auto done) {
+    store_.get_volume().execute_direct(extent, range, std::move(operation), std::move(done));
+  });
+}
+
+}  // namespace fencevol

@@ -1,0 +1,41 @@
+// Reads and writes the two copies of the extents' stamps: one in the metadata shard, and one in the
+// data shard (I23). They are equal for an extent only if both shards reflect the same reservation.
+#pragma once
+
+#include <map>
+
+#include "host/disk/metadata_store.h"
+
+namespace fencevol {
+
+class ExtentStamps {
+ public:
+  // The exclusively pinned metadata blocks of one group, by StampBlock::index.
+  using BlockPins = std::map<uint32_t, BlockPin>;
+
+  explicit ExtentStamps(MetadataStore& store) : store_(store) {}
+
+  // The lock is released soon after the last use. An exclusive pin restores a damaged block from
+  // the data shard's copy, so it requires a recovered volume.
+  Task<Result<BlockPin>> pin_block(StampBlock block, LockMode mode);
+
+  // The steps of a reservation. The caller pins the group's bitmap exclusively for the first two.
+  Task<Result<BlockPins>> pin_batch_blocks(ReservationBatch batch);
+  // Gives the extents of `batch` a new stamp in the metadata, and finishes `transaction`.
+  JournalPosition finish_reservation(Transaction& transaction, const ReservationBatch& batch,
+                                     BlockPins pins);
+  Task<Status> write_batch_copies(ReservationBatch batch);
+
+  // Completes when the data shard has committed the metadata's stamps.
+  Task<Status> write_data_copy(StampBlock block);
+  Task<Result<Bytes>> read_data_copy(StampBlock block);
+
+ private:
+  Task<Status> add_block_pin(StampBlock block, BlockPins& pins);
+  Task<Result<Bytes>> access_data_copy(StampBlock block, DirectOperation operation);
+
+  MetadataStore& store_;
+  JournalPosition last_reservation_position_ = 0;
+};
+
+}  // namespace fencevol

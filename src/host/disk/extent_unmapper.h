@@ -1,0 +1,20 @@
+// Removes the mappings of extents whose disks are unknown.
+#pragma once
+
+#include <set>
+
+#include "host/disk/catalog.h"
+#include "host/disk/extent_map.h"
+
+namespace fencevol {
+
+// Scans the map of every disk, and frees each of `extents` that is mapped. No disk may be open.
+Task<Status> unmap_extents(MetadataStore& store, Catalog& catalog, ExtentMap& map,
+                           std::set<VolumeExtent> extents);
+
+// Replaces each mapping of one of `extents` by lost data; Journal::write_in_place() waits for the
+// commit. The extents stay leaked until a repair.
+Task<Status> mark_extents_lost(MetadataStore& store, Catalog& catalog,
+                               std::set<VolumeExtent> extents);
+
+}  // namespace fencevol

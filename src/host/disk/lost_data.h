@@ -1,0 +1,32 @@
+// The blocks of a disk whose contents are lost with their mapping. Like a bad sector, such a block
+// fails reads and partial writes until it is overwritten.
+//
+// The map entry of their extent has lost_entry_flag, and OverwriteMasks lists the exceptions.
+#pragma once
+
+#include "host/disk/metadata_store.h"
+
+namespace fencevol {
+
+// Returns the lost blocks of `disk_extent`, whose entry in `map_pin` has lost_entry_flag.
+Task<Result<BlockMask>> read_lost_blocks(MetadataStore& store, const BlockPin& map_pin,
+                                         uint64_t disk_id, uint64_t disk_extent);
+
+// Records that the new contents of `blocks` are committed. The caller holds no pin.
+Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t disk_id,
+                                               uint64_t disk_extent, BlockMask blocks);
+
+// Makes all blocks of `disk_extent` below `disk_size` lost once its entry has lost_entry_flag. The
+// caller has pinned the map block exclusively.
+Task<Status> reset_overwrite_mask(MetadataStore& store, uint64_t disk_id, uint64_t disk_extent,
+                                  uint64_t disk_size);
+
+// These two keep, outside a map block, the fact that it has had a lost_entry_flag: its first mask
+// block is stored, if the store has space. The caller has pinned the map block exclusively.
+Task<> record_loss(MetadataStore& store, MapPosition position);
+Task<bool> has_recorded_loss(MetadataStore& store, MapPosition position);
+
+// Makes every lost block of the disk readable: as zeros, or as a write that has not completed.
+Task<Status> clear_lost_flags(MetadataStore& store, uint64_t disk_id, uint64_t disk_size);
+
+}  // namespace fencevol

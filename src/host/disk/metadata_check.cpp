@@ -1,0 +1,301 @@
+// A scan reads the bitmaps, the batches, the catalog and the maps, then the batches and the bitmaps
+// again. In a group where nothing was freed in between, each extent can only have moved from free
+// to reserved to mapped, which is the order of reading, so a suspicion there is proof. In other
+// groups a scan can raise false suspicions, but a real problem is suspected by every scan.
+#include "host/disk/metadata_check.h"
+
+#include <bitset>
+#include <map>
+#include <set>
+
+#include "base/counters.h"
+#include "host/disk/disk_name.h"
+#include "host/disk/lost_data.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint32_t max_scan_count = 16;
+constexpr size_t max_problem_count = 100;
+
+using ExtentSet = std::bitset<extents_per_group>;
+
+struct GroupState {
+  GroupBitmap first_bitmap;
+  GroupBitmap last_bitmap;
+  ExtentSet reserved_before;  // Read before the maps.
+  ExtentSet mapped;
+  ExtentSet reserved_after;
+  ExtentSet mapped_twice;
+  ExtentSet reserved_twice;
+  bool is_bitmap_damaged = false;  // Its substitute has every bit set.
+};
+
+std::string_view describe_problem(ExtentProblem problem) {
+  constexpr std::array<std::string_view, 4> descriptions = {
+      "is leaked: allocated in the bitmap, but neither mapped nor reserved",
+      "is mapped more than once", "is reserved, and also mapped or reserved again",
+      "is mapped or reserved, but free in the bitmap"};
+  return descriptions.at(to_integer(problem));
+}
+
+std::optional<ExtentProblem> find_problem(const GroupState& group, uint32_t bit) {
+  if (group.mapped_twice[bit]) {
+    return ExtentProblem::mapped_twice;
+  }
+  if (group.reserved_twice[bit] || (group.mapped[bit] && group.reserved_after[bit])) {
+    return ExtentProblem::reserved_twice;
+  }
+  const bool has_owner = group.reserved_before[bit] || group.mapped[bit];
+  if (has_owner && !group.last_bitmap.test(bit)) {
+    return ExtentProblem::wrongly_free;
+  }
+  if (!has_owner && !group.is_bitmap_damaged && group.first_bitmap.test(bit)) {
+    return ExtentProblem::leaked;
+  }
+  return std::nullopt;
+}
+
+void add_problem(DiskCheckReport& report, std::string problem) {
+  if (report.problems.size() < max_problem_count) {
+    report.problems.push_back(std::move(problem));
+  } else if (report.problems.size() == max_problem_count) {
+    report.problems.emplace_back("further problems are not listed");
+  }
+}
+
+class MetadataScan {
+ public:
+  MetadataScan(MetadataStore& store, Catalog& catalog, Reservations& reservations)
+      : store_(store),
+        catalog_(catalog),
+        reservations_(reservations),
+        geometry_(store.get_geometry()) {}
+
+  Task<Status> read_metadata() {
+    for (GroupIndex group = 0; group < geometry_.get_group_count(); ++group) {
+      groups_.try_emplace(group);
+    }
+    Status status = co_await read_bitmaps(&GroupState::first_bitmap);
+    if (status) {
+      status = co_await read_batches(&GroupState::reserved_before);
+    }
+    if (status) {
+      status = co_await catalog_.for_each_page(
+          [this](uint32_t bucket, const CatalogPage& page) { return check_page(bucket, page); });
+    }
+    if (status) {
+      status = co_await read_maps();
+    }
+    if (status) {
+      status = co_await read_batches(&GroupState::reserved_after);
+    }
+    if (status) {
+      status = co_await read_bitmaps(&GroupState::last_bitmap);
+    }
+    co_return status;
+  }
+
+  MetadataFindings take_findings() {
+    for (auto& [slot, ranges] : lost_ranges_) {
+      if (!ranges.empty()) {
+        report_.lost_data.push_back({entries_[slot].name, merge_ranges(std::move(ranges))});
+      }
+    }
+    return {std::move(report_), list_suspicions(), std::move(slot_sizes_),
+            std::move(damaged_map_blocks_)};
+  }
+
+ private:
+  std::map<VolumeExtent, ExtentSuspicion> list_suspicions() const {
+    std::map<VolumeExtent, ExtentSuspicion> suspicions;
+    for (const auto& [index, group] : groups_) {
+      if (group.first_bitmap.words == GroupBitmap{}.words && group.mapped.none() &&
+          group.reserved_before.none()) {
+        continue;
+      }
+      const bool is_proven = group.first_bitmap.free_count == group.last_bitmap.free_count;
+      for (uint32_t bit = 0; bit < extents_per_group; ++bit) {
+        if (const std::optional<ExtentProblem> problem = find_problem(group, bit)) {
+          suspicions[geometry_.get_extent(index, bit)] = {*problem, is_proven};
+        }
+      }
+    }
+    return suspicions;
+  }
+
+  Task<Status> read_bitmaps(GroupBitmap GroupState::*member) {
+    auto next = groups_.begin();
+    co_return co_await for_each_index(groups_.size(), scan_concurrency, [&](uint64_t) {
+      auto& [index, group] = *next++;
+      return read_bitmap(index, group, member);
+    });
+  }
+
+  Task<Status> read_bitmap(GroupIndex index, GroupState& group, GroupBitmap GroupState::*member) {
+    const auto bitmap = co_await store_.pin_bitmap(index, LockMode::shared);
+    co_return bitmap.map([&](const Pinned<GroupBitmap>& pinned) {
+      group.*member = pinned.value;
+      group.is_bitmap_damaged |= is_block_damaged(pinned.pin.get_bytes());
+    });
+  }
+
+  Task<Status> read_batches(ExtentSet GroupState::*member) {
+    report_.reserved_extent_count = 0;
+    return reservations_.for_each_batch(
+        [this, member](BatchAddress, const ReservationBatch& batch) {
+          GroupState& group = groups_[batch.group];
+          for (const uint16_t bit : batch.get_bits()) {
+            group.reserved_twice[bit] = group.reserved_twice[bit] || (group.*member)[bit];
+            (group.*member).set(bit);
+          }
+          report_.reserved_extent_count += batch.count;
+        });
+  }
+
+  // The page's pin keeps its disks from being removed while their headers are read.
+  Task<Status> check_page(uint32_t bucket, const CatalogPage& page) {
+    std::set<std::string_view> names;
+    for (const CatalogEntry& entry : page.entries) {
+      const auto header = co_await store_.scan_value<DiskHeader>(get_header_block(entry.id));
+      if (!validate_disk_name(entry.name) || Catalog::get_bucket(entry.name) != bucket ||
+          (!entry.is_deleted && !names.insert(entry.name).second)) {
+        add_problem(report_, fmt::format("disk {} has an invalid or repeated name in bucket {}",
+                                         entry.id, bucket));
+      }
+      if (!header) {
+        add_problem(report_, fmt::format("disk '{}' cannot be opened: {}", entry.name,
+                                         header.error().message));
+      } else if (!header->is_in_use || header->id != entry.id ||
+                 !disk_ids_.insert(entry.id).second) {
+        add_problem(report_, fmt::format("disk {} does not own its header, which has id {}",
+                                         entry.id, header->id));
+      }
+      // A slot that is reused during the scan appears twice, and its map must be read once.
+      uint64_t& size = slot_sizes_[get_disk_slot(entry.id)];
+      size = std::max({size, entry.size, entry.cleanup_limit});
+      entries_[get_disk_slot(entry.id)] = entry;
+      report_.disk_count += entry.is_deleted ? 0 : 1;
+    }
+    co_return {};
+  }
+
+  Task<Status> read_maps() {
+    std::vector<BlockIndex> blocks;
+    for (const auto& [slot, size] : slot_sizes_) {
+      for (uint64_t offset = 0; offset < size; offset += map_block_span) {
+        blocks.push_back(get_map_block(slot, offset / extent_size));
+      }
+    }
+    co_return co_await for_each_index(blocks.size(), scan_concurrency, [&](uint64_t index) {
+      return store_.run_with_transient_lock<void>(blocks[index], read_map(blocks[index]));
+    });
+  }
+
+  Task<Status> read_map(BlockIndex block) {
+    const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    if (is_block_damaged(pin->get_bytes())) {
+      damaged_map_blocks_.push_back(block);
+    }
+    const MapPosition position = get_map_position(block);
+    for (uint32_t index = 0; index < entries_per_map_block; ++index) {
+      const MapEntry entry = get_map_entry(pin->get_bytes(), index);
+      add_mapping(block, get_mapping(entry));
+      if (is_entry_lost(entry)) {
+        Status status =
+            co_await add_lost_ranges(*pin, position.slot, position.first_extent + index);
+        if (!status) {
+          co_return status;
+        }
+      }
+    }
+    co_return {};
+  }
+
+  void add_mapping(BlockIndex block, MapEntry entry) {
+    if (entry > max_volume_extent_count) {
+      add_problem(report_, fmt::format("map block {} has the invalid entry {:#x}", block, entry));
+    } else if (entry != 0) {
+      GroupState& group = groups_[geometry_.get_group(entry - 1)];
+      const uint32_t bit = geometry_.get_bit(entry - 1);
+      group.mapped_twice[bit] = group.mapped[bit];
+      group.mapped.set(bit);
+      ++report_.mapped_extent_count;
+    }
+  }
+
+  Task<Status> add_lost_ranges(const BlockPin& pin, uint32_t slot, uint64_t disk_extent) {
+    const uint64_t size = entries_[slot].size;
+    if (disk_extent * extent_size >= size) {
+      co_return {};
+    }
+    const Result<BlockMask> lost = co_await read_lost_blocks(store_, pin, slot, disk_extent);
+    co_return lost.map([&](const BlockMask& blocks) {
+      std::vector<DiskRange>& ranges = lost_ranges_[slot];
+      blocks.for_each_block([&](uint32_t block) {
+        const uint64_t offset = disk_extent * extent_size + uint64_t{block} * block_size;
+        if (offset < size) {
+          append_range(ranges, {offset, std::min<uint64_t>(block_size, size - offset)});
+        }
+      });
+    });
+  }
+
+  MetadataStore& store_;
+  Catalog& catalog_;
+  Reservations& reservations_;
+  VolumeGeometry geometry_;
+  // Gains groups during the scan if the volume has grown.
+  std::map<GroupIndex, GroupState> groups_;
+  std::set<uint64_t> disk_ids_;
+  std::map<uint32_t, uint64_t> slot_sizes_;
+  std::map<uint32_t, CatalogEntry> entries_;                // By slot.
+  std::map<uint32_t, std::vector<DiskRange>> lost_ranges_;  // By slot.
+  std::vector<BlockIndex> damaged_map_blocks_;
+  DiskCheckReport report_;
+};
+
+}  // namespace
+
+Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog& catalog,
+                                                  Reservations& reservations) {
+  MetadataScan scan(store, catalog, reservations);
+  const Status status = co_await scan.read_metadata();
+  co_return status.map([&scan] { return scan.take_findings(); });
+}
+
+Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
+                                                  Reservations& reservations) {
+  std::map<VolumeExtent, ExtentSuspicion> suspicions;
+  for (uint32_t scan_index = 0; scan_index < max_scan_count; ++scan_index) {
+    Result<MetadataFindings> findings = co_await scan_disk_metadata(store, catalog, reservations);
+    if (!findings) {
+      co_return forward_error(findings);
+    }
+    const auto earlier_suspicions = std::exchange(suspicions, std::move(findings->suspicions));
+    std::erase_if(suspicions, [&](const auto& element) {
+      return scan_index != 0 && !earlier_suspicions.contains(element.first);
+    });
+    DiskCheckReport& report = findings->report;
+    for (const auto& [extent, suspicion] : suspicions) {
+      if (suspicion.is_proven) {
+        add_problem(report,
+                    fmt::format("extent {} {}", extent, describe_problem(suspicion.problem)));
+      }
+    }
+    if (suspicions.empty() || !report.problems.empty()) {
+      co_return std::move(report);
+    }
+    increment_counter<"disk.check_repeated">();
+  }
+  co_return make_error(ErrorCode::busy,
+                       "{} extents, such as {}, could not be verified in {} scans because hosts "
+                       "keep freeing extents of their groups",
+                       suspicions.size(), suspicions.begin()->first, max_scan_count);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,215 @@
+#include "host/disk/metadata_repair.h"
+
+#include "host/disk/catalog_repair.h"
+#include "host/disk/extent_repair.h"
+#include "host/disk/lost_data.h"
+#include "host/disk/metadata_check.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+template <class Value>
+Task<Status> discard_value(Task<Result<Value>> task) {
+  const Result<Value> result = co_await task;
+  co_return result ? Status{} : forward_error(result);
+}
+
+template <class Value>
+Task<Status> store_substitute(MetadataStore& store, BlockIndex block) {
+  return discard_value(store.pin_value<Value>(block, LockMode::exclusive));
+}
+
+}  // namespace
+
+// An exclusive pin replaces a damaged block of these kinds.
+Task<Status> MetadataRepair::reset_block(BlockIndex block) {
+  switch (get_block_kind(block)) {
+    case BlockKind::superblock:
+      return store_substitute<VolumeSuperblock>(store_, block);
+    case BlockKind::clients:
+      return block % 2 == get_client_summary_block({}) % 2
+                 ? store_substitute<ClientSummaryBlock>(store_, block)
+                 : store_substitute<ReservedDiskBlock>(store_, block);
+    case BlockKind::reservation_batch:
+      return store_substitute<ReservationBatch>(store_, block);
+    case BlockKind::bitmap:
+      return store_substitute<GroupBitmap>(store_, block);
+    case BlockKind::stamps:
+      return discard_value(stamps_.pin_block(get_stamp_position(block), LockMode::exclusive));
+    default:
+      return store_substitute<OverwriteMasks>(store_, block);
+  }
+}
+
+Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options) {
+  RepairReport report;
+  Status status;
+  if (options.is_cache_only) {
+    status = co_await for_each_index(options.damaged_blocks.size(), 1, [&](uint64_t index) {
+      return rewrite_cached_block(options.damaged_blocks[index], report);
+    });
+  } else {
+    status = co_await rebuild_metadata(options.damaged_blocks, report);
+  }
+  if (status && !options.zeroed_disks.empty()) {
+    status = co_await zero_lost_data(options.zeroed_disks, report);
+  }
+  co_await store_.get_journal().write_in_place();
+  const NodeContext& context = store_.get_context();
+  for (const std::string& action : report.actions) {
+    context.events.record_event("repair", context.node.name, action);
+  }
+  co_return status.map([&report] { return std::move(report); });
+}
+
+// A cached copy is current for as long as its lock is held, and an upgrade of the lock keeps it.
+Task<Status> MetadataRepair::rewrite_cached_block(BlockIndex block, RepairReport& report) {
+  Volume& volume = store_.get_volume();
+  Status status;
+  if (is_journal_block(block) && get_ring_owner(block) == volume.get_identity().host) {
+    status = co_await store_.get_journal().rewrite_ring_block(block);
+  } else if (block == get_reserved_disk_block(volume.get_identity().host)) {
+    status = co_await summaries_.restore_reserved_disks();
+  } else {
+    if (const BlockPin cached = volume.try_pin_block(block, LockMode::shared);
+        !cached || is_block_damaged(cached.get_bytes())) {
+      co_return {};
+    }
+    Result<BlockPin> pin = co_await store_.pin_intact_block(block, LockMode::exclusive);
+    if (!pin) {
+      co_return {};  // Another host has taken the lock first.
+    }
+    store_.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
+  }
+  report.actions.push_back(fmt::format("rewrote {} from the cache of {}",
+                                       describe_metadata_block(block),
+                                       store_.get_context().node.name));
+  co_return status;
+}
+
+// The creation lock of all buckets also excludes other repairs.
+Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& damaged_blocks,
+                                              RepairReport& report) {
+  AdvisoryLockGuard lock;
+  co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
+  CatalogRepair catalog_repair(store_, catalog_, report);
+  std::vector<BlockIndex> map_blocks;
+  Status status = co_await catalog_repair.repair_pages();
+  // The recovery can need the whole catalog.
+  if (status) {
+    status = co_await foreign_data_.recover_volume();
+  }
+  if (status) {
+    status = co_await for_each_index(damaged_blocks.size(), 1, [&](uint64_t index) {
+      return prepare_block(damaged_blocks[index], map_blocks, report);
+    });
+  }
+  if (status) {
+    status = co_await mark_all_unwritten_maps(map_blocks);
+  }
+  if (status) {
+    status = co_await foreign_data_.resolve_problems(report);
+  }
+  if (status) {
+    status = co_await repair_extents(store_, catalog_, reservations_, map_blocks, report);
+  }
+  if (status) {
+    status = co_await catalog_repair.repair_headers();
+  }
+  if (status) {
+    status = co_await catalog_repair.repair_slot_pools();
+  }
+  lock.release();
+  if (!status) {
+    co_return status;
+  }
+  status = co_await maintenance_.finish_interrupted_cleanups();
+  co_return status || status.error().code == ErrorCode::busy ? Status{} : status;
+}
+
+Task<Status> MetadataRepair::prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,
+                                           RepairReport& report) {
+  const BlockKind kind = get_block_kind(block);
+  if (kind == BlockKind::map) {
+    map_blocks.push_back(block);
+  } else if (kind != BlockKind::journal && kind != BlockKind::catalog_page &&
+             kind != BlockKind::header && kind != BlockKind::slot_pool) {
+    report.actions.push_back("rebuilt " + describe_metadata_block(block));
+    co_return co_await store_.run_with_transient_lock<void>(block, reset_block(block));
+  }
+  co_return {};
+}
+
+Task<Status> MetadataRepair::mark_all_unwritten_maps(std::vector<BlockIndex>& map_blocks) {
+  const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  co_return co_await for_each_index(entries->size(), scan_concurrency, [&](uint64_t index) {
+    const CatalogEntry& entry = (*entries)[index];
+    return store_.run_with_transient_lock<void>(get_header_block(entry.id),
+                                                mark_unwritten_maps(entry, map_blocks));
+  });
+}
+
+// Only a lost journal of a release without write intents leaves a header incomplete or unwritten.
+// That journal may have held every mapping of a map block, so that the primary had no block to
+// mark.
+Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
+                                                 std::vector<BlockIndex>& map_blocks) {
+  Result<BlockPin> pin = co_await store_.pin_block(get_header_block(entry.id), LockMode::shared);
+  if (!pin || (get_block_state(pin->get_bytes()) != BlockState::incomplete &&
+               get_block_version(pin->get_bytes()) != 0)) {
+    co_return pin ? Status{} : forward_error(pin);
+  }
+  pin->unpin();
+  for (uint64_t offset = 0; offset < entry.size; offset += map_block_span) {
+    pin = co_await store_.pin_block(get_map_block(entry.id, offset / extent_size),
+                                    LockMode::exclusive);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    if (get_block_version(pin->get_bytes()) == 0) {
+      if (Status status = co_await store_.ensure_block_space(*pin); !status) {
+        co_return status;
+      }
+      store_.get_journal().replace_block(*pin, {}, BlockState::incomplete);
+      map_blocks.push_back(pin->get_block());
+    }
+    pin->unpin();
+  }
+  co_return {};
+}
+
+Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& names,
+                                            RepairReport& report) {
+  for (const std::string& name : names) {
+    if (const Result<CatalogEntry> entry = co_await catalog_.find_entry(name); !entry) {
+      co_return forward_error(entry);
+    }
+  }
+  const auto findings = co_await scan_disk_metadata(store_, catalog_, reservations_);
+  if (!findings) {
+    co_return forward_error(findings);
+  }
+  for (const LostData& lost : findings->report.lost_data) {
+    if (std::ranges::count(names, lost.disk_name) == 0) {
+      continue;
+    }
+    // The maintenance lock keeps the disk's slot from passing to another disk.
+    AdvisoryLockGuard lock;
+    const Result<CatalogEntry> entry = co_await maintenance_.lock_disk(lock, lost.disk_name);
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    if (Status status = co_await clear_lost_flags(store_, entry->id, entry->size); !status) {
+      co_return status;
+    }
+    report.actions.push_back(fmt::format("zeroed the lost data of disk '{}'", lost.disk_name));
+    report.zeroed_data.push_back(lost);
+  }
+  co_return {};
+}
+
+}  // namespace fencevol

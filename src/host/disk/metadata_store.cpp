@@ -1,0 +1,179 @@
+#include "host/disk/metadata_store.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint64_t superblock_magic = 0x4b5349444c4f5646;  // "FVOLDISK"
+constexpr uint32_t metadata_format_version = 1;
+constexpr uint64_t known_required_features = 0;
+
+}  // namespace
+
+Task<bool> AdvisoryLockGuard::acquire(Volume& volume, AdvisoryLock lock, bool wait) {
+  const bool is_granted = co_await await_callback<bool>([&](auto done) {
+    volume_ = &volume;
+    id_ = volume.acquire_advisory_lock(lock, wait, std::move(done));
+  });
+  if (!is_granted) {
+    volume_ = nullptr;
+  }
+  co_return is_granted;
+}
+
+void AdvisoryLockGuard::release() {
+  if (volume_ != nullptr) {
+    std::exchange(volume_, nullptr)->release_advisory_lock(id_);
+  }
+}
+
+VolumeGeometry MetadataStore::get_geometry() const {
+  const View& view = volume_.get_view();
+  return {static_cast<uint32_t>(view.shards.size() - 1),
+          static_cast<uint32_t>(std::min(view.volume_size / extent_size, max_volume_extent_count))};
+}
+
+Task<Status> MetadataStore::open() {
+  const uint32_t shard_count = get_geometry().shard_count;
+  if (shard_count == 0 || shard_count > max_data_shard_count) {
+    co_return make_error(ErrorCode::invalid_argument, "data shard count is {}, expected 1 to {}",
+                         shard_count, max_data_shard_count);
+  }
+  if (Status status = co_await journal_.open(); !status) {
+    co_return status;
+  }
+  co_return co_await open_superblock();
+}
+
+VolumeSuperblock MetadataStore::make_superblock() const {
+  const View& view = volume_.get_view();
+  return {.magic = superblock_magic,
+          .format_version = metadata_format_version,
+          .cluster_id = view.cluster_id,
+          .data_shard_count = get_geometry().shard_count,
+          .host_count = std::min<uint32_t>(view.hosts.size(), max_host_count)};
+}
+
+Task<Status> MetadataStore::open_superblock() {
+  for (const LockMode mode : {LockMode::shared, LockMode::exclusive}) {
+    Transaction transaction =
+        co_await journal_.start_transaction(get_transaction_size(1, sizeof(VolumeSuperblock)));
+    Result<Pinned<VolumeSuperblock>> pinned =
+        co_await pin_value<VolumeSuperblock>(superblock_index, mode);
+    if (!pinned) {
+      co_return forward_error(pinned);
+    }
+    VolumeSuperblock& superblock = pinned->value;
+    // This host is registered only by a stored superblock.
+    const ByteView block = pinned->pin.get_bytes();
+    const bool is_stored = get_block_version(block) != 0 && !is_block_damaged(block);
+    if (!is_stored) {
+      superblock = make_superblock();
+    }
+    const Status status = validate_superblock(superblock);
+    if (!status || (is_stored && to_integer(volume_.get_identity().host) < superblock.host_count)) {
+      co_return status;
+    }
+    if (mode == LockMode::exclusive) {
+      superblock.host_count = make_superblock().host_count;
+      transaction.write_value(pinned->pin, superblock);
+      transaction.finish();
+    }
+  }
+  co_return {};
+}
+
+Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) const {
+  const ClusterId cluster_id = volume_.get_view().cluster_id;
+  if (superblock.magic != superblock_magic || superblock.host_count > max_host_count) {
+    return make_error(ErrorCode::corruption, "superblock has magic {:#x} and host count {}",
+                      superblock.magic, superblock.host_count);
+  }
+  if (superblock.format_version != metadata_format_version ||
+      (superblock.required_features & ~known_required_features) != 0) {
+    return make_error(ErrorCode::unavailable,
+                      "volume has format version {} and required features {:#x}; this host "
+                      "supports version {} and features {:#x}",
+                      superblock.format_version, superblock.required_features,
+                      metadata_format_version, known_required_features);
+  }
+  if (superblock.cluster_id != cluster_id ||
+      superblock.data_shard_count != get_geometry().shard_count) {
+    return make_error(ErrorCode::corruption,
+                      "superblock has cluster id {} and {} data shards, expected {} and {}",
+                      superblock.cluster_id, superblock.data_shard_count, cluster_id,
+                      get_geometry().shard_count);
+  }
+  return {};
+}
+
+// The image of a lost block does not stay cached, because a target can return with an intact copy.
+Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode) {
+  Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode);
+  if (pin && get_block_state(pin->get_bytes()) == BlockState::lost) {
+    transient_locks_.release_lock(block);
+  }
+  co_return pin;
+}
+
+Task<Result<BlockPin>> MetadataStore::pin_intact_block(BlockIndex block, LockMode mode) {
+  Result<BlockPin> pin = co_await pin_block(block, mode);
+  if (const Status status = pin.and_then(check_is_intact); !status) {
+    co_return forward_error(status);
+  }
+  co_return pin;
+}
+
+Status MetadataStore::check_is_intact(const BlockPin& pin) {
+  if (is_block_damaged(pin.get_bytes())) {
+    return make_error(ErrorCode::corruption, "{} is damaged; run `fencevol check --repair`",
+                      describe_metadata_block(pin.get_block()));
+  }
+  return {};
+}
+
+Task<Result<Pinned<GroupBitmap>>> MetadataStore::pin_bitmap(GroupIndex group, LockMode mode) {
+  const BlockIndex block = get_bitmap_block(group);
+  // Before the wait too, because the lock is also granted if this task is cancelled.
+  const bool is_first_use = transient_locks_.schedule_release(block);
+  auto bitmap = co_await pin_value<GroupBitmap>(block, mode);
+  if (is_first_use && mode == LockMode::shared && bitmap && bitmap->value.is_full()) {
+    transient_locks_.cancel_release(block);
+  } else {
+    transient_locks_.schedule_release(block);
+  }
+  co_return bitmap;
+}
+
+Task<Status> MetadataStore::ensure_block_space(const BlockPin& pin) {
+  if (get_block_version(pin.get_bytes()) != 0 || co_await await_callback<bool>([&](auto done) {
+        volume_.request_block_space(pin, std::move(done));
+      })) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::no_space, "the store has no space for metadata block {}",
+                       pin.get_block());
+}
+
+Task<> MetadataStore::zero_extents(std::vector<VolumeExtent> extents) {
+  const VolumeGeometry geometry = get_geometry();
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(extents.size());
+  for (const VolumeExtent extent : extents) {
+    tasks.push_back(zero_blocks(geometry.get_address(extent), BlockMask::make_full()));
+  }
+  co_await run_concurrently(std::move(tasks));
+}
+
+Task<Status> MetadataStore::zero_blocks(ExtentAddress extent, BlockMask blocks) {
+  co_await await_callback([&](auto done) { volume_.zero(extent, blocks, std::move(done)); });
+  co_return {};
+}
+
+void MetadataStore::release_extent_locks(std::span<const VolumeExtent> extents) {
+  const VolumeGeometry geometry = get_geometry();
+  for (const VolumeExtent extent : extents) {
+    volume_.try_release_lock(geometry.get_address(extent), BlockMask::make_full());
+  }
+}
+
+}  // namespace fencevol

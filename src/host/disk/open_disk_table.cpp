@@ -1,0 +1,98 @@
+#include "host/disk/open_disk_table.h"
+
+#include "base/counters.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+
+OpenDiskTable::Reference::Reference(OpenDiskTable& table, const DiskInfo& info)
+    : table_(table),
+      disk_(&table.disks_[info.id]),
+      client_(disk_->clients.emplace(disk_->clients.end())) {
+  if (disk_->clients.size() == 1) {
+    disk_->write_state = table.io_.create_write_state(info.id);
+  }
+  disk_->info = info;
+}
+
+Task<> OpenDiskTable::Reference::wait_for_open_lock() {
+  if (disk_->is_locked) {
+    co_return;
+  }
+  if (disk_->clients.size() > 1) {
+    co_await disk_->locked.wait();
+    co_return;
+  }
+  co_await disk_->open_lock.acquire(table_.volume_, get_open_resource(disk_->write_state.disk_id),
+                                    LockMode::shared, true);
+  disk_->is_locked = true;
+  disk_->locked.notify_all();
+}
+
+// The last release destroys the write group with its flush callbacks, so a release completes too.
+void OpenDiskTable::Reference::commit_writes(Callback<> done) {
+  if (disk_ == nullptr) {
+    done();
+    return;
+  }
+  const auto finish_once = [done = std::make_shared<Callback<>>(std::move(done))] {
+    if (*done) {
+      std::exchange(*done, nullptr)();
+    }
+  };
+  client_->release_waiters.emplace_back(finish_once);
+  table_.io_.flush(disk_->write_state, finish_once);
+}
+
+// The lock's release is sent before the probe answers, so a try-lock after a probe finds it gone.
+void OpenDiskTable::Reference::release() {
+  std::vector<Callback<>> waiters = std::move(client_->release_waiters);
+  remove_client();
+  for (Callback<>& waiter : waiters) {
+    waiter();
+  }
+}
+
+void OpenDiskTable::Reference::remove_client() {
+  if (OpenDisk* disk = std::exchange(disk_, nullptr)) {
+    disk->clients.erase(client_);
+    if (disk->clients.empty()) {
+      table_.disks_.erase(uint64_t{disk->write_state.disk_id});
+    }
+  }
+}
+
+// I7: an open completes only after this probe.
+Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {
+  co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
+  co_await await_callback(
+      [&](auto done) { volume_.probe_holders(get_open_resource(disk_id), std::move(done)); });
+}
+
+std::vector<DiskInfo> OpenDiskTable::list_disks() const {
+  std::vector<DiskInfo> disks;
+  disks.reserve(disks_.size());
+  for (const auto& [id, disk] : disks_) {
+    disks.push_back(disk.info);
+  }
+  return disks;
+}
+
+void OpenDiskTable::wait_for_closed_clients(uint64_t disk_id, Callback<> done) {
+  std::vector<Client*> closed_clients;
+  if (const auto disk = disks_.find(disk_id); disk != disks_.end()) {
+    for (Client& client : disk->second.clients) {
+      if (client.is_closed && client.is_closed()) {
+        increment_counter<"disk.probe_waited_for_client">();
+        closed_clients.push_back(&client);
+      }
+    }
+  }
+  const Countdown countdown(closed_clients.size() + 1, std::move(done));
+  for (Client* client : closed_clients) {
+    client->release_waiters.emplace_back(countdown);
+  }
+  countdown();
+}
+
+}  // namespace fencevol

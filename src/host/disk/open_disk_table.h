@@ -1,0 +1,74 @@
+// The disks that this host has open: their open locks, and the answers to probes (I7).
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "host/disk/disk_io.h"
+
+namespace fencevol {
+
+class OpenDiskTable {
+  struct Client {
+    Function<bool()> is_closed;  // Null until the open has completed.
+    std::vector<Callback<>> release_waiters;
+  };
+
+  struct OpenDisk {
+    DiskInfo info;  // As of the latest open.
+    DiskWriteState write_state;
+    AdvisoryLockGuard open_lock;
+    bool is_locked = false;
+    Condition locked;
+    std::list<Client> clients;
+  };
+
+ public:
+  // One client's share of an open disk. The last share gives up the open lock.
+  class Reference {
+   public:
+    Reference(OpenDiskTable& table, const DiskInfo& info);
+    Reference(const Reference&) = delete;
+    Reference& operator=(const Reference&) = delete;
+    ~Reference() { remove_client(); }
+
+    // Call it once, immediately after construction.
+    Task<> wait_for_open_lock();
+    DiskWriteState& get_write_state() const { return disk_->write_state; }
+    // While `is_closed` returns true, probes of the disk wait for release().
+    void set_closed_predicate(Function<bool()> is_closed) {
+      client_->is_closed = std::move(is_closed);
+    }
+    // Completes when the client's finished writes are committed. It may be called after release().
+    void commit_writes(Callback<> done);
+    // Requires that the client's writes are committed.
+    void release();
+
+   private:
+    void remove_client();
+
+    OpenDiskTable& table_;
+    OpenDisk* disk_;
+    std::list<Client>::iterator client_;
+  };
+
+  OpenDiskTable(Volume& volume, DiskIo& io) : volume_(volume), io_(io) {}
+
+  // Completes when, on every host, each handle of the disk whose client has disconnected is closed,
+  // or the host is fenced. Closing waits for no probe, so two probes cannot deadlock.
+  Task<> probe_disk(uint64_t disk_id);
+  // This host's part of a probe.
+  void wait_for_closed_clients(uint64_t disk_id, Callback<> done);
+  std::vector<DiskInfo> list_disks() const;
+
+ private:
+  Volume& volume_;
+  DiskIo& io_;
+  std::map<uint64_t, OpenDisk> disks_;
+};
+
+constexpr AdvisoryResource get_open_resource(uint64_t disk_id) {
+  return {AdvisoryNamespace::open_disk, disk_id};
+}
+
+}  // namespace fencevol

@@ -1,0 +1,99 @@
+// The part of WriterPermit that fills the client's ReadSet and validates it at the takeover.
+#include "base/checksum.h"
+#include "base/counters.h"
+#include "host/disk/writer_gate.h"
+
+namespace fencevol {
+
+bool WriterPermit::is_tracking_reads() const {
+  return state_->has_written == 0 && gate_->record_.policy == DiskPolicy::single_writer;
+}
+
+// The read is repeated if a takeover or a barrier that does not cover it came in between.
+Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
+  // QEMU reads the guest's first sector before the guest runs, wherever the format stores it.
+  if (output.size() == ReadSet::sector_size && std::exchange(is_geometry_probe_expected_, false)) {
+    co_return co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
+  }
+  while (true) {
+    const bool is_tracked = is_read_tracked(offset, output.size());
+    const bool has_barrier = state_->reads.barrier_revision != 0;
+    Status status = co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
+    if (!status || !is_tracked ||
+        (is_tracking_reads() && (state_->reads.try_add_read(offset, output) || has_barrier))) {
+      co_return status;
+    }
+    if (status = co_await ensure_read_barrier(); !status) {
+      co_return status;
+    }
+  }
+}
+
+// As in acquire(), the wait does not count as an operation.
+Task<Status> WriterPermit::ensure_read_barrier() {
+  Status status;
+  while (status && is_tracking_reads() && state_->reads.barrier_revision == 0) {
+    finish_operation();
+    status = co_await run_header_update(commit_read_barrier());
+    start_operation();
+  }
+  co_return status;
+}
+
+Task<Status> WriterPermit::commit_read_barrier() {
+  increment_counter<"disk.read_barrier">();
+  WriterTable& table = gate_->table_;
+  const Result<WriterRecord> record = co_await table.catalog_.record_read_barrier(gate_->disk_id_);
+  if (!record) {
+    co_return forward_error(record);
+  }
+  gate_->apply_record(*record);
+  co_await table.announce_change(gate_->disk_id_);
+  // A barrier of the client's other connection may already cover reads.
+  if (state_->reads.barrier_revision == 0) {
+    state_->reads.barrier_revision = record->revision;
+  }
+  // The barrier is the instant of the snapshot, so the earlier reads must still be current.
+  if (traits_.needs_snapshot) {
+    co_return co_await validate_reads();
+  }
+  co_return {};
+}
+
+// The set can change during the comparison, and another connection of the client can start to
+// write.
+Task<Status> WriterPermit::validate_reads() {
+  while (is_tracking_reads()) {
+    const ReadSet reads = state_->reads;
+    const Result<bool> is_current = co_await are_reads_current(reads);
+    if (!is_current || (*is_current && reads == state_->reads)) {
+      co_return is_current.map([](bool) {});
+    }
+    if (!*is_current && is_tracking_reads()) {
+      increment_counter<"disk.takeover_refused">();
+      state_->reads.is_outdated = 1;
+      state_->is_superseded = 1;
+      co_return make_superseded_error();
+    }
+  }
+  co_return {};
+}
+
+Task<Result<bool>> WriterPermit::are_reads_current(const ReadSet& reads) {
+  if (gate_->record_.get_foreign_revision(state_->open_number) == 0) {
+    co_return true;
+  }
+  for (const ReadSet::Entry& entry : reads.get_entries()) {
+    Bytes content(entry.length);
+    const Status status = co_await gate_->table_.io_.read(gate_->disk_id_, entry.offset, content);
+    if (!status) {
+      co_return forward_error(status);
+    }
+    if (compute_crc64(content) != entry.checksum) {
+      co_return false;
+    }
+  }
+  co_return !gate_->record_.has_passed_barrier(state_->open_number, reads.barrier_revision);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,266 @@
+#include "host/disk/writer_gate.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+
+std::shared_ptr<WriterGate> WriterTable::get_gate(uint64_t disk_id) {
+  std::weak_ptr<WriterGate>& entry = gates_[disk_id];
+  std::shared_ptr<WriterGate> gate = entry.lock();
+  if (!gate) {
+    gate = std::make_shared<WriterGate>(*this, disk_id);
+    entry = gate;
+  }
+  return gate;
+}
+
+Task<> WriterTable::announce_change(uint64_t disk_id) {
+  co_await enforce_header(disk_id);
+  co_await await_callback([&](auto done) {
+    volume_.probe_holders({AdvisoryNamespace::disk_writer, disk_id}, std::move(done));
+  });
+}
+
+void WriterTable::handle_probe(uint64_t disk_id, Callback<> answer) {
+  tasks_.spawn(enforce_header(disk_id),
+               [answer = std::move(answer)](std::monostate) mutable { answer(); });
+}
+
+Task<std::monostate> WriterTable::enforce_header(uint64_t disk_id) {
+  if (!gates_.contains(disk_id)) {
+    co_return {};
+  }
+  const std::shared_ptr<WriterGate> gate = get_gate(disk_id);
+  if (const Result<DiskHeader> header = co_await catalog_.read_header(disk_id)) {
+    gate->apply_record(header->writer);
+  } else {
+    log_error("the writers of disk {} become stale: {}", disk_id, header.error().message);
+    gate->mark_writers_stale();
+  }
+  co_await await_callback([&](auto done) { gate->drain_stale_writers(std::move(done)); });
+  while (gate->has_revoked_writes()) {
+    increment_counter<"disk.probe_waited_for_revoked_writes">();
+    co_await gate->revoked_writes_finished_.wait();
+  }
+  co_return {};
+}
+
+WriterPermit::WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Reference& reference,
+                           uint64_t open_number)
+    : gate_(std::move(gate)),
+      position_(gate_->permits_.insert(gate_->permits_.end(), this)),
+      reference_(reference),
+      own_state_{.open_number = open_number},
+      revision_at_open_(gate_->record_.revision) {}
+
+WriterPermit::~WriterPermit() {
+  gate_->permits_.erase(position_);
+}
+
+void WriterPermit::track_writer(WriterState& state) {
+  is_new_client_ = state.open_number == 0;
+  if (is_new_client_) {
+    state.open_number = own_state_.open_number;
+  }
+  state_ = &state;
+  update_staleness();
+}
+
+tl::unexpected<Error> WriterPermit::make_superseded_error() const {
+  const std::string_view hint = traits_.needs_snapshot
+                                    ? "Stop the writer, or freeze it for a copy of its disk"
+                                    : shared_policy_hint;
+  return make_error(ErrorCode::stale,
+                    "the disk has the single-writer policy, and {}; stop this client. {}",
+                    state_->get_stale_reason(), hint);
+}
+
+// The wait does not count as an operation. It can depend on another host's answer, which can depend
+// on this host's answer, and that waits for the operations of stale handles.
+Task<Status> WriterPermit::acquire() {
+  finish_operation();
+  Status status = co_await wait_for_permission();
+  if (!status) {
+    gate_->release_stale_claims();
+  }
+  start_operation();
+  co_return status;
+}
+
+Task<Status> WriterPermit::wait_for_permission() {
+  while (!may_write_) {
+    if (is_stale() || gate_->is_superseded(*state_)) {
+      increment_counter<"disk.superseded_write_refused">();
+      state_->is_superseded = 1;
+      co_return make_superseded_error();
+    }
+    if (write_count_ > 0) {
+      // A probe may be waiting for these writes, and new ones would prolong that.
+      co_await gate_->revoked_writes_finished_.wait();
+    } else if (gate_->record_.policy == DiskPolicy::shared) {
+      may_write_ = true;
+    } else if (Status status = co_await run_header_update(take_over_disk()); !status) {
+      co_return status;
+    }
+  }
+  state_->has_written = 1;
+  add_claim(ClaimKind::writer);
+  co_return {};
+}
+
+// The probe is sent even if the header already names this client, because the connection that
+// committed that record may still be waiting for its own probe. The first validation keeps the
+// earlier writer running if the takeover is refused; the second one decides, because that writer
+// has stopped.
+Task<Status> WriterPermit::take_over_disk() {
+  if (Status status = co_await check_claims(); !status) {
+    co_return status;
+  }
+  if (Status status = co_await validate_reads(); !status) {
+    co_return status;
+  }
+  add_claim(ClaimKind::writer);  // Before the earlier writer releases its claim.
+  WriterTable& table = gate_->table_;
+  const uint64_t barrier_revision = is_tracking_reads() ? state_->reads.barrier_revision : 0;
+  const Result<WriterRecord> record =
+      co_await table.catalog_.record_writer(gate_->disk_id_, state_->open_number, barrier_revision);
+  if (!record) {
+    co_return forward_error(record);
+  }
+  gate_->apply_record(*record);
+  if (gate_->is_superseded(*state_) ||
+      record->has_passed_barrier(state_->open_number, barrier_revision)) {
+    co_return {};  // The next attempt refuses the write.
+  }
+  increment_counter<"disk.writer_takeover">();
+  co_await table.announce_change(gate_->disk_id_);
+  Status status = co_await validate_reads();
+  if (status && !is_stale() && !gate_->is_superseded(*state_)) {
+    state_->has_written = 1;
+    may_write_ = gate_->record_.revocation_revision == record->revocation_revision;
+  }
+  co_return status;
+}
+
+void WriterPermit::finish_write() {
+  if (--write_count_ == 0 && !may_write_) {
+    gate_->revoked_writes_finished_.notify_all();
+  }
+}
+
+Task<Status> WriterPermit::run_header_update(Task<Status> update) {
+  if (is_updating_header_) {
+    co_await header_updated_.wait();
+    co_return {};
+  }
+  is_updating_header_ = true;
+  Status status = co_await update;
+  is_updating_header_ = false;
+  header_updated_.notify_all();
+  co_return status;
+}
+
+bool WriterPermit::has_lost_snapshot() const {
+  const WriterRecord& record = gate_->record_;
+  if (traits_.is_booted_vm()) {
+    return record.get_foreign_revision(state_->open_number) > revision_at_open_;
+  }
+  return traits_.needs_snapshot &&
+         record.has_passed_barrier(state_->open_number, state_->reads.barrier_revision);
+}
+
+void WriterPermit::update_staleness() {
+  if ((state_->has_written != 0 || traits_.is_vm) && !is_stale() && gate_->is_superseded(*state_)) {
+    increment_counter<"disk.writer_superseded">();
+    log_warning("a writer of disk {} is stale: a newer client has written", gate_->disk_id_);
+    state_->is_superseded = 1;
+  } else if (is_tracking_reads() && !is_stale() && has_lost_snapshot()) {
+    increment_counter<"disk.reader_outdated">();
+    state_->reads.is_outdated = 1;
+    state_->is_superseded = 1;
+  }
+  if (is_stale()) {
+    release_claims();
+  }
+  may_write_ = may_write_ && !is_stale() && !gate_->is_superseded(*state_);
+}
+
+void WriterPermit::drain_writes(Callback<> done) {
+  if (drain_state_ == DrainState::finished) {
+    done();
+    return;
+  }
+  drain_waiters_.push_back(std::move(done));
+  if (running_count_ == 0) {
+    flush_stale_writes();
+  } else {
+    increment_counter<"disk.takeover_waited_for_requests">();
+  }
+}
+
+// A stale client cannot flush, so its completed writes are committed for it.
+void WriterPermit::flush_stale_writes() {
+  if (drain_state_ != DrainState::not_started) {
+    return;
+  }
+  drain_state_ = DrainState::flushing;
+  reference_.commit_writes([this] {
+    drain_state_ = DrainState::finished;
+    for (Callback<>& waiter : std::exchange(drain_waiters_, {})) {
+      waiter();
+    }
+  });
+}
+
+void WriterGate::apply_record(const WriterRecord& record) {
+  if (record.revision <= record_.revision) {
+    return;
+  }
+  const bool is_revoked = record.revocation_revision != record_.revocation_revision;
+  record_ = record;
+  for (WriterPermit* permit : permits_) {
+    permit->may_write_ = permit->may_write_ && !is_revoked;
+    permit->update_staleness();
+  }
+}
+
+bool WriterGate::is_superseded(const WriterState& state) const {
+  return record_.supersedes(state.open_number);
+}
+
+bool WriterGate::has_revoked_writes() const {
+  return std::ranges::any_of(permits_, [](const WriterPermit* permit) {
+    return !permit->may_write_ && permit->write_count_ > 0;
+  });
+}
+
+void WriterGate::mark_writers_stale() {
+  for (WriterPermit* permit : permits_) {
+    permit->state_->is_superseded |= permit->state_->has_written;
+    permit->may_write_ = false;
+  }
+  release_stale_claims();
+}
+
+void WriterGate::release_stale_claims() {
+  for (WriterPermit* permit : permits_) {
+    if (permit->is_stale()) {
+      permit->release_claims();
+    }
+  }
+}
+
+void WriterGate::drain_stale_writers(Callback<> done) {
+  const auto is_stale = [](const WriterPermit* permit) { return permit->is_stale(); };
+  const Countdown countdown(std::ranges::count_if(permits_, is_stale) + 1, std::move(done));
+  for (WriterPermit* permit : permits_) {
+    if (permit->is_stale()) {
+      permit->drain_writes(countdown);
+    }
+  }
+  countdown();
+}
+
+}  // namespace fencevol

@@ -1,0 +1,173 @@
+// The single-writer policy (I6): a client's first write makes the older writers stale, on its own
+// host too.
+//
+// The first write commits the client's open number in the disk's header, and then probes the hosts
+// that have the disk open. Each of them, and the client's own, reads the header, marks its
+// superseded writers stale, waits for their requests and flushes. Later writes test one flag.
+//
+// The takeover is refused if the client's earlier reads are out of date. Its first reads are
+// compared by content. For the others it commits a read barrier, which revokes every permission to
+// write, so that any later write of another client shows in the header.
+//
+// A client that cannot be a migration takes over only if no older writer or VM is connected.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "host/disk/catalog.h"
+#include "host/disk/client_claims.h"
+#include "host/disk/open_disk_table.h"
+
+namespace fencevol {
+
+class WriterGate;
+
+constexpr std::string_view shared_policy_hint =
+    "A disk that several processes write needs `fencevol disk set NAME --shared`";
+
+// The gates of the disks that this host has open.
+class WriterTable {
+ public:
+  WriterTable(Volume& volume, Catalog& catalog, DiskIo& io)
+      : volume_(volume), catalog_(catalog), io_(io) {}
+
+  // Requires the disk's open lock, so that the gate learns of every later change of the header.
+  std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
+  // Completes when every host that has the disk open obeys its current header, or is fenced.
+  Task<> announce_change(uint64_t disk_id);
+  void handle_probe(uint64_t disk_id, Callback<> answer);
+
+ private:
+  friend class WriterGate;
+  friend class WriterPermit;
+
+  Task<std::monostate> enforce_header(uint64_t disk_id);
+
+  Volume& volume_;
+  Catalog& catalog_;
+  DiskIo& io_;
+  std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
+  TaskScope tasks_;
+};
+
+// One handle's permission to modify its disk.
+class WriterPermit {
+ public:
+  // `open_number` applies unless track_writer() provides an earlier one.
+  WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Reference& reference,
+               uint64_t open_number);
+  WriterPermit(const WriterPermit&) = delete;
+  WriterPermit& operator=(const WriterPermit&) = delete;
+  ~WriterPermit();
+
+  // As DiskHandle::track_writer().
+  void track_writer(WriterState& state);
+  // As DiskHandle::admit_client(). Call it within an operation.
+  Task<Status> admit_client(ClientTraits traits);
+  void release_claims() { claims_ = {}; }
+
+  bool may_write() const { return may_write_; }
+  bool is_stale() const { return state_->is_superseded != 0; }
+  tl::unexpected<Error> make_superseded_error() const;
+
+  // Every operation of the handle lies between these two calls. None starts once is_stale().
+  void start_operation() { ++running_count_; }
+  void finish_operation() {
+    if (--running_count_ == 0 && !drain_waiters_.empty()) {
+      flush_stale_writes();
+    }
+  }
+
+  // Call it within an operation. After a success, may_write() holds until the caller suspends.
+  Task<Status> acquire();
+  // Every modification lies between these two calls. The first requires may_write().
+  void start_write() { ++write_count_; }
+  void finish_write();
+
+  // If it returns true, the read must go through read_tracked().
+  bool is_read_tracked(uint64_t offset, size_t length) const {
+    return is_tracking_reads() && state_->reads.needs_content(offset, length);
+  }
+  // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
+  Task<Status> read_tracked(uint64_t offset, MutableByteView output);
+  // Makes the ReadSet cover all later reads. Call it within an operation.
+  Task<Status> ensure_read_barrier();
+
+ private:
+  friend class WriterGate;
+
+  Task<Status> wait_for_permission();
+  // Runs `update` unless another one is running; then it only waits for that one.
+  Task<Status> run_header_update(Task<Status> update);
+  Task<Status> take_over_disk();
+  // Returns whether a client that has not written needs what another one may have overwritten.
+  bool has_lost_snapshot() const;
+  void update_staleness();
+  // Requires is_stale(). Completes when the handle's writes have ended and are committed.
+  void drain_writes(Callback<> done);
+  void flush_stale_writes();
+
+  // In client_admission.cpp.
+  // Makes the client stale if its first write would displace a client that it may not displace.
+  Task<Status> check_claims();
+  Task<bool> has_blocking_claim(ClaimKind kind);
+  void add_claim(ClaimKind kind);
+
+  // In read_tracking.cpp.
+  bool is_tracking_reads() const;
+  Task<Status> commit_read_barrier();
+  // Makes the client stale if its ReadSet is out of date.
+  Task<Status> validate_reads();
+  Task<Result<bool>> are_reads_current(const ReadSet& reads);
+
+  std::shared_ptr<WriterGate> gate_;
+  std::list<WriterPermit*>::iterator position_;
+  OpenDiskTable::Reference& reference_;
+  WriterState own_state_;
+  WriterState* state_ = &own_state_;
+  const uint64_t revision_at_open_;  // Of the WriterRecord.
+  std::array<std::shared_ptr<ClientClaims::Claim>, claim_kinds.size()> claims_;
+  ClientTraits traits_;
+  bool is_new_client_ = false;  // This is the client's first connection.
+  bool is_geometry_probe_expected_ = false;
+  bool may_write_ = false;
+  bool is_updating_header_ = false;  // For a takeover or a read barrier.
+  Condition header_updated_;
+  uint64_t running_count_ = 0;
+  uint64_t write_count_ = 0;
+  enum class DrainState : uint8_t { not_started, flushing, finished };
+  DrainState drain_state_ = DrainState::not_started;
+  std::vector<Callback<>> drain_waiters_;
+};
+
+// What this host knows about the writer of one disk.
+class WriterGate {
+ public:
+  WriterGate(WriterTable& table, uint64_t disk_id) : table_(table), disk_id_(disk_id) {}
+  WriterGate(const WriterGate&) = delete;
+  WriterGate& operator=(const WriterGate&) = delete;
+  ~WriterGate() { table_.gates_.erase(disk_id_); }
+
+  // Ignores a record that is older than the known one.
+  void apply_record(const WriterRecord& record);
+
+ private:
+  friend class WriterPermit;
+  friend class WriterTable;
+
+  bool is_superseded(const WriterState& state) const;
+  bool has_revoked_writes() const;
+  void mark_writers_stale();
+  void release_stale_claims();
+  void drain_stale_writers(Callback<> done);
+
+  WriterTable& table_;
+  const uint64_t disk_id_;
+  WriterRecord record_;
+  ClientClaims claims_{table_.volume_, disk_id_};
+  std::list<WriterPermit*> permits_;
+  Condition revoked_writes_finished_;
+};
+
+}  // namespace fencevol

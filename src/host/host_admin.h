@@ -1,0 +1,133 @@
+// The administration protocol of a host: protocol/rpc.h on admin_channel.
+//
+// A disk request waits up to 10 s for an epoch. If the epoch ends while it runs, it fails with
+// ErrorCode::unavailable, and may or may not have taken effect.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "host/disk/traffic.h"
+#include "protocol/channels.h"
+#include "protocol/rpc.h"
+#include "runtime/event_log.h"
+
+namespace fencevol {
+
+// Each request names the alternative of HostAdminResponse that answers it.
+
+struct CreateDisksRequest {
+  using Response = std::monostate;
+  std::vector<std::string> names;
+  uint64_t size = 0;
+  DiskPolicy policy{};
+};
+
+struct DeleteDisksRequest {
+  using Response = std::monostate;
+  std::vector<std::string> names;
+};
+
+struct ResizeDiskRequest {
+  using Response = std::monostate;
+  std::string name;
+  uint64_t size = 0;
+  bool may_shrink = false;
+};
+
+struct RenameDiskRequest {
+  using Response = std::monostate;
+  std::string name;
+  std::string new_name;
+};
+
+struct SetDiskPolicyRequest {
+  using Response = std::monostate;
+  std::string name;
+  DiskPolicy policy{};
+};
+
+struct DescribeDiskRequest {
+  using Response = DiskDescription;
+  std::string name;
+};
+
+struct ListDisksRequest {
+  using Response = std::vector<DiskInfo>;
+};
+
+struct CheckMetadataRequest {
+  using Response = DiskCheckReport;
+};
+
+struct RepairMetadataRequest {
+  using Response = RepairReport;
+  RepairOptions options;
+};
+
+struct LocateExtentsRequest {
+  using Response = ExtentSearchResult;
+  std::vector<ExtentAddress> extents;
+};
+
+struct HostReadiness {
+  // The host has an epoch and a lease, its NBD socket accepts connections, and it is not stopping.
+  bool is_ready = false;
+  std::string waiting_reason;  // Empty if `is_ready`.
+  HostEpoch epoch{};           // Zero while there is none.
+  uint64_t connection_count = 0;
+  uint64_t stale_client_count = 0;
+  bool is_held = false;
+};
+
+// Answered at once, in every state.
+struct HostReadinessRequest {
+  using Response = HostReadiness;
+};
+
+// Answered at once, in every state.
+struct HostEventsRequest {
+  using Response = std::vector<Event>;
+};
+
+struct HostStatistics {
+  Duration uptime{};
+  HostReadiness readiness;
+  HostReport report;  // Empty while there is no epoch.
+  TrafficTable traffic;
+};
+
+// Answered at once, in every state.
+struct HostStatisticsRequest {
+  using Response = HostStatistics;
+};
+
+// Closes the disk for the clients that have not reconnected since a clean restart. Answered at
+// once, in every state.
+struct ReleaseDiskRequest {
+  using Response = std::vector<uint32_t>;  // Their pids.
+  std::string name;
+};
+
+using HostAdminRequest =
+    std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest, ListDisksRequest,
+                 CheckMetadataRequest, HostReadinessRequest, HostEventsRequest,
+                 LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
+                 HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest>;
+using HostAdminResponse =
+    std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
+                 std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
+                 ReleaseDiskRequest::Response, RepairReport>;
+
+// Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
+template <class Request>
+Task<Result<typename Request::Response>> call_host(EventLoop& loop, std::string address,
+                                                   Request request, Duration timeout) {
+  co_return take_alternative<typename Request::Response>(
+      co_await call_remote<HostAdminResponse>(loop, Endpoint{address, admin_channel},
+                                              HostAdminRequest(std::move(request)), timeout),
+      address);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,133 @@
+#include "host/host_admin_service.h"
+
+#include "base/counters.h"
+#include "base/overloaded.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration poll_interval = 10ms;
+// Bounded, so that a request does not take effect long after its caller has given up.
+constexpr Duration epoch_timeout = 10s;
+
+Result<HostAdminResponse> make_response(const Status& status) {
+  return status.map([] { return HostAdminResponse(); });
+}
+
+template <class Value>
+Result<HostAdminResponse> make_response(Result<Value> result) {
+  return std::move(result).map([](Value&& value) { return HostAdminResponse(std::move(value)); });
+}
+
+}  // namespace
+
+HostAdminService::HostAdminService(const NodeContext& context,
+                                   Function<HostReadiness()> get_readiness,
+                                   Function<HostStatistics()> get_statistics,
+                                   DiskReleaser release_disk)
+    : context_(context),
+      get_readiness_(std::move(get_readiness)),
+      get_statistics_(std::move(get_statistics)),
+      release_disk_(std::move(release_disk)),
+      server_([this](HostAdminRequest request) { return handle_request(std::move(request)); }) {}
+
+Status HostAdminService::listen() {
+  return server_.listen(context_.loop, {context_.node.address, admin_channel});
+}
+
+void HostAdminService::on_epoch_end() {
+  disks_ = nullptr;
+  while (!disk_requests_.empty()) {
+    increment_counter<"host.admin_request_failed_by_fencing">();
+    finish_disk_request(
+        disk_requests_.begin()->first,
+        make_error(ErrorCode::unavailable,
+                   "{} was fenced during the request, which may or may not have taken effect",
+                   context_.node.name));
+  }
+}
+
+Task<> HostAdminService::drain_requests() {
+  is_stopping_ = true;
+  while (!disk_requests_.empty()) {
+    co_await sleep_for(context_.loop, poll_interval);
+  }
+}
+
+Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminRequest request) {
+  if (std::holds_alternative<HostReadinessRequest>(request)) {
+    co_return get_readiness_();
+  }
+  if (std::holds_alternative<HostStatisticsRequest>(request)) {
+    co_return get_statistics_();
+  }
+  if (std::holds_alternative<HostEventsRequest>(request)) {
+    co_return context_.events.get_events();
+  }
+  if (const auto* release = std::get_if<ReleaseDiskRequest>(&request)) {
+    co_return release_disk_(release->name);
+  }
+  if (const Status status = co_await wait_for_epoch(); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await await_callback<Result<HostAdminResponse>>(
+      [&](auto done) { start_disk_request(std::move(request), std::move(done)); });
+}
+
+Task<Status> HostAdminService::wait_for_epoch() {
+  const TimePoint deadline = context_.loop.get_time() + epoch_timeout;
+  while (disks_ == nullptr && !is_stopping_ && context_.loop.get_time() < deadline) {
+    co_await sleep_for(context_.loop, poll_interval);
+  }
+  if (disks_ == nullptr || is_stopping_) {
+    co_return make_error(ErrorCode::unavailable, "{} did not run the request: {}",
+                         context_.node.name, get_readiness_().waiting_reason);
+  }
+  co_return Status();
+}
+
+void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCallback done) {
+  const uint64_t id = next_request_id_++;
+  disk_requests_[id] = std::move(done);
+  const auto finish = [this, id](auto result) {
+    finish_disk_request(id, make_response(std::move(result)));
+  };
+  std::visit(
+      Overloaded{
+          [&](CreateDisksRequest& create) {
+            disks_->create_disks(std::move(create.names), create.size, create.policy, finish);
+          },
+          [&](DeleteDisksRequest& remove) {
+            disks_->delete_disks(std::move(remove.names), finish);
+          },
+          [&](ResizeDiskRequest& resize) {
+            disks_->resize_disk(std::move(resize.name), resize.size, resize.may_shrink, finish);
+          },
+          [&](RenameDiskRequest& rename) {
+            disks_->rename_disk(std::move(rename.name), std::move(rename.new_name), finish);
+          },
+          [&](SetDiskPolicyRequest& change) {
+            disks_->set_policy(std::move(change.name), change.policy, finish);
+          },
+          [&](DescribeDiskRequest& query) { disks_->describe_disk(std::move(query.name), finish); },
+          [&](ListDisksRequest&) { disks_->list_disks(finish); },
+          [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
+          [&](RepairMetadataRequest& repair) {
+            disks_->repair_metadata(std::move(repair.options), finish);
+          },
+          [&](LocateExtentsRequest& locate) {
+            disks_->locate_extents(std::move(locate.extents), finish);
+          },
+          [](HostReadinessRequest&) {},
+          [](HostEventsRequest&) {},
+          [](HostStatisticsRequest&) {},
+          [](ReleaseDiskRequest&) {},
+      },
+      request);
+}
+
+void HostAdminService::finish_disk_request(uint64_t id, Result<HostAdminResponse> response) {
+  disk_requests_.extract(id).mapped()(std::move(response));
+}
+
+}  // namespace fencevol

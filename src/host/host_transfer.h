@@ -1,0 +1,64 @@
+// The protocol of `disk import` and `disk export`: a Connection on a host's transfer_channel.
+//
+// A connection opens one disk, and then has concurrent requests. The host closes the connection at
+// a protocol violation, and when its epoch ends or it stops.
+#pragma once
+
+#include <variant>
+
+#include "host/disk/disk_manager.h"
+
+namespace fencevol {
+
+inline constexpr uint32_t max_transfer_length = 1 * mebibyte;
+
+// Each command names the alternative of TransferResult that answers it.
+
+struct TransferOpen {
+  using Response = DiskInfo;
+  std::string name;
+  bool is_writable = false;
+};
+
+struct TransferRead {
+  using Response = Bytes;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+};
+
+struct TransferWrite {
+  using Response = std::monostate;
+  uint64_t offset = 0;
+  Bytes data;
+};
+
+struct TransferFlush {
+  using Response = std::monostate;
+};
+
+// As DiskHandle::get_allocation(), up to the end of the disk.
+struct TransferAllocation {
+  using Response = std::vector<AllocationRun>;
+  uint64_t offset = 0;
+};
+
+// The last command. It is answered when the disk is flushed and closed.
+struct TransferClose {
+  using Response = std::monostate;
+};
+
+struct TransferRequest {
+  uint64_t id = 0;
+  std::variant<TransferOpen, TransferRead, TransferWrite, TransferFlush, TransferAllocation,
+               TransferClose>
+      command;
+};
+
+using TransferResult = std::variant<std::monostate, DiskInfo, Bytes, std::vector<AllocationRun>>;
+
+struct TransferReply {
+  uint64_t id = 0;
+  Result<TransferResult> result;
+};
+
+}  // namespace fencevol

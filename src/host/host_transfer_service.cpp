@@ -1,0 +1,222 @@
+#include "host/host_transfer_service.h"
+
+#include "base/log.h"
+#include "host/host_transfer.h"
+#include "protocol/channels.h"
+#include "protocol/connection.h"
+
+namespace fencevol {
+namespace {
+
+// These bound the memory of one session.
+constexpr size_t max_request_count = 16;
+constexpr size_t max_queued_bytes = 16 * mebibyte;
+// A caller whose machine has failed must not keep a disk open.
+constexpr Duration idle_timeout = 5min;
+
+}  // namespace
+
+class HostTransferService::Session {
+ public:
+  Session(HostTransferService& service, std::unique_ptr<Stream> stream)
+      : service_(service),
+        recorder_(service.loop_, service.traffic_),
+        idle_timer_(service.loop_.create_timer([this] { end_session(); })),
+        connection_(std::make_unique<CallerConnection>(
+            std::move(stream), [this](TransferRequest& request) { start_request(request); },
+            [this](const Error&) { end_session(); })) {
+    connection_->set_input_gate([this] {
+      return request_count_ < max_request_count &&
+             connection_->get_stream().get_queued_bytes() < max_queued_bytes;
+    });
+    connection_->set_drain_handler([this] { connection_->get_stream().resume_input(); });
+    idle_timer_->start(idle_timeout);
+  }
+
+  // Disconnects, and closes the disk after the running requests.
+  void end_session() {
+    connection_.reset();
+    if (request_count_ > 0) {
+      return;
+    }
+    if (handle_) {
+      TransferRequest request{.command = TransferClose{}};
+      start_request(request);
+    } else {
+      service_.removal_timer_->start_unless_pending(0s);
+    }
+  }
+
+  bool is_finished() const { return !connection_ && !handle_ && request_count_ == 0; }
+
+ private:
+  using CallerConnection = Connection<TransferRequest, TransferReply>;
+  using Answer = Task<Result<TransferResult>>;
+
+  void start_request(TransferRequest& request) {
+    const bool is_open = std::holds_alternative<TransferOpen>(request.command);
+    const bool is_exclusive = is_open || std::holds_alternative<TransferClose>(request.command);
+    if (is_open == (handle_ != nullptr) || is_running_exclusive_ ||
+        (is_exclusive && request_count_ > 0)) {
+      log_warning("transfer command {} is out of order", request.command.index());
+      end_session();
+      return;
+    }
+    is_running_exclusive_ = is_exclusive;
+    ++request_count_;
+    idle_timer_->start(idle_timeout);
+    tasks_.spawn(std::visit([this](auto& command) { return run_command(std::move(command)); },
+                            request.command),
+                 [this, id = request.id](Result<TransferResult> result) {
+                   finish_request({id, std::move(result)});
+                 });
+  }
+
+  void finish_request(const TransferReply& reply) {
+    --request_count_;
+    is_running_exclusive_ = false;
+    if (connection_) {
+      connection_->send(reply);
+      connection_->get_stream().resume_input();
+    } else {
+      end_session();
+    }
+  }
+
+  Answer run_command(TransferOpen open) {
+    DiskManager& disks = service_.disks_;
+    const auto disk = co_await await_callback<Result<DiskInfo>>(
+        [&](auto done) { disks.find_disk(open.name, std::move(done)); });
+    if (!disk) {
+      co_return forward_error(disk);
+    }
+    // I6: a reader does not count as an open, which would make the clients of a stopped host stale.
+    auto handle = co_await await_callback<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
+      const auto is_client_closed = [this] { return connection_ == nullptr; };
+      if (open.is_writable) {
+        disks.open_disk(open.name, is_client_closed, std::move(done));
+      } else {
+        disks.reopen_disk(*disk, is_client_closed, std::move(done));
+      }
+    });
+    if (!handle) {
+      co_return forward_error(handle);
+    }
+    handle_ = std::move(*handle);
+    is_writable_ = open.is_writable;
+    recorder_.attach_disk(handle_->get_info());
+    co_return handle_->get_info();
+  }
+
+  Answer run_command(TransferRead read) {
+    Status status = check_range(read.offset, read.length);
+    Bytes data(status ? read.length : 0);
+    if (status) {
+      status = co_await run_operation(RequestKind::read, read.length, [&](auto done) {
+        handle_->read(read.offset, data, std::move(done));
+      });
+    }
+    co_return status.map([&] { return TransferResult(std::move(data)); });
+  }
+
+  Answer run_command(TransferWrite write) {
+    Status status = is_writable_ ? check_range(write.offset, write.data.size())
+                                 : make_error(ErrorCode::invalid_argument, "the disk is read-only");
+    if (status) {
+      status = co_await run_operation(RequestKind::write, write.data.size(), [&](auto done) {
+        handle_->write(write.offset, write.data, std::move(done));
+      });
+    }
+    co_return status.map([] { return TransferResult(); });
+  }
+
+  Answer run_command(TransferFlush) {
+    const Status status = co_await run_operation(
+        RequestKind::flush, 0, [this](auto done) { handle_->flush(std::move(done)); });
+    co_return status.map([] { return TransferResult(); });
+  }
+
+  Answer run_command(TransferAllocation query) {
+    if (const Status status = check_range(query.offset, 1); !status) {
+      co_return forward_error(status);
+    }
+    co_return co_await await_callback<Result<std::vector<AllocationRun>>>([&](auto done) {
+      handle_->get_allocation(query.offset, handle_->get_info().size - query.offset,
+                              std::move(done));
+    });
+  }
+
+  Answer run_command(TransferClose) {
+    co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
+    handle_.reset();
+    recorder_.detach_disk();
+    co_return TransferResult();
+  }
+
+  template <class Starter>
+  Task<Status> run_operation(RequestKind kind, uint64_t length, Starter start) {
+    const TimePoint start_time = recorder_.get_time();
+    Status status = co_await await_callback<Status>(std::move(start));
+    recorder_.record_request(kind, length, start_time, !status);
+    co_return status;
+  }
+
+  Status check_range(uint64_t offset, uint64_t length) const {
+    const uint64_t size = handle_->get_info().size;
+    if (length == 0 || length > max_transfer_length || offset > size || length > size - offset) {
+      return make_error(ErrorCode::invalid_argument,
+                        "offset {} and length {} are invalid for a disk of {} bytes", offset,
+                        length, size);
+    }
+    return {};
+  }
+
+  HostTransferService& service_;
+  TrafficRecorder recorder_;
+  std::unique_ptr<Timer> idle_timer_;
+  std::unique_ptr<CallerConnection> connection_;  // Null once the session ends.
+  std::unique_ptr<DiskHandle> handle_;
+  bool is_writable_ = false;
+  bool is_running_exclusive_ = false;  // An open or a close, which overlap no other command.
+  size_t request_count_ = 0;
+  TaskScope tasks_;
+};
+
+HostTransferService::HostTransferService(const NodeContext& context, DiskManager& disks,
+                                         TrafficTable& traffic)
+    : loop_(context.loop),
+      disks_(disks),
+      traffic_(traffic),
+      removal_timer_(loop_.create_timer([this] { remove_finished_sessions(); })) {
+  auto listener = loop_.listen({context.node.address, transfer_channel},
+                               [this](auto stream) { accept_stream(std::move(stream)); });
+  if (listener) {
+    listener_ = std::move(*listener);
+  } else {
+    log_error("import and export are unavailable: {}", listener.error().message);
+  }
+}
+
+HostTransferService::~HostTransferService() = default;
+
+void HostTransferService::shut_down(Callback<> done) {
+  listener_.reset();
+  on_stopped_ = std::move(done);
+  for (const auto& session : sessions_) {
+    session->end_session();
+  }
+  removal_timer_->start_unless_pending(0s);
+}
+
+void HostTransferService::accept_stream(std::unique_ptr<Stream> stream) {
+  sessions_.push_back(std::make_unique<Session>(*this, std::move(stream)));
+}
+
+void HostTransferService::remove_finished_sessions() {
+  std::erase_if(sessions_, [](const auto& session) { return session->is_finished(); });
+  if (sessions_.empty() && on_stopped_) {
+    std::exchange(on_stopped_, nullptr)();
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,71 @@
+#include "host/locks/advisory_client.h"
+
+#include <algorithm>
+
+namespace fencevol {
+
+uint64_t AdvisoryClient::acquire_lock(const AdvisoryLock& lock, bool wait, Callback<bool> done) {
+  const AdvisoryRequest request{next_id_++, lock, wait};
+  waiting_[request.id] = {request, std::move(done)};
+  sender_.send_message(request);
+  return request.id;
+}
+
+void AdvisoryClient::release_lock(uint64_t id) {
+  const auto waiter = waiting_.extract(id);
+  if (!waiter.empty() || granted_.erase(id) > 0) {
+    sender_.send_message(AdvisoryRelease{id});
+  }
+}
+
+void AdvisoryClient::probe_holders(const AdvisoryResource& resource, Callback<> done) {
+  const uint64_t id = next_id_++;
+  probes_[id] = {resource, std::move(done)};
+  sender_.send_message(Probe{id, resource});
+}
+
+void AdvisoryClient::handle_reply(const AdvisoryReply& reply) {
+  if (const auto waiter = waiting_.extract(reply.id)) {
+    if (reply.is_granted) {
+      granted_[reply.id] = waiter.mapped().request;
+    }
+    waiter.mapped().done(reply.is_granted);
+  }
+}
+
+void AdvisoryClient::handle_probe_answer(const ProbeAnswer& answer) {
+  if (const auto probe = probes_.extract(answer.id)) {
+    probe.mapped().done();
+  }
+}
+
+std::vector<AdvisoryRequest> AdvisoryClient::list_granted_locks() const {
+  std::vector<AdvisoryRequest> locks;
+  locks.reserve(granted_.size());
+  for (const auto& [id, request] : granted_) {
+    locks.push_back(request);
+  }
+  return locks;
+}
+
+bool AdvisoryClient::has_pending_requests() const {
+  const auto is_internal = [](const AdvisoryResource& resource) {
+    return resource.lock_namespace != AdvisoryNamespace::application;
+  };
+  return std::ranges::any_of(
+             waiting_,
+             [&](const auto& entry) { return is_internal(entry.second.request.lock.resource); }) ||
+         std::ranges::any_of(probes_,
+                             [&](const auto& entry) { return is_internal(entry.second.resource); });
+}
+
+void AdvisoryClient::resend_requests() {
+  for (const auto& [id, waiter] : waiting_) {
+    sender_.send_message(waiter.request);
+  }
+  for (const auto& [id, probe] : probes_) {
+    sender_.send_message(Probe{id, probe.resource});
+  }
+}
+
+}  // namespace fencevol

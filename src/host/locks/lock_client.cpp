@@ -1,0 +1,410 @@
+#include "host/locks/lock_client.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t reclaim_batch_region_count = 256;
+constexpr size_t max_pooled_activities = 256;
+constexpr size_t max_direct_extents = 4096;
+// A hold ends early if the lock goes unused for max_hold_time divided by this.
+constexpr int hold_check_count = 8;
+
+}  // namespace
+
+LockClient::LockClient(EventLoop& loop, PrimarySender& sender, Delegate& delegate,
+                       LockClientOptions options)
+    : loop_(loop),
+      sender_(sender),
+      delegate_(delegate),
+      options_(options),
+      process_timer_(loop.create_timer([this] {
+        for (const ExtentIndex index : std::exchange(scheduled_extents_, {})) {
+          process_extent(index);
+        }
+      })) {}
+
+LockClient::~LockClient() {
+  recency_.clear();
+}
+
+bool LockClient::try_use(const BlockSet& blocks, LockMode mode) {
+  return find_pinnable(blocks, mode) != nullptr;
+}
+
+bool LockClient::try_pin(const BlockSet& blocks, LockMode mode) {
+  Extent* extent = find_pinnable(blocks, mode);
+  if (extent != nullptr) {
+    add_pin(*extent, blocks.mask, mode);
+  }
+  return extent != nullptr;
+}
+
+void LockClient::pin(const PinRequest& request, Callback<PinResult> done) {
+  if (try_pin(request.blocks, request.mode)) {
+    done({});
+    return;
+  }
+  if (request.allows_direct && is_direct(request.blocks)) {
+    done({.is_direct = true});
+    return;
+  }
+  std::unique_ptr<Extent>& extent = extents_[request.blocks.extent];
+  if (!extent) {
+    extent = std::make_unique<Extent>();
+    extent->index = request.blocks.extent;
+  }
+  Activity& activity = get_activity(*extent);
+  Waiter& waiter = activity.waiters.emplace_back(Waiter{request, std::move(done)});
+  if (!activity.awaited.get_conflicting(request.mode).intersects(request.blocks.mask)) {
+    request_lock(*extent, waiter);
+  }
+  activity.awaited.add_blocks(request.blocks.mask, request.mode);
+}
+
+void LockClient::unpin(const BlockSet& blocks, LockMode mode) {
+  Extent& extent = *find_extent(blocks.extent);
+  Activity& activity = *extent.activity;
+  if (mode == LockMode::exclusive) {
+    activity.pinned.exclusive -= blocks.mask;
+  } else {
+    blocks.mask.for_each_block([&](uint32_t offset) {
+      if (--activity.shared_pin_counts[offset] == 0) {
+        activity.pinned.shared.reset(offset);
+      }
+    });
+  }
+  if (activity.waiters.empty() && activity.recalled.is_empty()) {
+    free_if_idle(extent);
+  } else if (!activity.is_processing && !std::exchange(activity.is_scheduled, true)) {
+    scheduled_extents_.push_back(extent.index);
+    process_timer_->start_unless_pending(0ns);
+  }
+}
+
+bool LockClient::is_direct(const BlockSet& blocks) const {
+  const auto found = direct_blocks_.find(blocks.extent);
+  return found != direct_blocks_.end() && found->second.intersects(blocks.mask);
+}
+
+void LockClient::set_direct_blocks(const BlockSet& blocks) {
+  if (blocks.mask.is_empty()) {
+    direct_blocks_.erase(blocks.extent);
+    return;
+  }
+  if (direct_blocks_.size() == max_direct_extents) {
+    direct_blocks_.clear();  // Only hints: the master repeats the ones that still hold.
+  }
+  direct_blocks_[blocks.extent] = blocks.mask;
+}
+
+void LockClient::handle_grant(const LockGrant& grant) {
+  Extent* extent = find_extent(grant.added.extent);
+  const auto is_answered = [&](const LockRequest& request) { return request.id == grant.id; };
+  FENCEVOL_CHECK(extent != nullptr && extent->activity &&
+                     std::erase_if(extent->activity->requests, is_answered) == 1,
+                 "grant {} for extent {} answers no request", grant.id, grant.added.extent);
+  --request_count_;
+  if (!grant.direct_blocks.is_empty()) {
+    set_direct_blocks({extent->index, grant.direct_blocks});
+    process_extent(extent->index);
+    return;
+  }
+  extent->rights = extent->rights | grant.added.rights;
+  extent->grant_time = loop_.get_time();
+  if (!extent->is_linked()) {
+    recency_.push_back(*extent);
+  }
+  // The waiters run before the next message is read, so a grant is used before any recall.
+  process_extent(extent->index, grant.id);
+}
+
+void LockClient::handle_recall(const LockRecall& recall) {
+  Extent* extent = find_extent(recall.lock.extent);
+  if (extent == nullptr || (extent->rights & recall.lock.rights).is_empty()) {
+    return;  // The release is already on its way.
+  }
+  Activity& activity = get_activity(*extent);
+  if (activity.recalled.is_empty()) {
+    start_hold(*extent);
+  }
+  LockRights rights = recall.lock.rights;
+  if (options_.has_widened_grants) {
+    // Returning the unused part of a widened grant saves the next host a callback per block.
+    const BlockMask unused = ~(delegate_.get_cached_blocks(extent->index) |
+                               (activity.pinned | activity.awaited).get_readable());
+    rights = rights | LockRights{rights.shared.is_empty() ? BlockMask{} : unused, unused};
+  }
+  add_recall(*extent, rights);
+}
+
+void LockClient::handle_commit(uint64_t sequence) {
+  while (!awaited_commits_.empty() && awaited_commits_.begin()->first <= sequence) {
+    const ExtentIndex index = awaited_commits_.begin()->second;
+    awaited_commits_.erase(awaited_commits_.begin());
+    process_extent(index);
+  }
+}
+
+void LockClient::send_reclaim() {
+  boost::unordered_flat_map<RegionIndex, RegionRights> regions;
+  for (const auto& [index, extent] : extents_) {
+    if (!extent->rights.is_empty()) {
+      regions[get_region(index)].set_rights(index, extent->rights);
+    }
+  }
+  ReclaimLocks batch;
+  for (auto& [region, rights] : regions) {
+    batch.locks.push_back({region, std::move(rights)});
+    if (batch.locks.size() == reclaim_batch_region_count) {
+      sender_.send_message(std::exchange(batch, {}));
+    }
+  }
+  sender_.send_message(std::move(batch));
+}
+
+void LockClient::resend_requests() {
+  for (const auto& [index, extent] : extents_) {
+    if (extent->activity) {
+      for (const LockRequest& request : extent->activity->requests) {
+        sender_.send_message(request);
+      }
+    }
+  }
+}
+
+void LockClient::evict_locks(size_t count, uint64_t mark) {
+  for (size_t remaining = recency_.size(); count > 0 && remaining > 0 && !recency_.empty();
+       --remaining) {
+    Extent& extent = recency_.front();
+    if (extent.last_use > mark) {
+      return;
+    }
+    if (extent.activity) {
+      mark_used(extent);
+      continue;
+    }
+    increment_counter<"lock.evict">();
+    recency_.pop_front();
+    add_recall(extent, all_rights);
+    --count;
+  }
+}
+
+// The master does not expect this release, so a grant that is on its way could build on the rights.
+bool LockClient::try_release_lock(const BlockSet& blocks) {
+  Extent* extent = find_extent(blocks.extent);
+  if (extent == nullptr) {
+    return true;
+  }
+  const auto is_overlapping = [&](const LockRequest& request) {
+    return request.blocks.mask.intersects(blocks.mask);
+  };
+  if (extent->activity && std::ranges::any_of(extent->activity->requests, is_overlapping)) {
+    return false;
+  }
+  if (extent->rights.get_readable().intersects(blocks.mask)) {
+    add_recall(*extent, {blocks.mask, blocks.mask});
+  }
+  return true;
+}
+
+LockClient::Extent* LockClient::find_extent(ExtentIndex index) const {
+  const auto found = extents_.find(index);
+  return found == extents_.end() ? nullptr : found->second.get();
+}
+
+LockClient::Activity& LockClient::get_activity(Extent& extent) {
+  if (!extent.activity) {
+    if (activity_pool_.empty()) {
+      extent.activity = std::make_unique<Activity>();
+    } else {
+      extent.activity = std::move(activity_pool_.back());
+      activity_pool_.pop_back();
+    }
+  }
+  return *extent.activity;
+}
+
+void LockClient::mark_used(Extent& extent) {
+  extent.last_use = ++use_count_;
+  if (extent.is_linked()) {
+    recency_.splice(recency_.end(), recency_, recency_.iterator_to(extent));
+  }
+}
+
+LockRights LockClient::get_usable_rights(const Extent& extent) {
+  const Activity* activity = extent.activity.get();
+  return activity == nullptr || (activity->hold_timer && activity->hold_timer->is_pending())
+             ? extent.rights
+             : extent.rights - activity->recalled;
+}
+
+// Ignores the waiters.
+bool LockClient::is_pinnable(const Extent& extent, const BlockSet& blocks, LockMode mode) {
+  return get_usable_rights(extent).get_blocks(mode).contains(blocks.mask) &&
+         (!extent.activity ||
+          !extent.activity->pinned.get_conflicting(mode).intersects(blocks.mask));
+}
+
+LockClient::Extent* LockClient::find_pinnable(const BlockSet& blocks, LockMode mode) {
+  Extent* extent = find_extent(blocks.extent);
+  if (extent == nullptr || !is_pinnable(*extent, blocks, mode) ||
+      (extent->activity &&
+       extent->activity->awaited.get_conflicting(mode).intersects(blocks.mask))) {
+    return nullptr;
+  }
+  mark_used(*extent);
+  return extent;
+}
+
+void LockClient::add_pin(Extent& extent, const BlockMask& blocks, LockMode mode) {
+  Activity& activity = get_activity(extent);
+  activity.pinned.add_blocks(blocks, mode);
+  if (mode == LockMode::shared) {
+    blocks.for_each_block([&](uint32_t offset) { ++activity.shared_pin_counts[offset]; });
+  }
+}
+
+void LockClient::process_extent(ExtentIndex index, uint64_t granted_id) {
+  Extent* extent = find_extent(index);
+  if (extent == nullptr || !extent->activity || extent->activity->is_processing) {
+    return;
+  }
+  Activity& activity = *extent->activity;
+  activity.is_scheduled = false;
+  activity.is_processing = true;
+  do {
+    release_recalled_rights(*extent);
+  } while (run_first_ready_waiter(*extent, granted_id));
+  activity.is_processing = false;
+  free_if_idle(*extent);
+}
+
+// Runs one waiter, because its callback can change everything. If none is ready, requests the
+// missing rights and returns false.
+bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
+  Activity& activity = *extent.activity;
+  LockRights awaited;
+  for (auto waiter = activity.waiters.begin(); waiter != activity.waiters.end(); ++waiter) {
+    const PinRequest& request = waiter->request;
+    const bool is_first = !awaited.get_conflicting(request.mode).intersects(request.blocks.mask);
+    const bool is_ready = is_first && is_pinnable(extent, request.blocks, request.mode);
+    if (is_ready || (request.allows_direct && is_direct(request.blocks))) {
+      PinResult result{.is_direct = !is_ready};
+      if (is_ready) {
+        mark_used(extent);
+        add_pin(extent, request.blocks.mask, request.mode);
+        if (waiter->request_id == granted_id && !request.read_blocks.is_empty()) {
+          result.read_id = granted_id;
+        }
+      }
+      Callback<PinResult> done = std::move(waiter->done);
+      activity.waiters.erase(waiter);
+      done(result);
+      return true;
+    }
+    if (is_first) {
+      request_lock(extent, *waiter);
+    }
+    awaited.add_blocks(request.blocks.mask, request.mode);
+  }
+  activity.awaited = awaited;
+  return false;
+}
+
+// Sends a request only if the grant would let the waiter run at once.
+void LockClient::request_lock(Extent& extent, Waiter& waiter) {
+  Activity& activity = *extent.activity;
+  const PinRequest& needed = waiter.request;
+  const auto covers_waiter = [&](const LockRequest& request) {
+    return request.mode >= needed.mode && request.blocks.mask.contains(needed.blocks.mask);
+  };
+  if ((activity.pinned.get_conflicting(needed.mode) | activity.recalled.get_readable())
+          .intersects(needed.blocks.mask) ||
+      extent.rights.get_blocks(needed.mode).contains(needed.blocks.mask) ||
+      std::ranges::any_of(activity.requests, covers_waiter)) {
+    return;
+  }
+  waiter.request_id = delegate_.allocate_request_id();
+  ++request_count_;
+  sender_.send_message(activity.requests.emplace_back(LockRequest{
+      waiter.request_id, needed.blocks, needed.mode, needed.allows_direct, needed.read_blocks}));
+}
+
+void LockClient::add_recall(Extent& extent, const LockRights& rights) {
+  Activity& activity = get_activity(extent);
+  recalled_extent_count_ += activity.recalled.is_empty() ? 1 : 0;
+  activity.recalled = activity.recalled | (rights & extent.rights);
+  process_extent(extent.index);
+}
+
+// Keeps a recently granted lock for as long as it stays in use, up to max_hold_time.
+void LockClient::start_hold(Extent& extent) {
+  if (loop_.get_time() - extent.grant_time >= options_.max_hold_time) {
+    return;
+  }
+  increment_counter<"lock.hold">();
+  extent.activity->hold_timer = loop_.create_timer([this, &extent, last_use = extent.last_use] {
+    LockClient& client = *this;  // start_hold() destroys this closure.
+    Extent& held = extent;
+    if (held.last_use != last_use) {
+      client.start_hold(held);
+    }
+    client.process_extent(held.index);
+  });
+  extent.activity->hold_timer->start(options_.max_hold_time / hold_check_count);
+}
+
+// Blocks are released independently of one another: a pin on one block may be waiting for a lock
+// that another host releases only after it has obtained a second block of this extent.
+void LockClient::release_recalled_rights(Extent& extent) {
+  Activity& activity = *extent.activity;
+  if (activity.recalled.is_empty() || (activity.hold_timer && activity.hold_timer->is_pending())) {
+    return;
+  }
+  const BlockMask still_readable = (extent.rights - activity.recalled).get_readable();
+  BlockMask blocks = activity.recalled.get_readable() - activity.pinned.exclusive -
+                     (activity.pinned.shared - still_readable);
+  // I9: a lock is released or downgraded only after its dirty blocks are committed.
+  const WritebackState writeback = delegate_.write_back({extent.index, blocks});
+  if (!writeback.uncommitted.is_empty()) {
+    awaited_commits_.emplace(writeback.sequence, extent.index);
+    blocks -= writeback.uncommitted;
+  }
+  if (blocks.is_empty()) {
+    return;
+  }
+  const LockRights released = activity.recalled & LockRights{blocks, blocks};
+  delegate_.drop_blocks({extent.index, blocks - still_readable});
+  extent.rights = extent.rights - released;
+  activity.recalled = activity.recalled - released;
+  recalled_extent_count_ -= activity.recalled.is_empty() ? 1 : 0;
+  last_release_time_ = loop_.get_time();
+  sender_.send_message(LockRelease{{extent.index, released}});
+}
+
+void LockClient::free_if_idle(Extent& extent) {
+  Activity& activity = *extent.activity;
+  if (activity.is_processing || !activity.is_idle()) {
+    return;
+  }
+  activity.hold_timer.reset();
+  activity.is_scheduled = false;
+  if (activity_pool_.size() < max_pooled_activities) {
+    activity_pool_.push_back(std::move(extent.activity));
+  }
+  extent.activity.reset();
+  if (extent.rights.is_empty()) {
+    if (extent.is_linked()) {
+      recency_.erase(recency_.iterator_to(extent));
+    }
+    extents_.erase(ExtentIndex{extent.index});
+  }
+}
+
+}  // namespace fencevol

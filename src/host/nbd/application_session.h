@@ -1,0 +1,74 @@
+// The application locks and atomic operations of one connection.
+//
+// A lock request that waits counts against Limits::max_locks_per_connection only, so it delays
+// neither other requests nor the close. Promises are output, so paused input cannot delay them.
+#pragma once
+
+#include <map>
+
+#include "host/disk/traffic.h"
+#include "host/nbd/application_request.h"
+#include "host/nbd/client_socket.h"
+#include "host/nbd/connection_control.h"
+
+namespace fencevol::nbd {
+
+class ApplicationSession {
+ public:
+  // `disk` is null if the epoch has already ended.
+  ApplicationSession(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+                     TrafficRecorder& recorder, const Limits& limits, DiskHandle* disk);
+
+  // If it is false, the connection makes progress when that may have changed.
+  bool can_start_request(size_t payload_size);
+  void start_request(const RequestHeader& header, ByteView payload);
+  // No atomic operation or unlock is in progress.
+  bool is_idle() const { return operations_.empty(); }
+
+  // Cancels the waiting locks and makes no further promise. DiskHandle::close() releases the rest.
+  void stop_requests();
+  // For the end of the epoch. Closes the connection if it holds a lock, which tells the client.
+  void fail_requests();
+
+  // The end of the last promise for the locks that are still held; the past if there are none.
+  TimePoint get_promise_end() const { return held_count_ > 0 ? promise_end_ : TimePoint{}; }
+
+ private:
+  enum class LockState : uint8_t { waiting, held, releasing };
+
+  struct Lock {
+    RangeLockId id{};
+    LockState state = LockState::waiting;
+  };
+
+  struct PendingOperation {
+    uint64_t cookie = 0;
+    size_t charged_memory = 0;
+  };
+
+  Status start_lock(uint64_t cookie, const LockCommand& command);
+  void finish_lock(uint64_t cookie, bool is_granted);
+  Status start_unlock(uint64_t cookie, uint64_t lock_cookie);
+  void start_atomic(uint64_t cookie, AtomicCommand command, size_t payload_size);
+  uint64_t start_operation(uint64_t cookie, size_t payload_size);
+  void finish_operation(uint64_t number, const Result<uint64_t>& result);
+
+  // Returns the time to tell the client.
+  uint64_t make_promise();
+  void renew_promise();
+  void send_result(uint64_t cookie, const Result<uint64_t>& result);
+
+  ConnectionControl& control_;
+  ClientSocket& socket_;
+  TrafficRecorder& recorder_;
+  const Limits& limits_;
+  DiskHandle* disk_;
+  std::map<uint64_t, Lock> locks_;  // By the cookie of the lock request.
+  size_t held_count_ = 0;           // Includes the locks that are being released.
+  std::map<uint64_t, PendingOperation> operations_;
+  uint64_t next_operation_number_ = 0;
+  TimePoint promise_end_;
+  std::unique_ptr<Timer> promise_timer_;
+};
+
+}  // namespace fencevol::nbd

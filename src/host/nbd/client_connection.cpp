@@ -1,0 +1,224 @@
+#include "host/nbd/client_connection.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "host/nbd/message_text.h"
+
+namespace fencevol::nbd {
+namespace {
+
+constexpr Duration drain_poll_interval = 5ms;
+
+std::unique_ptr<Stream> attach_handler(std::unique_ptr<Stream> stream, StreamHandler& handler) {
+  stream->set_handler(handler);
+  return stream;
+}
+
+}  // namespace
+
+ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> stream,
+                                   const Result<ProcessIdentity>& client, Callback<> on_finished)
+    : server_(server),
+      client_pid_(client ? client->pid : 0),
+      on_finished_(std::move(on_finished)),
+      remaining_close_time_(server.limits.close_timeout),
+      progress_timer_(server.loop.create_timer([this] { make_progress(); })),
+      timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
+      socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage),
+      recorder_(server.loop, server.traffic),
+      session_(*server.registry, *server.committer, recorder_, client,
+               [this] { return check_client_closed(); }) {
+  handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, session_);
+  timeout_timer_->start(server_.limits.handshake_timeout);
+}
+
+void ClientConnection::on_epoch_end() {
+  close_task_.cancel_all();
+  if (handshake_) {
+    handshake_->cancel_running_option();
+  } else {
+    transmission_->fail_requests();
+  }
+  session_.drop_handle();
+  schedule_progress();
+}
+
+void ClientConnection::shut_down() {
+  enter_transmission_if_negotiated();
+  if (state_ != State::serving) {
+    return;
+  }
+  start_close();
+  state_ = State::closing_for_clean_stop;
+  if (handshake_) {
+    socket_.close_stream();
+  }
+}
+
+size_t ClientConnection::on_data(ByteView data) {
+  return consume_input(data);
+}
+
+void ClientConnection::on_close(const Error& /*error*/) {
+  abort_connection();
+}
+
+void ClientConnection::on_drain() {
+  socket_.release_sent_output();
+  if (handshake_ || state_ != State::serving || !transmission_->is_accepting_input()) {
+    schedule_progress();
+  }
+}
+
+void ClientConnection::start_close() {
+  if (state_ == State::serving) {
+    state_ = State::closing;
+    timeout_timer_->cancel();
+  }
+  if (transmission_) {
+    transmission_->stop_requests();
+  }
+  schedule_progress();
+}
+
+void ClientConnection::log_client_error(const Error& error) {
+  log_warning("NBD client with pid {}: {}", client_pid_, make_printable(error.message));
+}
+
+size_t ClientConnection::consume_input(ByteView data) {
+  size_t consumed = 0;
+  if (handshake_ && state_ == State::serving) {
+    consumed = handshake_->consume_input(data, server_.disks, server_.refusal);
+    // Empty `data` follows a finished option or a sent reply: the client's turn starts then.
+    if ((consumed > 0 || data.empty()) && state_ == State::serving) {
+      timeout_timer_->start(server_.limits.handshake_timeout);
+    }
+  }
+  enter_transmission_if_negotiated();
+  if (transmission_) {
+    consumed += transmission_->consume_input(data.subspan(consumed));
+  }
+  socket_.set_input_paused(!is_accepting_input());
+  if (state_ != State::serving && consumed > 0) {
+    schedule_progress();
+  }
+  return consumed;
+}
+
+void ClientConnection::enter_transmission_if_negotiated() {
+  if (!handshake_ || !handshake_->get_result()) {
+    return;
+  }
+  transmission_.emplace(server_.loop, static_cast<ConnectionControl&>(*this), socket_,
+                        server_.pools, recorder_, server_.limits, *handshake_->get_result(),
+                        session_.get_handle());
+  handshake_.reset();
+  if (const DiskHandle* disk = session_.get_handle()) {
+    server_.pending_reconnects->on_disk_opened(session_.get_client(), disk->get_info().id);
+  }
+  if (state_ == State::serving) {
+    timeout_timer_->cancel();
+  } else {
+    transmission_->stop_requests();
+  }
+}
+
+bool ClientConnection::is_accepting_input() const {
+  return handshake_ ? state_ == State::serving && handshake_->is_accepting_input()
+                    : transmission_->is_accepting_input();
+}
+
+void ClientConnection::make_progress() {
+  consume_input({});
+  if (state_ != State::serving) {
+    update_close_timeout();
+    continue_close();
+  }
+}
+
+// Started requests may wait for the cluster without limit; only the waits for the client are timed.
+void ClientConnection::update_close_timeout() {
+  const bool is_waiting_for_client = socket_.has_queued_output() || is_accepting_input();
+  if (is_waiting_for_client && !timeout_timer_->is_pending()) {
+    close_timer_start_ = server_.loop.get_time();
+    timeout_timer_->start(remaining_close_time_);
+  } else if (!is_waiting_for_client && timeout_timer_->is_pending()) {
+    remaining_close_time_ -=
+        std::min(remaining_close_time_, server_.loop.get_time() - close_timer_start_);
+    timeout_timer_->cancel();
+  }
+}
+
+void ClientConnection::continue_close() {
+  const bool is_busy = handshake_ ? handshake_->is_running_option() : !transmission_->is_idle();
+  if (is_busy || !close_task_.is_empty()) {
+    return;
+  }
+  if (session_.get_handle() != nullptr) {
+    close_task_.spawn(close_disk());
+  } else if (!socket_.has_queued_output()) {
+    std::exchange(on_finished_, nullptr)();
+  }
+}
+
+Task<> ClientConnection::close_disk() {
+  co_await wait_for_promise_end();
+  co_await session_.close_disk(state_ == State::closing_for_clean_stop ? CloseReason::clean_stop
+                                                                       : CloseReason::disconnect);
+  schedule_progress();
+}
+
+// A client that is still connected relies on its locks until their promise ends. The close of the
+// socket tells it to stop.
+Task<> ClientConnection::wait_for_promise_end() {
+  const TimePoint end = transmission_ ? transmission_->get_promise_end() : TimePoint{};
+  if (server_.loop.get_time() >= end || (socket_.is_peer_closed() && !has_timed_out_)) {
+    co_return;
+  }
+  increment_counter<"nbd.close_waited_for_promise">();
+  while (server_.loop.get_time() < end) {
+    if (!socket_.has_queued_output()) {
+      socket_.close_stream();
+    }
+    co_await sleep_for(server_.loop, std::min(drain_poll_interval, end - server_.loop.get_time()));
+  }
+}
+
+void ClientConnection::abort_connection() {
+  socket_.close_stream();
+  start_close();
+  if (transmission_) {
+    transmission_->abort_requests();
+  }
+}
+
+void ClientConnection::on_timeout() {
+  if (state_ != State::serving) {
+    increment_counter<"nbd.close_timeout">();
+    has_timed_out_ = true;
+    abort_connection();
+  } else if (!handshake_->is_waiting_for_client() && !socket_.is_peer_closed()) {
+    timeout_timer_->start(server_.limits.handshake_timeout);
+  } else {
+    increment_counter<"nbd.handshake_timeout">();
+    log_client_error({ErrorCode::timeout, fmt::format("no handshake progress for {} ms",
+                                                      server_.limits.handshake_timeout / 1ms)});
+    abort_connection();
+  }
+}
+
+// I7: once this has returned true no request starts, not even one that is already in the socket,
+// and the disk is closed after the started ones. It runs inside DiskManager calls.
+bool ClientConnection::check_client_closed() {
+  if (state_ == State::closing) {
+    return true;
+  }
+  if (!socket_.is_peer_closed()) {
+    return false;
+  }
+  increment_counter<"nbd.closed_client_found_by_probe">();
+  abort_connection();
+  return true;
+}
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,86 @@
+// The life cycle of one NBD connection: handshake, transmission, and the close, which waits for
+// the started requests, closes the disk and sends the remaining replies, in this order.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "host/nbd/client_registry.h"
+#include "host/nbd/client_socket.h"
+#include "host/nbd/disk_session.h"
+#include "host/nbd/handshake.h"
+#include "host/nbd/pending_reconnects.h"
+#include "host/nbd/transmission.h"
+
+namespace fencevol::nbd {
+
+// The state that all connections of one server share.
+struct ServerState {
+  EventLoop& loop;
+  Limits limits;
+
+  std::unique_ptr<ClientRegistry> registry;
+  std::unique_ptr<RegistryCommitter> committer;
+  DiskManager* disks = nullptr;  // Null while the host has no epoch.
+  size_t memory_usage = 0;
+  RequestPools pools;
+  TrafficTable traffic;
+  std::unique_ptr<PendingReconnects> pending_reconnects;
+  std::optional<Error> refusal;
+};
+
+class ClientConnection final : private StreamHandler, private ConnectionControl {
+ public:
+  // `on_finished` is the last call, from the event loop. It destroys the connection.
+  ClientConnection(ServerState& server, std::unique_ptr<Stream> stream,
+                   const Result<ProcessIdentity>& client, Callback<> on_finished);
+
+  void resume_handshake() { schedule_progress(); }
+  // Called after Volume::close(). An open disk stays attached, and fails every request (I6).
+  void on_epoch_end();
+  // Closes the connection in such a way that the client can reconnect to the next host process.
+  void shut_down();
+
+ private:
+  enum class State : uint8_t { serving, closing, closing_for_clean_stop };
+
+  size_t on_data(ByteView data) override;
+  void on_close(const Error& error) override;
+  void on_drain() override;
+
+  void schedule_progress() override { progress_timer_->start_unless_pending(0s); }
+  void start_close() override;
+  void log_client_error(const Error& error) override;
+
+  size_t consume_input(ByteView data);
+  void enter_transmission_if_negotiated();
+  bool is_accepting_input() const;
+  void make_progress();
+  void update_close_timeout();
+  void continue_close();
+  Task<> close_disk();
+  Task<> wait_for_promise_end();
+  void abort_connection();
+  void on_timeout();
+  bool check_client_closed();
+
+  ServerState& server_;
+  const uint32_t client_pid_;  // Zero if it is unknown.
+  Callback<> on_finished_;
+  State state_ = State::serving;
+  bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
+  // The rest of Limits::close_timeout, as of the time when `timeout_timer_` was last started.
+  Duration remaining_close_time_;
+  TimePoint close_timer_start_;
+  std::unique_ptr<Timer> progress_timer_;
+  std::unique_ptr<Timer> timeout_timer_;
+  ClientSocket socket_;
+  TrafficRecorder recorder_;
+  DiskSession session_;
+  // Exactly one of the two phases exists.
+  std::optional<Handshake> handshake_;
+  std::optional<Transmission> transmission_;
+  TaskScope close_task_;
+};
+
+}  // namespace fencevol::nbd

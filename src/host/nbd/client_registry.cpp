@@ -1,0 +1,339 @@
+#include "host/nbd/client_registry.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/counters.h"
+#include "base/log.h"
+#include "protocol/nbd_wire.h"
+
+namespace fencevol::nbd {
+namespace {
+
+uint32_t compute_name_checksum(const std::string& name) {
+  return compute_crc32c(get_string_bytes(name));
+}
+
+}  // namespace
+
+void ClientRegistry::Record::mark_stale() {
+  state = ClientState::stale;
+  history.reset();
+  reserves_disk = false;
+  handle_count = 0;
+}
+
+Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(const NodeContext& context,
+                                                                      size_t capacity) {
+  std::unique_ptr<ClientRegistry> registry(new ClientRegistry(context, capacity));
+  Result<RegistrySnapshot> snapshot = read_registry_file(context.runtime, registry->get_path());
+  if (snapshot && snapshot->cluster_id != context.cluster.cluster_id) {
+    snapshot =
+        make_error(ErrorCode::not_found, "{} belongs to another cluster", registry->get_path());
+  }
+  if (snapshot) {
+    registry->load_snapshot(std::move(*snapshot));
+  } else if (snapshot.error().code == ErrorCode::not_found ||
+             snapshot.error().code == ErrorCode::corruption) {
+    registry->file_status_ = forward_error(snapshot);
+  } else {
+    return forward_error(snapshot);
+  }
+  registry->mark_open_clients_stale();
+  registry->remove_exited_clients();
+  return registry;
+}
+
+void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
+  // The revisions and open counts of a host with another name have no meaning for this one.
+  const bool is_own = snapshot.host_name.empty() || snapshot.host_name == context_.node.name;
+  revision_ = is_own ? snapshot.revision : RegistryRevision{};
+  untrusted_processes_ = std::move(snapshot.untrusted_processes);
+  for (const SavedClient& saved : snapshot.clients) {
+    Record& record = records_[{saved.process, saved.disk_id}];
+    record = {saved.state, saved.name_checksum, saved.history, saved.writer.value_or(WriterState{}),
+              saved.state == ClientState::suspended};
+    if (saved.state != ClientState::open && (saved.state != ClientState::suspended || !is_own)) {
+      record.mark_stale();
+    }
+  }
+}
+
+// I6: a registry cannot vouch for itself.
+void ClientRegistry::apply_evidence(const Result<ClientEvidence>& evidence) {
+  evidence_status_ = evidence.map([](const ClientEvidence&) {});
+  if (!evidence) {
+    return;
+  }
+  const ProcessSet unrecorded = find_unrecorded_clients(*evidence);
+  if (!unrecorded.is_empty()) {
+    increment_counter<"nbd.registry_lost">();
+    untrusted_processes_.add_processes(unrecorded);
+    context_.events.record_event(
+        "stale_clients", context_.node.name,
+        fmt::format("the client registry {}; every process that may have been a client is stale",
+                    file_status_ ? get_path() + " is outdated" : file_status_.error().message));
+  }
+  // An epoch repeats only after an override of the monitors, which may have undone a revocation.
+  if (!unrecorded.is_empty() || revision_.epoch <= evidence->revoked_epoch ||
+      revision_.epoch >= evidence->epoch) {
+    if (mark_clients_stale(ClientState::suspended) > 0) {
+      increment_counter<"nbd.suspended_clients_revoked">();
+    }
+  }
+  file_status_ = {};
+  revision_ = {.epoch = evidence->epoch};
+  remove_exited_clients();
+}
+
+ProcessSet ClientRegistry::find_unrecorded_clients(const ClientEvidence& evidence) const {
+  const bool is_outdated = revision_ < evidence.summary.revision;
+  // A host of the previous format version has left a file, but no summary.
+  const bool is_damaged = !file_status_ && file_status_.error().code == ErrorCode::corruption;
+  if ((evidence.is_overridden && (is_outdated || !file_status_)) ||
+      (is_damaged && !evidence.is_initialized)) {
+    return {.start_time_limit = context_.runtime.get_process_identity().start_time + 1};
+  }
+  return is_outdated ? evidence.summary.clients : ProcessSet{};
+}
+
+void ClientRegistry::save_file() {
+  if (!evidence_status_ || !*evidence_status_) {
+    return;
+  }
+  ++revision_.sequence;
+  RegistrySnapshot snapshot{context_.cluster.cluster_id, context_.node.name, revision_,
+                            untrusted_processes_};
+  snapshot.clients.reserve(records_.size());
+  for (const auto& [key, record] : records_) {
+    const bool needs_writer =
+        record.state == ClientState::suspended || record.writer.is_superseded != 0;
+    snapshot.clients.push_back({key.first, key.second, record.state, record.name_checksum,
+                                record.history.value_or(OpenHistory{}),
+                                needs_writer ? std::optional(record.writer) : std::nullopt});
+  }
+  // The summary will show the next host process that the file is outdated.
+  if (const Status status = write_registry_file(context_.runtime, get_path(), snapshot); !status) {
+    log_warning("a restart of this host would make its clients stale: {}", status.error().message);
+  }
+}
+
+ClientSummary ClientRegistry::make_summary() const {
+  ClientSummary summary{context_.runtime.get_boot_id(), revision_};
+  for (const auto& [key, record] : records_) {
+    summary.clients.processes.push_back(key.first);
+  }
+  summary.clients.add_processes(untrusted_processes_);
+  return summary;
+}
+
+Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInfo& disk) const {
+  FENCEVOL_CHECK(evidence_status_.has_value());
+  if (!*evidence_status_) {
+    return *evidence_status_;
+  }
+  if (untrusted_processes_.contains(client)) {
+    return make_error(ErrorCode::stale,
+                      "process {} is stale for disk '{}': it may have been a client when this host "
+                      "lost its client registry; restart the process",
+                      client.pid, disk.name);
+  }
+  const uint32_t name_checksum = compute_name_checksum(disk.name);
+  for (auto position = records_.lower_bound({client, 0});
+       position != records_.end() && position->first.first == client; ++position) {
+    const Record& record = position->second;
+    const bool is_same_disk = position->first.second == disk.id;
+    if (is_same_disk && record.writer.is_superseded != 0) {
+      return make_error(ErrorCode::stale,
+                        "process {} is stale for the single-writer disk '{}': {}; stop the process",
+                        client.pid, disk.name, record.writer.get_stale_reason());
+    }
+    if (is_same_disk && record.state == ClientState::stale) {
+      return make_error(ErrorCode::stale,
+                        "process {} is stale for disk '{}': while it had the disk open, this host "
+                        "was fenced, crashed, or was stopped and another host opened or shrank the "
+                        "disk; restart the process",
+                        client.pid, disk.name);
+    }
+    if (!is_same_disk && record.state != ClientState::open &&
+        record.name_checksum == name_checksum) {
+      increment_counter<"nbd.reconnect_to_replaced_disk">();
+      return make_error(ErrorCode::stale,
+                        "process {} is stale for disk '{}': it had an earlier disk of that name "
+                        "open; restart the process",
+                        client.pid, disk.name);
+    }
+  }
+  return {};
+}
+
+WriterState* ClientRegistry::find_writer_state(const ProcessIdentity& client, uint64_t disk_id) {
+  const auto record = records_.find({client, disk_id});
+  return record == records_.end() ? nullptr : &record->second.writer;
+}
+
+bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_id) const {
+  const auto record = records_.find({client, disk_id});
+  return record != records_.end() && record->second.state == ClientState::suspended;
+}
+
+size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const {
+  const auto record = records_.find({client, disk_id});
+  return record == records_.end() ? 0 : record->second.handle_count;
+}
+
+bool ClientRegistry::has_suspended_clients() const {
+  return std::ranges::any_of(
+      records_, [](const auto& record) { return record.second.state == ClientState::suspended; });
+}
+
+std::vector<SuspendedClient> ClientRegistry::list_suspended_clients(
+    const std::vector<DiskInfo>& disks) const {
+  std::map<uint64_t, const DiskInfo*> disks_by_id;
+  for (const DiskInfo& disk : disks) {
+    disks_by_id[disk.id] = &disk;
+  }
+  std::vector<SuspendedClient> clients;
+  for (const auto& [key, record] : records_) {
+    const auto disk = disks_by_id.find(key.second);
+    if (record.state == ClientState::suspended && disk != disks_by_id.end() &&
+        record.name_checksum == compute_name_checksum(disk->second->name)) {
+      clients.push_back({key.first, *disk->second});
+    }
+  }
+  return clients;
+}
+
+// I6: after a clean stop, an open by another host makes the client stale.
+void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
+                                        const OpenHistory& history) {
+  if (!is_suspended(client, disk_id)) {
+    return;
+  }
+  Record& record = records_.at({client, disk_id});
+  if (history.last_foreign_open > record.history->open_count) {
+    increment_counter<"nbd.stale_after_foreign_open">();
+    record.mark_stale();
+  } else if (history.erased_writers.revision != record.history->erased_writers.revision &&
+             history.erased_writers.max_open_number > record.writer.open_number) {
+    increment_counter<"nbd.superseded_before_policy_change">();
+    record.writer.is_superseded = 1;
+    record.mark_stale();
+  }
+}
+
+Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo& disk) {
+  if (Status status = check_client(client, disk); !status) {
+    return status;
+  }
+  if (!records_.contains({client, disk.id})) {
+    if (records_.size() >= capacity_) {
+      remove_exited_clients();
+    }
+    if (records_.size() >= capacity_) {
+      return make_error(ErrorCode::busy, "the client registry has its maximum of {} records",
+                        capacity_);
+    }
+    records_[{client, disk.id}].name_checksum = compute_name_checksum(disk.name);
+  }
+  Record& record = records_.at({client, disk.id});
+  if (std::exchange(record.state, ClientState::open) == ClientState::suspended) {
+    increment_counter<"nbd.resume_after_clean_restart">();
+    record.history.reset();
+    record.reserves_disk = false;
+  }
+  ++record.handle_count;
+  return {};
+}
+
+void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_id,
+                                   std::optional<OpenHistory> history) {
+  const auto position = records_.find({client, disk_id});
+  FENCEVOL_CHECK(position != records_.end() && position->second.handle_count > 0,
+                 "pid={} disk_id={}", client.pid, disk_id);
+  Record& record = position->second;
+  if (!record.history) {
+    record.history = history;
+  }
+  if (--record.handle_count > 0) {
+    return;
+  }
+  if (record.writer.is_superseded != 0) {
+    increment_counter<"nbd.stale_after_takeover">();
+    record.mark_stale();
+  } else if (record.history) {
+    record.state = ClientState::suspended;
+  } else {
+    records_.erase(position);
+  }
+}
+
+void ClientRegistry::reserve_disk(const ProcessIdentity& client, uint64_t disk_id) {
+  records_.at({client, disk_id}).reserves_disk = true;
+}
+
+void ClientRegistry::cancel_reservations() {
+  for (auto& [key, record] : records_) {
+    record.reserves_disk = false;
+  }
+}
+
+std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
+  std::set<uint64_t> disk_ids;
+  for (const auto& [key, record] : records_) {
+    if (record.reserves_disk) {
+      disk_ids.insert(key.second);
+    }
+  }
+  return {disk_ids.begin(), disk_ids.end()};
+}
+
+// I6: these clients may have lost acknowledged writes.
+size_t ClientRegistry::mark_open_clients_stale() {
+  const size_t count = mark_clients_stale(ClientState::open);
+  if (count > 0) {
+    increment_counter<"nbd.stale_after_lost_epoch">();
+  }
+  return count;
+}
+
+size_t ClientRegistry::mark_clients_stale(ClientState state) {
+  size_t count = 0;
+  for (auto& [key, record] : records_) {
+    if (record.state == state) {
+      record.mark_stale();
+      ++count;
+    }
+  }
+  return count;
+}
+
+void ClientRegistry::remove_exited_clients() {
+  std::erase_if(untrusted_processes_.processes, [this](const ProcessIdentity& process) {
+    return !context_.runtime.is_process_alive(process);
+  });
+  std::optional<ProcessIdentity> live_client;
+  for (auto record = records_.begin(); record != records_.end();) {
+    const ProcessIdentity client = record->first.first;
+    if (record->second.handle_count > 0 || client == live_client) {
+      ++record;
+    } else if (context_.runtime.is_process_alive(client)) {
+      live_client = client;
+    } else {
+      increment_counter<"nbd.exited_client_removed">();
+      record = records_.erase(record);
+    }
+  }
+}
+
+size_t ClientRegistry::count_stale_records() const {
+  return untrusted_processes_.processes.size() +
+         std::ranges::count_if(records_, [](const auto& entry) {
+           const Record& record = entry.second;
+           return record.state == ClientState::stale || record.writer.is_superseded != 0;
+         });
+}
+
+}  // namespace fencevol::nbd

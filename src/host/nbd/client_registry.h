@@ -1,0 +1,114 @@
+// Which client processes have which disks open, and which of them are stale (I6, P7).
+//
+// The records are in this process's memory. A file passes them on to the next host process, which
+// relies on it only if it is as new as the ClientSummary in the volume. Otherwise that summary's
+// processes become untrusted, which means stale for every disk.
+//
+//   (none) --add_handle--> open --remove_handle--> (none)
+//                          open --remove_handle, at a clean stop--> suspended --add_handle--> open
+//                          open --remove_handle, at `disk release`--> suspended
+//                          open --fencing or crash--> stale
+//                     suspended --an open by another host, a shrink or a revocation--> stale
+//                          open --remove_handle, once superseded by a newer writer--> stale
+//
+// A stale or suspended record is removed only after its process has exited.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "host/nbd/registry_file.h"
+#include "runtime/node_context.h"
+
+namespace fencevol::nbd {
+
+struct SuspendedClient {
+  ProcessIdentity process;
+  DiskInfo disk;
+};
+
+class ClientRegistry {
+ public:
+  static constexpr size_t default_capacity = 16384;
+
+  // Reads the file in the runtime directory. The clients that it lists as open become stale.
+  static Result<std::unique_ptr<ClientRegistry>> open_registry(const NodeContext& context,
+                                                               size_t capacity = default_capacity);
+
+  // Call it at the start of each epoch, before any client is checked. After an error, every check
+  // fails with it.
+  void apply_evidence(const Result<ClientEvidence>& evidence);
+  // Increments the revision. Does nothing until evidence is applied, so a loss stays visible.
+  void save_file();
+  ClientSummary make_summary() const;
+
+  // Fails with ErrorCode::stale if `client` is stale for `disk`, or if `disk` has taken the name of
+  // a disk that the client would reconnect to.
+  Status check_client(const ProcessIdentity& client, const DiskInfo& disk) const;
+  // Null if there is no record. It is valid until the record's last handle is removed.
+  WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
+  bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
+  size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
+  ClientTraits get_client_traits(const ProcessIdentity& client) const {
+    return classify_client(context_.runtime.get_process_arguments(client));
+  }
+  bool has_suspended_clients() const;
+  // Returns those whose disk is among `disks`, under the name that they would reconnect to.
+  std::vector<SuspendedClient> list_suspended_clients(const std::vector<DiskInfo>& disks) const;
+  // Makes a suspended client stale if `history` shows an open by another host since the clean stop.
+  void apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
+                          const OpenHistory& history);
+
+  // Call it before the handle's first request. Fails like check_client(), or if no slot is free.
+  Status add_handle(const ProcessIdentity& client, const DiskInfo& disk);
+  // Call it after the handle's close has completed. `history` is given if the client is to be
+  // suspended, and was read while the handle was open.
+  void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
+                     std::optional<OpenHistory> history);
+
+  // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
+  void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
+  void cancel_reservations();
+  std::vector<uint64_t> list_reserved_disks() const;
+
+  // Forgets every handle. Returns the number of records that became stale.
+  size_t mark_open_clients_stale();
+  void remove_exited_clients();
+  // Includes the listed untrusted processes.
+  size_t count_stale_records() const;
+
+ private:
+  struct Record {
+    // Forgets every handle.
+    void mark_stale();
+
+    ClientState state = ClientState::open;
+    uint32_t name_checksum = 0;
+    // Set while the client is suspended, and once a clean stop has closed one of its handles.
+    std::optional<OpenHistory> history;
+    WriterState writer;
+    bool reserves_disk = false;
+    size_t handle_count = 0;
+  };
+
+  ClientRegistry(const NodeContext& context, size_t capacity)
+      : context_(context), capacity_(capacity) {}
+
+  std::string get_path() const { return context_.node.runtime_directory + "/clients"; }
+  void load_snapshot(RegistrySnapshot snapshot);
+  // Returns the processes of which the registry may lack a record.
+  ProcessSet find_unrecorded_clients(const ClientEvidence& evidence) const;
+  size_t mark_clients_stale(ClientState state);
+
+  const NodeContext context_;
+  const size_t capacity_;
+  Status file_status_;  // The result of reading the file, until evidence is applied.
+  std::optional<Status> evidence_status_;
+  RegistryRevision revision_;
+  ProcessSet untrusted_processes_;
+  std::map<std::pair<ProcessIdentity, uint64_t /*disk_id*/>, Record> records_;
+};
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,75 @@
+#include "host/nbd/client_socket.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fencevol::nbd {
+
+ClientSocket::ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage)
+    : stream_(std::move(stream)), limits_(limits), host_usage_(host_usage) {}
+
+ClientSocket::~ClientSocket() {
+  release_memory(usage_);
+}
+
+void ClientSocket::close_stream() {
+  stream_.reset();
+  release_sent_output();
+}
+
+bool ClientSocket::is_peer_closed() const {
+  return !stream_ || stream_->is_peer_closed();
+}
+
+void ClientSocket::set_input_paused(bool is_paused) {
+  if (!stream_ || std::exchange(is_input_paused_, is_paused) == is_paused) {
+    return;
+  }
+  if (is_paused) {
+    stream_->pause_input();
+  } else {
+    stream_->resume_input();
+  }
+}
+
+void ClientSocket::send_bytes(std::initializer_list<ByteView> parts) {
+  if (!stream_) {
+    return;
+  }
+  size_t size = 0;
+  for (const ByteView part : parts) {
+    size += part.size();
+  }
+  uint8_t* output = stream_->append_output(size).data();
+  for (const ByteView part : parts) {
+    output = copy_bytes(part, output);
+  }
+  output_usage_ += size;
+  charge_memory(size);
+}
+
+bool ClientSocket::has_output_backlog() const {
+  return output_usage_ >= limits_.output_backlog &&
+         stream_->get_queued_bytes() >= limits_.output_backlog;
+}
+
+void ClientSocket::release_sent_output() {
+  const size_t queued_bytes = std::min(get_queued_bytes(), output_usage_);
+  release_memory(std::exchange(output_usage_, queued_bytes) - queued_bytes);
+}
+
+bool ClientSocket::can_charge(size_t size) {
+  if (is_within_limits(size)) {
+    return true;
+  }
+  release_sent_output();
+  return is_within_limits(size);
+}
+
+bool ClientSocket::is_within_limits(size_t size) const {
+  return usage_ == 0 ||
+         (usage_ + size <= limits_.guaranteed_memory && !exceeds_reserve_memory(size)) ||
+         (usage_ + size <= limits_.connection_memory && !exceeds_host_memory(size));
+}
+
+}  // namespace fencevol::nbd

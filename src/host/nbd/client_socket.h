@@ -1,0 +1,64 @@
+// One client's stream, and the accounting of the memory that the client makes the host use.
+#pragma once
+
+#include <initializer_list>
+#include <memory>
+
+#include "host/nbd/limits.h"
+#include "runtime/net/stream.h"
+
+namespace fencevol::nbd {
+
+// A connection that is refused memory always holds some itself, and retries when it releases that.
+// It therefore never waits for another connection.
+class ClientSocket {
+ public:
+  // `host_usage` is the sum of the memory charged by all of the host's sockets.
+  ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage);
+  ClientSocket(const ClientSocket&) = delete;
+  ClientSocket& operator=(const ClientSocket&) = delete;
+  ~ClientSocket();
+
+  // Drops unread input and unsent output. Later output is discarded.
+  void close_stream();
+  // Also true after close_stream().
+  bool is_peer_closed() const;
+  void set_input_paused(bool is_paused);
+
+  // Appends the concatenation of `parts` to the output, and charges for it until it is sent.
+  void send_bytes(std::initializer_list<ByteView> parts);
+  size_t get_queued_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
+  bool has_queued_output() const { return get_queued_bytes() > 0; }
+  bool has_output_backlog() const;
+  void release_sent_output();
+
+  // True if the connection holds no memory, whatever `size` is.
+  bool can_charge(size_t size);
+  // Whether `size` more bytes would exceed Limits::host_memory.
+  bool exceeds_host_memory(size_t size) const { return host_usage_ + size > limits_.host_memory; }
+  bool exceeds_reserve_memory(size_t size) const {
+    return host_usage_ + size > limits_.host_memory + limits_.reserve_memory;
+  }
+
+  void charge_memory(size_t size) {
+    usage_ += size;
+    host_usage_ += size;
+  }
+
+  void release_memory(size_t size) {
+    usage_ -= size;
+    host_usage_ -= size;
+  }
+
+ private:
+  bool is_within_limits(size_t size) const;
+
+  std::unique_ptr<Stream> stream_;
+  const Limits& limits_;
+  size_t& host_usage_;
+  size_t usage_ = 0;
+  size_t output_usage_ = 0;  // The part of usage_ that is output; at least the queued bytes.
+  bool is_input_paused_ = false;
+};
+
+}  // namespace fencevol::nbd

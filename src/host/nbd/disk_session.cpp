@@ -1,0 +1,145 @@
+#include "host/nbd/disk_session.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol::nbd {
+
+DiskSession::DiskSession(ClientRegistry& registry, RegistryCommitter& committer,
+                         TrafficRecorder& recorder, Result<ProcessIdentity> client,
+                         Function<bool()> is_client_closed)
+    : registry_(registry),
+      committer_(committer),
+      recorder_(recorder),
+      client_(std::move(client)),
+      is_client_closed_(std::move(is_client_closed)) {}
+
+Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
+  // I6: a client without an identity could not be recognized when it reconnects.
+  if (!client_) {
+    increment_counter<"nbd.unidentified_client_refused">();
+    co_return make_error(ErrorCode::unauthenticated,
+                         "the host cannot identify the client process ({}); run the client in the "
+                         "host's PID namespace or in a descendant of it",
+                         client_.error().message);
+  }
+  disks_ = &disks;
+
+  // A stale client is refused before the open, which other hosts would count as a foreign open.
+  const Result<DiskInfo> disk = co_await await_callback<Result<DiskInfo>>(
+      [&](auto done) { disks.find_disk(name, std::move(done)); });
+  if (!disk) {
+    co_return forward_error(disk);
+  }
+  if (Status status = co_await check_open(*disk); !status) {
+    co_return status;
+  }
+
+  // A copy, because the close of the client's previous connection may remove the record.
+  const WriterState* state = registry_.find_writer_state(*client_, disk->id);
+  const auto earlier_state = state == nullptr ? std::nullopt : std::optional(*state);
+  auto handle = co_await await_callback<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
+    const auto is_client_closed = [this] { return is_client_closed_(); };
+    if (earlier_state) {
+      disks.reopen_disk(*disk, is_client_closed, std::move(done));
+    } else {
+      disks.open_disk(name, is_client_closed, std::move(done));
+    }
+  });
+  if (!handle) {
+    co_return forward_error(handle);
+  }
+  handle_ = std::move(*handle);
+
+  // During the open, another host may have opened the disk, or the name may have changed its disk.
+  Status status = co_await check_open(handle_->get_info());
+  if (status) {
+    status = registry_.add_handle(*client_, handle_->get_info());
+  }
+  if (!status) {
+    co_await close_handle();
+    co_return status;
+  }
+  restore_writer_state(handle_->get_info().id == disk->id ? earlier_state : std::nullopt);
+  status = registry_.check_client(*client_, handle_->get_info());
+  if (status) {
+    status = co_await await_callback<Status>([&](auto done) {
+      handle_->admit_client(registry_.get_client_traits(*client_), std::move(done));
+    });
+  } else {
+    increment_counter<"nbd.superseded_while_disconnected">();
+  }
+  if (status) {
+    // I6: the volume knows of the client before its first request.
+    status = co_await committer_.commit_changes();
+  }
+  if (status) {
+    recorder_.attach_disk(handle_->get_info());
+  } else {
+    co_await close_disk(CloseReason::disconnect);
+  }
+  co_return status;
+}
+
+void DiskSession::restore_writer_state(const std::optional<WriterState>& earlier_state) {
+  WriterState& state = *registry_.find_writer_state(*client_, handle_->get_info().id);
+  if (state.open_number == 0 && earlier_state) {
+    // The closed connection may have written since the copy, and so outdated its own reads.
+    state = {earlier_state->open_number, earlier_state->has_written, earlier_state->is_superseded};
+  }
+  handle_->track_writer(state);
+}
+
+Task<> DiskSession::close_disk(CloseReason reason) {
+  const uint64_t disk_id = handle_->get_info().id;
+  std::optional<OpenHistory> history;
+  if (reason != CloseReason::disconnect) {
+    // Without a history, the count 0 makes the client stale if another host ever opened the disk.
+    history = (co_await read_open_history(disk_id)).value_or(OpenHistory{});
+  }
+  if (reason == CloseReason::clean_stop) {
+    registry_.reserve_disk(*client_, disk_id);
+    if (const Status status = co_await committer_.commit_changes(); !status) {
+      log_warning("disk '{}' can be deleted while this host is stopped: {}",
+                  handle_->get_info().name, status.error().message);
+    }
+  }
+  co_await close_handle();
+  if (reason == CloseReason::release && registry_.get_handle_count(*client_, disk_id) > 1) {
+    increment_counter<"nbd.reconnect_during_release">();
+    history.reset();
+  }
+  registry_.remove_handle(*client_, disk_id, history);
+  committer_.schedule_commit();
+}
+
+Task<Status> DiskSession::check_open(DiskInfo disk) {
+  if (registry_.is_suspended(*client_, disk.id)) {
+    const Result<OpenHistory> history = co_await read_open_history(disk.id);
+    if (!history) {
+      co_return forward_error(history);
+    }
+    registry_.apply_open_history(*client_, disk.id, *history);
+  }
+  Status status = registry_.check_client(*client_, disk);
+  if (!status) {
+    increment_counter<"nbd.stale_client_refused">();
+  } else if (is_client_closed_()) {
+    increment_counter<"nbd.client_closed_during_open">();
+    status = make_error(ErrorCode::connection_closed, "the connection closed while opening '{}'",
+                        disk.name);
+  }
+  co_return status;
+}
+
+Task<Result<OpenHistory>> DiskSession::read_open_history(uint64_t disk_id) {
+  co_return co_await await_callback<Result<OpenHistory>>(
+      [&](auto done) { disks_->get_open_history(disk_id, std::move(done)); });
+}
+
+Task<> DiskSession::close_handle() {
+  co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
+  drop_handle();
+}
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,60 @@
+// One connection's disk handle, kept consistent with the client's record in the registry (I6).
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "host/disk/disk_manager.h"
+#include "host/disk/traffic.h"
+#include "host/nbd/registry_committer.h"
+#include "runtime/loop/task.h"
+
+namespace fencevol::nbd {
+
+enum class CloseReason : uint8_t {
+  disconnect,  // The client's record is removed with its last handle.
+  clean_stop,  // The disk is reserved, and the record is suspended with its last handle.
+  release,     // The record is suspended, unless the client has connected meanwhile.
+};
+
+class DiskSession {
+ public:
+  // `is_client_closed` is that of DiskManager::open_disk().
+  DiskSession(ClientRegistry& registry, RegistryCommitter& committer, TrafficRecorder& recorder,
+              Result<ProcessIdentity> client, Function<bool()> is_client_closed);
+
+  // Opens the disk and records the client, or does neither. Cancel it only when the epoch ends.
+  Task<Status> open_disk(DiskManager& disks, std::string name);
+  // Null unless a disk is open.
+  DiskHandle* get_handle() const { return handle_.get(); }
+  // Requires that a disk is open.
+  const ProcessIdentity& get_client() const { return *client_; }
+
+  // Flushes and closes the disk, then updates the client's record. Cancel it only when the epoch
+  // ends.
+  Task<> close_disk(CloseReason reason);
+  // Destroys the handle of an epoch that has ended. The record stays.
+  void drop_handle() {
+    handle_.reset();
+    recorder_.detach_disk();
+  }
+
+ private:
+  // Fails if the client is stale for `disk`, or has closed.
+  Task<Status> check_open(DiskInfo disk);
+  // Requires that the handle is in the registry.
+  void restore_writer_state(const std::optional<WriterState>& earlier_state);
+  Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
+  Task<> close_handle();
+
+  ClientRegistry& registry_;
+  RegistryCommitter& committer_;
+  TrafficRecorder& recorder_;
+  Result<ProcessIdentity> client_;
+  Function<bool()> is_client_closed_;
+  DiskManager* disks_ = nullptr;  // That of handle_.
+  std::unique_ptr<DiskHandle> handle_;
+};
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,354 @@
+#include "host/nbd/handshake.h"
+
+#include <algorithm>
+
+#include "host/nbd/message_text.h"
+#include "host/nbd/option_parser.h"
+#include "host/nbd/reply.h"
+#include "protocol/application_wire.h"
+#include "protocol/nbd_wire.h"
+
+namespace fencevol::nbd {
+namespace {
+
+constexpr uint16_t handshake_flags = handshake_flag_fixed_newstyle | handshake_flag_no_zeroes;
+constexpr uint16_t export_flags = export_flag_has_flags | export_flag_send_flush |
+                                  export_flag_send_fua | export_flag_send_trim |
+                                  export_flag_send_write_zeroes | export_flag_can_multi_conn;
+constexpr uint32_t max_option_length = 16 * kibibyte;
+
+uint32_t get_max_option_length(uint32_t type) {
+  switch (type) {
+    case option_list:
+    case option_structured_reply:
+      return 0;
+    case option_export_name:
+    case option_info:
+    case option_go:
+    case option_list_meta_context:
+    case option_set_meta_context:
+    case option_applications:
+      return max_option_length;
+    default:
+      return max_payload_size;  // The data is ignored.
+  }
+}
+
+Error make_length_error(uint32_t type, uint32_t length) {
+  return {ErrorCode::protocol_violation, fmt::format("option {} has length {}; the maximum is {}",
+                                                     type, length, get_max_option_length(type))};
+}
+
+uint32_t get_reply_type(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::invalid_argument:
+    case ErrorCode::protocol_violation:
+      return reply_error_invalid;
+    case ErrorCode::stale:
+    case ErrorCode::unauthenticated:
+    case ErrorCode::busy:
+      return reply_error_policy;
+    default:
+      return reply_error_unknown;
+  }
+}
+
+// A name that no disk can have is an unknown export, not a malformed option.
+Error make_export_error(Error error) {
+  if (error.code == ErrorCode::invalid_argument) {
+    error.code = ErrorCode::not_found;
+  }
+  return error;
+}
+
+bool has_query(const MetaContextQuery& query, std::string_view text) {
+  return std::ranges::find(query.queries, text) != query.queries.end();
+}
+
+}  // namespace
+
+Handshake::Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+                     DiskSession& session)
+    : loop_(loop), control_(control), socket_(socket), session_(session) {
+  socket_.send_bytes({get_wire_bytes(Greeting{.handshake_flags = handshake_flags})});
+}
+
+size_t Handshake::consume_input(ByteView data, DiskManager* disks,
+                                const std::optional<Error>& refusal) {
+  size_t consumed = 0;
+  if (state_ == State::client_flags) {
+    consumed += consume_client_flags(data);
+  }
+  if (state_ == State::options && is_accepting_input()) {
+    consumed += consume_skipped_data(data.subspan(consumed));
+    consumed += consume_option(data.subspan(consumed));
+  }
+  if (option_ && !is_running_option()) {
+    start_option(disks, refusal);
+  }
+  return consumed;
+}
+
+bool Handshake::is_accepting_input() const {
+  return state_ != State::ended && !option_ && !socket_.has_queued_output();
+}
+
+size_t Handshake::consume_client_flags(ByteView data) {
+  if (data.size() < sizeof(ClientFlags)) {
+    return 0;
+  }
+  const uint32_t flags = load_structure<ClientFlags>(data).flags;
+  if ((flags & ~uint32_t{handshake_flags}) != 0) {
+    end_with_error(
+        {ErrorCode::protocol_violation, fmt::format("unknown client flags {:#x}", flags)});
+    return 0;
+  }
+  omits_padding_ = (flags & handshake_flag_no_zeroes) != 0;
+  state_ = State::options;
+  return sizeof(ClientFlags);
+}
+
+size_t Handshake::consume_skipped_data(ByteView data) {
+  const size_t length = std::min(data.size(), skipped_length_);
+  skipped_length_ -= length;
+  return length;
+}
+
+size_t Handshake::consume_option(ByteView data) {
+  if (data.size() < sizeof(OptionHeader)) {
+    return 0;
+  }
+  const auto header = load_structure<OptionHeader>(data);
+  if (header.magic != option_magic) {
+    end_with_error(
+        {ErrorCode::protocol_violation,
+         fmt::format("option magic is {:#x}; expected {:#x}", header.magic.value(), option_magic)});
+    return 0;
+  }
+  if (header.length > max_payload_size) {
+    option_ = Option{header.option, header.length};
+    end_with_error(make_length_error(header.option, header.length));
+    return 0;
+  }
+  if (header.length > max_option_length) {
+    option_ = Option{header.option, header.length};
+    skipped_length_ = header.length;
+    return sizeof(header);
+  }
+  const size_t size = sizeof(header) + header.length;
+  if (data.size() < size) {
+    return 0;
+  }
+  const ByteView option_data = data.subspan(sizeof(header), header.length);
+  option_ = Option{header.option, header.length, {option_data.begin(), option_data.end()}};
+  return size;
+}
+
+void Handshake::start_option(DiskManager* disks, const std::optional<Error>& refusal) {
+  const uint32_t type = option_->type;
+  if (type == option_set_meta_context) {
+    allocation_export_.reset();  // Also if the option fails.
+  }
+  if (option_->length > get_max_option_length(type)) {
+    refuse_long_option();
+    return;
+  }
+  switch (type) {
+    case option_export_name:
+    case option_list:
+    case option_info:
+    case option_go:
+      if (disks != nullptr) {
+        tasks_.spawn(run_disk_option(*disks));
+      } else if (refusal) {
+        end_with_error(*refusal);
+      }
+      return;
+    case option_abort:
+      send_reply(reply_ack);
+      state_ = State::ended;
+      control_.start_close();
+      break;
+    case option_structured_reply:
+      enable_structured_replies();
+      break;
+    case option_applications:
+      enable_application_commands();
+      break;
+    case option_list_meta_context:
+    case option_set_meta_context:
+      negotiate_meta_contexts();
+      break;
+    default:
+      send_reply(reply_error_unsupported,
+                 get_string_bytes(fmt::format("option {} is not supported", type)));
+  }
+  option_.reset();
+}
+
+void Handshake::refuse_long_option() {
+  const Error error = make_length_error(option_->type, option_->length);
+  if (option_->type == option_export_name) {
+    end_with_error(error);
+    return;
+  }
+  const bool takes_data = get_max_option_length(option_->type) != 0;
+  send_error(error, takes_data ? reply_error_too_big : reply_error_invalid);
+  option_.reset();
+}
+
+void Handshake::enable_structured_replies() {
+  has_structured_replies_ = true;
+  send_reply(reply_ack);
+}
+
+void Handshake::enable_application_commands() {
+  if (!has_structured_replies_) {
+    send_error({ErrorCode::invalid_argument,
+                "application commands require an earlier NBD_OPT_STRUCTURED_REPLY"});
+  } else if (!std::ranges::equal(option_->data,
+                                 get_wire_bytes(Big32{application_protocol_version}))) {
+    send_error({ErrorCode::invalid_argument,
+                fmt::format("this host supports only version {} of the application protocol",
+                            application_protocol_version)});
+  } else {
+    has_application_commands_ = true;
+    send_reply(reply_host_time, get_wire_bytes(Big64(loop_.get_time().time_since_epoch().count())));
+    send_reply(reply_ack);
+  }
+}
+
+void Handshake::negotiate_meta_contexts() {
+  const bool is_selection = option_->type == option_set_meta_context;
+  if (is_selection && !has_structured_replies_) {
+    send_error({ErrorCode::invalid_argument,
+                "NBD_OPT_SET_META_CONTEXT requires an earlier NBD_OPT_STRUCTURED_REPLY"});
+    return;
+  }
+  const Result<MetaContextQuery> query = parse_meta_context_query(option_->data);
+  if (!query) {
+    send_error(query.error());
+    return;
+  }
+  const bool matches_wildcard =
+      !is_selection && (query->queries.empty() || has_query(*query, "base:"));
+  if (matches_wildcard || has_query(*query, allocation_context_name)) {
+    send_reply(reply_meta_context, get_wire_bytes(Big32{is_selection ? allocation_context_id : 0}),
+               get_string_bytes(allocation_context_name));
+    if (is_selection) {
+      allocation_export_ = query->export_name;
+    }
+  }
+  send_reply(reply_ack);
+}
+
+Task<> Handshake::run_disk_option(DiskManager& disks) {
+  if (option_->type == option_list) {
+    co_await list_exports(disks);
+  } else if (option_->type == option_export_name) {
+    co_await open_export_by_name(disks);
+  } else {
+    co_await describe_export(disks);
+  }
+  option_.reset();
+  control_.schedule_progress();
+}
+
+Task<> Handshake::list_exports(DiskManager& disks) {
+  const auto exports = co_await await_callback<Result<std::vector<DiskInfo>>>(
+      [&](auto done) { disks.list_disks(std::move(done)); });
+  if (!exports) {
+    send_error(exports.error());
+    co_return;
+  }
+  for (const DiskInfo& disk : *exports) {
+    if (!socket_.can_charge(sizeof(OptionReplyHeader) + sizeof(Big32) + disk.name.size())) {
+      send_error({ErrorCode::busy,
+                  fmt::format("the list of {} exports exceeds the reply memory that is free now",
+                              exports->size())});
+      co_return;
+    }
+    send_reply(reply_server, get_wire_bytes(Big32{static_cast<uint32_t>(disk.name.size())}),
+               get_string_bytes(disk.name));
+  }
+  send_reply(reply_ack);
+}
+
+Task<> Handshake::describe_export(DiskManager& disks) {
+  const Result<ExportQuery> query = parse_export_query(option_->data);
+  if (!query) {
+    send_error(query.error());
+    co_return;
+  }
+  const bool opens_disk = option_->type == option_go;
+  Result<DiskInfo> disk;
+  if (opens_disk) {
+    const Status status = co_await session_.open_disk(disks, query->name);
+    disk = status.map([this] { return session_.get_handle()->get_info(); });
+  } else {
+    disk = co_await await_callback<Result<DiskInfo>>(
+        [&](auto done) { disks.find_disk(query->name, std::move(done)); });
+  }
+  if (!disk) {
+    send_error(make_export_error(disk.error()));
+    co_return;
+  }
+  send_reply(reply_info,
+             get_wire_bytes(ExportInfo{.size = disk->size, .export_flags = export_flags}));
+  send_reply(reply_info, get_wire_bytes(BlockSizeInfo{
+                             .minimum = 1, .preferred = block_size, .maximum = max_payload_size}));
+  if (query->requests_name) {
+    send_reply(reply_info, get_wire_bytes(Big16{info_name}), get_string_bytes(disk->name));
+  }
+  send_reply(reply_ack);
+  if (opens_disk) {
+    enter_transmission(query->name);
+  }
+}
+
+Task<> Handshake::open_export_by_name(DiskManager& disks) {
+  const std::string name(option_->data.begin(), option_->data.end());
+  if (const Status status = co_await session_.open_disk(disks, name); !status) {
+    end_with_error(status.error());
+    co_return;
+  }
+  static constexpr std::array<uint8_t, export_name_padding_size> padding{};
+  const ExportNameReply reply{session_.get_handle()->get_info().size, export_flags};
+  socket_.send_bytes({get_wire_bytes(reply), omits_padding_ ? ByteView() : ByteView(padding)});
+  enter_transmission(name);
+}
+
+void Handshake::enter_transmission(const std::string& export_name) {
+  state_ = State::ended;
+  result_ = NegotiatedFeatures{.disk_size = session_.get_handle()->get_info().size,
+                               .has_structured_replies = has_structured_replies_,
+                               .has_allocation_context = allocation_export_ == export_name,
+                               .has_application_commands = has_application_commands_};
+}
+
+void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {
+  const OptionReplyHeader header{.option = option_->type,
+                                 .type = type,
+                                 .length = static_cast<uint32_t>(head.size() + tail.size())};
+  socket_.send_bytes({get_wire_bytes(header), head, tail});
+}
+
+void Handshake::send_error(const Error& error, std::optional<uint32_t> type) {
+  control_.log_client_error(error);
+  send_reply(type.value_or(get_reply_type(error.code)),
+             get_string_bytes(make_printable(error.message)));
+}
+
+void Handshake::end_with_error(const Error& error) {
+  // The protocol has no error reply to option_export_name.
+  if (option_ && option_->type != option_export_name) {
+    send_error(error);
+  } else {
+    control_.log_client_error(error);
+  }
+  option_.reset();
+  state_ = State::ended;
+  control_.start_close();
+}
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,79 @@
+// The fixed newstyle handshake of one connection. Options are handled one at a time, and the next
+// is read only after the previous reply is sent.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "host/nbd/client_socket.h"
+#include "host/nbd/connection_control.h"
+#include "host/nbd/disk_session.h"
+#include "host/nbd/request.h"
+
+namespace fencevol::nbd {
+
+class Handshake {
+ public:
+  // Sends the greeting.
+  Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+            DiskSession& session);
+
+  // Handles the start of `data` and returns its length. `disks` is null while the host has no
+  // epoch; an option that needs it waits for a later call.
+  size_t consume_input(ByteView data, DiskManager* disks, const std::optional<Error>& refusal);
+  bool is_accepting_input() const;
+
+  bool is_waiting_for_client() const { return !option_ && !result_; }
+  // Whether the pending option uses the DiskManager now. The handshake must then not be destroyed.
+  bool is_running_option() const { return !tasks_.is_empty(); }
+  // For the end of the epoch. The pending option starts again when there is a DiskManager.
+  void cancel_running_option() { tasks_.cancel_all(); }
+
+  // Set once the session's disk is open and the client has been told so.
+  const std::optional<NegotiatedFeatures>& get_result() const { return result_; }
+
+ private:
+  enum class State : uint8_t { client_flags, options, ended };
+
+  struct Option {
+    uint32_t type = 0;
+    uint32_t length = 0;
+    Bytes data;  // Empty if the option is too long to be kept.
+  };
+
+  size_t consume_client_flags(ByteView data);
+  size_t consume_skipped_data(ByteView data);
+  size_t consume_option(ByteView data);
+  void start_option(DiskManager* disks, const std::optional<Error>& refusal);
+  void refuse_long_option();
+
+  void enable_structured_replies();
+  void enable_application_commands();
+  void negotiate_meta_contexts();
+  Task<> run_disk_option(DiskManager& disks);
+  Task<> list_exports(DiskManager& disks);
+  Task<> describe_export(DiskManager& disks);
+  Task<> open_export_by_name(DiskManager& disks);
+  void enter_transmission(const std::string& export_name);
+
+  void send_reply(uint32_t type, ByteView head = {}, ByteView tail = {});
+  // By default the error's code selects the reply type.
+  void send_error(const Error& error, std::optional<uint32_t> type = {});
+  void end_with_error(const Error& error);
+
+  EventLoop& loop_;
+  ConnectionControl& control_;
+  ClientSocket& socket_;
+  DiskSession& session_;
+  State state_ = State::client_flags;
+  std::optional<Option> option_;
+  size_t skipped_length_ = 0;  // The unread data of an option that is too long to be kept.
+  bool omits_padding_ = false;
+  bool has_structured_replies_ = false;
+  bool has_application_commands_ = false;
+  std::optional<std::string> allocation_export_;  // The export that base:allocation is set for.
+  std::optional<NegotiatedFeatures> result_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol::nbd

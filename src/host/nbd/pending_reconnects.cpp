@@ -1,0 +1,132 @@
+#include "host/nbd/pending_reconnects.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol::nbd {
+namespace {
+
+// A probe notices the exit of a client at once; this interval only bounds an unneeded open.
+constexpr Duration exit_check_interval = 1s;
+
+}  // namespace
+
+PendingReconnects::Entry::Entry(PendingReconnects& owner, const SuspendedClient& suspended)
+    : runtime(owner.context_.runtime),
+      client(suspended.process),
+      disk_name(suspended.disk.name),
+      check_timer(owner.context_.loop.create_timer([this] { check_due.notify_all(); })),
+      recorder(owner.context_.loop, owner.traffic_),
+      session(owner.registry_, owner.committer_, recorder, client,
+              [this] { return check_closing(); }) {}
+
+bool PendingReconnects::Entry::check_closing() {
+  if (!close_reason && !runtime.is_process_alive(client)) {
+    start_closing(CloseReason::disconnect);
+  }
+  return close_reason.has_value();
+}
+
+void PendingReconnects::Entry::start_closing(CloseReason reason) {
+  close_reason = reason;
+  check_timer->start(0s);
+}
+
+PendingReconnects::PendingReconnects(const NodeContext& context, ClientRegistry& registry,
+                                     RegistryCommitter& committer, TrafficTable& traffic,
+                                     Callback<> on_idle)
+    : context_(context),
+      registry_(registry),
+      committer_(committer),
+      traffic_(traffic),
+      on_idle_(std::move(on_idle)) {}
+
+void PendingReconnects::on_epoch_start(DiskManager& disks) {
+  if (registry_.has_suspended_clients() && !is_stopping_) {
+    tasks_.spawn(reopen_disks(disks), [this](const Status& status) {
+      if (!status) {
+        log_warning("cannot reopen the disks of disconnected clients: {}", status.error().message);
+      }
+      on_idle_();
+    });
+  }
+}
+
+void PendingReconnects::on_epoch_end() {
+  tasks_.cancel_all();
+  entries_.clear();
+  on_idle_();
+}
+
+void PendingReconnects::on_disk_opened(const ProcessIdentity& client, uint64_t disk_id) {
+  if (const auto found = entries_.find({client, disk_id}); found != entries_.end()) {
+    found->second.start_closing(CloseReason::disconnect);
+  }
+}
+
+std::vector<uint32_t> PendingReconnects::release_disk(const std::string& name) {
+  std::vector<uint32_t> pids;
+  for (auto& [key, entry] : entries_) {
+    if (entry.disk_name == name && !entry.check_closing()) {
+      increment_counter<"nbd.disk_released_before_reconnect">();
+      entry.start_closing(CloseReason::release);
+      pids.push_back(entry.client.pid);
+    }
+  }
+  return pids;
+}
+
+void PendingReconnects::shut_down() {
+  is_stopping_ = true;
+  for (auto& [key, entry] : entries_) {
+    entry.check_timer->start(0s);
+  }
+}
+
+// The registry has no room for names, so they come from the catalog.
+Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
+  const auto listed_disks = co_await await_callback<Result<std::vector<DiskInfo>>>(
+      [&](auto done) { disks.list_disks(std::move(done)); });
+  if (!listed_disks) {
+    co_return forward_error(listed_disks);
+  }
+  const std::vector<SuspendedClient> clients = registry_.list_suspended_clients(*listed_disks);
+  const Countdown opened(clients.size() + 1, [this] { cancel_reservations(); });
+  for (const SuspendedClient& client : clients) {
+    const Key key{client.process, client.disk.id};
+    Entry& entry = entries_.try_emplace(key, *this, client).first->second;
+    // After a failure the client is stale, or else still suspended; its reconnect reports which.
+    tasks_.spawn(keep_disk_open(entry, disks, opened), [this, key](const Status&) {
+      entries_.erase(key);
+      on_idle_();
+    });
+  }
+  opened();
+  co_return Status{};
+}
+
+// A client that is still suspended now has no disk that it could reconnect to.
+void PendingReconnects::cancel_reservations() {
+  if (!is_stopping_) {
+    registry_.cancel_reservations();
+    committer_.schedule_commit();
+  }
+}
+
+// I6: the open compares the disk's history with that of the clean stop, as a reconnect does.
+Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks, Countdown opened) {
+  const Status status = co_await entry.session.open_disk(disks, entry.disk_name);
+  opened();
+  if (!status) {
+    co_return status;
+  }
+  increment_counter<"nbd.disk_reopened_before_reconnect">();
+  while (!entry.check_closing() && !is_stopping_) {
+    entry.check_timer->start(exit_check_interval);
+    co_await entry.check_due.wait();
+  }
+  co_await entry.session.close_disk(entry.close_reason.value_or(CloseReason::clean_stop));
+  co_return Status{};
+}
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,71 @@
+// Keeps open the disks of the clients that a clean stop has disconnected, until they reconnect
+// (I6).
+//
+// QEMU reconnects only for its next request, which on an idle disk can be days away. If the disk
+// stayed closed meanwhile, it could be deleted, and the destination of a migration would make the
+// source stale. With its disk open, the client is fenced, superseded and suspended like any other.
+#pragma once
+
+#include <map>
+
+#include "host/nbd/disk_session.h"
+#include "runtime/loop/concurrency.h"
+#include "runtime/node_context.h"
+
+namespace fencevol::nbd {
+
+class PendingReconnects {
+ public:
+  // `on_idle` is called whenever is_idle() may have become true.
+  PendingReconnects(const NodeContext& context, ClientRegistry& registry,
+                    RegistryCommitter& committer, TrafficTable& traffic, Callback<> on_idle);
+
+  // Opens the disk of each suspended client, or finds that the client is stale.
+  void on_epoch_start(DiskManager& disks);
+  // Call it after Volume::close(). Destroys every DiskHandle.
+  void on_epoch_end();
+  // A connection of `client` now has the disk open.
+  void on_disk_opened(const ProcessIdentity& client, uint64_t disk_id);
+  // Closes the disk `name` and suspends its clients again, because a client that has detached it
+  // while disconnected never reconnects. Returns their pids. A later probe waits for the close.
+  std::vector<uint32_t> release_disk(const std::string& name);
+  // Closes every disk, and suspends its client again.
+  void shut_down();
+  // No disk is open, and none is being opened.
+  bool is_idle() const { return tasks_.is_empty(); }
+
+ private:
+  struct Entry {
+    Entry(PendingReconnects& owner, const SuspendedClient& suspended);
+
+    // Once it returns true, the entry goes on to close.
+    bool check_closing();
+    void start_closing(CloseReason reason);
+
+    Runtime& runtime;
+    const ProcessIdentity client;
+    const std::string disk_name;
+    std::optional<CloseReason> close_reason;
+    Condition check_due;
+    const std::unique_ptr<Timer> check_timer;
+    TrafficRecorder recorder;
+    DiskSession session;
+  };
+
+  using Key = std::pair<ProcessIdentity, uint64_t /*disk_id*/>;
+
+  Task<Status> reopen_disks(DiskManager& disks);
+  Task<Status> keep_disk_open(Entry& entry, DiskManager& disks, Countdown opened);
+  void cancel_reservations();
+
+  NodeContext context_;
+  ClientRegistry& registry_;
+  RegistryCommitter& committer_;
+  TrafficTable& traffic_;
+  Callback<> on_idle_;
+  bool is_stopping_ = false;
+  std::map<Key, Entry> entries_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol::nbd

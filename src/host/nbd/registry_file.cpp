@@ -1,0 +1,105 @@
+#include "host/nbd/registry_file.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+
+namespace fencevol::nbd {
+namespace {
+
+constexpr uint64_t registry_magic = 0x544e45494c435646;  // "FVCLIENT"
+constexpr uint32_t registry_version = 2;
+constexpr size_t max_payload_size = 64 * mebibyte;
+
+struct Header {
+  static constexpr size_t encoded_size = 24;
+
+  uint64_t magic = 0;
+  uint32_t version = 0;
+  uint32_t size = 0;      // Of the payload in bytes. In version 1, the number of slots.
+  uint64_t checksum = 0;  // CRC-64 of the payload. In version 1, the cluster identifier.
+};
+
+struct Version1Slot {
+  static constexpr size_t encoded_size = 456;
+
+  ClientState state{};  // Zero if the slot is free.
+  ProcessIdentity process;
+  uint64_t disk_id = 0;
+  uint64_t open_count = 0;
+  uint32_t name_checksum = 0;
+  uint32_t reserved = 0;
+  uint64_t open_number = 0;
+  uint32_t has_written = 0;
+  uint32_t is_superseded = 0;
+  ReadSet reads;
+};
+static_assert(sizeof(ReadSet) == 400, "Version1Slot needs a copy of the earlier ReadSet");
+
+// Version 1 has no revision. The first epoch is the one that every revocation covers.
+std::optional<RegistrySnapshot> decode_version_1(const Header& header, ByteView payload) {
+  RegistrySnapshot snapshot{.cluster_id = ClusterId{header.checksum},
+                            .revision = {.epoch = HostEpoch{1}}};
+  Decoder decoder(payload);
+  for (Version1Slot slot; !decoder.get_remaining().empty();) {
+    if (!decoder.read(slot)) {
+      return std::nullopt;
+    }
+    if (slot.state != ClientState{}) {
+      snapshot.clients.push_back({slot.process, slot.disk_id, slot.state, slot.name_checksum,
+                                  OpenHistory{.open_count = slot.open_count},
+                                  WriterState{.open_number = slot.open_number,
+                                              .has_written = slot.has_written,
+                                              .is_superseded = slot.is_superseded,
+                                              .reads = slot.reads}});
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace
+
+Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path) {
+  auto region = runtime.map_volatile_region(path, Header::encoded_size);
+  if (!region) {
+    return forward_error(region);
+  }
+  const Header header = *decode<Header>((*region)->get_bytes());
+  if (header.magic == 0) {
+    return make_error(ErrorCode::not_found, "{} is missing or empty", path);
+  }
+  const size_t size = header.size * (header.version == 1 ? Version1Slot::encoded_size : 1);
+  if (header.magic != registry_magic || header.version > registry_version ||
+      size > max_payload_size) {
+    return make_error(ErrorCode::corruption, "{} has magic {:#x}, version {} and size {}", path,
+                      header.magic, header.version, header.size);
+  }
+  region = runtime.map_volatile_region(path, Header::encoded_size + size);
+  if (!region) {
+    return forward_error(region);
+  }
+  const ByteView payload = (*region)->get_bytes().subspan(Header::encoded_size);
+  std::optional<RegistrySnapshot> snapshot;
+  if (header.version == 1) {
+    snapshot = decode_version_1(header, payload);
+  } else if (compute_crc64(payload) == header.checksum) {
+    snapshot = decode<RegistrySnapshot>(payload);
+  }
+  if (!snapshot) {
+    return make_error(ErrorCode::corruption, "{} has a wrong checksum", path);
+  }
+  return std::move(*snapshot);
+}
+
+// The file is mapped anew each time, which recreates it if it was deleted or truncated.
+Status write_registry_file(Runtime& runtime, const std::string& path,
+                           const RegistrySnapshot& snapshot) {
+  const Bytes payload = encode(snapshot);
+  const Header header{registry_magic, registry_version, static_cast<uint32_t>(payload.size()),
+                      compute_crc64(payload)};
+  return runtime.map_volatile_region(path, Header::encoded_size + payload.size())
+      .map([&](const std::unique_ptr<VolatileRegion>& region) {
+        std::ranges::copy(payload, encode_into(region->get_bytes().data(), header));
+      });
+}
+
+}  // namespace fencevol::nbd

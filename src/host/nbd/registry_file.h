@@ -1,0 +1,39 @@
+// The copy of the client registry that outlives the host process; docs/nbd.md has the format.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "host/disk/disk_manager.h"
+#include "runtime/loop/event_loop.h"
+
+namespace fencevol::nbd {
+
+enum class ClientState : uint32_t { open = 1, suspended, stale };
+
+struct SavedClient {
+  ProcessIdentity process;
+  uint64_t disk_id = 0;
+  ClientState state{};
+  uint32_t name_checksum = 0;
+  // These two are defined if `state` is `suspended`; `writer` also if the client is superseded.
+  OpenHistory history;
+  std::optional<WriterState> writer;
+};
+
+struct RegistrySnapshot {
+  ClusterId cluster_id{};
+  std::string host_name;  // Empty for format version 1.
+  RegistryRevision revision;
+  ProcessSet untrusted_processes;
+  std::vector<SavedClient> clients;
+};
+
+// Fails with ErrorCode::not_found if the file is missing, empty or of another boot, and with
+// ErrorCode::corruption if it is damaged or of an unknown version.
+Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path);
+// A crash during the call leaves a damaged file.
+Status write_registry_file(Runtime& runtime, const std::string& path,
+                           const RegistrySnapshot& snapshot);
+
+}  // namespace fencevol::nbd

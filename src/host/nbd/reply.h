@@ -1,0 +1,30 @@
+// The encoding of the replies of the transmission phase.
+#pragma once
+
+#include <span>
+
+#include "host/disk/disk_manager.h"
+#include "host/nbd/client_socket.h"
+#include "host/nbd/request.h"
+
+namespace fencevol::nbd {
+
+inline constexpr uint32_t allocation_context_id = 1;
+
+// The answer to every request of a connection whose epoch has ended (I6).
+tl::unexpected<Error> make_stale_error();
+
+void send_success_reply(ClientSocket& socket, uint64_t cookie, ByteView data = {});
+void send_error_reply(ClientSocket& socket, uint64_t cookie, const Error& error,
+                      const NegotiatedFeatures& features);
+void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset, ByteView data,
+                     bool is_last);
+// Merges adjacent runs of one status. If `is_single` is set, sends only the first of the results.
+void send_allocation_chunk(ClientSocket& socket, uint64_t cookie,
+                           std::span<const AllocationRun> runs, bool is_single);
+
+// The two chunks of protocol/application_wire.h.
+void send_result_chunk(ClientSocket& socket, uint64_t cookie, uint64_t value);
+void send_promise_chunk(ClientSocket& socket, uint64_t promise);
+
+}  // namespace fencevol::nbd

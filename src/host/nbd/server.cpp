@@ -1,0 +1,136 @@
+#include "host/nbd/server.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol::nbd {
+
+Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
+                                                     const Limits& limits) {
+  std::unique_ptr<Server> server(new Server(context, limits));
+  auto listener = context.loop.listen_local(
+      context.node.nbd_socket,
+      [server = server.get()](auto stream) { server->accept_connection(std::move(stream)); });
+  if (!listener) {
+    return forward_error(listener);
+  }
+  server->listener_ = std::move(*listener);
+
+  // Owning the socket shows that no other process of this host still uses the registry.
+  auto registry = ClientRegistry::open_registry(context);
+  if (!registry) {
+    return forward_error(registry);
+  }
+  server->state_.registry = std::move(*registry);
+  server->state_.committer =
+      std::make_unique<RegistryCommitter>(context.loop, *server->state_.registry);
+  server->state_.pending_reconnects = std::make_unique<PendingReconnects>(
+      context, *server->state_.registry, *server->state_.committer, server->state_.traffic,
+      [server = server.get()] { server->finish_shutdown_if_idle(); });
+  server->record_stale_clients(server->state_.registry->count_stale_records(),
+                               "left by an earlier host process");
+  return server;
+}
+
+Server::Server(const NodeContext& context, const Limits& limits)
+    : context_(context), state_{context.loop, limits} {
+  state_.limits.promise_interval = context.node.settings.heartbeat_interval / 2;
+  state_.limits.promise_margin = context.node.settings.lease_timeout / 10;
+}
+
+void Server::on_epoch_start(DiskManager& disks) {
+  disks.load_client_evidence([this, &disks](const Result<ClientEvidence>& evidence) {
+    state_.registry->apply_evidence(evidence);
+    if (evidence) {
+      state_.committer->on_epoch_start(disks);
+    }
+    start_serving(disks);
+  });
+}
+
+void Server::start_serving(DiskManager& disks) {
+  state_.disks = &disks;
+  state_.pending_reconnects->on_epoch_start(disks);
+  for (const auto& [id, connection] : connections_) {
+    connection->resume_handshake();
+  }
+}
+
+void Server::on_epoch_end() {
+  state_.disks = nullptr;
+  state_.committer->on_epoch_end();
+  record_stale_clients(state_.registry->mark_open_clients_stale(), "caused by fencing");
+  state_.pending_reconnects->on_epoch_end();
+  for (const auto& [id, connection] : connections_) {
+    connection->on_epoch_end();
+  }
+}
+
+void Server::set_refusal(std::optional<Error> refusal) {
+  state_.refusal = std::move(refusal);
+  for (const auto& [id, connection] : connections_) {
+    connection->resume_handshake();
+  }
+}
+
+void Server::shut_down(Callback<> done) {
+  listener_.reset();
+  on_shutdown_finished_ = std::move(done);
+  state_.pending_reconnects->shut_down();
+  for (const auto& [id, connection] : connections_) {
+    connection->shut_down();
+  }
+  finish_shutdown_if_idle();
+}
+
+size_t Server::count_stale_clients() {
+  state_.registry->remove_exited_clients();
+  return state_.registry->count_stale_records();
+}
+
+void Server::accept_connection(std::unique_ptr<Stream> stream) {
+  Result<ProcessIdentity> client = stream->get_peer_process();
+  if (client && client->pid == 0) {
+    client = make_error(ErrorCode::not_found, "the peer's pid is 0");
+  }
+  const uint32_t pid = client ? client->pid : 0;
+  const auto count = connection_counts_.find(pid);
+  const size_t process_connection_count = count == connection_counts_.end() ? 0 : count->second;
+  if (connections_.size() >= state_.limits.max_connections ||
+      process_connection_count >= state_.limits.max_connections_per_process) {
+    increment_counter<"nbd.connection_limit_reached">();
+    log_warning(
+        "NBD client with pid {}: refused; it has {} of at most {} connections, the host {} of {}",
+        pid, process_connection_count, state_.limits.max_connections_per_process,
+        connections_.size(), state_.limits.max_connections);
+    return;
+  }
+  ++connection_counts_[pid];
+  const uint64_t id = next_connection_id_++;
+  connections_[id] = std::make_unique<ClientConnection>(
+      state_, std::move(stream), client, [this, id, pid] { remove_connection(id, pid); });
+}
+
+void Server::remove_connection(uint64_t id, uint32_t pid) {
+  connections_.erase(id);
+  if (--connection_counts_[pid] == 0) {
+    connection_counts_.erase(pid);
+  }
+  finish_shutdown_if_idle();
+}
+
+void Server::finish_shutdown_if_idle() {
+  if (connections_.empty() && state_.pending_reconnects->is_idle() && on_shutdown_finished_) {
+    state_.registry->save_file();
+    context_.loop.post(std::exchange(on_shutdown_finished_, nullptr));
+  }
+}
+
+void Server::record_stale_clients(size_t count, std::string_view cause) {
+  if (count > 0) {
+    context_.events.record_event("stale_clients", context_.node.name,
+                                 fmt::format("{} stale (process, disk) pairs {}", count, cause));
+  }
+}
+
+}  // namespace fencevol::nbd

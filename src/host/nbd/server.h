@@ -1,0 +1,57 @@
+// The NBD server of a host. It outlives host epochs, and exports every disk under its name.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "host/nbd/client_connection.h"
+#include "runtime/node_context.h"
+
+namespace fencevol::nbd {
+
+// Before destruction, the volume of the current epoch must be closed.
+class Server {
+ public:
+  // Listens on NodeConfig::nbd_socket. Connections wait until there is an epoch.
+  static Result<std::unique_ptr<Server>> start_server(const NodeContext& context,
+                                                      const Limits& limits = {});
+
+  void on_epoch_start(DiskManager& disks);
+  // Call it after Volume::close(). Destroys every DiskHandle; their clients become stale (I6).
+  void on_epoch_end();
+  // While `refusal` is set, handshakes fail with it instead of waiting for an epoch.
+  void set_refusal(std::optional<Error> refusal);
+
+  // Stops accepting connections and requests, and calls `done` from the event loop once the started
+  // requests are answered and every connection and DiskHandle is closed.
+  void shut_down(Callback<> done);
+
+  // As PendingReconnects::release_disk().
+  std::vector<uint32_t> release_disk(const std::string& name) {
+    return state_.pending_reconnects->release_disk(name);
+  }
+
+  size_t get_connection_count() const { return connections_.size(); }
+  size_t get_memory_usage() const { return state_.memory_usage; }
+  size_t count_stale_clients();
+  TrafficTable& get_traffic() { return state_.traffic; }
+
+ private:
+  Server(const NodeContext& context, const Limits& limits);
+
+  void start_serving(DiskManager& disks);
+  void accept_connection(std::unique_ptr<Stream> stream);
+  void remove_connection(uint64_t id, uint32_t pid);
+  void finish_shutdown_if_idle();
+  void record_stale_clients(size_t count, std::string_view cause);
+
+  NodeContext context_;
+  ServerState state_;
+  std::unique_ptr<Listener> listener_;
+  std::map<uint64_t, std::unique_ptr<ClientConnection>> connections_;
+  std::map<uint32_t, size_t> connection_counts_;  // By pid.
+  uint64_t next_connection_id_ = 0;
+  Callback<> on_shutdown_finished_;
+};
+
+}  // namespace fencevol::nbd

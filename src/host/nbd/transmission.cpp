@@ -1,0 +1,399 @@
+#include "host/nbd/transmission.h"
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "host/nbd/reply.h"
+
+namespace fencevol::nbd {
+namespace {
+
+// Multiples of block_size, so that a split never divides a block.
+constexpr uint32_t max_operation_length = extent_size;
+constexpr uint32_t low_memory_operation_length = 16 * kibibyte;
+
+// The memory charged for an operation besides its buffer: its state here and in the lower layers.
+constexpr size_t operation_overhead = 512;
+// Operations without a buffer have state, or a reply, for each extent that they cover.
+constexpr size_t extent_overhead = 256;
+
+uint32_t get_operation_length_limit(const ClientSocket& socket) {
+  if (!socket.exceeds_host_memory(max_operation_length)) {
+    return max_operation_length;
+  }
+  return socket.exceeds_reserve_memory(low_memory_operation_length) ? block_size
+                                                                    : low_memory_operation_length;
+}
+
+bool has_buffer(uint16_t command) {
+  return command == command_read || command == command_write;
+}
+
+std::optional<RequestKind> get_request_kind(uint16_t command) {
+  switch (command) {
+    case command_read:
+      return RequestKind::read;
+    case command_write:
+      return RequestKind::write;
+    case command_trim:
+    case command_write_zeroes:
+      return RequestKind::zero;
+    case command_flush:
+      return RequestKind::flush;
+    default:
+      return std::nullopt;
+  }
+}
+
+bool modifies_disk(uint16_t command) {
+  return command == command_write || command == command_trim || command == command_write_zeroes;
+}
+
+}  // namespace
+
+Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+                           RequestPools& pools, TrafficRecorder& recorder, const Limits& limits,
+                           NegotiatedFeatures features, DiskHandle* disk)
+    : control_(control),
+      socket_(socket),
+      pools_(pools),
+      recorder_(recorder),
+      limits_(limits),
+      features_(features),
+      disk_(disk) {
+  if (features.has_application_commands) {
+    applications_ =
+        std::make_unique<ApplicationSession>(loop, control, socket, recorder, limits, disk);
+  }
+}
+
+size_t Transmission::consume_input(ByteView data) {
+  ByteView input = data;
+  is_blocked_ = false;
+  while (current_request_ ? continue_request(input) : start_request(input)) {
+  }
+  return data.size() - input.size();
+}
+
+void Transmission::stop_requests() {
+  is_stopped_ = true;
+  if (applications_) {
+    applications_->stop_requests();
+  }
+}
+
+void Transmission::abort_requests() {
+  stop_requests();
+  if (!current_request_) {
+    return;
+  }
+  increment_counter<"nbd.partial_request_aborted">();
+  const RequestIterator request = *std::exchange(current_request_, std::nullopt);
+  request->length = 0;
+  request->needs_flush = false;
+  request->needs_reply = false;
+  if (receiving_operation_) {
+    finish_operation(*std::exchange(receiving_operation_, std::nullopt), {});
+  } else {
+    finish_request_if_complete(request);
+  }
+}
+
+void Transmission::fail_requests() {
+  disk_ = nullptr;
+  if (applications_) {
+    applications_->fail_requests();
+  }
+  for (auto next = operations_.begin(); next != operations_.end();) {
+    const auto operation = next++;
+    if (operation != receiving_operation_) {
+      increment_counter<"nbd.operation_failed_by_fencing">();
+      finish_operation(operation, make_stale_error());
+    }
+  }
+}
+
+bool Transmission::start_request(ByteView& input) {
+  if (is_stopped_) {
+    return false;
+  }
+  if (requests_.size() >= limits_.max_requests_per_connection ||
+      exclusive_read_ != ExclusiveRead::none || !socket_.can_charge(operation_overhead)) {
+    return block_input();
+  }
+  if (input.size() < sizeof(RequestHeader)) {
+    return false;
+  }
+  const auto header = load_structure<RequestHeader>(input);
+  if (applications_ && header.magic == request_magic && is_application_command(header.command)) {
+    return start_application_request(header, input);
+  }
+  input = input.subspan(sizeof(header));
+  if (header.magic != request_magic || header.command == command_disconnect) {
+    if (header.magic != request_magic) {
+      control_.log_client_error(
+          {ErrorCode::protocol_violation, fmt::format("request magic is {:#x}; expected {:#x}",
+                                                      header.magic.value(), request_magic)});
+    }
+    control_.start_close();
+    return false;
+  }
+
+  const auto request = pools_.requests.acquire_node(requests_);
+  request->cookie = header.cookie;
+  request->offset = header.offset;
+  request->length = header.length;
+  request->total_length = header.length;
+  request->start_time = recorder_.get_time();
+  request->command = header.command;
+  request->flags = header.flags;
+  request->needs_flush = request->command == command_flush ||
+                         (modifies_disk(request->command) && (request->flags & command_flag_fua));
+  if (disk_ == nullptr) {
+    request->error = make_stale_error().value();
+  } else if (Status status = validate_request(header, features_); !status) {
+    request->error = std::move(status.error());
+  }
+  if (request->length == 0) {
+    finish_request_if_complete(request);
+  } else {
+    current_request_ = request;
+  }
+  return true;
+}
+
+bool Transmission::start_application_request(const RequestHeader& header, ByteView& input) {
+  const size_t length = header.length;
+  if (length > max_application_payload_size) {
+    control_.log_client_error(
+        {ErrorCode::protocol_violation,
+         fmt::format("command {:#x} has length {}; the maximum is {}", header.command.value(),
+                     length, max_application_payload_size)});
+    control_.start_close();
+    return false;
+  }
+  if (!applications_->can_start_request(length)) {
+    return block_input();
+  }
+  if (input.size() < sizeof(header) + length) {
+    return false;
+  }
+  applications_->start_request(header, input.subspan(sizeof(header), length));
+  input = input.subspan(sizeof(header) + length);
+  return true;
+}
+
+bool Transmission::continue_request(ByteView& input) {
+  if (receiving_operation_) {
+    return receive_payload(input);
+  }
+  return (*current_request_)->error ? skip_failed_request(input) : start_operation();
+}
+
+bool Transmission::start_operation() {
+  const RequestIterator request = *current_request_;
+  if (request->command == command_read && socket_.has_output_backlog()) {
+    return block_input();
+  }
+  uint32_t length = request->length;
+  size_t memory = operation_overhead + length / extent_size * extent_overhead;
+  if (has_buffer(request->command)) {
+    const uint32_t limit = get_operation_length_limit(socket_);
+    if (length > limit) {
+      length = limit - request->offset % limit;
+    }
+    memory = operation_overhead + BufferPool::get_capacity(length);
+  }
+  const bool is_exclusive = request->command == command_read && !features_.has_structured_replies &&
+                            (length < request->length || exclusive_read_ != ExclusiveRead::none);
+  if ((is_exclusive && !operations_.empty()) || !socket_.can_charge(memory)) {
+    return block_input();
+  }
+  if (is_exclusive && exclusive_read_ == ExclusiveRead::none) {
+    exclusive_read_ = ExclusiveRead::before_header;
+  }
+
+  const auto operation = create_operation(request, length, memory);
+  if (has_buffer(request->command)) {
+    operation->buffer = pools_.buffers.acquire_buffer(length);
+  }
+  if (request->command == command_write) {
+    receiving_operation_ = operation;
+    received_length_ = 0;
+  } else {
+    submit_operation(operation);
+  }
+  return true;
+}
+
+bool Transmission::receive_payload(ByteView& input) {
+  const OperationIterator operation = *receiving_operation_;
+  const size_t length = std::min<size_t>(input.size(), operation->length - received_length_);
+  std::copy_n(input.data(), length, operation->buffer.get_bytes().data() + received_length_);
+  input = input.subspan(length);
+  received_length_ += length;
+  if (received_length_ < operation->length) {
+    return false;
+  }
+  receiving_operation_.reset();
+  submit_operation(operation);
+  return true;
+}
+
+bool Transmission::skip_failed_request(ByteView& input) {
+  const RequestIterator request = *current_request_;
+  if (request->command == command_write) {
+    const size_t length = std::min<size_t>(input.size(), request->length);
+    input = input.subspan(length);
+    request->length -= length;
+    if (request->length > 0) {
+      return false;
+    }
+  }
+  request->length = 0;
+  current_request_.reset();
+  finish_request_if_complete(request);
+  return true;
+}
+
+bool Transmission::block_input() {
+  is_blocked_ = true;
+  return false;
+}
+
+OperationIterator Transmission::create_operation(RequestIterator request, uint32_t length,
+                                                 size_t memory) {
+  const auto operation = pools_.operations.acquire_node(operations_);
+  operation->request = request;
+  operation->offset = request->offset;
+  operation->length = length;
+  operation->charged_memory = memory;
+  socket_.charge_memory(memory);
+  request->offset += length;
+  request->length -= length;
+  ++request->operation_count;
+  return operation;
+}
+
+// The operation, and with it the request, may finish inside this call.
+void Transmission::submit_operation(OperationIterator operation) {
+  const Request& request = *operation->request;
+  if (request.length == 0) {
+    current_request_.reset();
+  }
+  if (disk_ == nullptr) {
+    finish_operation(operation, make_stale_error());
+    return;
+  }
+  const uint64_t offset = operation->offset;
+  const uint32_t length = operation->length;
+  const auto finish = [this, operation](Status status) {
+    finish_operation(operation, std::move(status));
+  };
+  switch (request.command) {
+    case command_read:
+      disk_->read(offset, operation->buffer.get_bytes().first(length),
+                  [this, operation](Status status) { finish_read(operation, std::move(status)); });
+      break;
+    case command_write:
+      disk_->write(offset, operation->buffer.get_bytes().first(length), finish);
+      break;
+    case command_block_status:
+      disk_->get_allocation(offset, length, [this, operation](auto runs) {
+        finish_block_status(operation, std::move(runs));
+      });
+      break;
+    default:
+      disk_->zero(offset, length, (request.flags & command_flag_no_hole) == 0, finish);
+  }
+}
+
+void Transmission::submit_flush(RequestIterator request) {
+  request->needs_flush = false;
+  const auto operation = create_operation(request, 0, operation_overhead);
+  disk_->flush(
+      [this, operation](Status status) { finish_operation(operation, std::move(status)); });
+}
+
+void Transmission::finish_read(OperationIterator operation, Status status) {
+  Request& request = *operation->request;
+  if (status && !request.error && request.needs_reply) {
+    const ByteView data = operation->buffer.get_bytes().first(operation->length);
+    const bool is_last = request.length == 0 && request.operation_count == 1;
+    if (features_.has_structured_replies) {
+      send_data_chunk(socket_, request.cookie, operation->offset, data, is_last);
+    } else if (exclusive_read_ == ExclusiveRead::after_header) {
+      socket_.send_bytes({data});
+    } else {
+      send_success_reply(socket_, request.cookie, data);
+      if (exclusive_read_ == ExclusiveRead::before_header) {
+        exclusive_read_ = ExclusiveRead::after_header;
+      }
+    }
+    request.needs_reply = !is_last;
+  }
+  finish_operation(operation, std::move(status));
+}
+
+void Transmission::finish_block_status(OperationIterator operation,
+                                       Result<std::vector<AllocationRun>> runs) {
+  if (!runs) {
+    finish_operation(operation, forward_error(runs));
+    return;
+  }
+  Request& request = *operation->request;
+  send_allocation_chunk(socket_, request.cookie, *runs,
+                        (request.flags & command_flag_req_one) != 0);
+  request.needs_reply = false;
+  finish_operation(operation, {});
+}
+
+void Transmission::finish_operation(OperationIterator operation, Status status) {
+  const RequestIterator request = operation->request;
+  if (!status && !request->error) {
+    request->error = std::move(status.error());
+  }
+  --request->operation_count;
+  socket_.release_memory(operation->charged_memory);
+  if (operation->buffer.data) {
+    pools_.buffers.release_buffer(std::move(operation->buffer));
+  }
+  pools_.operations.release_node(operations_, operation);
+  if (is_blocked_ || is_stopped_) {
+    control_.schedule_progress();
+  }
+  finish_request_if_complete(request);
+}
+
+void Transmission::finish_request_if_complete(RequestIterator request) {
+  if (request->length > 0 || request->operation_count > 0) {
+    return;
+  }
+  if (request->needs_flush && !request->error) {
+    submit_flush(request);
+    return;
+  }
+  const bool has_sent_header =
+      std::exchange(exclusive_read_, ExclusiveRead::none) == ExclusiveRead::after_header;
+  if (request->error) {
+    control_.log_client_error(*request->error);
+  }
+  if (request->needs_reply) {
+    if (has_sent_header) {
+      // A simple reply cannot report an error after its header; the protocol demands a disconnect.
+      increment_counter<"nbd.disconnect_after_partial_reply">();
+      control_.start_close();
+    } else if (request->error) {
+      send_error_reply(socket_, request->cookie, *request->error, features_);
+    } else {
+      send_success_reply(socket_, request->cookie);
+    }
+  }
+  if (const std::optional<RequestKind> kind = get_request_kind(request->command)) {
+    recorder_.record_request(*kind, request->total_length, request->start_time,
+                             request->error.has_value());
+  }
+  pools_.requests.release_node(requests_, request);
+}
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,121 @@
+// The transmission phase of one connection.
+//
+// Requests start in the order received and run concurrently. A read or write is split, at aligned
+// offsets, into operations of at most 1 MiB, and each operation starts once the connection can be
+// charged for its buffer. A request of any size therefore needs a bounded amount of memory.
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "host/disk/traffic.h"
+#include "host/nbd/application_session.h"
+#include "host/nbd/client_socket.h"
+#include "host/nbd/connection_control.h"
+#include "host/nbd/pools.h"
+#include "host/nbd/request.h"
+#include "runtime/net/byte_queue.h"
+
+namespace fencevol::nbd {
+
+struct Request {
+  uint64_t cookie = 0;
+  uint64_t offset = 0;  // Of the part that no operation covers yet.
+  uint32_t length = 0;  // Of that part.
+  uint16_t command = 0;
+  uint16_t flags = 0;
+  uint32_t operation_count = 0;  // Unfinished operations.
+  bool needs_flush = false;      // A flush follows the other operations.
+  bool needs_reply = true;
+  std::optional<Error> error;
+  uint32_t total_length = 0;
+  TimePoint start_time;
+};
+
+using RequestIterator = std::list<Request>::iterator;
+
+// One call of the DiskHandle.
+struct DiskOperation {
+  RequestIterator request;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  size_t charged_memory = 0;
+  BufferPool::Buffer buffer;
+};
+
+using OperationIterator = std::list<DiskOperation>::iterator;
+
+// Shared by all connections of a host.
+struct RequestPools {
+  NodePool<Request> requests;
+  NodePool<DiskOperation> operations;
+  BufferPool buffers;
+};
+
+class Transmission {
+ public:
+  // `disk` is null if the epoch has already ended.
+  Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
+               RequestPools& pools, TrafficRecorder& recorder, const Limits& limits,
+               NegotiatedFeatures features, DiskHandle* disk);
+
+  // Continues the current request, handles the start of `data` and returns its length.
+  size_t consume_input(ByteView data);
+  bool is_accepting_input() const { return !is_blocked_ && (!is_stopped_ || current_request_); }
+  // No request is in progress, so the disk can be closed.
+  bool is_idle() const { return requests_.empty() && (!applications_ || applications_->is_idle()); }
+  // See ApplicationSession.
+  TimePoint get_promise_end() const {
+    return applications_ ? applications_->get_promise_end() : TimePoint{};
+  }
+
+  // No further request starts. The current one may still receive its payload.
+  void stop_requests();
+  // Also drops, without a reply, the part of the current request that has not started (I7).
+  void abort_requests();
+  // For the end of the epoch, after Volume::close(): fails all unfinished and future requests (I6).
+  void fail_requests();
+
+ private:
+  // A simple reply has no chunks, so a read of several operations has the output to itself.
+  enum class ExclusiveRead : uint8_t { none, before_header, after_header };
+
+  // Each returns false if it needs more input, or is blocked.
+  bool start_request(ByteView& input);
+  bool start_application_request(const RequestHeader& header, ByteView& input);
+  bool continue_request(ByteView& input);
+  bool start_operation();
+  bool receive_payload(ByteView& input);
+  bool skip_failed_request(ByteView& input);
+  bool block_input();
+
+  OperationIterator create_operation(RequestIterator request, uint32_t length, size_t memory);
+  void submit_operation(OperationIterator operation);
+  void submit_flush(RequestIterator request);
+  void finish_read(OperationIterator operation, Status status);
+  void finish_block_status(OperationIterator operation, Result<std::vector<AllocationRun>> runs);
+  void finish_operation(OperationIterator operation, Status status);
+  void finish_request_if_complete(RequestIterator request);
+
+  ConnectionControl& control_;
+  ClientSocket& socket_;
+  RequestPools& pools_;
+  TrafficRecorder& recorder_;
+  const Limits& limits_;
+  const NegotiatedFeatures features_;
+  DiskHandle* disk_;
+  std::unique_ptr<ApplicationSession> applications_;  // Null unless the client negotiated it.
+
+  std::list<Request> requests_;
+  std::list<DiskOperation> operations_;
+  // The request that still has operations to submit, or payload to skip.
+  std::optional<RequestIterator> current_request_;
+  // Its write operation that is not submitted yet, because only `received_length_` has arrived.
+  std::optional<OperationIterator> receiving_operation_;
+  uint32_t received_length_ = 0;
+  ExclusiveRead exclusive_read_ = ExclusiveRead::none;
+  bool is_blocked_ = false;  // Until an operation finishes or the output drains.
+  bool is_stopped_ = false;
+};
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,97 @@
+#include "host/session/direct_client.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+
+namespace fencevol {
+
+namespace {
+
+// A write is compared with at most this many queued requests.
+constexpr size_t max_combining_distance = 64;
+
+}  // namespace
+
+DirectClient::DirectClient(EventLoop& loop, PrimarySender& sender)
+    : sender_(sender), send_timer_(loop.create_timer([this] { start_queued_requests(); })) {}
+
+void DirectClient::submit_operation(ExtentIndex extent, ByteRange range, DirectOperation operation,
+                                    Completion done) {
+  Pending* pending =
+      std::holds_alternative<DirectWrite>(operation) ? find_queued_write(extent, range) : nullptr;
+  if (pending == nullptr) {
+    pending = &queued_.emplace_back(Pending{{.extent = extent, .range = range}});
+  } else {
+    increment_counter<"volume.combine_direct_write">();
+  }
+  pending->request.operation = std::move(operation);
+  pending->completions.push_back(std::move(done));
+  send_timer_->start_unless_pending(0ns);
+}
+
+DirectClient::Pending* DirectClient::find_queued_write(ExtentIndex extent, ByteRange range) {
+  for (size_t index = queued_.size() - std::min(queued_.size(), max_combining_distance);
+       index < queued_.size(); ++index) {
+    const DirectRequest& request = queued_[index].request;
+    if (request.extent == extent && request.range.offset == range.offset &&
+        request.range.length == range.length &&
+        std::holds_alternative<DirectWrite>(request.operation)) {
+      return &queued_[index];
+    }
+  }
+  return nullptr;
+}
+
+ExtentIndex DirectClient::get_extent(const DirectReply& reply) const {
+  FENCEVOL_CHECK(reply.slot < slots_.size() && slots_[reply.slot], "slot {} is free", reply.slot);
+  return slots_[reply.slot]->request.extent;
+}
+
+void DirectClient::handle_reply(const DirectReply& reply) {
+  auto completions = std::move(slots_.at(reply.slot).value().completions);
+  slots_[reply.slot].reset();
+  free_slots_.push_back(reply.slot);
+  if (!queued_.empty()) {
+    send_timer_->start_unless_pending(0ns);
+  }
+  for (Completion& done : completions) {
+    done(reply.result);
+  }
+}
+
+std::vector<BlockSet> DirectClient::list_unanswered_writes() const {
+  std::vector<BlockSet> writes;
+  for (const std::optional<Pending>& pending : slots_) {
+    if (pending && !std::holds_alternative<DirectRead>(pending->request.operation) &&
+        !std::holds_alternative<ListOccupiedExtents>(pending->request.operation)) {
+      writes.push_back({pending->request.extent, pending->request.range.get_blocks()});
+    }
+  }
+  return writes;
+}
+
+void DirectClient::resend_requests() {
+  for (const std::optional<Pending>& pending : slots_) {
+    if (pending) {
+      sender_.send_message(pending->request);
+    }
+  }
+}
+
+void DirectClient::start_queued_requests() {
+  while (!queued_.empty() && (!free_slots_.empty() || slots_.size() < request_slot_count)) {
+    if (free_slots_.empty()) {
+      free_slots_.push_back(static_cast<uint32_t>(slots_.size()));
+      slots_.emplace_back();
+    }
+    const uint32_t slot = free_slots_.back();
+    free_slots_.pop_back();
+    DirectRequest& request = slots_[slot].emplace(std::move(queued_.front())).request;
+    queued_.pop_front();
+    request.slot = slot;
+    request.sequence = ++sequence_;
+    sender_.send_message(request);
+  }
+}
+
+}  // namespace fencevol

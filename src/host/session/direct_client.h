@@ -1,0 +1,53 @@
+// A host's direct operations on one data shard. Each is kept, and resent, until it is answered.
+//
+// The writes of one loop iteration to the same range become one request with the last one's data.
+// All of them are answered at its commit, so they take effect in their order at that instant.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include <deque>
+#include <optional>
+
+#include "base/callback.h"
+#include "protocol/shard_messages.h"
+#include "runtime/loop/event_loop.h"
+
+namespace fencevol {
+
+class DirectClient {
+ public:
+  using Completion = Callback<const Result<DirectResult>&>;
+
+  DirectClient(EventLoop& loop, PrimarySender& sender);
+
+  void submit_operation(ExtentIndex extent, ByteRange range, DirectOperation operation,
+                        Completion done);
+  // Returns the extent of the request that `reply` answers.
+  ExtentIndex get_extent(const DirectReply& reply) const;
+  void handle_reply(const DirectReply& reply);
+  // The blocks that the sent and unanswered requests may have written.
+  std::vector<BlockSet> list_unanswered_writes() const;
+  void resend_requests();
+  bool has_pending_requests() const {
+    return !queued_.empty() || free_slots_.size() + 1 < slots_.size();
+  }
+
+ private:
+  struct Pending {
+    DirectRequest request;
+    boost::container::small_vector<Completion, 1> completions;
+  };
+
+  Pending* find_queued_write(ExtentIndex extent, ByteRange range);
+  void start_queued_requests();
+
+  PrimarySender& sender_;
+  uint64_t sequence_ = 0;
+  std::vector<std::optional<Pending>> slots_{cached_write_slot + 1};
+  std::vector<uint32_t> free_slots_;
+  std::deque<Pending> queued_;  // Until the batching point, and while every slot is in use.
+  std::unique_ptr<Timer> send_timer_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,162 @@
+#include "host/session/primary_session.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "protocol/channels.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration min_retry_delay = 2ms;
+constexpr Duration max_retry_delay = 50ms;
+// A new connection does not wait for TCP's retransmission backoff once an outage is over.
+constexpr Duration connect_timeout = 1s;
+constexpr Duration silence_timeout = 4s;
+
+}  // namespace
+
+PrimarySession::PrimarySession(const NodeContext& context, HostIdentity identity, ShardId shard,
+                               Delegate& delegate)
+    : context_(context),
+      identity_(identity),
+      shard_(shard),
+      delegate_(delegate),
+      retry_timer_(context.loop.create_timer([this] { connect(); })),
+      ping_timer_(context.loop.create_timer([this] { check_liveness(); })) {
+  ping_timer_->start(ping_interval);
+}
+
+// I10: closing the connection discards every message of an older shard epoch.
+void PrimarySession::set_view(const View& view) {
+  const ShardEntry& entry = view.get_shard(shard_);
+  std::optional<std::string> address;
+  if (entry.primary_incarnation != Incarnation{}) {
+    address = view.get_target(entry.primary).address;
+  }
+  set_standby_addresses(view);
+  if (entry.epoch == epoch_ && address == primary_address_) {
+    return;
+  }
+  epoch_ = entry.epoch;
+  primary_address_ = std::move(address);
+  unanswered_ping_count_ = 0;
+  retry_delay_ = {};
+  disconnect();
+}
+
+// The stream to a target that has become the primary is kept for open_stream().
+void PrimarySession::set_standby_addresses(const View& view) {
+  const ShardEntry& entry = view.get_shard(shard_);
+  auto previous_streams = std::exchange(standby_streams_, {});
+  for (const TargetId target : entry.in_sync) {
+    const std::string& address = view.get_target(target).address;
+    if (target != entry.primary || previous_streams.contains(address)) {
+      standby_streams_[address] = std::move(previous_streams[address]);
+    }
+  }
+}
+
+void PrimarySession::open_standby_streams() {
+  for (auto& [address, stream] : standby_streams_) {
+    if (address != primary_address_ && (!stream || stream->is_closed())) {
+      stream = std::make_unique<IdleStream>(
+          context_.loop.connect({address, get_shard_channel(shard_)}), [] {});
+    }
+  }
+}
+
+std::unique_ptr<Stream> PrimarySession::open_stream(const std::string& address) {
+  const auto standby = standby_streams_.extract(address);
+  // One that is still connecting may be deep in TCP's retransmission backoff.
+  if (standby && standby.mapped() && standby.mapped()->is_established()) {
+    increment_counter<"volume.standby_stream_used">();
+    return standby.mapped()->take_stream();
+  }
+  return context_.loop.connect({address, get_shard_channel(shard_)});
+}
+
+void PrimarySession::send_message(HostMessageBody body) {
+  if (is_established_) {
+    connection_->send({identity_.epoch, epoch_, std::move(body)});
+  }
+}
+
+void PrimarySession::record_committed_position(const LogPosition& position) {
+  committed_position_ = std::max(committed_position_, position);
+}
+
+void PrimarySession::stop() {
+  primary_address_.reset();
+  standby_streams_.clear();
+  ping_timer_->cancel();
+  disconnect();
+}
+
+HostShardReport PrimarySession::get_report() const {
+  const Duration silence = (unanswered_ping_count_ - 1) * ping_interval;
+  const Duration timeout = context_.node.settings.target_timeout;
+  return {epoch_, committed_position_, silence < timeout, silence < timeout / 4};
+}
+
+void PrimarySession::connect() {
+  has_stall_notice_ = false;
+  connection_ping_count_ = 0;
+  connection_ = std::make_unique<Connection<PrimaryMessage, HostMessage>>(
+      open_stream(*primary_address_),
+      [this](const PrimaryMessage& message) { handle_message(message); },
+      [this](const Error& error) {
+        if (is_established_) {
+          log_info("lost the primary of shard {}: {}", shard_, error.message);
+        }
+        disconnect();
+      });
+  // On a slow link, one reply can take longer than silence_timeout.
+  connection_->set_partial_frame_handler([this] { record_input(); });
+  connection_->send({identity_.epoch, epoch_,
+                     Hello{context_.cluster.cluster_id, shard_, identity_.host, ++session_number_,
+                           committed_position_}});
+}
+
+void PrimarySession::disconnect() {
+  is_established_ = false;
+  connection_.reset();
+  retry_timer_->cancel();
+  if (primary_address_) {
+    retry_timer_->start(retry_delay_);
+    retry_delay_ = std::clamp(2 * retry_delay_, min_retry_delay, max_retry_delay);
+  }
+}
+
+void PrimarySession::record_input() {
+  unanswered_ping_count_ = 0;
+  connection_ping_count_ = 0;
+}
+
+void PrimarySession::handle_message(const PrimaryMessage& message) {
+  record_input();
+  if (std::holds_alternative<Pong>(message)) {
+    retry_delay_ = {};
+  } else if (std::holds_alternative<StallNotice>(message)) {
+    has_stall_notice_ = true;
+  } else if (const auto* welcome = std::get_if<Welcome>(&message)) {
+    record_committed_position(welcome->committed_position);
+    is_established_ = true;
+    delegate_.on_session_start();
+    send_message(delegate_.make_ping());
+  } else {
+    delegate_.on_message(message);
+  }
+}
+
+void PrimarySession::check_liveness() {
+  ping_timer_->start(ping_interval);
+  unanswered_ping_count_ = std::min(unanswered_ping_count_ + 1, 1 << 20);
+  const Duration timeout = is_established_ ? silence_timeout : connect_timeout;
+  if (connection_ && connection_ping_count_++ * ping_interval >= timeout) {
+    disconnect();
+  }
+  send_message(delegate_.make_ping());
+  open_standby_streams();
+}
+
+}  // namespace fencevol

@@ -1,0 +1,72 @@
+// A host's connection to the primary of one shard, across reconnects and failovers.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/reports.h"
+#include "protocol/connection.h"
+#include "protocol/shard_messages.h"
+#include "runtime/net/idle_stream.h"
+#include "runtime/node_context.h"
+
+namespace fencevol {
+
+class PrimarySession final : public PrimarySender {
+ public:
+  class Delegate {
+   public:
+    // I10: the delegate reclaims and resends before it returns.
+    virtual void on_session_start() = 0;
+    virtual void on_message(const PrimaryMessage& message) = 0;
+    virtual Ping make_ping() = 0;
+
+   protected:
+    ~Delegate() = default;
+  };
+
+  PrimarySession(const NodeContext& context, HostIdentity identity, ShardId shard,
+                 Delegate& delegate);
+
+  // Adopts a newer shard epoch, and from then on ignores every message of older ones (I10).
+  void set_view(const View& view);
+  void send_message(HostMessageBody body) override;
+  void record_committed_position(const LogPosition& position);
+  void stop();
+
+  uint64_t get_session_number() const { return session_number_; }
+  bool has_stall_notice() const { return has_stall_notice_; }
+  HostShardReport get_report() const;
+
+ private:
+  void connect();
+  std::unique_ptr<Stream> open_stream(const std::string& address);
+  void set_standby_addresses(const View& view);
+  void open_standby_streams();
+  void disconnect();
+  void record_input();
+  void handle_message(const PrimaryMessage& message);
+  void check_liveness();
+
+  NodeContext context_;
+  HostIdentity identity_;
+  ShardId shard_;
+  Delegate& delegate_;
+  ShardEpoch epoch_{};
+  std::optional<std::string> primary_address_;  // Empty while the epoch has no primary.
+  LogPosition committed_position_;
+  uint64_t session_number_ = 0;
+  bool is_established_ = false;
+  bool has_stall_notice_ = false;  // On the current connection.
+  Duration retry_delay_{};
+  // Time is counted in pings, so that a pause of this process is not taken for silence.
+  int unanswered_ping_count_ = 0;
+  int connection_ping_count_ = 0;  // Unanswered on the current connection.
+  std::unique_ptr<Connection<PrimaryMessage, HostMessage>> connection_;
+  // By address: an idle stream to each in-sync backup, so that its promotion needs no handshake.
+  std::map<std::string, std::unique_ptr<IdleStream>> standby_streams_;
+  std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> ping_timer_;
+};
+
+}  // namespace fencevol

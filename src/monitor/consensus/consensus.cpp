@@ -1,0 +1,323 @@
+#include "monitor/consensus/consensus.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "cluster/heartbeat.h"
+
+namespace fencevol {
+namespace {
+
+// After it has voted, a monitor leaves the election this long to finish.
+constexpr Duration campaign_delay = 150ms;
+
+}  // namespace
+
+Consensus::Consensus(MonitorId self, size_t monitor_count, Incarnation process,
+                     ConsensusState state, TimePoint now)
+    : self_(self),
+      process_(process),
+      peers_(monitor_count),
+      state_(std::move(state)),
+      write_time_(now - campaign_delay) {
+  state_.generations.values.resize(monitor_count);
+  durable_ = state_;
+  if (is_collecting_reports()) {
+    start_recovery();
+  }
+}
+
+// I16: every majority is counted through this function, so none includes a superseded monitor.
+const ConsensusStatus* Consensus::find_status(MonitorId peer_id, TimePoint now) const {
+  const Peer& peer = peers_[to_integer(peer_id)];
+  const bool is_valid = peer.receive_time && now - *peer.receive_time < peer_timeout &&
+                        !state_.generations.is_superseded(peer_id, peer.status->generations);
+  return is_valid ? &*peer.status : nullptr;
+}
+
+template <class Predicate>
+bool Consensus::has_majority(TimePoint now, Predicate matches) const {
+  size_t count = 1;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const ConsensusStatus* status = find_status(MonitorId{index}, now);
+    if (status != nullptr && status->condition == DiskCondition::current && matches(*status)) {
+      ++count;
+    }
+  }
+  return count >= get_majority(peers_.size());
+}
+
+const ConsensusStatus* Consensus::find_leader(TimePoint now) const {
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const ConsensusStatus* status = find_status(MonitorId{index}, now);
+    if (status != nullptr && status->role == ConsensusRole::leader && status->term == state_.term) {
+      return status;
+    }
+  }
+  return nullptr;
+}
+
+bool Consensus::has_quorum(TimePoint now) const {
+  if (is_leader()) {
+    return committed_.term == state_.term && has_majority(now, [](const auto&) { return true; });
+  }
+  const ConsensusStatus* leader = find_leader(now);
+  return is_current() && leader != nullptr && leader->committed.term == state_.term;
+}
+
+ConsensusStatus Consensus::get_status(TimePoint now) const {
+  return {
+      .condition = durable_.condition,
+      .generations = (durable_.condition == DiskCondition::lost ? state_ : durable_).generations,
+      .role = durable_.term == state_.term ? role_ : ConsensusRole::follower,
+      .term = durable_.term,
+      .vote = durable_.vote,
+      .accepted = durable_.get_ballot(),
+      .committed = committed_,
+      .is_ready_to_vote =
+          is_current() && is_durable() && !is_leader() && find_leader(now) == nullptr};
+}
+
+ConsensusMessage Consensus::make_message(MonitorId receiver, TimePoint now) {
+  Peer& peer = peers_[to_integer(receiver)];
+  ConsensusMessage message{.status = get_status(now)};
+  const Ballot accepted = message.status.accepted;
+  const bool is_proposal = is_leader() && accepted.term == state_.term;
+  if (peer.receive_time && accepted > peer.status->accepted && accepted != peer.sent_ballot &&
+      (is_proposal || peer.status->condition != DiskCondition::current)) {
+    message.view = *durable_.view;
+    peer.sent_ballot = accepted;
+  }
+  return message;
+}
+
+void Consensus::handle_disconnect(MonitorId peer) {
+  peers_[to_integer(peer)].receive_time.reset();
+  peers_[to_integer(peer)].sent_ballot = {};
+}
+
+void Consensus::handle_message(MonitorId sender, ConsensusMessage message, TimePoint now) {
+  Peer& peer = peers_[to_integer(sender)];
+  if (peer.status && peer.status->generations != message.status.generations) {
+    peer.sent_ballot = {};  // It may have ignored the view of a superseded monitor.
+  }
+  peer.status = message.status;
+  peer.receive_time = now;
+  record_generations(message.status.generations);
+  if (is_collecting_reports()) {
+    collect_report(std::move(message));
+  } else if (message.status.condition == DiskCondition::current &&
+             find_status(sender, now) != nullptr) {
+    follow_status(sender, std::move(message));
+    count_statuses(now);
+  }
+}
+
+void Consensus::record_generations(const Generations& generations) {
+  const Generation own = state_.generations.get_generation(self_);
+  is_dirty_ = state_.generations.merge_generations(generations) || is_dirty_;
+  if (state_.generations.get_generation(self_) != own) {
+    increment_counter<"membership.monitor_superseded">();
+    start_recovery();
+  }
+}
+
+void Consensus::follow_status(MonitorId sender, ConsensusMessage message) {
+  const ConsensusStatus& status = message.status;
+  if (status.term > state_.term) {
+    state_.term = status.term;
+    state_.vote.reset();
+    role_ = ConsensusRole::follower;
+    is_dirty_ = true;
+  }
+  learn_commit(status.committed);
+  if (status.term < state_.term) {
+    return;
+  }
+  if (status.role == ConsensusRole::candidate && !state_.vote &&
+      status.accepted >= state_.get_ballot()) {
+    state_.vote = sender;
+    is_dirty_ = true;
+  }
+  if (status.role == ConsensusRole::leader) {
+    FENCEVOL_CHECK(!is_leader(), "two leaders in term {}", state_.term);
+    role_ = ConsensusRole::follower;
+    if (message.view && status.accepted.term == state_.term &&
+        status.accepted > state_.get_ballot()) {
+      state_.accepted_term = state_.term;
+      state_.view = std::make_shared<const View>(std::move(*message.view));
+      is_dirty_ = true;
+      learn_commit(status.committed);
+    }
+  }
+}
+
+void Consensus::learn_commit(Ballot committed) {
+  if (committed == state_.get_ballot() && committed > committed_) {
+    committed_ = committed;
+    committed_view_ = state_.view;
+  }
+}
+
+// Wins the election, or commits the proposal, once a majority has made its part durable.
+void Consensus::count_statuses(TimePoint now) {
+  if (!is_durable()) {
+    return;
+  }
+  if (role_ == ConsensusRole::candidate && has_majority(now, [this](const ConsensusStatus& status) {
+        return status.term == state_.term && status.vote == self_ &&
+               status.accepted <= state_.get_ballot();
+      })) {
+    role_ = ConsensusRole::leader;
+    state_.accepted_term = state_.term;
+    is_dirty_ = true;
+  } else if (is_leader() && has_majority(now, [this](const ConsensusStatus& status) {
+               return status.term == state_.term && status.accepted == state_.get_ballot();
+             })) {
+    learn_commit(state_.get_ballot());
+  }
+}
+
+void Consensus::propose(View view) {
+  FENCEVOL_CHECK(can_propose() && view.version == committed_.version + 1, "version={} committed={}",
+                 view.version, committed_.version);
+  state_.view = std::make_shared<const View>(std::move(view));
+  is_dirty_ = true;
+}
+
+void Consensus::run_tick(TimePoint now) {
+  if (is_leader()) {
+    // The limit follows the disk's latency, so that a cluster of slow disks keeps a leader.
+    const bool is_disk_stalled =
+        writing_ && now - write_time_ > std::max(peer_timeout, 3 * last_write_duration_);
+    if (is_disk_stalled || !has_majority(now, [](const auto&) { return true; })) {
+      increment_counter<"membership.leader_resigned">();
+      role_ = ConsensusRole::follower;
+    }
+  } else {
+    start_campaign(now);
+  }
+}
+
+void Consensus::start_campaign(TimePoint now) {
+  const auto would_vote = [this](const ConsensusStatus& status) {
+    return status.is_ready_to_vote && status.accepted <= state_.get_ballot();
+  };
+  if (get_status(now).is_ready_to_vote && now - write_time_ >= campaign_delay &&
+      has_majority(now, would_vote)) {
+    increment_counter<"membership.campaign">();
+    role_ = ConsensusRole::candidate;
+    ++state_.term;
+    state_.vote = self_;
+    is_dirty_ = true;
+  }
+}
+
+std::optional<ConsensusState> Consensus::start_write(TimePoint now) {
+  // A lost disk stays untouched until the recovery, since it may be another node's.
+  if (writing_ || state_.condition == DiskCondition::lost || !std::exchange(is_dirty_, false)) {
+    return std::nullopt;
+  }
+  writing_ = state_;
+  write_time_ = now;
+  return writing_;
+}
+
+void Consensus::finish_write(TimePoint now) {
+  durable_ = *std::exchange(writing_, std::nullopt);
+  last_write_duration_ = now - std::exchange(write_time_, now);
+  count_statuses(now);
+}
+
+// A superseded disk is not `lost`: its successor may have ended before it did anything.
+void Consensus::start_recovery(uint64_t min_generation) {
+  const auto revoke_proof = [](ConsensusState& state) {
+    state.condition = std::max(state.condition, DiskCondition::unproven);
+  };
+  revoke_proof(state_);
+  revoke_proof(durable_);
+  if (writing_) {
+    revoke_proof(*writing_);
+  }
+  Generation& generation = state_.generations.values[to_integer(self_)];
+  generation = {std::max(generation.number + 1, min_generation), process_};
+  role_ = ConsensusRole::follower;
+  is_dirty_ = true;
+}
+
+void Consensus::collect_report(ConsensusMessage message) {
+  state_.term = std::max(state_.term, message.status.term);
+  if (message.view && message.status.accepted > state_.get_ballot()) {
+    state_.accepted_term = message.status.accepted.term;
+    state_.view = std::make_shared<const View>(std::move(*message.view));
+  }
+}
+
+bool Consensus::has_reported(MonitorId peer) const {
+  const std::optional<ConsensusStatus>& status = peers_[to_integer(peer)].status;
+  return status && !state_.generations.is_superseded(peer, status->generations) &&
+         status->generations.get_generation(self_) == state_.generations.get_generation(self_);
+}
+
+// I16. Either enough current monitors have reported to intersect every majority that included this
+// one, or every monitor has, and nothing shows that a majority of the disks lacks writes.
+void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_time) {
+  if (!is_collecting_reports()) {
+    return;
+  }
+  size_t report_count = 1;
+  size_t intact_disk_count = state_.condition != DiskCondition::lost ? 1 : 0;
+  size_t current_count = 0;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const std::optional<ConsensusStatus>& status = peers_[index].status;
+    if (has_reported(MonitorId{index}) && status->accepted <= state_.get_ballot()) {
+      ++report_count;
+      intact_disk_count += status->condition != DiskCondition::lost ? 1 : 0;
+      current_count += status->condition == DiskCondition::current ? 1 : 0;
+    }
+  }
+  const size_t majority = get_majority(peers_.size());
+  const bool has_all_reports = report_count == peers_.size() && intact_disk_count >= majority;
+  if (current_count >= majority) {
+    finish_recovery();
+  } else if (has_all_reports && is_confirmed_by_members) {
+    start_cold(wall_time);
+  }
+}
+
+// I22: the disks that have reported may all be old copies, which lack an earlier cold start too.
+void Consensus::start_cold(Duration wall_time) {
+  Generation& cold_start = state_.generations.cold_start;
+  const uint64_t known_number = std::max(cold_start, state_.view->confirmed_cold_start).number;
+  cold_start = {make_epoch_floor(known_number, wall_time), process_};
+  finish_recovery();
+}
+
+void Consensus::finish_recovery() {
+  increment_counter<"membership.monitor_recovered">();
+  state_.condition = DiskCondition::current;
+  state_.vote = self_;  // It may have voted in this term; this vote elects nobody.
+  is_dirty_ = true;
+}
+
+Status Consensus::force_recovery(const ViewPointer& member_view, Duration wall_time) {
+  if (!is_collecting_reports()) {
+    return make_error(ErrorCode::invalid_argument, "the monitor is not waiting");
+  }
+  if (member_view && member_view->version > state_.view->version) {
+    state_.view = member_view;
+  }
+  if (state_.view->version == 0) {
+    return make_error(ErrorCode::unavailable,
+                      "no view is available from its disk, another monitor, a target or a host");
+  }
+  const uint64_t floor = make_epoch_floor(
+      std::max(state_.generations.get_epoch_floor(), state_.view->epoch_floor), wall_time);
+  state_.term = std::max(state_.term + 1, floor);
+  start_recovery(floor);
+  start_cold(wall_time);
+  return {};
+}
+
+}  // namespace fencevol

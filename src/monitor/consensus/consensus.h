@@ -1,0 +1,143 @@
+// Consensus on the whole view, as a state machine without I/O.
+//
+// There are no requests and replies: each monitor repeats its durable ConsensusStatus to the
+// others, and votes, acceptances and commits are read off the statuses. A leader stamps the newest
+// view of its voters with its own term before it proposes another, and has one proposal at a time.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "cluster/generations.h"
+#include "cluster/member.h"
+
+namespace fencevol {
+
+// A monitor that has not been heard for this long is neither followed nor counted for quorum.
+inline constexpr Duration peer_timeout = 400ms;
+
+// Identifies one proposed view.
+struct Ballot {
+  uint64_t term = 0;
+  uint64_t version = 0;
+  auto operator<=>(const Ballot&) const = default;
+};
+
+// `unproven` may be current. `lost` is known to lack writes: it is empty, foreign or an old copy.
+enum class DiskCondition : uint8_t { current, unproven, lost };
+
+struct ConsensusState {
+  Ballot get_ballot() const { return {accepted_term, view->version}; }
+
+  DiskCondition condition{};
+  Generations generations;
+  uint64_t term = 0;
+  std::optional<MonitorId> vote;  // In `term`.
+  uint64_t accepted_term = 0;
+  ViewPointer view = std::make_shared<const View>();  // The accepted view.
+};
+
+enum class ConsensusRole : uint8_t { follower, candidate, leader };
+
+// Everything in it is durable on the sender, except for the generations of one whose disk is lost.
+struct ConsensusStatus {
+  DiskCondition condition{};  // Unless it is `current`, the rest serves recovery only (I16).
+  Generations generations;
+  ConsensusRole role{};
+  uint64_t term = 0;
+  std::optional<MonitorId> vote;
+  Ballot accepted;
+  Ballot committed;
+  bool is_ready_to_vote = false;  // The pre-vote: it has no leader, and its disk is idle.
+  bool operator==(const ConsensusStatus&) const = default;
+};
+
+struct ConsensusMessage {
+  ConsensusStatus status;
+  std::optional<View> view;  // The view of `status.accepted`, if the receiver needs it.
+};
+
+class Consensus {
+ public:
+  Consensus(MonitorId self, size_t monitor_count, Incarnation process, ConsensusState state,
+            TimePoint now);
+
+  // Inputs. Call run_tick() at randomized intervals; that separates competing candidates.
+  void run_tick(TimePoint now);
+  void handle_message(MonitorId sender, ConsensusMessage message, TimePoint now);
+  void handle_disconnect(MonitorId peer);
+  void finish_write(TimePoint now);
+  // Ends the recovery if there are enough reports. `is_confirmed_by_members`: see MemberViews.
+  void continue_recovery(bool is_confirmed_by_members, Duration wall_time);
+  // Requires can_propose(). `view.version` follows that of the committed view.
+  void propose(View view);
+  // Operator override of I16. `member_view` is the newest view that a member offered, or null.
+  Status force_recovery(const ViewPointer& member_view, Duration wall_time);
+
+  // Outputs. Returns the state to make durable, unless a write is in progress.
+  std::optional<ConsensusState> start_write(TimePoint now);
+  ConsensusStatus get_status(TimePoint now) const;
+  ConsensusMessage make_message(MonitorId receiver, TimePoint now);
+
+  bool is_current() const { return durable_.condition == DiskCondition::current; }
+  bool is_collecting_reports() const { return state_.condition != DiskCondition::current; }
+  bool is_leader() const { return role_ == ConsensusRole::leader; }
+  bool can_propose() const { return is_leader() && committed_ == state_.get_ballot(); }
+  // Whether this monitor is, or follows, a leader that has committed in its term.
+  bool has_quorum(TimePoint now) const;
+  const Generations& get_generations() const { return state_.generations; }
+  uint64_t get_term() const { return state_.term; }
+  const ViewPointer& get_accepted_view() const { return state_.view; }
+  const ViewPointer& get_durable_view() const { return durable_.view; }
+  // Null until this process has learned of a commit.
+  const ViewPointer& get_committed_view() const { return committed_view_; }
+  // Returns null unless `peer` is connected, and its status is recent and not superseded.
+  const ConsensusStatus* find_status(MonitorId peer, TimePoint now) const;
+  // Whether `peer` has reported its state after it recorded this monitor's generation.
+  bool has_reported(MonitorId peer) const;
+
+ private:
+  struct Peer {
+    std::optional<ConsensusStatus> status;
+    std::optional<TimePoint> receive_time;  // Reset when the connection closes.
+    Ballot sent_ballot;                     // Of the last view sent on this connection.
+  };
+
+  // Counts this monitor, and the peers with a current disk and a recent status that `matches`.
+  template <class Predicate>
+  bool has_majority(TimePoint now, Predicate matches) const;
+  const ConsensusStatus* find_leader(TimePoint now) const;
+  bool is_durable() const { return !is_dirty_ && !writing_; }
+
+  void record_generations(const Generations& generations);
+  void follow_status(MonitorId sender, ConsensusMessage message);
+  void learn_commit(Ballot committed);
+  void count_statuses(TimePoint now);
+  void start_campaign(TimePoint now);
+  void start_recovery(uint64_t min_generation = 0);
+  void collect_report(ConsensusMessage message);
+  void start_cold(Duration wall_time);
+  void finish_recovery();
+
+  const MonitorId self_;
+  const Incarnation process_;
+  std::vector<Peer> peers_;  // Indexed by MonitorId. The own element stays empty.
+
+  // Until its condition is `current`, it collects the newest term and view of all reports.
+  ConsensusState state_;
+  ConsensusRole role_ = ConsensusRole::follower;
+  bool is_dirty_ = false;
+
+  std::optional<ConsensusState> writing_;
+  TimePoint write_time_;  // When the write in progress started, or the last one ended.
+  Duration last_write_duration_{};
+  ConsensusState durable_;
+
+  Ballot committed_;
+  ViewPointer committed_view_;
+};
+
+}  // namespace fencevol

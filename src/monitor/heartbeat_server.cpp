@@ -1,0 +1,177 @@
+#include "monitor/heartbeat_server.h"
+
+#include "base/counters.h"
+#include "protocol/channels.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration session_idle_timeout = 20s;
+// Nothing is added to a longer output queue. Every message is repeated when it is needed.
+constexpr size_t max_queued_bytes = 64 * kibibyte;
+
+}  // namespace
+
+Status HeartbeatServer::listen() {
+  return context_.loop
+      .listen({context_.node.address, heartbeat_channel},
+              [this](std::unique_ptr<Stream> stream) { accept_stream(std::move(stream)); })
+      .map([this](auto listener) { listener_ = std::move(listener); });
+}
+
+void HeartbeatServer::accept_stream(std::unique_ptr<Stream> stream) {
+  if (sessions_.size() >= MemberRegistry::max_record_count) {
+    return;
+  }
+  const uint64_t id = next_session_id_++;
+  sessions_[id] = {
+      std::make_unique<Connection<MemberMessage, MonitorMessage>>(
+          std::move(stream), [this, id](MemberMessage& message) { handle_message(id, message); },
+          [this, id](const Error&) { close_session(id, true); }),
+      context_.loop.get_time()};
+}
+
+void HeartbeatServer::handle_message(uint64_t session_id, MemberMessage& message) {
+  Session& session = sessions_.at(session_id);
+  if (View* view = std::get_if<View>(&message)) {
+    if (view->cluster_id == identity_.cluster_id && view->hosts.size() <= max_host_count) {
+      observer_.on_offered_view(std::move(*view));
+    }
+    return;
+  }
+  const Heartbeat& heartbeat = std::get<Heartbeat>(message);
+  const bool is_congested = session.connection->get_stream().get_queued_bytes() > max_queued_bytes;
+  if (const Status status = register_heartbeat(session, heartbeat); !status) {
+    increment_counter<"membership.heartbeat_rejected">();
+    if (!is_congested) {
+      session.connection->send(HeartbeatRejection{status.error().message});
+    }
+    return;
+  }
+  const HeartbeatAcknowledgement acknowledgement = observer_.on_heartbeat(heartbeat);
+  if (!is_congested) {
+    session.connection->send(acknowledgement);
+  }
+  session.view_id =
+      std::max(session.view_id, ViewId{heartbeat.confirmed_cold_start, heartbeat.view_version});
+  send_view_update(session);
+}
+
+Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) {
+  if (heartbeat.incarnation == Incarnation{} || heartbeat.sequence == 0) {
+    return make_error(ErrorCode::invalid_argument, "heartbeat has incarnation {} and sequence {}",
+                      heartbeat.incarnation, heartbeat.sequence);
+  }
+  if (const HostHeartbeat* host = heartbeat.find_host()) {
+    if (host->name.empty() || host->name.size() > max_name_size ||
+        host->address.size() > max_name_size) {
+      return make_error(ErrorCode::invalid_argument,
+                        "host name has {} bytes and address has {}; expected 1 to {}",
+                        host->name.size(), host->address.size(), max_name_size);
+    }
+  } else if (to_integer(heartbeat.find_target()->target) >= context_.cluster.targets.size()) {
+    return make_error(ErrorCode::invalid_argument, "target index is {}; the cluster has {} targets",
+                      heartbeat.find_target()->target, context_.cluster.targets.size());
+  }
+  return check_target_identity(heartbeat);
+}
+
+// Two processes of one target are safe, but would keep voiding each other's proofs.
+Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
+  const TargetHeartbeat* target = heartbeat.find_target();
+  if (target == nullptr) {
+    return {};
+  }
+  const TimePoint now = context_.loop.get_time();
+  const size_t index = to_integer(target->target);
+  const std::string& name = context_.cluster.targets[index].name;
+  const std::vector<TargetEntry>& entries = observer_.get_accepted_view().targets;
+  registry_.advance_time(now);
+  const TargetHeartbeat* other =
+      registry_.find_other_process(target->target, heartbeat.incarnation, now);
+  // A monitor that has just started may have heard the second machine first.
+  const auto is_named = [&](const TargetHeartbeat& process) {
+    return index < entries.size() && entries[index].boot_id == process.boot_id;
+  };
+  std::string conflict;
+  if (index < entries.size() && entries[index].address != target->address) {
+    increment_counter<"membership.target_address_rejected">();
+    conflict = describe_address_conflict(name, target->address, entries[index].address);
+  } else if (other != nullptr && (is_named(*other) || !is_named(*target))) {
+    increment_counter<"membership.second_target_rejected">();
+    conflict = describe_process_conflict(name);
+  } else {
+    return {};
+  }
+  conflicts_.record_conflict(name, conflict, now);
+  return make_error(ErrorCode::busy, "{}", conflict);
+}
+
+Status HeartbeatServer::register_heartbeat(Session& session, const Heartbeat& heartbeat) {
+  if (const MonitorIdentity& expected = heartbeat.receiver; expected != identity_) {
+    return make_error(ErrorCode::invalid_argument,
+                      "this is monitor {} of {} in cluster {:x}; the sender's configuration "
+                      "expects monitor {} of {} in cluster {:x}",
+                      identity_.monitor, identity_.monitor_count, to_integer(identity_.cluster_id),
+                      expected.monitor, expected.monitor_count, to_integer(expected.cluster_id));
+  }
+  if (Status status = validate_heartbeat(heartbeat); !status) {
+    return status;
+  }
+  const bool is_first = session.incarnation == Incarnation{};
+  if (!is_first && session.incarnation != heartbeat.incarnation) {
+    return make_error(ErrorCode::protocol_violation, "incarnation changed from {} to {}",
+                      session.incarnation, heartbeat.incarnation);
+  }
+  session.receive_time = context_.loop.get_time();
+  if (!registry_.record_heartbeat(heartbeat, true, session.receive_time)) {
+    return make_error(ErrorCode::busy, "the monitor tracks the maximum of {} processes",
+                      MemberRegistry::max_record_count);
+  }
+  if (is_first) {
+    session.incarnation = heartbeat.incarnation;
+    registry_.add_connection(session.incarnation);
+  }
+  return {};
+}
+
+void HeartbeatServer::publish_view(ViewPointer view) {
+  history_.add_view(std::move(view));
+  for (auto& [id, session] : sessions_) {
+    send_view_update(session);
+  }
+}
+
+void HeartbeatServer::send_view_update(Session& session) {
+  const ViewPointer& view = history_.get_view();
+  if (view && view->get_id() > session.view_id && session.incarnation != Incarnation{} &&
+      session.connection->get_stream().get_queued_bytes() <= max_queued_bytes) {
+    // A view from before the cold start may be a lost one, to which the changes do not apply.
+    const bool has_base = session.view_id.cold_start == view->confirmed_cold_start;
+    session.connection->send(history_.make_update(has_base ? session.view_id.version : 0));
+    session.view_id = view->get_id();
+  }
+}
+
+void HeartbeatServer::close_session(uint64_t session_id, bool is_closed_by_member) {
+  const Incarnation incarnation = sessions_.at(session_id).incarnation;
+  sessions_.erase(session_id);
+  if (incarnation != Incarnation{}) {
+    registry_.remove_connection(incarnation, is_closed_by_member);
+    if (registry_.find_record(incarnation)->heartbeat.find_target() != nullptr) {
+      observer_.on_target_disconnect();
+    }
+  }
+}
+
+void HeartbeatServer::close_idle_sessions() {
+  const TimePoint now = context_.loop.get_time();
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto& [id, session] = *next++;
+    if (now - session.receive_time > session_idle_timeout) {
+      close_session(id, false);
+    }
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,68 @@
+// A monitor's connections from hosts and targets.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "monitor/identity_conflicts.h"
+#include "monitor/policy/member_registry.h"
+#include "protocol/connection.h"
+
+namespace fencevol {
+
+class HeartbeatServer {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    virtual const View& get_accepted_view() const = 0;
+    // `heartbeat` is valid, and recorded in the registry. The call must not wait for a disk.
+    virtual HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) = 0;
+    virtual void on_offered_view(View view) = 0;
+    virtual void on_target_disconnect() = 0;
+  };
+
+  HeartbeatServer(const NodeContext& context, MonitorIdentity identity, MemberRegistry& registry,
+                  IdentityConflicts& conflicts, Observer& observer)
+      : context_(context),
+        identity_(identity),
+        registry_(registry),
+        conflicts_(conflicts),
+        observer_(observer) {}
+
+  Status listen();
+  // Checks the parts that do not depend on the receiver, so it also serves relayed heartbeats.
+  Status validate_heartbeat(const Heartbeat& heartbeat);
+  // Sends the committed `view` to every member that has an older one.
+  void publish_view(ViewPointer view);
+  const ViewPointer& get_published_view() const { return history_.get_view(); }
+  void close_idle_sessions();
+
+ private:
+  struct Session {
+    std::unique_ptr<Connection<MemberMessage, MonitorMessage>> connection;
+    TimePoint receive_time;
+    Incarnation incarnation{};  // Zero until its first heartbeat.
+    ViewId view_id;             // The member has this view, or it is on its way.
+  };
+
+  void accept_stream(std::unique_ptr<Stream> stream);
+  void handle_message(uint64_t session_id, MemberMessage& message);
+  Status check_target_identity(const Heartbeat& heartbeat);
+  Status register_heartbeat(Session& session, const Heartbeat& heartbeat);
+  void send_view_update(Session& session);
+  void close_session(uint64_t session_id, bool is_closed_by_member);
+
+  const NodeContext context_;
+  const MonitorIdentity identity_;
+  MemberRegistry& registry_;
+  IdentityConflicts& conflicts_;
+  Observer& observer_;
+  ViewHistory history_;
+  std::map<uint64_t, Session> sessions_;
+  uint64_t next_session_id_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,403 @@
+#include "monitor/monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration min_tick_interval = 40ms;
+constexpr Duration tick_jitter = 20ms;
+constexpr uint64_t cleanup_tick_count = 100;
+constexpr uint64_t file_check_tick_count = 20;
+
+Result<MonitorIdentity> find_identity(const NodeContext& context) {
+  const std::vector<NodeConfig>& monitors = context.cluster.monitors;
+  if (monitors.size() % 2 == 0 || monitors.size() > max_monitor_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cluster has {} monitors; expected an odd number up to {}",
+                      monitors.size(), max_monitor_count);
+  }
+  const auto found = std::ranges::find(monitors, context.node.name, &NodeConfig::name);
+  if (found == monitors.end()) {
+    return make_error(ErrorCode::invalid_argument, "{} is not a monitor", context.node.name);
+  }
+  return MonitorIdentity{context.cluster.cluster_id,
+                         static_cast<MonitorId>(found - monitors.begin()),
+                         static_cast<uint32_t>(monitors.size())};
+}
+
+}  // namespace
+
+Task<Status> Monitor::format(NodeContext context) {
+  if (const Result<MonitorIdentity> identity = find_identity(context); !identity) {
+    co_return forward_error(identity);
+  }
+  if (context.cluster.targets.empty()) {
+    co_return make_error(ErrorCode::invalid_argument, "the cluster has no targets");
+  }
+  // Every monitor writes the same first view, so it must not depend on its own settings.
+  const Duration lease_timeout = context.cluster.monitors.front().settings.lease_timeout;
+  StateFile file(context);
+  co_return co_await file.format(
+      {.view = std::make_shared<const View>(make_initial_view(context.cluster, lease_timeout))});
+}
+
+Task<Result<std::unique_ptr<Monitor>>> Monitor::start(NodeContext context) {
+  const Result<MonitorIdentity> identity = find_identity(context);
+  if (!identity) {
+    co_return forward_error(identity);
+  }
+  auto file = std::make_unique<StateFile>(context);
+  Result<LoadedState> loaded = co_await file->load();
+  if (!loaded) {
+    co_return forward_error(loaded);
+  }
+  std::unique_ptr<Monitor> monitor(
+      new Monitor(context, *identity, std::move(file), std::move(*loaded)));
+  const Status status = monitor->server_.listen()
+                            .and_then([&] { return monitor->links_.listen(); })
+                            .and_then([&] { return monitor->locator_.listen(); })
+                            .and_then([&] { return monitor->floors_.listen(); });
+  if (!status) {
+    co_return forward_error(status);
+  }
+  if (!monitor->consensus_.is_current()) {
+    log_warning("waiting: {}", monitor->describe_wait());
+  }
+  monitor->run_tick();
+  co_return monitor;
+}
+
+Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
+                 std::unique_ptr<StateFile> file, LoadedState loaded)
+    : context_(context),
+      identity_(identity),
+      file_(std::move(file)),
+      disk_description_(loaded.description.empty() ? "another disk has been used in its name"
+                                                   : std::move(loaded.description)),
+      consensus_(identity.monitor, identity.monitor_count, Incarnation{context.loop.get_random()},
+                 std::move(loaded.state), context.loop.get_time()),
+      grantor_(context.node.settings.lease_timeout, context.loop.get_time()),
+      registry_(context.node.settings, context.cluster.targets.size(), context.loop.get_time()),
+      server_(context, identity, registry_, conflicts_, *this),
+      links_(context, identity, conflicts_, *this),
+      floors_(context, identity, consensus_, *file_, loaded.floors),
+      peers_(identity.monitor_count),
+      member_views_(context.loop.get_time(), context.node.settings.lease_timeout),
+      locator_(context),
+      announcer_(context, identity, registry_, consensus_),
+      tick_timer_(context.loop.create_timer([this] { run_tick(); })),
+      step_timer_(context.loop.create_timer([this] { run_step(); })) {}
+
+const View& Monitor::get_view() const {
+  const ViewPointer& committed = consensus_.get_committed_view();
+  return committed ? *committed : get_accepted_view();
+}
+
+std::string Monitor::describe_wait() const {
+  std::vector<std::string_view> missing;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (MonitorId{index} != get_id() && !consensus_.has_reported(MonitorId{index})) {
+      missing.emplace_back(context_.cluster.monitors[index].name);
+    }
+  }
+  if (!missing.empty()) {
+    return fmt::format("{}, so it needs the state of {}", disk_description_,
+                       fmt::join(missing, ", "));
+  }
+  return fmt::format("{}, and {}", disk_description_,
+                     member_views_.find_wait_reason(get_accepted_view(), context_.loop.get_time())
+                         .value_or("no majority of the monitors has an intact disk"));
+}
+
+std::set<std::string> Monitor::list_conflicts(TimePoint now) const {
+  const std::vector<std::string> own = conflicts_.list_conflicts(now);
+  std::set<std::string> conflicts(own.begin(), own.end());
+  for (const PeerRecord& peer : peers_) {
+    conflicts.insert(peer.conflicts.begin(), peer.conflicts.end());
+  }
+  return conflicts;
+}
+
+void Monitor::request_fence(HostIdentity host) {
+  if (leadership_ && leadership_->add_fence_request(host)) {
+    schedule_step(true);
+  }
+}
+
+void Monitor::propose_decision(Decision decision) {
+  track_leadership();
+  publish_committed_view();
+  consensus_.propose(leadership_->make_proposal(std::move(decision)));
+  links_.close_replaced_links();
+  schedule_step(false);
+}
+
+Status Monitor::force_recovery() {
+  const Duration wall_time = context_.loop.get_wall_time();
+  return consensus_.force_recovery(member_views_.get_offered_view(), wall_time).map([this] {
+    increment_counter<"membership.monitor_forced">();
+    context_.events.record_event(
+        "override", context_.node.name,
+        fmt::format("view version {} is taken as current", get_accepted_view().version));
+    schedule_step(false);
+  });
+}
+
+HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
+  const TimePoint now = context_.loop.get_time();
+  relay_heartbeat(heartbeat, now);
+  if (heartbeat.is_urgent && leadership_) {
+    schedule_step(true);
+  }
+  HeartbeatAcknowledgement acknowledgement{.send_time = heartbeat.send_time};
+  if (const HostHeartbeat* host = heartbeat.find_host(); host != nullptr && host->identity) {
+    acknowledgement.epoch = host->identity->epoch;
+  }
+  const View& accepted = get_accepted_view();
+  member_views_.record_heartbeat(heartbeat);
+  if (!consensus_.is_current()) {  // I16
+    acknowledgement.is_view_requested = member_views_.is_offer_needed(heartbeat, accepted, now);
+    return acknowledgement;
+  }
+  acknowledgement.accepted_version = accepted.version;
+  acknowledgement.generations = consensus_.get_generations();
+  if (heartbeat.find_target() != nullptr) {
+    acknowledgement.floors = floors_.get_floors();
+  } else if (acknowledgement.generations.cold_start > accepted.confirmed_cold_start ||
+             heartbeat.confirmed_cold_start != accepted.confirmed_cold_start) {
+    return acknowledgement;  // I22: a lost view may have started or ended the host's epoch.
+  }
+  if (const ViewPointer& committed = consensus_.get_committed_view()) {
+    acknowledgement.lease_duration = grantor_.grant_lease(heartbeat, accepted, *committed, now);
+  }
+  return acknowledgement;
+}
+
+void Monitor::relay_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const MonitorId peer{index};
+    if ((heartbeat.unreachable_monitors >> index & 1) != 0) {
+      const ConsensusStatus* status = consensus_.find_status(peer, now);
+      if (status != nullptr && status->role == ConsensusRole::leader && links_.can_send(peer)) {
+        increment_counter<"membership.heartbeat_relayed">();
+        links_.send(peer, heartbeat);
+      }
+    }
+  }
+}
+
+void Monitor::on_offered_view(View view) {
+  if (!consensus_.is_current()) {
+    member_views_.record_offer(std::move(view));
+  }
+}
+
+void Monitor::on_target_disconnect() {
+  resend_peer_states();
+  schedule_step(true);
+}
+
+void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
+  const TimePoint now = context_.loop.get_time();
+  if (const Heartbeat* heartbeat = std::get_if<Heartbeat>(&payload)) {
+    if (server_.validate_heartbeat(*heartbeat) &&
+        registry_.record_heartbeat(*heartbeat, false, now) && heartbeat->is_urgent) {
+      schedule_step(true);
+    }
+    return;
+  }
+  auto& state = std::get<PeerState>(payload);
+  PeerRecord& record = peers_[to_integer(peer)];
+  // The answer to a first status may carry a view.
+  if (!std::exchange(record.is_heard, true)) {
+    record.sent_status.reset();
+  }
+  record.observation = std::move(state.observation);
+  record.conflicts = std::move(state.conflicts);
+  consensus_.handle_message(peer, std::move(state.consensus), now);
+  const Observation& observation = record.observation;
+  if (consensus_.is_collecting_reports()) {
+    floors_.merge_floors(observation.floors);
+  }
+  schedule_step(!observation.absent_hosts.empty() || !observation.expired_leases.empty() ||
+                std::ranges::any_of(observation.targets, [](const TargetPresence& target) {
+                  return target.presence.is_disconnected;
+                }));
+  links_.close_replaced_links();
+}
+
+std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
+  std::vector<std::string> addresses = locator_.list_addresses(&get_accepted_view(), peer);
+  // The view on an old disk can have an outdated address for every peer.
+  if (consensus_.is_collecting_reports()) {
+    addresses.push_back(context_.cluster.monitors[to_integer(peer)].address);
+  }
+  return addresses;
+}
+
+void Monitor::on_peer_disconnect(MonitorId peer) {
+  peers_[to_integer(peer)] = {};
+  consensus_.handle_disconnect(peer);
+  schedule_step(false);
+}
+
+void Monitor::run_tick() {
+  const TimePoint now = context_.loop.get_time();
+  tick_timer_->start(min_tick_interval +
+                     Duration(context_.loop.get_random() % tick_jitter.count()));
+  registry_.advance_time(now);
+  links_.run_tick();
+  consensus_.run_tick(now);
+  if (tick_count_ % file_check_tick_count == 0) {
+    if (const Status status = file_->check_identity(); !status) {
+      conflicts_.record_conflict(
+          context_.node.name,
+          fmt::format(
+              "{}: {}; restart it while the other monitors run, so that it recovers its state",
+              context_.node.name, status.error().message),
+          now);
+    }
+  }
+  if (++tick_count_ % cleanup_tick_count == 0) {
+    server_.close_idle_sessions();
+    floors_.close_idle_sessions();
+    registry_.remove_old_records(get_view(), now);
+  }
+  if (leadership_ && !consensus_.can_propose()) {
+    leadership_->record_outages(get_view(), collect_current_evidence());
+  }
+  announcer_.run_tick(now);
+  resend_peer_states();
+  schedule_step(true);
+}
+
+void Monitor::resend_peer_states() {
+  for (PeerRecord& peer : peers_) {
+    peer.sent_status.reset();
+  }
+}
+
+void Monitor::schedule_step(bool is_policy_due) {
+  is_policy_due_ = is_policy_due_ || is_policy_due;
+  step_timer_->start_unless_pending({});
+}
+
+void Monitor::run_step() {
+  const TimePoint now = context_.loop.get_time();
+  consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now),
+                               context_.loop.get_wall_time());
+  links_.close_replaced_links();
+  track_leadership();
+  publish_committed_view();
+  if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
+    if (auto decision = leadership_->run_policy(get_view(), collect_current_evidence())) {
+      propose_decision(std::move(*decision));
+    }
+  }
+  save_state(now);
+  send_peer_states(now);
+}
+
+void Monitor::track_leadership() {
+  if (!consensus_.is_leader()) {
+    leadership_.reset();
+  } else if (!leadership_ || leadership_->get_term() != consensus_.get_term()) {
+    leadership_.emplace(context_, consensus_.get_term());
+  }
+}
+
+void Monitor::publish_committed_view() {
+  const ViewPointer& view = consensus_.get_committed_view();
+  if (view == server_.get_published_view()) {
+    return;
+  }
+  if (leadership_ && consensus_.can_propose()) {
+    leadership_->record_committed_events();
+  }
+  server_.publish_view(view);
+  is_policy_due_ = true;
+}
+
+Observation Monitor::make_observation(TimePoint now) {
+  registry_.advance_time(now);
+  const View& durable = *consensus_.get_durable_view();
+  Observation observation = registry_.make_observation(durable, now);
+  observation.expired_leases = grantor_.list_expired_leases(durable, now);
+  observation.view_version = durable.version;
+  observation.floors = floors_.get_floors();
+  return observation;
+}
+
+Evidence Monitor::collect_current_evidence() {
+  const TimePoint now = context_.loop.get_time();
+  const Observation own = make_observation(now);
+  std::vector<const Observation*> observations{&own};
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    // I2: a `fencing` that was accepted in an earlier term may have been overwritten since, and
+    // the lease renewed. Only monitors that have accepted a view of this term count.
+    const ConsensusStatus* status = consensus_.find_status(MonitorId{index}, now);
+    if (status != nullptr && status->condition == DiskCondition::current &&
+        status->accepted.term == consensus_.get_term()) {
+      observations.push_back(&peers_[index].observation);
+    }
+  }
+  Evidence evidence = collect_evidence(get_view(), registry_, observations, peers_.size(), now);
+  evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
+  evidence.wall_time = context_.loop.get_wall_time();
+  evidence.cold_start = consensus_.get_generations().cold_start;
+  return evidence;
+}
+
+void Monitor::save_state(TimePoint now) {
+  // I22: the disk becomes current only after it has the floors of the other monitors.
+  if (!consensus_.is_current() && !consensus_.is_collecting_reports() && !floors_.is_durable()) {
+    floors_.schedule_save();
+    return;
+  }
+  std::optional<ConsensusState> state = consensus_.start_write(now);
+  if (!state) {
+    return;
+  }
+  tasks_.spawn(file_->save(std::move(*state)), [this](const Status& status) {
+    if (!status) {
+      context_.runtime.exit_with_error(status.error());
+      return;
+    }
+    const bool was_current = consensus_.is_current();
+    consensus_.finish_write(context_.loop.get_time());
+    if (!was_current && consensus_.is_current()) {
+      member_views_.discard_offer();
+      // I2: the monitor that this one replaces may have granted leases until now.
+      grantor_.assume_grants_at(context_.loop.get_time());
+      context_.events.record_event(
+          "monitor_recovery", context_.node.name,
+          fmt::format("{}; it continues with view version {}", disk_description_,
+                      consensus_.get_durable_view()->version));
+    }
+    schedule_step(false);
+  });
+}
+
+void Monitor::send_peer_states(TimePoint now) {
+  const ConsensusStatus status = consensus_.get_status(now);
+  std::optional<Observation> observation;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const MonitorId peer{index};
+    if (peers_[index].sent_status != status && links_.can_send(peer)) {
+      if (!observation) {
+        observation = make_observation(now);
+      }
+      peers_[index].sent_status = status;
+      links_.send(peer, PeerState{consensus_.make_message(peer, now), *observation,
+                                  conflicts_.list_conflicts(now)});
+    }
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,102 @@
+// A monitor: connects consensus, its state file, the leases and the policy. It runs on one loop,
+// and nothing on that loop waits for the disk.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "monitor/address_announcer.h"
+#include "monitor/consensus/consensus.h"
+#include "monitor/heartbeat_server.h"
+#include "monitor/lease_grantor.h"
+#include "monitor/peer_links.h"
+#include "monitor/policy/leadership.h"
+#include "monitor/recovery/floor_server.h"
+#include "monitor/recovery/member_views.h"
+#include "monitor/recovery/state_file.h"
+
+namespace fencevol {
+
+class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Observer {
+ public:
+  // Writes the state of a new cluster (I3).
+  static Task<Status> format(NodeContext context);
+  // Loads the state and starts to listen. A later disk failure ends the process.
+  static Task<Result<std::unique_ptr<Monitor>>> start(NodeContext context);
+
+  MonitorId get_id() const { return identity_.monitor; }
+  const Consensus& get_consensus() const { return consensus_; }
+  const MemberRegistry& get_registry() const { return registry_; }
+  // Describes the processes that this monitor or a peer refuses.
+  std::set<std::string> list_conflicts(TimePoint now) const;
+  // The committed view, or the accepted one while this process knows of no commit.
+  const View& get_view() const;
+  // Describes get_view(). Valid until control returns to the loop.
+  Evidence collect_current_evidence();
+  // What a monitor that is not current waits for.
+  std::string describe_wait() const;
+
+  // Holds until the epoch ends or this monitor stops leading.
+  void request_fence(HostIdentity host);
+  // Requires Consensus::can_propose().
+  void propose_decision(Decision decision);
+  // A waiting monitor has collected the views of the running members by this time.
+  TimePoint get_view_collection_time() const { return member_views_.get_offer_deadline(); }
+  Status force_recovery();
+
+ private:
+  struct PeerRecord {
+    Observation observation;
+    std::vector<std::string> conflicts;
+    std::optional<ConsensusStatus> sent_status;  // Reset to have the state sent again.
+    bool is_heard = false;                       // On the current connection.
+  };
+
+  Monitor(const NodeContext& context, MonitorIdentity identity, std::unique_ptr<StateFile> file,
+          LoadedState loaded);
+
+  const View& get_accepted_view() const override { return *consensus_.get_accepted_view(); }
+  HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) override;
+  void on_offered_view(View view) override;
+  void on_target_disconnect() override;
+  void on_peer_message(MonitorId peer, PeerPayload& payload) override;
+  void on_peer_disconnect(MonitorId peer) override;
+  std::vector<std::string> list_peer_addresses(MonitorId peer) const override;
+
+  void run_tick();
+  void schedule_step(bool is_policy_due);
+  // Draws the consequences of every input since the last step.
+  void run_step();
+  void track_leadership();
+  void publish_committed_view();
+  void save_state(TimePoint now);
+  void send_peer_states(TimePoint now);
+  void resend_peer_states();
+  void relay_heartbeat(const Heartbeat& heartbeat, TimePoint now);
+  Observation make_observation(TimePoint now);
+
+  const NodeContext context_;
+  const MonitorIdentity identity_;
+  const std::unique_ptr<StateFile> file_;
+  const std::string disk_description_;
+  Consensus consensus_;
+  LeaseGrantor grantor_;
+  MemberRegistry registry_;
+  IdentityConflicts conflicts_;
+  HeartbeatServer server_;
+  PeerLinks links_;
+  FloorServer floors_;
+  std::vector<PeerRecord> peers_;  // Indexed by MonitorId.
+  std::optional<Leadership> leadership_;
+  MemberViews member_views_;
+  MonitorLocator locator_;
+  AddressAnnouncer announcer_;
+  bool is_policy_due_ = false;
+  uint64_t tick_count_ = 0;
+  const std::unique_ptr<Timer> tick_timer_;
+  const std::unique_ptr<Timer> step_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,166 @@
+// The administration protocol of monitors (admin_channel), and its client side.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "cluster/reports.h"
+#include "monitor/policy/host_hold.h"
+#include "monitor/policy/reconfiguration.h"
+#include "protocol/channels.h"
+#include "protocol/rpc.h"
+#include "runtime/node_context.h"
+
+namespace fencevol {
+
+// `waiting`: its disk is not proven current (I16).
+enum class MonitorState : uint8_t { down, waiting, follower, leader };
+// `in_sync`: in every shard's in-sync set, as a serving primary or a proven backup.
+// `resyncing`: sends heartbeats but is not `in_sync`; its shard reports give the reason.
+// `draining`: drained, but still in some in-sync set. `drained`: in none.
+enum class TargetState : uint8_t { in_sync, resyncing, down, draining, drained };
+
+std::string_view get_state_name(MonitorState state);
+std::string_view get_state_name(TargetState state);
+std::string_view get_state_name(HostState state);
+std::string_view get_role_name(ReplicaRole role);
+
+struct MonitorStatus {
+  std::string name;
+  MonitorState state{};
+  uint64_t term = 0;
+  uint64_t view_version = 0;
+  std::string waiting_reason;
+};
+
+struct HostStatus {
+  std::string name;
+  HostState state{};
+  HostEpoch epoch{};
+  bool has_lease = false;
+  Duration silence{};  // Since the last heartbeat.
+  HostReport report;   // The last one of the current epoch; empty if there is none.
+};
+
+struct TargetStatus {
+  std::string name;
+  TargetState state{};
+  bool has_lease = false;
+  Duration silence{};
+  std::vector<ShardReport> shards;  // The last reports; empty if there are none.
+  StoreReport store;
+};
+
+struct ShardStatus {
+  bool is_serving = false;
+  std::string waiting_reason;  // Why it is not serving.
+};
+
+// The cluster as one monitor sees it.
+struct ClusterStatus {
+  std::string monitor_name;  // The monitor that answered.
+  // Without quorum, the other fields describe the last state that the monitor knows.
+  bool has_quorum = false;
+  View view;  // Has no hosts, targets or shards if the monitor has no state.
+  std::vector<MonitorStatus> monitors;  // Indexed by MonitorId.
+  std::vector<HostStatus> hosts;        // Indexed like view.hosts.
+  std::vector<TargetStatus> targets;    // Indexed like view.targets.
+  std::vector<ShardStatus> shards;      // Indexed like view.shards.
+  // Conditions that need an operator, such as two processes with one host name.
+  std::vector<std::string> warnings;
+};
+
+// The leader answers ErrorCode::timeout if a requested change takes longer. The change continues.
+inline constexpr Duration monitor_request_timeout = 1s;
+
+// Response: ClusterStatus.
+struct GetClusterStatus {};
+
+// Response: the events that this monitor recorded. View changes are recorded by the leader. The
+// kinds are "joined", "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion",
+// "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "store_lost", "hold",
+// "unfence", "leader" and "monitor_recovery".
+struct GetMonitorEvents {};
+
+// To the leader. Response: the host's new epoch, once the view has ended `host.epoch`.
+struct FenceHostRequest {
+  HostIdentity host;
+};
+
+// To a `waiting` monitor: it accepts the newest state that it has seen as current. Empty response.
+struct ForceMonitorRequest {};
+
+// To the leader: `target` becomes the primary and the only in-sync target of each shard that has
+// no serving primary, except that shards with a newer running copy are forced only if no other
+// shard is. Response: those shards, once the view is committed.
+struct ForcePrimaryRequest {
+  TargetId target{};
+};
+
+struct ConfigChange {
+  DesiredConfig desired;
+  bool accepts_data_loss = false;
+};
+
+struct DrainChange {
+  TargetId target{};
+  bool is_drained = false;
+};
+
+using OperatorChange = std::variant<ConfigChange, DrainChange, HoldChange>;
+
+// To the leader. Response: a description of each change, once the view is committed.
+struct ReconfigureRequest {
+  uint64_t operator_revision = 0;  // The request is void unless the view has this value.
+  OperatorChange change;
+};
+
+using MonitorRequest = std::variant<GetClusterStatus, GetMonitorEvents, FenceHostRequest,
+                                    ForceMonitorRequest, ForcePrimaryRequest, ReconfigureRequest>;
+using MonitorResponse = std::variant<std::monostate, ClusterStatus, std::vector<Event>, HostEpoch,
+                                     std::vector<ShardId>, std::vector<std::string>>;
+
+template <class Response>
+Task<Result<Response>> call_monitor(EventLoop& loop, std::string address, MonitorRequest request,
+                                    Duration timeout) {
+  co_return take_alternative<Response>(
+      co_await call_remote<MonitorResponse>(loop, Endpoint{address, admin_channel}, request,
+                                            timeout),
+      address);
+}
+
+// In the functions below, `loop` and `cluster` outlive the task.
+
+// Returns the status from the best-informed monitor: the leader if one has quorum, otherwise the
+// monitor with the newest view. Fails only if no monitor answers within `timeout`.
+Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterConfig& cluster,
+                                                 Duration timeout = 2s);
+
+// Fences the current epoch of the host, across leader changes, and returns its new epoch once
+// `fenced` is committed. It revokes the host's clients, also if the host has no epoch.
+Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
+                                   std::string host_name, Duration timeout = 60s);
+
+// These retry across leader changes, and return a description of each change that they made.
+// Commits the values of `desired` that the view holds. `cluster` only locates the monitors.
+Task<Result<std::vector<std::string>>> apply_config(EventLoop& loop, const ClusterConfig& cluster,
+                                                    DesiredConfig desired, bool accepts_data_loss,
+                                                    Duration timeout);
+// Returns when the request is committed; the shards move afterwards.
+Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
+                                                          const ClusterConfig& cluster,
+                                                          std::string target_name, bool is_drained,
+                                                          Duration timeout);
+// Returns when the request is committed; the fence of an active host completes afterwards.
+Task<Result<std::vector<std::string>>> set_host_hold(EventLoop& loop, const ClusterConfig& cluster,
+                                                     HoldChange change, Duration timeout);
+
+// Operator overrides of I16. They lose committed state if the disk is in fact stale.
+Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name);
+Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
+                                                 std::string target_name);
+
+}  // namespace fencevol

@@ -1,0 +1,172 @@
+#include "monitor/monitor_admin_service.h"
+
+#include "monitor/monitor_status.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration poll_interval = 5ms;
+
+class RequestHandler {
+ public:
+  using Response = Task<Result<MonitorResponse>>;
+
+  RequestHandler(const NodeContext& context, Monitor& monitor)
+      : context_(context), monitor_(&monitor) {}
+
+  Response dispatch_request(const MonitorRequest& request) {
+    return std::visit([this](auto body) { return handle_request(body); }, request);
+  }
+
+ private:
+  // Fails if this monitor stops leading first, or after monitor_request_timeout.
+  Task<Status> wait_as_leader(Function<bool()> is_done) {
+    const Consensus& consensus = monitor_->get_consensus();
+    const uint64_t term = consensus.get_term();
+    const TimePoint deadline = context_.loop.get_time() + monitor_request_timeout;
+    while (consensus.is_leader() && consensus.get_term() == term) {
+      if (consensus.has_quorum(context_.loop.get_time()) && is_done()) {
+        co_return Status{};
+      }
+      if (context_.loop.get_time() >= deadline) {
+        co_return make_error(ErrorCode::timeout, "{} has not committed the change within {} ms",
+                             context_.node.name, monitor_request_timeout / 1ms);
+      }
+      co_await sleep_for(context_.loop, poll_interval);
+    }
+    co_return make_error(ErrorCode::unavailable, "{} is not the leader", context_.node.name);
+  }
+
+  Response handle_request(GetClusterStatus /*request*/) {
+    co_return make_cluster_status(context_, *monitor_);
+  }
+
+  Response handle_request(GetMonitorEvents /*request*/) { co_return context_.events.get_events(); }
+
+  // Returns the revoked epoch. It is later than that of `host` if the host has rejoined since the
+  // command read its state, because the clients may then have resumed.
+  Task<Result<HostIdentity>> revoke_clients(HostIdentity host) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    const HostEntry* entry = monitor_->get_view().find_host(host.host);
+    if (entry == nullptr) {
+      co_return make_error(ErrorCode::not_found, "no host has index {}", host.host);
+    }
+    if (entry->revoked_epoch >= host.epoch) {
+      co_return HostIdentity{host.host, entry->revoked_epoch};
+    }
+    host.epoch = entry->get_last_started_epoch();
+    Decision decision = decide_client_revocation(monitor_->get_view(), host.host);
+    status = co_await commit_decision(std::move(decision));
+    co_return status.map([host] { return host; });
+  }
+
+  Response handle_request(FenceHostRequest request) {
+    const Result<HostIdentity> revoked = co_await revoke_clients(request.host);
+    if (!revoked) {
+      co_return forward_error(revoked);
+    }
+    const HostIdentity host = *revoked;
+    const Status status = co_await wait_as_leader([this, host] {
+      monitor_->request_fence(host);
+      const HostEntry* entry = monitor_->get_view().find_host(host.host);
+      return entry != nullptr && entry->epoch > host.epoch;
+    });
+    co_return status.map([host] { return MonitorResponse{get_next(host.epoch)}; });
+  }
+
+  Response handle_request(ForceMonitorRequest /*request*/) {
+    // An earlier override would take an old disk's view although a member has a newer one.
+    while (context_.loop.get_time() < monitor_->get_view_collection_time()) {
+      co_await sleep_for(context_.loop, poll_interval);
+    }
+    co_return monitor_->force_recovery().map([] { return MonitorResponse{}; });
+  }
+
+  Response handle_request(ForcePrimaryRequest request) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    const View& view = monitor_->get_view();
+    Result<Decision> decision =
+        decide_forced_primary(view, monitor_->collect_current_evidence(), request.target);
+    if (!decision) {
+      co_return forward_error(decision);
+    }
+    std::vector<ShardId> shards;
+    for (uint32_t index = 0; index < view.shards.size(); ++index) {
+      if (decision->view.shards[index].revision != view.shards[index].revision) {
+        shards.push_back(ShardId{index});
+      }
+    }
+    status = co_await commit_decision(std::move(*decision));
+    co_return status.map([&shards] { return MonitorResponse{std::move(shards)}; });
+  }
+
+  Response handle_request(ReconfigureRequest request) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    if (const uint64_t revision = monitor_->get_view().operator_revision;
+        revision != request.operator_revision) {
+      co_return make_error(ErrorCode::stale, "operator_revision is {}; the request is for {}",
+                           revision, request.operator_revision);
+    }
+    Result<Decision> decision =
+        std::visit([this](const auto& change) { return decide_change(change); }, request.change);
+    if (!decision) {
+      co_return forward_error(decision);
+    }
+    std::vector<std::string> changes;
+    for (const ViewEvent& event : decision->events) {
+      changes.push_back(fmt::format("{}: {}", event.subject, event.detail));
+    }
+    status = co_await commit_decision(std::move(*decision));
+    co_return status.map([&changes] { return MonitorResponse{std::move(changes)}; });
+  }
+
+  Result<Decision> decide_change(const ConfigChange& change) {
+    std::vector<bool> is_running;
+    for (const MonitorStatus& status : make_cluster_status(context_, *monitor_).monitors) {
+      is_running.push_back(status.state != MonitorState::down);
+    }
+    return decide_reconfiguration(monitor_->get_view(), monitor_->collect_current_evidence(),
+                                  is_running, change.desired, change.accepts_data_loss);
+  }
+
+  Result<Decision> decide_change(const DrainChange& change) {
+    return decide_drain(monitor_->get_view(), monitor_->collect_current_evidence(), change.target,
+                        change.is_drained);
+  }
+
+  Result<Decision> decide_change(const HoldChange& change) {
+    return decide_hold(monitor_->get_view(), change);
+  }
+
+  // Requires can_propose().
+  Task<Status> commit_decision(Decision decision) {
+    const uint64_t version = decision.view.version;
+    monitor_->propose_decision(std::move(decision));
+    co_return co_await wait_as_leader(
+        [this, version] { return monitor_->get_view().version >= version; });
+  }
+
+  bool can_propose() const { return monitor_->get_consensus().can_propose(); }
+
+  const NodeContext context_;
+  Monitor* const monitor_;
+};
+
+}  // namespace
+
+Task<Result<MonitorResponse>> answer_monitor_request(NodeContext context, Monitor& monitor,
+                                                     MonitorRequest request) {
+  RequestHandler handler(context, monitor);
+  co_return co_await handler.dispatch_request(request);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,13 @@
+// The policy's rules after an operator has forced a target or a monitor.
+#pragma once
+
+#include "monitor/policy/policy_round.h"
+
+namespace fencevol {
+
+// The first change after a monitor was forced. No other rule runs until it has been made.
+void raise_epoch_floor(PolicyRound& round);
+// Returns true if no other rule may run in this round.
+bool apply_override_rules(PolicyRound& round);
+
+}  // namespace fencevol

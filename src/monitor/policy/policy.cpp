@@ -1,0 +1,272 @@
+#include "monitor/policy/policy.h"
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "monitor/policy/disk_proof.h"
+#include "monitor/policy/override_rules.h"
+#include "monitor/policy/view_proof.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration floor_update_interval = 5s;
+
+// I16. The new revisions void the requests and reports that concern the previous machine.
+void register_target_machines(PolicyRound& round) {
+  for (uint32_t index = 0; index < round.view.targets.size(); ++index) {
+    const TargetEvidence& target = round.evidence.targets[index];
+    const TargetHeartbeat* heartbeat = target.find_heartbeat();
+    if (!target.is_recent || heartbeat == nullptr ||
+        heartbeat->boot_id == round.view.targets[index].boot_id) {
+      continue;
+    }
+    increment_counter<"membership.target_machine_registered">();
+    TargetEntry& entry = round.draft.edit_view().targets[index];
+    entry.boot_id = heartbeat->boot_id;
+    ++entry.generation;
+    for (uint32_t shard = 0; shard < round.view.shards.size(); ++shard) {
+      if (round.view.shards[shard].is_replica(TargetId{index})) {
+        round.draft.edit_shard(ShardId{shard});
+      }
+    }
+  }
+}
+
+// I16: raise_committed_floors() saves the position of the same report in the same view, and that
+// position covers every commit in which an excluded target took part.
+void confirm_exclusions(PolicyRound& round) {
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    if (!round.view.shards[index].unconfirmed_exclusions.empty() &&
+        find_serving_report(round.view, round.evidence, ShardId{index}) != nullptr) {
+      round.draft.edit_view().shards[index].unconfirmed_exclusions.clear();
+    }
+  }
+}
+
+bool has_proven_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard) {
+  return std::ranges::any_of(entry.in_sync, [&](TargetId holder) {
+    const ShardReport* report = evidence.find_recent_report(holder, shard);
+    return report != nullptr &&
+           (report->role == ReplicaRole::primary || report->role == ReplicaRole::backup);
+  });
+}
+
+// I16: a shard without a proven copy may next be offered an old disk. What the hosts and the other
+// replicas know is saved at once, because they forget it when they restart.
+void save_known_commits(PolicyRound& round) {
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const ShardEntry& entry = round.view.get_shard(shard);
+    if (has_proven_copy(entry, round.evidence, shard)) {
+      continue;
+    }
+    const LogPosition position = find_newest_commit(round.view, round.evidence, shard).position;
+    if (position > entry.committed_floor) {
+      increment_counter<"membership.known_commit_saved">();
+      round.draft.edit_view().shards[index].committed_floor = position;
+    }
+  }
+}
+
+// Runs last, so that every new view covers the positions that its changes relied on. The last
+// report of a primary that has gone is saved at once, before its successor's report replaces it.
+void raise_committed_floors(PolicyRound& round) {
+  const Duration age = round.evidence.now - round.timers.floor_update_time;
+  std::vector<const ShardReport*> advanced;
+  bool is_due = round.draft.has_changes();
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    const ShardEntry& entry = round.view.shards[index];
+    const ShardReport* report = find_serving_report(round.view, round.evidence, ShardId{index});
+    if (report != nullptr && report->committed_position > entry.committed_floor) {
+      advanced.push_back(report);
+      is_due = is_due || age >= floor_update_interval ||
+               !round.evidence.get_target(entry.primary).is_recent;
+    }
+  }
+  if (!is_due) {
+    return;
+  }
+  for (const ShardReport* report : advanced) {
+    LogPosition& floor = round.draft.edit_view().shards[to_integer(report->shard)].committed_floor;
+    floor = std::max(floor, report->committed_position);
+    round.timers.floor_update_time = round.evidence.now;
+  }
+}
+
+// Returns whether a running in-sync target reaches the committed floor and is ahead of `position`.
+bool has_newer_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard,
+                    LogPosition position) {
+  return std::ranges::any_of(entry.in_sync, [&](TargetId holder) {
+    const ShardReport* report = evidence.find_recent_report(holder, shard);
+    return report != nullptr && report->last_position > position &&
+           report->last_position >= entry.committed_floor;
+  });
+}
+
+// A shard with a newer copy may be waiting only because another shard of that disk is stale, so it
+// is forced only if no other shard is.
+std::vector<ShardId> select_forced_shards(const View& view, const Evidence& evidence,
+                                          const TargetEvidence& candidate, bool is_view_unproven) {
+  std::vector<ShardId> shards;
+  std::vector<ShardId> shards_with_newer_copy;
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const ShardReport* report = candidate.find_report(shard);
+    if (report != nullptr && (is_view_unproven || !is_shard_serving(view, evidence, shard))) {
+      const bool is_behind =
+          has_newer_copy(view.get_shard(shard), evidence, shard, report->last_position);
+      (is_behind ? shards_with_newer_copy : shards).push_back(shard);
+    }
+  }
+  return shards.empty() ? shards_with_newer_copy : shards;
+}
+
+}  // namespace
+
+std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
+                                         const Settings& settings, PolicyTimers& timers) {
+  timers.join_times.resize(view.hosts.size());
+  timers.shards.resize(view.shards.size());
+  timers.backoffs.resize(view.targets.size());
+  PolicyRound round{view, evidence, settings, timers};
+  if (evidence.epoch_floor > view.epoch_floor) {
+    raise_epoch_floor(round);
+    return round.draft.take_decision();
+  }
+  if (find_view_wait_reason(view, evidence)) {
+    return std::nullopt;
+  }
+  if (evidence.is_cold_start(view)) {
+    confirm_view(evidence, round.draft);
+    register_target_machines(round);
+    return round.draft.take_decision();
+  }
+  if (apply_override_rules(round)) {
+    return round.draft.take_decision();
+  }
+  if (settings.lease_timeout > view.max_lease_timeout) {
+    round.draft.edit_view().max_lease_timeout = settings.lease_timeout;
+  }
+  register_target_machines(round);
+  apply_store_rules(round);
+  apply_host_rules(round);
+  confirm_exclusions(round);
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    apply_shard_rules(round, ShardId{index});
+  }
+  save_known_commits(round);
+  raise_committed_floors(round);
+  return round.draft.take_decision();
+}
+
+Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence,
+                                       TargetId target) {
+  if (to_integer(target) >= view.targets.size()) {
+    return make_error(ErrorCode::not_found, "target index is {}; the cluster has {} targets",
+                      target, view.targets.size());
+  }
+  const std::string& name = view.get_target(target).name;
+  const TargetEvidence& candidate = evidence.get_target(target);
+  if (!candidate.is_recent) {
+    return make_error(ErrorCode::unavailable, "{} sends no heartbeats", name);
+  }
+  if (!std::ranges::all_of(candidate.get_reports(), &ShardReport::has_store)) {
+    return make_error(ErrorCode::invalid_argument, "{} has no usable store", name);
+  }
+  ViewDraft draft(view);
+  const bool is_view_unproven = find_view_wait_reason(view, evidence).has_value();
+  const std::vector<ShardId> shards =
+      select_forced_shards(view, evidence, candidate, is_view_unproven);
+  if (shards.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "every shard that {} reports has a serving primary", name);
+  }
+  if (is_view_unproven) {
+    draft.edit_view().epoch_floor = make_epoch_floor(view.epoch_floor, evidence.wall_time);
+  }
+  if (evidence.is_cold_start(view)) {
+    confirm_view(evidence, draft);
+    fence_unknown_epochs(candidate, draft);
+  }
+  for (const ShardId shard : shards) {
+    const ShardReport* report = candidate.find_report(shard);
+    increment_counter<"membership.primary_forced">();
+    if (!view.is_unverified(shard)) {
+      draft.edit_view().unverified_shards.push_back(shard);  // I23
+    }
+    ShardEntry& entry = draft.edit_shard(shard);
+    draft.add_event("override", name,
+                    fmt::format("forced primary of shard {} at position {}:{}; the floor was {}:{}",
+                                shard, report->last_position.epoch, report->last_position.lsn,
+                                entry.committed_floor.epoch, entry.committed_floor.lsn));
+    entry.epoch = std::max(
+        {entry.epoch, evidence.floors.get_floor(shard).epoch, ShardEpoch{evidence.epoch_floor}});
+    for (const TargetEvidence& replica : evidence.targets) {
+      if (const ShardReport* log = replica.find_report(shard)) {
+        entry.epoch = std::max(entry.epoch, log->last_position.epoch);
+      }
+    }
+    entry.epoch = draft.edit_view().raise_to_floor(get_next(entry.epoch));
+    entry.override_epoch = entry.epoch;
+    entry.primary = target;
+    entry.primary_incarnation = candidate.get_incarnation();
+    entry.in_sync = {target};
+    entry.unconfirmed_exclusions.clear();
+    entry.committed_floor = std::min(entry.committed_floor, report->last_position);
+  }
+  return *draft.take_decision();
+}
+
+std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard) {
+  if (std::optional<std::string> reason = find_view_wait_reason(view, evidence)) {
+    return std::move(*reason);
+  }
+  const ShardEntry& entry = view.get_shard(shard);
+  const std::string& name = view.get_target(entry.primary).name;
+  const TargetEvidence& primary = evidence.get_target(entry.primary);
+  const ShardReport* report = primary.find_report(shard);
+  if (!primary.is_recent) {
+    return fmt::format("primary {} is down, and {}", name,
+                       entry.in_sync.size() == 1 ? "no other target is in sync"
+                                                 : "no other target is proven current");
+  }
+  if (report == nullptr) {
+    return fmt::format("primary {} is starting", name);
+  }
+  std::optional<std::string> reason;
+  if (report->last_position < entry.committed_floor ||
+      (report->change && report->change->kind == ShardChangeKind::restart_unproven_primary)) {
+    reason = find_proof_wait_reason(view, evidence, entry.primary);
+  }
+  if (!reason && !report->waiting_reason.empty()) {
+    reason = report->waiting_reason;
+  }
+  return fmt::format("primary {}: {}", name, reason.value_or("it is starting the shard epoch"));
+}
+
+View make_initial_view(const ClusterConfig& cluster, Duration lease_timeout) {
+  View view{.cluster_id = cluster.cluster_id,
+            .version = 1,
+            .volume_size = cluster.volume_size,
+            .max_lease_timeout = lease_timeout,
+            .min_copies = cluster.min_copies};
+  for (const NodeConfig& monitor : cluster.monitors) {
+    view.monitors.push_back({monitor.name, monitor.address});
+  }
+  for (const NodeConfig& target : cluster.targets) {
+    view.targets.push_back({target.name, target.address});
+  }
+  const auto target_count = static_cast<uint32_t>(view.targets.size());
+  for (uint32_t shard = 0; shard <= cluster.data_shard_count; ++shard) {
+    ShardEntry& entry = view.shards.emplace_back();
+    for (uint32_t replica = 0; replica < std::min(target_count, 2U); ++replica) {
+      entry.replicas.push_back(TargetId{(shard + replica) % target_count});
+    }
+    entry.primary = entry.replicas.front();
+    entry.in_sync = entry.replicas;
+  }
+  return view;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,97 @@
+// The leader's policy: computes the next view from the committed view and the evidence. It does no
+// I/O and reads no clock. No rule depends on PolicyTimers for safety.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/config.h"
+#include "monitor/policy/evidence.h"
+
+namespace fencevol {
+
+struct ViewEvent {
+  std::string kind;
+  std::string subject;
+  std::string detail;
+};
+
+struct Decision {
+  View view;
+  std::vector<ViewEvent> events;  // To be recorded when `view` is committed.
+};
+
+// Measures for how long a condition has held at every evaluation.
+class ConditionTimer {
+ public:
+  // Returns the duration; zero if `holds` is false.
+  Duration update(bool holds, TimePoint now) {
+    if (!holds) {
+      start_time_.reset();
+      return {};
+    }
+    start_time_ = start_time_.value_or(now);
+    return now - *start_time_;
+  }
+
+ private:
+  std::optional<TimePoint> start_time_;
+};
+
+struct ShardTimers {
+  uint64_t revision = 0;  // The timers restart when it changes.
+  ConditionTimer serving;
+  ConditionTimer arbitration;
+  ConditionTimer primary_replaced;
+  ConditionTimer primary_unreachable;
+  ConditionTimer primary_disk_stalled;
+  std::optional<TimePoint> common_stall_time;  // When all in-sync disks last stalled at once.
+};
+
+// Keeps shards from returning at once to a target that most hosts could not reach.
+struct TargetBackoff {
+  TimePoint end_time;
+  Duration duration{};
+};
+
+// What the policy carries between evaluations. A new leader starts with a new one.
+struct PolicyTimers {
+  explicit PolicyTimers(TimePoint now)
+      : outage_update_time(now),
+        long_outage_time(now),
+        short_outage_time(now),
+        floor_update_time(now) {}
+
+  ConditionTimer outage;
+  ConditionTimer verification;  // Of a forced primary's log.
+  ConditionTimer unused_view;   // Of a forced monitor.
+  TimePoint outage_update_time;
+  TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
+  TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.
+  TimePoint floor_update_time;
+  std::vector<TimePoint> join_times;  // Indexed by HostId; zero for a join before this term.
+  std::vector<ShardTimers> shards;
+  std::vector<TargetBackoff> backoffs;  // Indexed by TargetId.
+};
+
+// Returns nothing if `view` needs no change.
+std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
+                                         const Settings& settings, PolicyTimers& timers);
+
+// The part of decide_next_view() that must also run while no view can be proposed. Otherwise the
+// hosts that an outage has delayed in that time would be fenced for it.
+void record_outages(const View& view, const Evidence& evidence, const Settings& settings,
+                    PolicyTimers& timers);
+
+// The operator override of I12 and I16: makes `target` the only in-sync replica of each shard that
+// has no serving primary.
+Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence, TargetId target);
+
+// Returns why `shard`, which is not serving, waits.
+std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard);
+
+// The first view of a cluster.
+View make_initial_view(const ClusterConfig& cluster, Duration lease_timeout);
+
+}  // namespace fencevol

@@ -1,0 +1,282 @@
+#include "monitor/policy/reconfiguration.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/counters.h"
+#include "base/units.h"
+#include "monitor/policy/policy_round.h"
+
+namespace fencevol {
+namespace {
+
+Decision finish_operator_change(ViewDraft& draft) {
+  ++draft.edit_view().operator_revision;
+  return *draft.take_decision();
+}
+
+template <class Entry>
+Status check_same_nodes(std::string_view key, const std::vector<Entry>& current,
+                        const std::vector<Entry>& desired) {
+  if (!std::ranges::equal(current, desired, {}, &Entry::name, &Entry::name)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{}: their number, names and order cannot change after `format`", key);
+  }
+  for (const Entry& entry : desired) {
+    if (entry.address.empty() || entry.address.size() > max_name_size) {
+      return make_error(ErrorCode::invalid_argument, "{}: address has {} bytes; expected 1 to {}",
+                        entry.name, entry.address.size(), max_name_size);
+    }
+  }
+  return {};
+}
+
+class Reconfiguration {
+ public:
+  Reconfiguration(const View& view, const DesiredConfig& desired, bool accepts_data_loss)
+      : view_(view), desired_(desired), accepts_data_loss_(accepts_data_loss) {}
+
+  Status change_volume_size() {
+    if (desired_.volume_size < view_.volume_size) {
+      return make_error(ErrorCode::invalid_argument,
+                        "volume_size: {} is less than the cluster's {}; a volume cannot shrink",
+                        format_size(desired_.volume_size), format_size(view_.volume_size));
+    }
+    if (desired_.volume_size > view_.volume_size) {
+      increment_counter<"membership.volume_grown">();
+      draft_.edit_view().volume_size = desired_.volume_size;
+      record_change("volume_size", format_size(view_.volume_size),
+                    format_size(desired_.volume_size));
+    }
+    return {};
+  }
+
+  Status change_min_copies() {
+    const uint32_t count = desired_.min_copies;
+    if (count == view_.min_copies) {
+      return {};
+    }
+    if (count == 0 || count > view_.targets.size()) {
+      return make_error(ErrorCode::invalid_argument, "min_copies: {} is not between 1 and {}",
+                        count, view_.targets.size());
+    }
+    if (count < view_.min_copies && !accepts_data_loss_) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "min_copies: lowering it from {} to {} acknowledges writes that are lost if "
+          "one target fails; this needs --accept-data-loss",
+          view_.min_copies, count);
+    }
+    const auto drained = std::ranges::find_if(view_.targets, &TargetEntry::is_drained);
+    if (count == view_.targets.size() && drained != view_.targets.end()) {
+      return make_error(ErrorCode::busy,
+                        "min_copies: {} would stop all writes, because {} is drained", count,
+                        drained->name);
+    }
+    // Every primary already waits for its in-sync peers (I15), and continues without one only under
+    // a later view. A raise is therefore in force when it is committed, also for earlier writes.
+    for (size_t index = 0; count > view_.min_copies && index < view_.shards.size(); ++index) {
+      if (const size_t copy_count = view_.shards[index].in_sync.size(); copy_count < count) {
+        return make_error(ErrorCode::busy,
+                          "min_copies: {} would stop all writes, because shard {} has {} in-sync "
+                          "target; repeat the command after `fencevol wait`",
+                          count, index, copy_count);
+      }
+    }
+    increment_counter<"membership.min_copies_changed">();
+    draft_.edit_view().min_copies = count;
+    record_change("min_copies", fmt::to_string(view_.min_copies), fmt::to_string(count));
+    return {};
+  }
+
+  // Safety depends on no address: see TargetEntry::generation and generations.h.
+  Status move_targets(const Evidence& evidence) {
+    for (uint32_t index = 0; index < view_.targets.size(); ++index) {
+      const TargetEntry& entry = view_.targets[index];
+      const std::string& address = desired_.targets[index].address;
+      if (address == entry.address) {
+        continue;
+      }
+      if (evidence.targets[index].is_recent) {
+        return make_running_error(entry.name, entry.address);
+      }
+      increment_counter<"membership.target_moved">();
+      draft_.edit_view().targets[index].address = address;
+      record_change(entry.name, entry.address, address);
+    }
+    return {};
+  }
+
+  Status move_monitors(const std::vector<bool>& is_running) {
+    for (uint32_t index = 0; index < view_.monitors.size(); ++index) {
+      const MonitorEntry& entry = view_.monitors[index];
+      const std::string& address = desired_.monitors[index].address;
+      if (address == entry.address) {
+        continue;
+      }
+      if (is_running[index]) {
+        return make_running_error(entry.name, entry.address);
+      }
+      increment_counter<"membership.monitor_moved">();
+      View& next = draft_.edit_view();
+      next.monitors[index].address = address;
+      next.monitors[index].address_version = next.version;
+      record_change(entry.name, entry.address, address);
+    }
+    return {};
+  }
+
+  // A running host is kept. The entry stays, because the host's index and epoch must never be
+  // reused.
+  void remove_hosts(const Evidence& evidence) {
+    const std::set<std::string_view> names(desired_.host_names.begin(), desired_.host_names.end());
+    for (size_t index = 0; index < view_.hosts.size(); ++index) {
+      const HostEntry& entry = view_.hosts[index];
+      if (entry.is_removed || names.contains(entry.name) || evidence.hosts[index].has_lease()) {
+        continue;
+      }
+      draft_.edit_view().hosts[index].is_removed = true;
+      draft_.add_event("configuration", entry.name,
+                       fmt::format("removed at epoch {}", entry.epoch));
+    }
+  }
+
+  Decision take_decision() { return finish_operator_change(draft_); }
+
+ private:
+  static Status make_running_error(std::string_view name, std::string_view address) {
+    return make_error(ErrorCode::busy, "{}: address: it is still running at {}; stop it first",
+                      name, address);
+  }
+
+  void record_change(std::string subject, std::string_view previous, std::string_view next) {
+    draft_.add_event("configuration", std::move(subject),
+                     fmt::format("changed from {} to {}", previous, next));
+  }
+
+  const View& view_;
+  const DesiredConfig& desired_;
+  const bool accepts_data_loss_;
+  ViewDraft draft_{view_};
+};
+
+Status check_may_drain(const View& view, const Evidence& evidence, TargetId target) {
+  const std::string& name = view.get_target(target).name;
+  for (const TargetEntry& other : view.targets) {
+    if (other.is_store_lost && other.name != name) {
+      return make_error(ErrorCode::busy, "the store of {} is lost", other.name);
+    }
+  }
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardEntry& entry = view.shards[index];
+    const size_t copy_count = std::ranges::count_if(entry.in_sync, [&](TargetId other) {
+      return other != target && !view.get_target(other).is_drained &&
+             evidence.get_target(other).has_lease();
+    });
+    if (copy_count < view.min_copies) {
+      return make_error(
+          ErrorCode::busy,
+          "without {}, shard {} would have {} running in-sync targets; min_copies is {}", name,
+          index, copy_count, view.min_copies);
+    }
+  }
+  return {};
+}
+
+template <class Entry>
+void add_address_differences(const std::vector<Entry>& current, const std::vector<Entry>& desired,
+                             std::vector<std::string>& differences) {
+  for (size_t index = 0; index < std::min(current.size(), desired.size()); ++index) {
+    if (current[index].address != desired[index].address) {
+      differences.push_back(fmt::format("the address of {} is {}, not {}", current[index].name,
+                                        current[index].address, desired[index].address));
+    }
+  }
+}
+
+}  // namespace
+
+DesiredConfig DesiredConfig::make_from_config(const ClusterConfig& cluster) {
+  DesiredConfig desired{cluster.cluster_id, cluster.volume_size, cluster.min_copies};
+  for (const NodeConfig& monitor : cluster.monitors) {
+    desired.monitors.push_back({monitor.name, monitor.address});
+  }
+  for (const NodeConfig& target : cluster.targets) {
+    desired.targets.push_back({target.name, target.address});
+  }
+  for (const NodeConfig& host : cluster.hosts) {
+    desired.host_names.push_back(host.name);
+  }
+  return desired;
+}
+
+Result<Decision> decide_reconfiguration(const View& view, const Evidence& evidence,
+                                        const std::vector<bool>& is_monitor_running,
+                                        const DesiredConfig& desired, bool accepts_data_loss) {
+  if (desired.cluster_id != view.cluster_id) {
+    return make_error(ErrorCode::invalid_argument,
+                      "cluster_id: {:016x} is not the cluster's {:016x}",
+                      to_integer(desired.cluster_id), to_integer(view.cluster_id));
+  }
+  Reconfiguration change(view, desired, accepts_data_loss);
+  return check_same_nodes("monitors", view.monitors, desired.monitors)
+      .and_then([&] { return check_same_nodes("targets", view.targets, desired.targets); })
+      .and_then([&] { return change.change_volume_size(); })
+      .and_then([&] { return change.change_min_copies(); })
+      .and_then([&] { return change.move_targets(evidence); })
+      .and_then([&] { return change.move_monitors(is_monitor_running); })
+      .map([&] {
+        change.remove_hosts(evidence);
+        return change.take_decision();
+      });
+}
+
+Result<Decision> decide_drain(const View& view, const Evidence& evidence, TargetId target,
+                              bool is_drained) {
+  if (to_integer(target) >= view.targets.size()) {
+    return make_error(ErrorCode::not_found, "target index is {}; the cluster has {} targets",
+                      target, view.targets.size());
+  }
+  const TargetEntry& entry = view.get_target(target);
+  ViewDraft draft(view);
+  if (entry.is_drained == is_drained) {
+    return finish_operator_change(draft);
+  }
+  if (const Status status = is_drained ? check_may_drain(view, evidence, target) : Status();
+      !status) {
+    return forward_error(status);
+  }
+  draft.edit_view().targets[to_integer(target)].is_drained = is_drained;
+  draft.add_event(is_drained ? "drain" : "undrain", entry.name, "requested by the operator");
+  return finish_operator_change(draft);
+}
+
+Decision decide_client_revocation(const View& view, HostId host) {
+  ViewDraft draft(view);
+  HostEntry& entry = draft.edit_view().hosts.at(to_integer(host));
+  entry.revoke_clients();
+  if (entry.state == HostState::stopped) {
+    entry.state = HostState::fenced;
+    draft.add_event("fenced", entry.name, "requested by the operator, after a clean leave");
+  }
+  return *draft.take_decision();
+}
+
+std::vector<std::string> list_config_differences(const View& view, const DesiredConfig& desired) {
+  std::vector<std::string> differences;
+  if (desired.volume_size != view.volume_size) {
+    differences.push_back(fmt::format("volume_size is {}, not {}", format_size(view.volume_size),
+                                      format_size(desired.volume_size)));
+  }
+  if (desired.min_copies != view.min_copies) {
+    differences.push_back(
+        fmt::format("min_copies is {}, not {}", view.min_copies, desired.min_copies));
+  }
+  add_address_differences(view.monitors, desired.monitors, differences);
+  add_address_differences(view.targets, desired.targets, differences);
+  return differences;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,23 @@
+// I22 for the monitors' disks. After a reboot of most monitors, their view may be an old copy, and
+// any target may hold commits that it does not show. That is a cold start: the view is used only
+// once the logs of all targets have confirmed it, or an operator has forced a target.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "monitor/policy/policy_round.h"
+
+namespace fencevol {
+
+// Returns why `view` may be outdated. The policy then changes nothing, and no shard serves.
+std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence);
+
+// Ends a cold start.
+void confirm_view(const Evidence& evidence, ViewDraft& draft);
+
+// For an override. Has each host fenced that the logs show in an epoch of a lost view, so that its
+// journal is replayed and the epoch is not used again.
+void fence_unknown_epochs(const TargetEvidence& target, ViewDraft& draft);
+
+}  // namespace fencevol

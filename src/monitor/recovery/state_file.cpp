@@ -1,0 +1,298 @@
+#include "monitor/recovery/state_file.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/counters.h"
+#include "base/log.h"
+#include "monitor/recovery/state_format_2.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint64_t slot_magic = 0x4e4f4d4c4f564e46;  // "FNVOLMON"
+constexpr uint64_t slot_size = 2 * mebibyte;
+constexpr uint32_t slot_count = 2;
+// The floors have the last block of each slot.
+constexpr uint64_t state_size = slot_size - file_alignment;
+// Above every lease_timeout that a configuration can set.
+constexpr Duration max_stored_lease_timeout = 24h;
+static_assert(max_host_count * (2 * max_name_size + 32) < slot_size - 128 * kibibyte);
+
+struct SlotHeader {
+  uint64_t magic = 0;
+  uint32_t checksum = 0;  // Of the rest of the header and the payload.
+  uint32_t version = 0;
+  uint32_t payload_size = 0;
+};
+
+constexpr size_t checksum_end = 12;
+constexpr size_t header_size = 20;
+
+// Each field is written with one aligned store, which the death of the process cannot tear.
+struct Marker {
+  volatile uint64_t cluster_id;
+  volatile uint64_t durable_write_id;
+  volatile uint64_t pending_write_id;
+  volatile uint64_t floor_sequence;  // Of the last durable write of the floors.
+};
+
+Marker& get_marker(VolatileRegion& region) {
+  return *reinterpret_cast<Marker*>(region.get_bytes().data());
+}
+
+size_t align_size(size_t size) {
+  return divide_round_up(size, file_alignment) * file_alignment;
+}
+
+// Whether every index, enumerator and duration is in range, which the checksum does not show.
+bool is_well_formed(const View& view) {
+  const auto is_target = [&](TargetId target) { return to_integer(target) < view.targets.size(); };
+  const auto is_valid_shard = [&](const ShardEntry& shard) {
+    const auto is_replica = [&](TargetId target) {
+      return std::ranges::count(shard.replicas, target) == 1;
+    };
+    return std::ranges::all_of(shard.replicas, is_target) && is_replica(shard.primary) &&
+           !shard.in_sync.empty() && std::ranges::all_of(shard.in_sync, is_replica) &&
+           std::ranges::all_of(shard.unconfirmed_exclusions, is_replica);
+  };
+  return view.max_lease_timeout >= 0s && view.max_lease_timeout <= max_stored_lease_timeout &&
+         std::ranges::all_of(view.shards, is_valid_shard) &&
+         std::ranges::all_of(
+             view.hosts, [](const HostEntry& host) { return host.state <= HostState::stopped; });
+}
+
+uint32_t compute_checksum(ByteView slot, size_t payload_size) {
+  return compute_crc32c(slot.first(header_size + payload_size).subspan(checksum_end));
+}
+
+}  // namespace
+
+std::string StateFile::get_path() const {
+  return context_.node.data_directory + "/monitor.state";
+}
+
+Status StateFile::open() {
+  auto file = context_.loop.open_file(get_path());
+  if (!file) {
+    return forward_error(file);
+  }
+  file_ = std::move(*file);
+  if (file_->get_size() < slot_count * slot_size) {
+    return make_error(ErrorCode::corruption,
+                      "{} has {} bytes; expected {}. Remove it, and the monitor recovers its state "
+                      "from the others",
+                      get_path(), file_->get_size(), slot_count * slot_size);
+  }
+  return context_.runtime
+      .map_volatile_region(context_.node.runtime_directory + "/monitor.marker", sizeof(Marker))
+      .map([this](auto region) { marker_ = std::move(region); });
+}
+
+Task<Status> StateFile::format(ConsensusState state) {
+  const Status status =
+      context_.runtime.create_file(get_path(), slot_count * slot_size).and_then([this] {
+        return open();
+      });
+  co_return status ? co_await save(std::move(state)) : status;
+}
+
+// I3: a missing or empty file is a lost disk, never the state of a new cluster.
+Task<Result<LoadedState>> StateFile::load() {
+  Status status = open();
+  if (!status && status.error().code == ErrorCode::not_found) {
+    status = context_.runtime.create_file(get_path(), slot_count * slot_size).and_then([this] {
+      return open();
+    });
+  }
+  if (status) {
+    // The last write of the previous process may be readable without being durable.
+    status = co_await await_callback<Status>([this](auto done) { file_->sync(std::move(done)); });
+  }
+  if (!status) {
+    co_return forward_error(status);
+  }
+  Result<std::optional<StoredState>> stored = co_await load_state();
+  if (!stored) {
+    co_return forward_error(stored);
+  }
+  std::optional<StoredState>& newest = *stored;
+  Floors floors = co_await load_floors();
+  if (!newest) {
+    increment_counter<"membership.monitor_disk_empty">();
+    co_return LoadedState{
+        {.condition = DiskCondition::lost}, "its disk is empty", std::move(floors)};
+  }
+  if (newest->cluster_id == context_.cluster.cluster_id &&
+      newest->monitor_count != context_.cluster.monitors.size()) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "{} was formatted for {} monitors; the configuration has {}", get_path(),
+                         newest->monitor_count, context_.cluster.monitors.size());
+  }
+  LoadedState loaded = evaluate_state(std::move(*newest));
+  loaded.floors = std::move(floors);
+  co_return loaded;
+}
+
+LoadedState StateFile::evaluate_state(StoredState slot) {
+  if (slot.cluster_id != context_.cluster.cluster_id || slot.monitor_name != context_.node.name) {
+    increment_counter<"membership.monitor_disk_foreign">();
+    return {{.condition = DiskCondition::lost},
+            fmt::format("its disk belongs to {} of cluster {:x}", slot.monitor_name,
+                        to_integer(slot.cluster_id))};
+  }
+  const auto make_state = [&slot](DiskCondition condition) {
+    return ConsensusState{condition,          std::move(slot.generations),
+                          slot.term,          slot.vote,
+                          slot.accepted_term, std::make_shared<const View>(std::move(slot.view))};
+  };
+  Marker& marker = get_marker(*marker_);
+  if (marker.cluster_id != to_integer(slot.cluster_id)) {
+    increment_counter<"membership.monitor_disk_unproven">();
+    return {make_state(DiskCondition::unproven), "its machine has restarted"};
+  }
+  if ((slot.write_id != marker.durable_write_id && slot.write_id != marker.pending_write_id) ||
+      floor_sequence_ < marker.floor_sequence) {
+    increment_counter<"membership.monitor_disk_old">();
+    return {make_state(DiskCondition::lost), "its disk lacks its last write"};
+  }
+  marker.durable_write_id = slot.write_id;
+  marker.pending_write_id = 0;
+  marker.floor_sequence = floor_sequence_;
+  return {make_state(DiskCondition::current)};
+}
+
+Task<std::optional<AlignedBuffer>> StateFile::read_bytes(uint64_t offset, size_t size) {
+  co_return co_await await_callback<std::optional<AlignedBuffer>>([&](auto done) {
+    AlignedBuffer buffer(align_size(size));
+    const MutableByteView bytes = buffer.get_bytes();
+    file_->read(offset, bytes,
+                [buffer = std::move(buffer), done = std::move(done)](const Status& status) mutable {
+                  if (!status) {
+                    log_warning("{}", status.error().message);
+                  }
+                  done(status ? std::optional(std::move(buffer)) : std::nullopt);
+                });
+  });
+}
+
+// Returns no slot if it is empty, torn, corrupt or unreadable. If it was the newer one, the marker
+// or the other monitors show that.
+Task<std::optional<StateFile::Slot>> StateFile::read_slot(uint64_t offset, size_t max_size) {
+  std::optional<AlignedBuffer> buffer = co_await read_bytes(offset, header_size);
+  if (!buffer) {
+    co_return std::nullopt;
+  }
+  const SlotHeader header = *decode<SlotHeader>(buffer->get_bytes().first(header_size));
+  if (header.magic != slot_magic || header.payload_size > max_size - header_size) {
+    co_return std::nullopt;
+  }
+  buffer = co_await read_bytes(offset, header_size + header.payload_size);
+  if (!buffer || compute_checksum(buffer->get_bytes(), header.payload_size) != header.checksum) {
+    increment_counter<"membership.monitor_slot_torn">();
+    co_return std::nullopt;
+  }
+  const ByteView payload = buffer->get_bytes().subspan(header_size, header.payload_size);
+  co_return Slot{header.version, {payload.begin(), payload.end()}};
+}
+
+template <class Payload>
+Task<Status> StateFile::write_slot(uint64_t offset, size_t max_size, const Payload& payload) {
+  SlotHeader header{.magic = slot_magic,
+                    .version = state_format_version,
+                    .payload_size = static_cast<uint32_t>(get_encoded_size(payload))};
+  FENCEVOL_CHECK(header_size + header.payload_size <= max_size, "payload_size={}",
+                 header.payload_size);
+  AlignedBuffer buffer(align_size(header_size + header.payload_size));
+  const MutableByteView bytes = buffer.get_bytes();
+  std::ranges::fill(bytes, 0);
+  encode_into(encode_into(bytes.data(), header), payload);
+  header.checksum = compute_checksum(bytes, header.payload_size);
+  encode_into(bytes.data(), header);
+  co_return co_await await_callback<Status>([&](auto done) {
+    file_->write(offset, bytes, WriteMode::durable,
+                 [buffer = std::move(buffer), done = std::move(done)](Status status) mutable {
+                   done(std::move(status));
+                 });
+  });
+}
+
+Task<Result<std::optional<StoredState>>> StateFile::load_state() {
+  std::optional<StoredState> newest;
+  for (uint32_t index = 0; index < slot_count; ++index) {
+    const std::optional<Slot> slot = co_await read_slot(index * slot_size, state_size);
+    if (!slot) {
+      continue;
+    }
+    if (slot->version != 2 && slot->version != state_format_version) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "{} has format version {}; expected 2 or {}", get_path(), slot->version,
+                           state_format_version);
+    }
+    std::optional<StoredState> state = slot->version == 2 ? decode_state_format_2(slot->payload)
+                                                          : decode<StoredState>(slot->payload);
+    if (state && is_well_formed(state->view) && state->sequence > sequence_) {
+      sequence_ = state->sequence;
+      next_slot_index_ = (index + 1) % slot_count;
+      newest = std::move(state);
+    }
+  }
+  co_return newest;
+}
+
+Task<Floors> StateFile::load_floors() {
+  Floors floors;
+  for (uint32_t index = 0; index < slot_count; ++index) {
+    const std::optional<Slot> slot =
+        co_await read_slot(index * slot_size + state_size, file_alignment);
+    const std::optional<StoredFloors> stored =
+        slot ? decode<StoredFloors>(slot->payload) : std::nullopt;
+    if (stored && stored->cluster_id == context_.cluster.cluster_id) {
+      floor_sequence_ = std::max(floor_sequence_, stored->sequence);
+      floors.merge_floors(stored->floors);
+    }
+  }
+  co_return floors;
+}
+
+Task<Status> StateFile::save(ConsensusState state) {
+  const StoredState slot{.cluster_id = context_.cluster.cluster_id,
+                         .monitor_name = context_.node.name,
+                         .monitor_count = static_cast<uint32_t>(context_.cluster.monitors.size()),
+                         .sequence = ++sequence_,
+                         .write_id = context_.loop.get_random() | 1,
+                         .generations = state.generations,
+                         .term = state.term,
+                         .vote = state.vote,
+                         .accepted_term = state.accepted_term,
+                         .view = *state.view};
+  Marker& marker = get_marker(*marker_);
+  const bool is_current = state.condition == DiskCondition::current;
+  if (!is_current) {
+    marker.cluster_id = 0;
+  }
+  marker.pending_write_id = slot.write_id;
+  const Status status = co_await write_slot(next_slot_index_ * slot_size, state_size, slot);
+  if (status) {
+    marker.durable_write_id = slot.write_id;
+    marker.floor_sequence = floor_sequence_;  // A recovered disk may have a lower one.
+    marker.cluster_id = is_current ? to_integer(slot.cluster_id) : 0;
+    next_slot_index_ = (next_slot_index_ + 1) % slot_count;
+  }
+  co_return status;
+}
+
+Task<Status> StateFile::save_floors(Floors floors) {
+  const StoredFloors stored{context_.cluster.cluster_id, floor_sequence_ + 1, std::move(floors)};
+  const Status status = co_await write_slot(stored.sequence % slot_count * slot_size + state_size,
+                                            file_alignment, stored);
+  if (status) {
+    floor_sequence_ = stored.sequence;
+    get_marker(*marker_).floor_sequence = floor_sequence_;
+  }
+  co_return status;
+}
+
+}  // namespace fencevol

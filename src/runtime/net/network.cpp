@@ -1,0 +1,270 @@
+#include "runtime/net/network.h"
+
+#include <poll.h>
+
+#include <list>
+
+#include "base/codec.h"
+#include "base/log.h"
+#include "runtime/net/acceptor.h"
+#include "runtime/net/preamble.h"
+#include "runtime/net/socket_stream.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration rejection_log_interval = 1s;
+
+tl::unexpected<Error> make_missing_key_error(const std::string& address) {
+  return make_error(ErrorCode::unauthenticated, "cannot use {} without a cluster key", address);
+}
+
+// Unauthenticated connections, oldest first, each with a timeout.
+template <class Connection>
+class PendingConnections {
+ public:
+  struct Entry;
+  using Position = typename std::list<Entry>::iterator;
+
+  struct Entry {
+    std::optional<ReactorTimer> timeout;
+    std::optional<Connection> connection;
+  };
+
+  PendingConnections(Reactor& reactor, const RuntimeOptions& options)
+      : reactor_(reactor), options_(options) {}
+
+  Position add_entry() {
+    if (entries_.size() >= options_.max_pending_handshakes) {
+      entries_.pop_front();
+    }
+    const auto position = entries_.emplace(entries_.end());
+    position->timeout.emplace(reactor_, [this, position] { remove_entry(position); });
+    position->timeout->start(options_.handshake_timeout);
+    return position;
+  }
+
+  void remove_entry(Position position) { entries_.erase(position); }
+
+ private:
+  Reactor& reactor_;
+  const RuntimeOptions& options_;
+  std::list<Entry> entries_;
+};
+
+}  // namespace
+
+// Runs on the main loop.
+class Network::Port {
+ public:
+  Port(Network& network, std::string address)
+      : network_(network),
+        address_(std::move(address)),
+        pending_(network.main_reactor_, network.options_) {}
+
+  void start_accepting(FileDescriptor socket) {
+    acceptor_.emplace(network_.main_reactor_, std::move(socket), address_,
+                      [this](FileDescriptor peer) { add_connection(std::move(peer)); });
+  }
+
+ private:
+  struct PreambleReader {
+    PreambleReader(FileDescriptor peer, Ring& ring, Operation::Handler on_readable)
+        : socket(std::move(peer)), poll(ring, std::move(on_readable)) {}
+
+    FileDescriptor socket;
+    Operation poll;
+    std::array<uint8_t, preamble_size> bytes{};
+    size_t size = 0;
+  };
+  using Position = PendingConnections<PreambleReader>::Position;
+
+  void add_connection(FileDescriptor socket) {
+    const auto position = pending_.add_entry();
+    position->connection.emplace(std::move(socket), network_.main_reactor_.get_ring(),
+                                 [this, position](int, ByteView) { read_preamble(position); });
+    read_preamble(position);
+  }
+
+  void read_preamble(Position position) {
+    PreambleReader& reader = *position->connection;
+    const ssize_t size = ::recv(reader.socket.get(), reader.bytes.data() + reader.size,
+                                preamble_size - reader.size, 0);
+    const bool is_open = size > 0 || (size < 0 && errno == EAGAIN);
+    reader.size += std::max<ssize_t>(size, 0);
+    if (is_open && reader.size < preamble_size) {
+      reader.poll.start_poll(reader.socket.get(), POLLIN);
+      return;
+    }
+    if (is_open) {
+      const Preamble preamble = *decode<Preamble>(reader.bytes);
+      if (preamble.magic == preamble_magic) {
+        network_.route_connection(network_.main_reactor_, {address_, preamble.channel},
+                                  std::move(reader.socket));
+      } else {
+        network_.log_rejection(get_peer_address(reader.socket.get()) +
+                               ": not a fencevol node of this protocol version");
+      }
+    }
+    pending_.remove_entry(position);
+  }
+
+  Network& network_;
+  const std::string address_;
+  PendingConnections<PreambleReader> pending_;
+  std::optional<Acceptor> acceptor_;
+};
+
+class Network::ChannelListener final : public Listener {
+ public:
+  ChannelListener(Network& network, Reactor& reactor, ChannelKey key, const Endpoint& endpoint,
+                  AcceptHandler on_accept)
+      : network_(network),
+        reactor_(reactor),
+        key_(std::move(key)),
+        endpoints_{endpoint, {key_.first, key_.second}},
+        on_accept_(std::make_shared<AcceptHandler>(std::move(on_accept))),
+        pending_(reactor, network.options_) {}
+
+  ~ChannelListener() override {
+    const std::scoped_lock lock(network_.mutex_);
+    network_.listeners_.erase(key_);
+  }
+
+  Reactor& get_reactor() const { return reactor_; }
+
+  void start_handshake(FileDescriptor socket) {
+    const auto position = pending_.add_entry();
+    Handshake& handshake = position->connection.emplace();
+    handshake.on_failure = [this, position](const Error& error) {
+      if (error.code == ErrorCode::unauthenticated) {
+        network_.log_rejection(error.message);
+      }
+      pending_.remove_entry(position);
+    };
+    handshake.stream = std::make_unique<SocketStream>(reactor_, get_peer_address(socket.get()));
+    handshake.stream->set_handler(handshake);
+    handshake.stream->accept_remote(
+        std::move(socket), *network_.tls_, endpoints_, [this, position] {
+          std::unique_ptr<Stream> stream = std::move(position->connection->stream);
+          pending_.remove_entry(position);
+          const auto on_accept = on_accept_;
+          (*on_accept)(std::move(stream));
+        });
+  }
+
+ private:
+  struct Handshake final : StreamHandler {
+    size_t on_data(ByteView /*data*/) override { return 0; }
+    void on_close(const Error& error) override { std::exchange(on_failure, nullptr)(error); }
+
+    std::unique_ptr<SocketStream> stream;
+    Callback<const Error&> on_failure;
+  };
+
+  Network& network_;
+  Reactor& reactor_;
+  const ChannelKey key_;
+  const std::vector<Endpoint> endpoints_;  // With the advertised and with the bound address.
+  const std::shared_ptr<AcceptHandler> on_accept_;  // Outlives a call that destroys the listener.
+  PendingConnections<Handshake> pending_;
+};
+
+Network::Network(Reactor& main_reactor, RuntimeOptions options, std::unique_ptr<TlsContext> tls)
+    : main_reactor_(main_reactor), options_(std::move(options)), tls_(std::move(tls)) {}
+
+Network::~Network() = default;
+
+std::unique_ptr<Stream> Network::connect(Reactor& reactor, const Endpoint& endpoint) {
+  const auto found = options_.address_overrides.find(endpoint.address);
+  const std::string& address =
+      found == options_.address_overrides.end() ? endpoint.address : found->second;
+  auto stream = std::make_unique<SocketStream>(reactor, address);
+  stream->connect_remote(start_connection(address), tls_.get(), endpoint);
+  return stream;
+}
+
+Result<FileDescriptor> Network::start_connection(const std::string& address) {
+  if (!tls_) {
+    return make_missing_key_error(address);
+  }
+  // Name resolution blocks the loop, so its result is kept for the life of the process.
+  std::unique_lock lock(mutex_);
+  const auto found = resolved_addresses_.find(address);
+  const bool is_known = found != resolved_addresses_.end();
+  lock.unlock();
+  const Result<SocketAddress> resolved = is_known ? found->second : resolve_address(address);
+  if (!resolved) {
+    return forward_error(resolved);
+  }
+  if (!is_known) {
+    lock.lock();
+    resolved_addresses_.emplace(address, *resolved);
+    lock.unlock();
+  }
+  return start_tcp_connection(*resolved, address);
+}
+
+Result<std::unique_ptr<Listener>> Network::listen(Reactor& reactor, const Endpoint& endpoint,
+                                                  AcceptHandler on_accept) {
+  if (!tls_) {
+    return make_missing_key_error(endpoint.address);
+  }
+  const ChannelKey key{options_.listen_address.empty() ? endpoint.address : options_.listen_address,
+                       endpoint.channel};
+  const std::scoped_lock lock(mutex_);
+  if (listeners_.contains(key)) {
+    return make_error(ErrorCode::busy, "channel {} of {} already has a listener", key.second,
+                      key.first);
+  }
+  if (const Status status = bind_port(key.first); !status) {
+    return forward_error(status);
+  }
+  auto listener =
+      std::make_unique<ChannelListener>(*this, reactor, key, endpoint, std::move(on_accept));
+  listeners_[key] = listener.get();
+  return listener;
+}
+
+Status Network::bind_port(const std::string& address) {
+  if (ports_.contains(address)) {
+    return {};
+  }
+  return listen_on_tcp(address).map([&](FileDescriptor socket) {
+    Port& port = *(ports_[address] = std::make_unique<Port>(*this, address));
+    main_reactor_.post(
+        [&port, socket = std::move(socket)]() mutable { port.start_accepting(std::move(socket)); });
+  });
+}
+
+void Network::route_connection(Reactor& current_reactor, const ChannelKey& key,
+                               FileDescriptor socket) {
+  std::unique_lock lock(mutex_);
+  const auto found = listeners_.find(key);
+  ChannelListener* listener = found == listeners_.end() ? nullptr : found->second;
+  Reactor* reactor = listener != nullptr ? &listener->get_reactor() : nullptr;
+  lock.unlock();
+
+  if (listener == nullptr) {
+    const PreambleReply reply = PreambleReply::no_listener;
+    ::send(socket.get(), &reply, sizeof(reply), MSG_NOSIGNAL);
+  } else if (reactor == &current_reactor) {
+    listener->start_handshake(std::move(socket));
+  } else {
+    // The listener may be gone when its thread runs the callback, so it is looked up again.
+    reactor->post([this, reactor, key, socket = std::move(socket)]() mutable {
+      route_connection(*reactor, key, std::move(socket));
+    });
+  }
+}
+
+void Network::log_rejection(const std::string& message) {
+  const TimePoint now = read_boot_clock();
+  const std::scoped_lock lock(mutex_);
+  if (now >= next_rejection_log_time_) {
+    next_rejection_log_time_ = now + rejection_log_interval;
+    log_warning("rejected an unauthenticated connection from {}", message);
+  }
+}
+
+}  // namespace fencevol

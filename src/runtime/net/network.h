@@ -1,0 +1,48 @@
+// The TCP side of one process. The main loop accepts on each port and reads the preamble; the loop
+// that listens on the named channel then takes the socket and runs the TLS handshake.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "runtime/loop/reactor.h"
+#include "runtime/net/sockets.h"
+#include "runtime/net/tls.h"
+#include "runtime/system_runtime.h"
+
+namespace fencevol {
+
+// Thread-safe; `reactor` is the calling thread's. A port stays bound until destruction.
+class Network {
+ public:
+  // `tls` is null if the process has no cluster key.
+  Network(Reactor& main_reactor, RuntimeOptions options, std::unique_ptr<TlsContext> tls);
+  ~Network();
+
+  std::unique_ptr<Stream> connect(Reactor& reactor, const Endpoint& endpoint);
+  Result<std::unique_ptr<Listener>> listen(Reactor& reactor, const Endpoint& endpoint,
+                                           AcceptHandler on_accept);
+
+ private:
+  class Port;
+  class ChannelListener;
+  using ChannelKey = std::pair<std::string /*bound address*/, uint32_t /*channel*/>;
+
+  Result<FileDescriptor> start_connection(const std::string& address);
+  Status bind_port(const std::string& address);
+  // Passes `socket` to the listener of `key`, moving to its thread if necessary, or refuses it.
+  void route_connection(Reactor& current_reactor, const ChannelKey& key, FileDescriptor socket);
+  void log_rejection(const std::string& message);
+
+  Reactor& main_reactor_;
+  const RuntimeOptions options_;
+  const std::unique_ptr<TlsContext> tls_;
+
+  std::mutex mutex_;
+  std::map<std::string, SocketAddress> resolved_addresses_;
+  std::map<std::string, std::unique_ptr<Port>> ports_;
+  std::map<ChannelKey, ChannelListener*> listeners_;
+  TimePoint next_rejection_log_time_;
+};
+
+}  // namespace fencevol

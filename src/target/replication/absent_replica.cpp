@@ -1,0 +1,52 @@
+#include "target/replication/absent_replica.h"
+
+#include "target/replication/replica_core.h"
+
+namespace fencevol {
+
+AbsentReplica::AbsentReplica(const NodeContext& context, ShardId shard, TargetMember& member,
+                             bool is_blank, Callback<> on_replaceable)
+    : context_(context),
+      shard_(shard),
+      member_(member),
+      is_blank_(is_blank),
+      on_replaceable_(std::move(on_replaceable)),
+      server_([this](PeerConnectionId id, PeerRequest& request) { on_request(id, request); },
+              [](PeerConnectionId) {}) {
+  if (is_blank) {
+    member_.set_shard_report({.shard = shard, .role = ReplicaRole::waiting, .has_store = false});
+  }
+}
+
+Status AbsentReplica::start_listening() {
+  return server_.listen(context_.loop, {context_.node.address, get_replication_channel(shard_)});
+}
+
+void AbsentReplica::on_request(PeerConnectionId id, const PeerRequest& request) {
+  const auto* hello = std::get_if<PeerHello>(&request);
+  const auto* probe = std::get_if<PeerProbe>(&request);
+  if (hello == nullptr && probe == nullptr) {
+    server_.send_reply(id, FetchedBlocks{});
+    return;
+  }
+  const Sender& sender = hello != nullptr ? hello->sender : probe->sender;
+  if (const Status status = validate_sender(sender, context_.cluster.cluster_id, shard_); !status) {
+    server_.send_reply(id, forward_error(status));
+    return;
+  }
+  if (probe != nullptr && !is_blank_) {
+    server_.send_reply(
+        id, make_error(ErrorCode::unavailable, "{} cannot read its store", context_.node.name));
+    return;
+  }
+  const ShardEntry& entry = sender.view.get_shard(shard_);
+  server_.send_reply(id, ReplicaStatus{.incarnation = member_.get_incarnation(),
+                                       .revision = entry.revision,
+                                       .disk = DiskState::absent});
+  if (hello != nullptr && !is_in_sync(entry, member_.get_target_id()) &&
+      !std::exchange(is_replaceable_, true)) {
+    on_replaceable_();
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,35 @@
+// Stands in for a shard's replica while the target has no usable store (I3, I16). It only reports
+// its state, so that the peer continues alone.
+#pragma once
+
+#include "cluster/member.h"
+#include "target/replication/peer_channel.h"
+
+namespace fencevol {
+
+class AbsentReplica {
+ public:
+  // Unless it `is_blank`, the store may hold the newest log, so the replica reports no position to
+  // the monitors or to a recovering peer. `on_replaceable` is called when is_replaceable() becomes
+  // true, and must not destroy the replica.
+  AbsentReplica(const NodeContext& context, ShardId shard, TargetMember& member, bool is_blank,
+                Callback<> on_replaceable);
+
+  Status start_listening();
+  // A running primary has shown a view in which this target is not in sync, so the damaged store
+  // is not the only copy, and an empty one will not count as current.
+  bool is_replaceable() const { return is_replaceable_; }
+
+ private:
+  void on_request(PeerConnectionId id, const PeerRequest& request);
+
+  NodeContext context_;
+  ShardId shard_;
+  TargetMember& member_;
+  bool is_blank_;
+  Callback<> on_replaceable_;
+  bool is_replaceable_ = false;
+  PeerServer server_;
+};
+
+}  // namespace fencevol

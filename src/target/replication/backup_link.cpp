@@ -1,0 +1,409 @@
+#include "target/replication/backup_link.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "target/replication/log_history.h"
+#include "target/replication/peer_channel.h"
+
+namespace fencevol {
+namespace {
+
+// The lost connection and one immediate reconnect.
+constexpr int unreachable_failure_count = 2;
+// A peer whose disk works may delay commits for this many timeouts, while it compacts for example.
+constexpr int busy_timeout_count = 10;
+constexpr Duration min_resync_delay = 250ms;
+constexpr Duration max_resync_delay = 8s;
+
+}  // namespace
+
+BackupLink::BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
+                       TargetId peer, Callback<> on_acknowledgement)
+    : core_(core),
+      repairer_(repairer),
+      shipping_(shipping),
+      peer_(peer),
+      on_acknowledgement_(std::move(on_acknowledgement)),
+      is_required_(is_in_sync(core.get_entry(), peer)),
+      last_contact_(core.get_time()),
+      last_progress_(last_contact_),
+      stable_since_(last_contact_) {
+  open_connection();
+}
+
+BackupLink::~BackupLink() {
+  fail_digest_requests({ErrorCode::unavailable, "the shard's primary has changed"});
+}
+
+void BackupLink::fail_digest_requests(const Error& error) {
+  for (auto& handler : std::exchange(digest_handlers_, {})) {
+    handler(tl::unexpected(error));
+  }
+}
+
+Lsn BackupLink::get_commit_limit() const {
+  if (is_required_) {
+    return acknowledged_lsn_;
+  }
+  return resync_ && resync_->is_backlog_full() ? 0 : UINT64_MAX;
+}
+
+// The peer's disk has completed no write for the timeout, or commits wait for the peer and for
+// busy_timeout_count timeouts it has received no record or its log has completed no write.
+bool BackupLink::is_peer_stalled() const {
+  const PeerTimeouts& timeouts = core_.timeouts;
+  return (peer_disk_stall_ >= timeouts.get_timeout() &&
+          timeouts.is_peer_stalled(last_contact_ - peer_disk_stall_)) ||
+         timeouts.is_peer_stalled(last_progress_ +
+                                  (busy_timeout_count - 1) * timeouts.get_timeout());
+}
+
+// I18: each store is filled by records that the other has no room for. Only an exclusion lets them
+// be committed or truncated.
+bool BackupLink::are_both_stores_blocked(std::optional<Duration> peer_stall) const {
+  if (!peer_stall || shipping_.records.empty()) {
+    return false;
+  }
+  const std::optional<Duration> own_stall = core_.store.get_space_stall();
+  return own_stall && std::max(*own_stall, *peer_stall) >= core_.timeouts.get_timeout();
+}
+
+std::optional<ExclusionReason> BackupLink::get_failure() const {
+  if (is_peer_full_) {
+    return ExclusionReason::peer_full;
+  }
+  if (is_log_incompatible_) {
+    return ExclusionReason::peer_behind;
+  }
+  if (failure_count_ >= unreachable_failure_count) {
+    return ExclusionReason::peer_unreachable;
+  }
+  if (core_.timeouts.is_peer_silent(last_contact_)) {
+    return ExclusionReason::peer_silent;
+  }
+  if (is_peer_stalled()) {
+    return ExclusionReason::peer_stalled;
+  }
+  return std::nullopt;
+}
+
+std::optional<TimePoint> BackupLink::get_stable_since() const {
+  if (state_ != State::streaming || is_peer_stopping_ || get_failure() ||
+      !is_in_sync(core_.get_entry(), peer_)) {
+    return std::nullopt;
+  }
+  return stable_since_;
+}
+
+std::optional<ShardChange> BackupLink::get_change() const {
+  if (!is_required_) {
+    return std::nullopt;
+  }
+  if (const std::optional<ExclusionReason> reason = get_failure()) {
+    return core_.make_exclusion(peer_, *reason);
+  }
+  if (core_.view->is_out_of_service(peer_)) {
+    return core_.make_exclusion(peer_, ExclusionReason::peer_drained);
+  }
+  if (!is_in_sync(core_.get_entry(), peer_) && acknowledged_lsn_ >= get_committed_lsn()) {
+    return ShardChange{.kind = ShardChangeKind::add_peer,
+                       .revision = core_.get_entry().revision,
+                       .peer = peer_,
+                       .peer_incarnation = peer_incarnation_};
+  }
+  return std::nullopt;
+}
+
+void BackupLink::open_connection() {
+  state_ = State::greeting;
+  peer_generation_ = core_.view->get_target(peer_).generation;
+  connect_time_ = core_.get_time();
+  std::unique_ptr<Stream> stream =
+      core_.context.loop.connect(get_peer_endpoint(*core_.view, core_.shard, peer_));
+  // A turn behind hundreds of hosts that write would take so long that the peer seemed silent.
+  stream->prioritize_traffic();
+  connection_ = std::make_unique<Connection<Result<PeerReply>, PeerRequest>>(
+      std::move(stream),
+      [this](Result<PeerReply>& reply) {
+        if (reply) {
+          on_reply(*reply);
+        } else {
+          is_peer_full_ |= is_required_ && reply.error().code == ErrorCode::no_space;
+          on_connection_failure(reply.error());
+        }
+      },
+      [this](const Error& error) { on_connection_failure(error); });
+  connection_->send(PeerHello{core_.make_sender()});
+}
+
+void BackupLink::close_connection(const Error& error) {
+  if (state_ == State::copying || state_ == State::streaming) {
+    log_info("shard {}: session with {} ended: {}", core_.shard, core_.get_target_name(peer_),
+             error.message);
+  }
+  if (resync_) {
+    increment_counter<"replication.resync_interrupted">();
+    resync_delay_ = std::clamp(2 * resync_delay_, min_resync_delay, max_resync_delay);
+    next_resync_time_ = core_.get_time() + resync_delay_;
+  }
+  state_ = State::disconnected;
+  connection_.reset();
+  resync_.reset();
+  peer_disk_stall_ = {};
+  core_.schedule_update();
+  fail_digest_requests(error);
+}
+
+void BackupLink::on_connection_failure(const Error& error) {
+  close_connection(error);
+  failure_count_ = std::min(failure_count_ + 1, unreachable_failure_count);
+  if (is_required_ && failure_count_ < unreachable_failure_count) {
+    open_connection();
+  }
+}
+
+void BackupLink::on_reply(const PeerReply& reply) {
+  last_contact_ = core_.get_time();
+  const auto* acknowledgement = std::get_if<Acknowledgement>(&reply);
+  const auto* status = std::get_if<ReplicaStatus>(&reply);
+  const auto* digest = std::get_if<ReplicaDigest>(&reply);
+  if (acknowledgement && state_ != State::greeting &&
+      acknowledgement->durable_lsn <= core_.store.get_appended_state().position.lsn) {
+    on_acknowledgement(*acknowledgement);
+  } else if (status && state_ == State::greeting) {
+    on_status(*status);
+  } else if (digest && !digest_handlers_.empty()) {
+    Callback<Result<ReplicaDigest>> handler = std::move(digest_handlers_.front());
+    digest_handlers_.pop_front();
+    handler(*digest);
+  } else {
+    on_connection_failure(
+        {ErrorCode::protocol_violation, fmt::format("unexpected reply of type {} in link state {}",
+                                                    reply.index(), to_integer(state_))});
+  }
+}
+
+bool BackupLink::can_resume(const ReplicaStatus& status) const {
+  const ShardState& state = core_.store.get_appended_state();
+  return status.disk != DiskState::absent && contains_position(state, status.position) &&
+         status.position.lsn + shipping_.records.size() >= state.position.lsn &&
+         status.durable_lsn <= status.position.lsn && status.durable_lsn >= get_committed_lsn();
+}
+
+void BackupLink::on_status(const ReplicaStatus& status) {
+  peer_incarnation_ = status.incarnation;
+  core_.schedule_update();
+  if (!is_required_) {
+    // Until the log is committed, the peer's committed prefix may be longer than this one.
+    if (status.disk == DiskState::absent || !shipping_.is_log_committed) {
+      close_connection({ErrorCode::unavailable, "the resync cannot start yet"});
+    } else {
+      begin_resync(status);
+    }
+    return;
+  }
+  is_log_incompatible_ = !can_resume(status);
+  if (is_log_incompatible_) {
+    increment_counter<"replication.backup_log_incompatible">();
+    // A peer that lost records must not count with its earlier acknowledgements.
+    acknowledged_lsn_ = 0;
+    close_connection({ErrorCode::stale, "the peer's log cannot be continued"});
+    return;
+  }
+  if (acknowledged_lsn_ != 0) {
+    increment_counter<"replication.link_resumed">();
+  }
+  // A status acknowledges nothing: the peer's marker may not cover it.
+  acknowledged_lsn_ = std::min(acknowledged_lsn_, status.durable_lsn);
+  connection_->send(ResumeStreaming{});
+  start_streaming(status.position.lsn);
+}
+
+void BackupLink::begin_resync(const ReplicaStatus& status) {
+  const Lsn common_lsn =
+      find_common_lsn(core_.store.get_committed_state(), status.epoch_starts, status.position);
+  Lsn base_lsn = std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));
+  // An override may have discarded records whose blocks an earlier resync copied to the peer.
+  if (base_lsn < status.committed_lsn || base_lsn < core_.store.get_oldest_tracked_lsn() ||
+      status.position.epoch < core_.get_entry().override_epoch) {
+    increment_counter<"replication.resync_base_unusable">();
+    base_lsn = 0;
+  }
+  core_.record_event("resync", peer_,
+                     fmt::format("from LSN {} to {}; its log ends at {}", base_lsn,
+                                 get_committed_lsn(), format_position(status.position)));
+  state_ = State::copying;
+  acknowledged_lsn_ = 0;
+  acknowledged_progress_ = {};
+  last_progress_ = last_contact_;
+  connection_->send(BeginResync{base_lsn});
+  resync_ = std::make_unique<ResyncSource>(
+      core_, repairer_, base_lsn,
+      [this](const PeerRequest& request) { connection_->send(request); });
+  send_keepalive();
+}
+
+void BackupLink::finish_copy_if_complete() {
+  if (state_ != State::copying || !resync_->is_complete()) {
+    return;
+  }
+  if (resync_->has_lost_base()) {
+    increment_counter<"replication.resync_base_lost">();
+    close_connection({ErrorCode::stale, "discards after the resync base are no longer tracked"});
+    return;
+  }
+  connection_->send(InstallState{core_.store.get_committed_state()});
+  start_streaming(get_committed_lsn());
+}
+
+void BackupLink::start_streaming(Lsn peer_lsn) {
+  state_ = State::streaming;
+  stable_since_ = core_.get_time();
+  send_keepalive();
+  for (const UncommittedRecord& record : shipping_.records) {
+    if (std::get<AppendRecord>(record.message).header.position.lsn > peer_lsn) {
+      ship_record(record);
+    }
+  }
+}
+
+void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
+  if (failure_count_ != 0 || acknowledgement.is_stopping != is_peer_stopping_ ||
+      acknowledgement.disk_stall >= core_.timeouts.get_timeout() ||
+      !is_in_sync(core_.get_entry(), peer_)) {
+    core_.schedule_update();
+  }
+  failure_count_ = 0;
+  is_peer_stopping_ = acknowledgement.is_stopping;
+  peer_disk_stall_ = acknowledgement.disk_stall;
+  quota_limit_ = acknowledgement.quota_limit;
+  if (is_required_ && are_both_stores_blocked(acknowledgement.space_stall)) {
+    increment_counter<"replication.logs_blocked_by_tails">();
+    is_peer_full_ = true;
+    core_.schedule_update();
+  }
+  // This shard's records may be behind another shard's backlog in the peer's log.
+  if (is_required_ && acknowledgement.log_sequence &&
+      acknowledgement.log_sequence != peer_log_sequence_) {
+    peer_log_sequence_ = *acknowledgement.log_sequence;
+    last_progress_ = last_contact_;
+  }
+  if (resync_ && acknowledgement.progress != acknowledged_progress_) {
+    acknowledged_progress_ = acknowledgement.progress;
+    last_progress_ = last_contact_;
+    resync_->on_progress(acknowledgement.progress);
+  }
+  if (state_ == State::streaming && acknowledgement.durable_lsn > acknowledged_lsn_) {
+    acknowledged_lsn_ = acknowledgement.durable_lsn;
+    last_progress_ = last_contact_;
+    if (resync_) {
+      // I15: commits wait for the joiner from here on, before it is proposed.
+      increment_counter<"replication.resync_completed">();
+      core_.record_event("resynced", peer_, fmt::format("{} bytes", resync_->get_sent_bytes()));
+      resync_.reset();
+      resync_delay_ = {};
+      is_required_ = true;
+    }
+  }
+  on_acknowledgement_();
+}
+
+void BackupLink::ship_record(const UncommittedRecord& record) {
+  if (state_ != State::streaming) {
+    return;
+  }
+  connection_->send(record.message);
+  if (resync_) {
+    resync_->count_streamed_record(record.data);
+  }
+}
+
+void BackupLink::on_record_committed(const AppendRecord& record) {
+  if (state_ == State::copying) {
+    resync_->forward_record(record.header, record.data);
+  } else if (std::holds_alternative<ShardQuota>(record.header.body)) {
+    send_keepalive();  // The backup frees space only when it learns of the commit.
+  }
+}
+
+void BackupLink::send_keepalive() {
+  if (state_ == State::copying || state_ == State::streaming) {
+    connection_->send(
+        Keepalive{.committed_lsn = get_committed_lsn(),
+                  .change_floor = shipping_.change_floor,
+                  .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0});
+  }
+}
+
+void BackupLink::on_revision_change() {
+  const bool is_peer_in_sync = is_in_sync(core_.get_entry(), peer_);
+  // The new revision voids every earlier add_peer request, so the peer need not be awaited.
+  if (is_required_ && !is_peer_in_sync) {
+    core_.record_event("exclusion", peer_, "the primary continues without it");
+    close_connection({ErrorCode::stale, "the peer is not in sync"});
+    is_log_incompatible_ = false;
+    is_peer_full_ = false;
+  }
+  // I16: the acknowledgements of a replaced machine say nothing about its successor's disk.
+  if (state_ != State::disconnected &&
+      core_.view->get_target(peer_).generation != peer_generation_) {
+    close_connection({ErrorCode::stale, "another machine has become the peer"});
+  }
+  is_required_ = is_peer_in_sync;
+  stable_since_ = core_.get_time();
+}
+
+// A resync that did not fit beside another shard's only copy may fit once that shard is in sync.
+void BackupLink::end_backoff_if_a_replica_joined() {
+  size_t in_sync_count = 0;
+  for (const ShardEntry& entry : core_.view->shards) {
+    in_sync_count += entry.in_sync.size();
+  }
+  if (in_sync_count > std::exchange(in_sync_count_, in_sync_count)) {
+    resync_delay_ = {};
+    next_resync_time_ = {};
+  }
+}
+
+void BackupLink::on_tick() {
+  end_backoff_if_a_replica_joined();
+  const TimePoint now = core_.get_time();
+  if (!is_required_ && core_.view->is_out_of_service(peer_)) {
+    if (state_ != State::disconnected) {
+      close_connection({ErrorCode::unavailable, "the peer is drained"});
+    }
+    return;
+  }
+  if (get_commit_limit() >= core_.store.get_durable_lsn()) {
+    last_progress_ = now;
+  }
+  if (state_ != State::disconnected &&
+      core_.timeouts.has_elapsed(std::max(last_contact_, connect_time_))) {
+    increment_counter<"replication.link_silent">();
+    close_connection({ErrorCode::timeout, "no message within target_timeout"});
+  } else if (resync_ && core_.timeouts.has_elapsed(last_progress_)) {
+    increment_counter<"replication.resync_stalled">();
+    if (state_ == State::copying) {
+      resync_->rewind_cursor();
+      core_.schedule_update();
+    } else {
+      close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
+    }
+  }
+  if (state_ != State::disconnected) {
+    send_keepalive();
+  } else if (is_required_ || now >= next_resync_time_) {
+    open_connection();
+  }
+}
+
+void BackupLink::request_digest(Callback<Result<ReplicaDigest>> done) {
+  if (state_ != State::streaming || !is_required_ || acknowledged_lsn_ < get_committed_lsn()) {
+    done(make_error(ErrorCode::unavailable, "{} is not connected", core_.get_target_name(peer_)));
+    return;
+  }
+  connection_->send(CompareDigest{get_committed_lsn()});
+  digest_handlers_.push_back(std::move(done));
+}
+
+}  // namespace fencevol

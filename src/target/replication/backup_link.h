@@ -1,0 +1,112 @@
+// The primary's end of its session with one other replica.
+#pragma once
+
+#include <deque>
+
+#include "target/replication/resync_source.h"
+
+namespace fencevol {
+
+// Kept until it is committed, for a link that reconnects or finishes a resync.
+struct UncommittedRecord {
+  AppendRecord& get_append() { return std::get<AppendRecord>(message); }
+
+  PeerRequest message;  // An AppendRecord that refers to `data`.
+  Bytes data;
+};
+
+// What the primary shares with its links.
+struct ShippingState {
+  std::deque<UncommittedRecord> records;  // Consecutive, up to the end of the log.
+  Lsn change_floor = 0;
+  bool is_log_committed = false;  // The StartEpoch record is committed.
+};
+
+class BackupLink {
+ public:
+  // Calls `on_acknowledgement` when the commit limit may have changed.
+  BackupLink(ReplicaCore& core, BlockRepairer& repairer, const ShippingState& shipping,
+             TargetId peer, Callback<> on_acknowledgement);
+
+  ~BackupLink();
+
+  TargetId get_peer() const { return peer_; }
+  TimePoint get_last_contact() const { return last_contact_; }
+  Incarnation get_peer_incarnation() const { return peer_incarnation_; }
+
+  // I12, I15: the peer is in sync, or may become so by a request that no view has settled.
+  bool is_required() const { return is_required_; }
+  // The highest LSN that this peer allows the primary to commit.
+  Lsn get_commit_limit() const;
+  // The peer is in sync, responsive and not stopping since that time.
+  std::optional<TimePoint> get_stable_since() const;
+  // The request to the monitors that the state of the link calls for.
+  std::optional<ShardChange> get_change() const;
+
+  // ShardStore::get_quota_limit() of the peer, at its last acknowledgement.
+  uint64_t get_quota_limit() const { return quota_limit_; }
+
+  void ship_record(const UncommittedRecord& record);
+  void on_record_committed(const AppendRecord& record);
+  void on_revision_change();
+  void on_tick();
+  // Ends the copy phase if it is complete. Not called while records are being committed.
+  void finish_copy_if_complete();
+
+  // Passes the peer's digest at the current committed position to `done`.
+  void request_digest(Callback<Result<ReplicaDigest>> done);
+
+ private:
+  enum class State : uint8_t { disconnected, greeting, copying, streaming };
+
+  void end_backoff_if_a_replica_joined();
+  void open_connection();
+  void close_connection(const Error& error);
+  void on_connection_failure(const Error& error);
+  void fail_digest_requests(const Error& error);
+  void on_reply(const PeerReply& reply);
+  void on_status(const ReplicaStatus& status);
+  void on_acknowledgement(const Acknowledgement& acknowledgement);
+  bool can_resume(const ReplicaStatus& status) const;
+  void begin_resync(const ReplicaStatus& status);
+  void start_streaming(Lsn peer_lsn);
+  void send_keepalive();
+  bool is_peer_stalled() const;
+  bool are_both_stores_blocked(std::optional<Duration> peer_stall) const;
+  std::optional<ExclusionReason> get_failure() const;
+  Lsn get_committed_lsn() const { return core_.store.get_committed_state().position.lsn; }
+
+  ReplicaCore& core_;
+  BlockRepairer& repairer_;
+  const ShippingState& shipping_;
+  const TargetId peer_;
+  Callback<> on_acknowledgement_;
+
+  State state_ = State::disconnected;
+  std::unique_ptr<Connection<Result<PeerReply>, PeerRequest>> connection_;
+  std::unique_ptr<ResyncSource> resync_;  // From BeginResync until the peer is required.
+  std::deque<Callback<Result<ReplicaDigest>>> digest_handlers_;
+
+  bool is_required_;
+  Incarnation peer_incarnation_{};
+  uint64_t peer_generation_ = 0;  // When the connection was opened.
+  Lsn acknowledged_lsn_ = 0;
+  CopyProgress acknowledged_progress_;
+  uint64_t quota_limit_ = 0;
+  Duration peer_disk_stall_{};
+  uint64_t peer_log_sequence_ = 0;
+  bool is_peer_stopping_ = false;
+
+  int failure_count_ = 0;  // Connections lost since the last acknowledgement.
+  bool is_log_incompatible_ = false;
+  bool is_peer_full_ = false;  // It could not store a record while it was required.
+  TimePoint connect_time_;
+  TimePoint last_contact_;
+  TimePoint last_progress_;
+  TimePoint stable_since_;
+  size_t in_sync_count_ = 0;  // Of all shards, at the last tick.
+  TimePoint next_resync_time_;
+  Duration resync_delay_{};  // Doubles with each interrupted resync.
+};
+
+}  // namespace fencevol

@@ -1,0 +1,378 @@
+#include "target/replication/backup_session.h"
+
+#include "base/counters.h"
+#include "base/units.h"
+#include "protocol/stamp_table.h"
+#include "target/replication/log_history.h"
+#include "target/replication/restamped_extents.h"
+
+namespace fencevol {
+namespace {
+
+bool is_well_formed(const AppendRecord& record) {
+  const auto has_valid_slot = [](const AppliedRequest& request) {
+    return request.id.slot < request_slot_count;
+  };
+  if (!std::ranges::all_of(record.header.requests, has_valid_slot)) {
+    return false;
+  }
+  if (const auto* write = std::get_if<WriteBlocks>(&record.header.body)) {
+    return !write->blocks.empty() && write->blocks.size() <= max_record_block_count &&
+           record.data.size() == write->blocks.size() * block_size &&
+           std::ranges::max(write->blocks) < max_block_count;
+  }
+  const auto* zero = std::get_if<ZeroBlocks>(&record.header.body);
+  return record.data.empty() && (zero == nullptr || zero->blocks.extent < max_extent_count);
+}
+
+bool is_well_formed(const CopyBlocks& copy) {
+  return copy.blocks.extent < max_extent_count &&
+         (copy.rewritten_extents.empty() || is_stamp_extent(copy.blocks.extent)) &&
+         copy.blocks.mask.contains(copy.contents.mapped | copy.lost) &&
+         !copy.contents.mapped.intersects(copy.lost) &&
+         copy.contents.data.size() == size_t{copy.contents.mapped.count_blocks()} * block_size;
+}
+
+}  // namespace
+
+BackupSession::BackupSession(ReplicaCore& core, PeerServer& server, PeerConnectionId connection_id)
+    : core_(core), store_(core.store), server_(server), connection_id_(connection_id) {
+  server_.retain_connection(connection_id_);
+  server_.send_reply(connection_id_, core_.make_status());
+}
+
+BackupSession::~BackupSession() {
+  server_.close_connection(connection_id_);
+}
+
+void BackupSession::on_request(const PeerRequest& request) {
+  if (error_) {
+    return;
+  }
+  if (const auto* keepalive = std::get_if<Keepalive>(&request)) {
+    on_keepalive(*keepalive);
+  } else if (is_suspended_) {
+    queued_requests_.push_back(encode(request));
+  } else {
+    apply_request(request);
+  }
+  // The next Keepalive can be behind seconds of data, and so can the next durable record.
+  const bool has_data =
+      std::holds_alternative<AppendRecord>(request) || std::holds_alternative<CopyBlocks>(request);
+  if (has_data && !error_ &&
+      core_.get_time() - acknowledgement_time_ > core_.timeouts.get_tick_interval()) {
+    increment_counter<"replication.acknowledged_during_backlog">();
+    send_acknowledgement();
+  }
+}
+
+void BackupSession::apply_request(const PeerRequest& request) {
+  const auto* record = std::get_if<AppendRecord>(&request);
+  const auto* resync = std::get_if<BeginResync>(&request);
+  const auto* copy = std::get_if<CopyBlocks>(&request);
+  const auto* install = std::get_if<InstallState>(&request);
+  const auto* compare = std::get_if<CompareDigest>(&request);
+  Status status;
+  if (record && (state_ == State::streaming || state_ == State::installing)) {
+    status = append_record(*record);
+  } else if (std::holds_alternative<ResumeStreaming>(request) && state_ == State::greeted) {
+    status = resume_streaming();
+  } else if (resync && state_ == State::greeted) {
+    status = begin_resync(resync->base_lsn);
+  } else if (copy && state_ == State::copying) {
+    status = copy_blocks(*copy);
+  } else if (install && state_ == State::copying) {
+    status = install_state(install->state);
+  } else if (compare && state_ == State::streaming) {
+    status = compare_digest(compare->committed_lsn);
+  } else {
+    status = make_error(ErrorCode::protocol_violation,
+                        "unexpected request of type {} in session state {}", request.index(),
+                        to_integer(state_));
+  }
+  if (!status) {
+    error_ = status.error();
+    if (lacks_space()) {
+      server_.send_reply(connection_id_, forward_error(status));
+    }
+    core_.schedule_update();
+  }
+}
+
+Status BackupSession::resume_streaming() {
+  if (core_.proof.get_state() != DiskState::proven) {
+    increment_counter<"replication.proven_by_primary">();
+  }
+  core_.proof.mark_proven();
+  state_ = State::streaming;
+  core_.schedule_update();
+  return {};
+}
+
+// I14: a backup truncates only here, to the last record that it shares with the primary.
+Status BackupSession::begin_resync(Lsn base_lsn) {
+  // An in-sync target never truncates: the order may come from an old copy of the primary's disk.
+  if (core_.is_self_in_sync()) {
+    return make_error(ErrorCode::stale, "resync was ordered while in sync at revision {}",
+                      core_.get_entry().revision);
+  }
+  const Lsn committed_lsn = store_.get_committed_state().position.lsn;
+  const Lsn last_lsn = store_.get_appended_state().position.lsn;
+  if (base_lsn != 0 &&
+      (base_lsn < committed_lsn || base_lsn > std::max(committed_lsn, store_.get_durable_lsn()))) {
+    return make_error(ErrorCode::protocol_violation,
+                      "resync base {} is outside the durable tail after {}", base_lsn,
+                      committed_lsn);
+  }
+  state_ = State::copying;
+  core_.proof.mark_unproven();
+  core_.resync_copied_bytes = 0;
+  core_.resync_start_time = core_.get_time();
+  core_.schedule_update();
+  if (base_lsn > committed_lsn) {
+    store_.commit(base_lsn);
+  }
+  const Lsn kept_lsn = std::max(base_lsn, committed_lsn);
+  if (kept_lsn < last_lsn) {
+    increment_counter<"replication.tail_truncated">();
+    core_.record_event(
+        "truncation", core_.get_self(),
+        fmt::format("dropping {} records after LSN {}", last_lsn - kept_lsn, kept_lsn));
+  }
+  core_.is_truncating = true;
+  is_suspended_ = true;
+  store_.truncate(kept_lsn, [this, &core = core_, base_lsn, lifetime = lifetime_.get_observer()] {
+    core.is_truncating = false;
+    core.schedule_update();
+    if (lifetime.expired()) {
+      return;
+    }
+    if (base_lsn == 0) {
+      increment_counter<"replication.replica_cleared">();
+    }
+    if (core.shard == metadata_shard) {
+      staged_copy_.emplace(store_, base_lsn == 0);
+    } else if (base_lsn == 0) {
+      store_.clear();
+    }
+    store_.reserve_joiner_quota(0);  // The quota of the outdated copy backs no credit.
+    resume_requests();
+  });
+  return {};
+}
+
+// I18: a joiner that cannot set the primary's quota aside stays out, and does not limit it.
+Status BackupSession::reserve_quota(uint64_t block_count) {
+  const uint64_t missing_count =
+      store_.reserve_joiner_quota(std::max({block_count, awaited_copy_quota_, later_copy_quota_}));
+  if (missing_count == 0) {
+    return {};
+  }
+  increment_counter<"replication.resync_out_of_space">();
+  return make_error(
+      ErrorCode::no_space,
+      "the store is full: it lacks {} of capacity for what {} holds or has reserved for hosts",
+      format_rounded_size(missing_count * block_size),
+      core_.get_target_name(core_.get_entry().primary));
+}
+
+Status BackupSession::reserve_copy_quota(const CopyBlocks& copy) {
+  if ((copy.contents.mapped | copy.lost).is_empty()) {
+    return {};
+  }
+  if (Status status = reserve_quota(copy.quota); !status) {
+    return status;
+  }
+  const uint64_t block_count = staged_copy_ ? staged_copy_->count_blocks_with(copy) : 0;
+  if (block_count > copy.quota && !reserve_quota(block_count)) {
+    // An empty shard is a prefix of the log too.
+    increment_counter<"replication.old_metadata_dropped">();
+    store_.clear();
+    return make_error(ErrorCode::busy,
+                      "the old and the new metadata need {} blocks, so the copy starts again "
+                      "without the old one",
+                      block_count);
+  }
+  later_copy_quota_ = std::max({later_copy_quota_, copy.quota, block_count});
+  return {};
+}
+
+// I23: `copy` is applied afterwards, so no stamp is stored over another reservation's data.
+void BackupSession::drop_restamped_extents(const CopyBlocks& copy) {
+  is_suspended_ = true;
+  store_.read(copy.blocks, [this, encoded = encode(copy), lifetime = lifetime_.get_observer()](
+                               const StoreReadResult& old_stamps) {
+    if (lifetime.expired()) {
+      return;
+    }
+    CopyBlocks stamps = *decode<CopyBlocks>(encoded);
+    for (const ExtentIndex extent : list_restamped_extents(stamps, old_stamps)) {
+      increment_counter<"replication.restamped_extent_dropped">();
+      store_.install_blocks({extent, BlockMask::make_full()}, {}, {}, stamps.source_lsn);
+    }
+    stamps.rewritten_extents.clear();
+    queued_requests_.push_front(encode(PeerRequest{stamps}));
+    core_.context.loop.post([this, lifetime] {
+      if (!lifetime.expired()) {
+        resume_requests();
+      }
+    });
+  });
+}
+
+Status BackupSession::copy_blocks(const CopyBlocks& copy) {
+  if (!is_well_formed(copy)) {
+    return make_error(ErrorCode::protocol_violation, "malformed copy of extent {}",
+                      copy.blocks.extent);
+  }
+  if (!copy.rewritten_extents.empty()) {
+    drop_restamped_extents(copy);
+    return {};
+  }
+  if (Status status = reserve_copy_quota(copy); !status) {
+    return status;
+  }
+  if (staged_copy_) {
+    staged_copy_->stage_blocks(copy);
+  } else {
+    store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
+  }
+  core_.resync_copied_bytes += copy.contents.data.size();
+  installed_progress_ = copy.progress;
+  report_progress_when_durable();
+  return {};
+}
+
+void BackupSession::report_progress_when_durable() {
+  if (is_awaiting_durability_ || installed_progress_ == durable_progress_) {
+    return;
+  }
+  is_awaiting_durability_ = true;
+  awaited_copy_quota_ = std::exchange(later_copy_quota_, 0);
+  store_.wait_until_durable(
+      [this, progress = installed_progress_, lifetime = lifetime_.get_observer()] {
+        if (!lifetime.expired()) {
+          is_awaiting_durability_ = false;
+          awaited_copy_quota_ = 0;
+          durable_progress_ = progress;
+          send_acknowledgement();
+          report_progress_when_durable();
+        }
+      });
+}
+
+// I15: the position, the fence table and the resend results are installed last, together.
+Status BackupSession::install_state(const ShardState& state) {
+  if (state.position.epoch != core_.get_entry().epoch || state.epoch_starts.empty() ||
+      state.epoch_starts.back().epoch != state.position.epoch) {
+    return make_error(ErrorCode::protocol_violation, "state at {} does not end in shard epoch {}",
+                      format_position(state.position), core_.get_entry().epoch);
+  }
+  if (Status status = reserve_quota(state.quota.reserved_count); !status) {
+    return status;
+  }
+  state_ = State::installing;
+  if (staged_copy_) {
+    staged_copy_->publish_blocks(state);
+    staged_copy_.reset();
+  } else {
+    store_.install_state(state);
+  }
+  store_.wait_until_durable([this, lifetime = lifetime_.get_observer()] {
+    if (!lifetime.expired()) {
+      state_ = State::streaming;
+      core_.proof.mark_proven();
+      core_.schedule_update();
+      on_durable();
+    }
+  });
+  return {};
+}
+
+Status BackupSession::append_record(const AppendRecord& record) {
+  const LogPosition last = store_.get_appended_state().position;
+  const LogPosition expected{core_.get_entry().epoch, last.lsn + 1};
+  if (record.header.position != expected || !is_well_formed(record)) {
+    return make_error(ErrorCode::protocol_violation, "record {} is malformed or is not {}",
+                      format_position(record.header.position), format_position(expected));
+  }
+  const auto* quota = std::get_if<ShardQuota>(&record.header.body);
+  if (quota && quota->reserved_count > store_.get_appended_state().quota.reserved_count &&
+      is_joiner()) {
+    if (Status status = reserve_quota(quota->reserved_count); !status) {
+      return status;
+    }
+  }
+  store_.append(record.header, record.data);
+  ++core_.statistics.appended_record_count;
+  core_.statistics.appended_bytes += record.data.size();
+  advance_commit(record.committed_lsn);
+  return {};
+}
+
+Status BackupSession::compare_digest(Lsn committed_lsn) {
+  advance_commit(committed_lsn);
+  server_.send_reply(connection_id_, core_.compute_digest());
+  return {};
+}
+
+void BackupSession::on_keepalive(const Keepalive& keepalive) {
+  advance_commit(keepalive.committed_lsn);
+  if (state_ == State::streaming && keepalive.change_floor != 0) {
+    store_.set_change_floor(
+        std::min(keepalive.change_floor, store_.get_committed_state().position.lsn));
+  }
+  resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
+  send_acknowledgement();
+}
+
+void BackupSession::on_durable() {
+  if (state_ == State::streaming && !error_) {
+    send_acknowledgement();
+    advance_commit(commit_mark_);
+  }
+}
+
+void BackupSession::advance_commit(Lsn committed_lsn) {
+  commit_mark_ = std::max(commit_mark_, committed_lsn);
+  if (state_ != State::streaming) {
+    return;
+  }
+  const Lsn lsn = std::min(commit_mark_, store_.get_durable_lsn());
+  if (lsn > store_.get_committed_state().position.lsn) {
+    store_.commit(lsn);
+  }
+}
+
+void BackupSession::send_acknowledgement() {
+  Lsn durable_lsn = 0;
+  std::optional<uint64_t> log_sequence;
+  if (state_ == State::streaming) {
+    durable_lsn = store_.get_durable_lsn();
+    core_.proof.record_durable_lsn(durable_lsn);
+    if (durable_lsn < store_.get_appended_state().position.lsn) {
+      log_sequence = store_.get_log_sequence();
+    }
+  }
+  acknowledgement_time_ = core_.get_time();
+  server_.send_reply(connection_id_,
+                     Acknowledgement{.durable_lsn = durable_lsn,
+                                     .progress = durable_progress_,
+                                     .quota_limit = is_joiner() ? store_.get_joiner_quota_limit()
+                                                                : store_.get_quota_limit(),
+                                     .disk_stall = store_.get_write_stall(),
+                                     .space_stall = store_.get_space_stall(),
+                                     .log_sequence = log_sequence,
+                                     .is_stopping = core_.is_stopping});
+}
+
+void BackupSession::resume_requests() {
+  is_suspended_ = false;
+  while (!is_suspended_ && !error_ && !queued_requests_.empty()) {
+    const Bytes encoded = std::move(queued_requests_.front());
+    queued_requests_.pop_front();
+    apply_request(*decode<PeerRequest>(encoded));
+  }
+}
+
+}  // namespace fencevol

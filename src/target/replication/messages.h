@@ -1,0 +1,130 @@
+// The protocol on a shard's replication channel. The first request of a connection is PeerHello,
+// which opens a session of the primary, or a single PeerProbe or FetchBlocks.
+#pragma once
+
+#include <variant>
+
+#include "base/time.h"
+#include "cluster/view.h"
+#include "protocol/connection.h"
+
+namespace fencevol {
+
+// What a target knows about its copy of a shard (I16).
+enum class DiskState : uint8_t {
+  absent,    // No usable store.
+  stale,     // Lacks a record that it once had.
+  unproven,  // May be an old copy.
+  proven,    // Has every record that it acknowledged since it last joined the in-sync set.
+};
+
+// `view` is committed, so a receiver that has an older one adopts it at once.
+struct Sender {
+  TargetId target{};
+  Incarnation incarnation{};
+  View view;
+};
+
+// Answered by ReplicaStatus. The primary continues with ResumeStreaming or BeginResync.
+struct PeerHello {
+  Sender sender;
+};
+
+// Answered by ReplicaStatus.
+struct PeerProbe {
+  Sender sender;
+};
+
+// Answered by FetchedBlocks.
+struct FetchBlocks {
+  BlockSet blocks;
+};
+
+// The receiver has every committed record, and its log is a prefix of the primary's.
+struct ResumeStreaming {};
+
+// The receiver drops its records after `base_lsn`; with 0, its whole copy.
+struct BeginResync {
+  Lsn base_lsn = 0;
+};
+
+// Cumulative within a session. The joiner returns the last value that is durable.
+struct CopyProgress {
+  uint64_t copied_bytes = 0;
+  uint64_t forwarded_bytes = 0;
+  bool operator==(const CopyProgress&) const = default;
+};
+
+// See ShardStore::install_blocks().
+struct CopyBlocks {
+  BlockSet blocks;
+  BlockData contents;
+  BlockMask lost;
+  Lsn source_lsn = 0;
+  uint64_t quota = 0;  // What the joiner must reserve before it stores a block.
+  CopyProgress progress;
+  std::vector<ExtentIndex> rewritten_extents;  // For stamp blocks: see restamped_extents.h.
+};
+
+// Ends the copy. The records after `state` follow.
+struct InstallState {
+  ShardState state;
+};
+
+struct AppendRecord {
+  RecordHeader header;
+  ByteView data;
+  Lsn committed_lsn = 0;
+};
+
+// Sent at every tick and when a quota record commits. Answered by Acknowledgement.
+struct Keepalive {
+  Lsn committed_lsn = 0;
+  Lsn change_floor = 0;
+  uint64_t resync_remaining_bytes = 0;
+};
+
+// Answered by ReplicaDigest, computed with exactly the records up to `committed_lsn` committed.
+struct CompareDigest {
+  Lsn committed_lsn = 0;
+};
+
+struct ReplicaStatus {
+  Incarnation incarnation{};
+  uint64_t revision = 0;
+  DiskState disk{};
+  LogPosition position;  // Of the last appended record.
+  std::vector<LogPosition> epoch_starts;
+  Lsn durable_lsn = 0;
+  Lsn committed_lsn = 0;
+};
+
+// Cumulative.
+struct Acknowledgement {
+  Lsn durable_lsn = 0;  // Zero until the sender's log is a durable prefix of the primary's.
+  CopyProgress progress;
+  uint64_t quota_limit = 0;  // See ShardStore.
+  Duration disk_stall{};
+  std::optional<Duration> space_stall;  // See ShardStore.
+  // See ShardStore. Set only while records of this shard wait in that log.
+  std::optional<uint64_t> log_sequence;
+  bool is_stopping = false;
+};
+
+struct FetchedBlocks {
+  BlockMask mapped;
+  Bytes data;
+};
+
+struct ReplicaDigest {
+  LogPosition position;
+  uint64_t block_digest = 0;
+  uint32_t state_checksum = 0;
+  bool operator==(const ReplicaDigest&) const = default;
+};
+
+using PeerRequest = std::variant<PeerHello, PeerProbe, FetchBlocks, ResumeStreaming, BeginResync,
+                                 CopyBlocks, InstallState, AppendRecord, Keepalive, CompareDigest>;
+using PeerReply = std::variant<ReplicaStatus, Acknowledgement, FetchedBlocks, ReplicaDigest>;
+
+}  // namespace fencevol

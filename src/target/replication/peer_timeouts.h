@@ -1,0 +1,69 @@
+// Timeouts that blame a peer only for time during which this target was healthy itself.
+#pragma once
+
+#include <algorithm>
+
+#include "cluster/member.h"
+
+namespace fencevol {
+
+class PeerTimeouts {
+ public:
+  PeerTimeouts(const NodeContext& context, const Lease& lease)
+      : loop_(context.loop),
+        lease_(lease),
+        timeout_(context.node.settings.target_timeout),
+        tick_interval_(std::min(context.node.settings.heartbeat_interval, timeout_ / 4)),
+        last_tick_(loop_.get_time()),
+        running_since_(last_tick_),
+        disk_healthy_since_(last_tick_) {}
+
+  Duration get_timeout() const { return timeout_; }
+  Duration get_tick_interval() const { return tick_interval_; }
+
+  // The tick interval, or less if the timeout after `last_contact` expires sooner.
+  Duration get_tick_delay(TimePoint last_contact) const {
+    const Duration remaining = last_contact + timeout_ - loop_.get_time();
+    return remaining > Duration::zero() ? std::min(remaining, tick_interval_) : tick_interval_;
+  }
+
+  void record_tick(Duration disk_stall) {
+    const TimePoint now = loop_.get_time();
+    if (was_paused(now)) {
+      running_since_ = now;
+    }
+    if (disk_stall > timeout_ / 4) {
+      disk_healthy_since_ = now;
+    }
+    last_tick_ = now;
+  }
+
+  // This loop has run for the timeout since `start`, without a pause.
+  bool has_elapsed(TimePoint start) const {
+    const TimePoint now = loop_.get_time();
+    return !was_paused(now) && now - std::max(start, running_since_) >= timeout_;
+  }
+
+  // In addition the target has held its lease, so it is not the one that is cut off.
+  bool is_peer_silent(TimePoint last_contact) const {
+    return has_elapsed(last_contact) && lease_.get_held_duration(loop_.get_time()) >= timeout_;
+  }
+
+  // In addition its own disk has made progress.
+  bool is_peer_stalled(TimePoint last_progress) const {
+    return is_peer_silent(std::max(last_progress, disk_healthy_since_));
+  }
+
+ private:
+  bool was_paused(TimePoint now) const { return now - last_tick_ > timeout_ / 2; }
+
+  const EventLoop& loop_;
+  const Lease& lease_;
+  Duration timeout_;
+  Duration tick_interval_;
+  TimePoint last_tick_;
+  TimePoint running_since_;
+  TimePoint disk_healthy_since_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,346 @@
+#include "target/replication/primary.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "target/replication/log_history.h"
+
+namespace fencevol {
+
+Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& fail_back,
+                 ShardServiceFactory& create_service)
+    : core_(core),
+      store_(core.store),
+      repairer_(repairer),
+      fail_back_(fail_back),
+      create_service_(create_service),
+      epoch_(core.get_entry().epoch),
+      revision_(core.get_entry().revision) {
+  for (const TargetId peer : core_.get_entry().replicas) {
+    if (peer != core_.get_self()) {
+      links_.push_back(std::make_unique<BackupLink>(core_, repairer_, shipping_, peer,
+                                                    [this] { on_durable(); }));
+    }
+  }
+  update_floor_client();
+  find_fully_synced_targets();
+  if (const ShardQuota& quota = get_state().quota; quota.reserved_count > quota.granted_count) {
+    increment_counter<"replication.quota_request_resumed">();
+    requested_quota_ = quota.reserved_count;
+  }
+  start_lsn_ = append({}, StartEpoch{}, {});
+  // A full store makes StartEpoch durable only after the recovered tail is committed.
+  advance_commit();
+}
+
+Primary::~Primary() {
+  service_lifetime_.reset();
+  service_.reset();
+}
+
+Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) {
+  FENCEVOL_CHECK(!is_paused_, "shard={}", core_.shard);
+  const Lsn lsn = store_.get_appended_state().position.lsn + 1;
+  UncommittedRecord& record = shipping_.records.emplace_back();
+  record.data = std::move(data);
+  const AppendRecord& message = record.message.emplace<AppendRecord>(AppendRecord{
+      {{epoch_, lsn}, std::move(requests), std::move(body)}, record.data, get_store_commit().lsn});
+  store_.append(message.header, message.data);
+  for (const auto& link : links_) {
+    link->ship_record(record);
+  }
+  uncommitted_bytes_ += message.data.size();
+  ++core_.statistics.appended_record_count;
+  core_.statistics.appended_bytes += message.data.size();
+  return lsn;
+}
+
+void Primary::on_durable() {
+  advance_commit();
+  continue_quota_request();
+}
+
+void Primary::advance_commit() {
+  // I12: durable here and on every target that is or may be in sync.
+  Lsn lsn = store_.get_durable_lsn();
+  for (const auto& link : links_) {
+    lsn = std::min(lsn, link->get_commit_limit());
+  }
+  // I22. No host learns of the commits before StartEpoch until that is committed too.
+  if (floor_client_) {
+    if (lsn >= start_lsn_) {
+      core_.proof.record_durable_lsn(lsn);  // I17: the marker covers every floor.
+      floor_client_->request_floor(lsn);
+    }
+    lsn = std::min(lsn, std::max(floor_client_->get_saved_lsn(), start_lsn_ - 1));
+  }
+  if (lsn <= get_store_commit().lsn) {
+    return;
+  }
+  core_.proof.record_durable_lsn(lsn);
+  store_.commit(lsn);
+  commit_stall_start_.reset();
+  while (!shipping_.records.empty()) {
+    const AppendRecord& record = shipping_.records.front().get_append();
+    if (record.header.position.lsn > lsn) {
+      break;
+    }
+    for (const auto& link : links_) {
+      link->on_record_committed(record);
+    }
+    uncommitted_bytes_ -= record.data.size();
+    shipping_.records.pop_front();
+  }
+  shipping_.is_log_committed = lsn >= start_lsn_;
+  if (!service_ || is_paused_) {
+    core_.schedule_update();
+  }
+  acknowledge_commit();
+}
+
+// Once StartEpoch is committed, every in-sync target has all that the store has committed (I15).
+void Primary::acknowledge_commit() {
+  if (!shipping_.is_log_committed || acknowledged_position_ == get_store_commit()) {
+    return;
+  }
+  if (!has_min_copies()) {
+    increment_counter<"replication.commit_withheld">();
+    return;
+  }
+  acknowledged_position_ = get_store_commit();
+  if (service_) {
+    service_->on_commit();
+  }
+}
+
+std::vector<BlockSet> Primary::list_mapped_blocks() const {
+  std::vector<BlockSet> blocks;
+  for (std::optional<ExtentIndex> start = 0; start;) {
+    const ChangedExtents changed = store_.scan_changed_extents(0, *start);
+    for (const ExtentIndex extent : changed.extents) {
+      if (const BlockMask mask = get_mapped_blocks(extent); !mask.is_empty()) {
+        blocks.push_back({extent, mask});
+      }
+    }
+    start = changed.next;
+  }
+  return blocks;
+}
+
+void Primary::read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) {
+  repairer_.read_blocks(blocks, [this, extent = blocks.extent, done = std::move(done),
+                                 lifetime = service_lifetime_->get_observer()](
+                                    const StoreReadResult& result) mutable {
+    if (lifetime.expired()) {
+      return;
+    }
+    if (result.corrupt.is_empty()) {
+      core_.statistics.read_bytes += result.blocks.data.size();
+      done(result.blocks);
+    } else {
+      done(make_error(ErrorCode::corruption,
+                      "{} blocks in extent {} of shard {} have no readable copy",
+                      result.corrupt.count_blocks(), extent, core_.shard));
+    }
+  });
+}
+
+bool Primary::has_changes_after(Lsn lsn) const {
+  ChangedExtents part{.next = 0};
+  while (part.extents.empty() && part.next) {
+    part = store_.scan_changed_extents(lsn, *part.next);
+  }
+  return !part.extents.empty();
+}
+
+void Primary::set_fencing_report(FencingReport report) {
+  if (report != fencing_report_) {
+    fencing_report_ = std::move(report);
+    core_.schedule_update();
+  }
+}
+
+// A joiner does not replace the floor: until it is in sync, nobody would ask for its log.
+void Primary::update_floor_client() {
+  if (core_.get_entry().in_sync.size() > 1) {
+    floor_client_.reset();
+  } else if (!floor_client_) {
+    floor_client_.emplace(core_.context.loop, core_.view, core_.shard, [this] { on_durable(); });
+  }
+}
+
+void Primary::on_view() {
+  update_floor_client();
+  find_fully_synced_targets();
+  if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
+    revision_ = revision;
+    for (const auto& link : links_) {
+      link->on_revision_change();
+    }
+    end_hand_over();
+  }
+  if (service_) {
+    service_->on_view(core_.view);
+  }
+  acknowledge_commit();
+}
+
+void Primary::on_tick() {
+  if (shipping_.records.empty()) {
+    commit_stall_start_.reset();
+  } else if (!commit_stall_start_) {
+    commit_stall_start_ = core_.get_time();
+  }
+  advance_change_floor();
+  if (floor_client_) {
+    floor_client_->maintain_links(core_.timeouts.get_timeout());
+  }
+  for (const auto& link : links_) {
+    link->on_tick();
+  }
+}
+
+TimePoint Primary::get_oldest_contact() const {
+  TimePoint oldest = core_.get_time();
+  for (const auto& link : links_) {
+    if (link->is_required()) {
+      oldest = std::min(oldest, link->get_last_contact());
+    }
+  }
+  return oldest;
+}
+
+void Primary::advance_change_floor() {
+  const ShardEntry& entry = core_.get_entry();
+  if (shipping_.is_log_committed && entry.in_sync.size() == entry.replicas.size()) {
+    shipping_.change_floor = get_store_commit().lsn;
+    store_.set_change_floor(shipping_.change_floor);
+  }
+}
+
+// I14: the service starts only after the whole log is committed.
+void Primary::update_state() {
+  advance_commit();
+  if (!service_ && shipping_.is_log_committed) {
+    start_service();
+  }
+  for (const auto& link : links_) {
+    link->finish_copy_if_complete();
+  }
+  if (service_) {
+    continue_quota_request();
+    start_hand_over_if_due();
+    update_pause();
+    continue_hand_over();
+  }
+}
+
+void Primary::start_service() {
+  core_.record_event(
+      "serving", core_.get_self(),
+      fmt::format("primary from {}; in-sync targets: {}", format_position(get_store_commit()),
+                  core_.get_entry().in_sync.size()));
+  service_ = create_service_(*this, core_.member.get_lease(), core_.view);
+}
+
+void Primary::start_hand_over_if_due() {
+  const TimePoint now = core_.get_time();
+  const TargetId preferred = core_.view->get_preferred_primary(core_.shard);
+  const bool is_urgent = core_.is_stopping || is_quota_limited_by_own_resync();
+  if (hand_over_ || has_tried_final_hand_over_ || (!is_urgent && preferred == core_.get_self())) {
+    return;
+  }
+  const Duration lease_duration = core_.member.get_lease().get_held_duration(now);
+  for (const auto& link : links_) {
+    const std::optional<TimePoint> stable_since = link->get_stable_since();
+    if (!stable_since || lease_duration == Duration::zero()) {
+      continue;
+    }
+    if (is_urgent || (link->get_peer() == preferred &&
+                      fail_back_.try_start(now, std::max(*stable_since, now - lease_duration)))) {
+      hand_over_ = {link.get(), link->get_peer_incarnation(), now};
+      has_tried_final_hand_over_ = core_.is_stopping;
+      return;
+    }
+  }
+}
+
+void Primary::continue_hand_over() {
+  if (!hand_over_) {
+    return;
+  }
+  // Resuming is safe even if the request is granted later: the peer acknowledges nothing after it
+  // adopts the new epoch, and has everything that committed before. But one more record would
+  // exclude this target from the in-sync set, and the peer closes the link when it adopts the
+  // epoch, so a lost link does not end the wait for the monitors' answer.
+  const bool is_link_lost = !hand_over_->link->get_stable_since();
+  const bool has_timed_out = core_.timeouts.has_elapsed(hand_over_->start_time);
+  if (hand_over_->is_requested ? is_link_lost && (has_timed_out || core_.is_stopping)
+                               : is_link_lost || has_timed_out) {
+    increment_counter<"replication.hand_over_abandoned">();
+    end_hand_over();
+  } else if (!hand_over_->is_requested && shipping_.records.empty()) {
+    increment_counter<"replication.hand_over_requested">();
+    hand_over_->is_requested = true;
+  }
+}
+
+void Primary::end_hand_over() {
+  hand_over_.reset();
+  update_pause();
+}
+
+void Primary::update_pause() {
+  const bool is_paused = hand_over_ || core_.is_stopping;
+  if (service_ && is_paused != is_paused_) {
+    is_paused_ = is_paused;
+    service_->set_paused(is_paused);
+  }
+}
+
+bool Primary::is_ready_to_stop() const {
+  const auto is_failed = [](const auto& link) {
+    const std::optional<ShardChange> change = link->get_change();
+    return change && change->kind == ShardChangeKind::exclude_peer;
+  };
+  return !hand_over_ &&
+         ((is_paused_ && shipping_.records.empty()) || std::ranges::any_of(links_, is_failed));
+}
+
+std::optional<ShardChange> Primary::get_change() const {
+  if (hand_over_ && hand_over_->is_requested) {
+    return ShardChange{.kind = ShardChangeKind::hand_over,
+                       .revision = revision_,
+                       .peer = hand_over_->link->get_peer(),
+                       .peer_incarnation = hand_over_->peer_incarnation};
+  }
+  for (const auto& link : links_) {
+    if (std::optional<ShardChange> change = link->get_change()) {
+      return change;
+    }
+  }
+  return std::nullopt;
+}
+
+void Primary::fill_report(ShardReport& report) const {
+  report.role = service_ ? ReplicaRole::primary : ReplicaRole::waiting;
+  report.change = get_change();
+  report.fencing = fencing_report_;
+  report.uncommitted_bytes = uncommitted_bytes_;
+  if (commit_stall_start_) {
+    report.commit_stall = core_.get_time() - *commit_stall_start_;
+  }
+  if (report.change && report.change->kind == ShardChangeKind::exclude_peer) {
+    report.waiting_reason = fmt::format("waiting for the monitors to exclude {}",
+                                        core_.get_target_name(report.change->peer));
+  } else if (!service_) {
+    report.waiting_reason = fmt::format("committing the log of shard epoch {}", epoch_);
+  } else if (core_.get_entry().in_sync.size() < core_.view->min_copies) {
+    report.waiting_reason = fmt::format(
+        "writes wait for another in-sync target, because min_copies is {}", core_.view->min_copies);
+  } else if (!may_raise_quota()) {
+    report.waiting_reason =
+        "writes of new blocks beyond the quota wait until one target is in sync for every shard";
+  }
+}
+
+}  // namespace fencevol

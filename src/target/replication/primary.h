@@ -1,0 +1,116 @@
+// The primary of one shard epoch: orders records, commits them, and runs the shard's service.
+#pragma once
+
+#include "cluster/floor_client.h"
+#include "target/replication/backup_link.h"
+#include "target/replication/fail_back.h"
+#include "target/replication/primary_log.h"
+#include "target/replication/replica_comparison.h"
+
+namespace fencevol {
+
+class Primary final : public PrimaryLog {
+ public:
+  // Appends the StartEpoch record. The service is created once that is committed (I14).
+  Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& fail_back,
+          ShardServiceFactory& create_service);
+  ~Primary() override;
+
+  // core.view has changed, within the shard epoch.
+  void on_view();
+  // This target or a peer may have made further records durable.
+  void on_durable();
+  void on_tick();
+  // Takes the steps that ReplicaCore::schedule_update() was called for.
+  void update_state();
+  void fill_report(ShardReport& report) const;
+  // The earliest of the times at which each required peer was last heard.
+  TimePoint get_oldest_contact() const;
+  // While stopping: nothing is left to drain or to hand over.
+  bool is_ready_to_stop() const;
+  void compare_replicas(Callback<ReplicaComparison> done) {
+    compare_with_backups(core_, links_, std::move(done));
+  }
+
+  const ShardState& get_state() const override { return store_.get_appended_state(); }
+  LogPosition get_committed_position() const override { return acknowledged_position_; }
+  bool has_min_copies() const override { return core_.view->has_min_copies(core_.shard); }
+  Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) override;
+  void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override;
+  BlockMask get_mapped_blocks(ExtentIndex extent) const override {
+    return store_.get_mapped_blocks(extent);
+  }
+  bool has_changes_after(Lsn lsn) const override;
+  std::vector<BlockSet> list_mapped_blocks() const override;
+  uint64_t get_live_block_count() const override { return store_.get_live_block_count(); }
+  uint64_t get_quota() const override;
+  uint64_t get_unassigned_block_count() const override;
+  void request_quota(uint64_t block_count) override;
+  bool may_raise_quota() const override;
+  bool has_space_for(const WriteBlocks& write) const override;
+  void set_fencing_report(FencingReport report) override;
+  // Null until the primary serves.
+  ShardService* get_service() const { return service_.get(); }
+
+ private:
+  // The service is paused from the start of a hand-over until a view answers it.
+  struct HandOver {
+    BackupLink* link = nullptr;
+    // I16: the process whose log the link has verified. The link may reconnect to a later one, with
+    // an old disk, while the request is pending.
+    Incarnation peer_incarnation{};
+    TimePoint start_time;
+    bool is_requested = false;
+  };
+
+  LogPosition get_store_commit() const { return store_.get_committed_state().position; }
+  void advance_commit();
+  void acknowledge_commit();
+  void update_floor_client();
+  void start_service();
+  void find_fully_synced_targets();
+  bool is_fully_synced(TargetId target) const;
+  // Another in-sync target is in sync for every shard, and this one is not.
+  bool is_joiner() const;
+  uint64_t get_quota_limit() const;
+  bool is_quota_record_committed() const;
+  bool is_quota_limited_by_own_resync() const;
+  void append_quota(ShardQuota quota);
+  void continue_quota_request();
+  void advance_change_floor();
+  void start_hand_over_if_due();
+  void continue_hand_over();
+  void end_hand_over();
+  void update_pause();
+  std::optional<ShardChange> get_change() const;
+
+  ReplicaCore& core_;
+  ShardStore& store_;
+  BlockRepairer& repairer_;
+  FailBackSchedule& fail_back_;
+  ShardServiceFactory& create_service_;
+  const ShardEpoch epoch_;
+  uint64_t revision_;
+  Lsn start_lsn_ = 0;
+  // The store commits on one target regardless of min_copies, because a resync copies only
+  // committed data. The service, and so the hosts, follow this position instead.
+  LogPosition acknowledged_position_;
+
+  ShippingState shipping_;
+  uint64_t uncommitted_bytes_ = 0;
+  std::optional<TimePoint> commit_stall_start_;  // Sampled at ticks.
+  std::vector<TargetId> fully_synced_targets_;   // In sync for this shard and every other.
+  std::optional<uint64_t> requested_quota_;      // Until the service is answered.
+  Lsn quota_lsn_ = 0;                            // Of the last quota record of this shard epoch.
+  std::vector<std::unique_ptr<BackupLink>> links_;
+  std::optional<FloorClient> floor_client_;  // While this is the only in-sync target.
+
+  std::optional<HandOver> hand_over_;
+  bool has_tried_final_hand_over_ = false;
+  bool is_paused_ = false;
+  FencingReport fencing_report_;
+  std::optional<LifetimeToken> service_lifetime_{std::in_place};
+  std::unique_ptr<ShardService> service_;
+};
+
+}  // namespace fencevol

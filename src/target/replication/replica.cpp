@@ -1,0 +1,351 @@
+#include "target/replication/replica.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "protocol/byte_range.h"
+#include "target/replication/log_history.h"
+
+namespace fencevol {
+
+Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
+                 PositionMarker marker, TargetMember& member, ShardConditions& conditions,
+                 FailBackGate& fail_back_gate, ShardServiceFactory create_service)
+    : core_{.context = context,
+            .shard = shard,
+            .store = store,
+            .member = member,
+            .conditions = conditions,
+            .proof = DiskProof(store, std::move(marker)),
+            .timeouts = PeerTimeouts(context, member.get_lease()),
+            .update_timer = context.loop.create_timer([this] { update_state(); })},
+      create_service_(std::move(create_service)),
+      repairer_(core_),
+      scrubber_(core_, repairer_),
+      fail_back_(fail_back_gate),
+      server_([this](PeerConnectionId id, PeerRequest& request) { on_request(id, request); },
+              [this](PeerConnectionId id) {
+                if (session_ && session_->get_connection_id() == id) {
+                  end_session();
+                }
+              }),
+      tick_timer_(context.loop.create_timer([this] { on_tick(); })),
+      last_primary_contact_(core_.get_time()) {
+  store.set_durable_handler([this] {
+    if (primary_) {
+      primary_->on_durable();
+    } else if (session_) {
+      session_->on_durable();
+    }
+  });
+  tick_timer_->start({});
+}
+
+Status Replica::start_listening() {
+  return server_.listen(core_.context.loop,
+                        {core_.context.node.address, get_replication_channel(core_.shard)});
+}
+
+// I16: whether both views name the same machines as this target and as `peer`.
+bool Replica::has_same_generations(const View& first, const View& second, TargetId peer) const {
+  return std::ranges::all_of(std::array{core_.get_self(), peer}, [&](TargetId target) {
+    return first.get_target(target).generation == second.get_target(target).generation;
+  });
+}
+
+void Replica::adopt_view(ViewPointer view) {
+  const ShardEntry& entry = view->get_shard(core_.shard);
+  if (core_.view && view->get_id() <= core_.view->get_id()) {
+    return;
+  }
+  const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
+  const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
+  if (previous_view && previous_view->get_preferred_primary(core_.shard) !=
+                           core_.view->get_preferred_primary(core_.shard)) {
+    fail_back_.reset_backoff();
+  }
+  core_.proof.adopt_generation(core_.view->get_target(core_.get_self()).generation);
+  if (previous == nullptr || previous->epoch != entry.epoch ||
+      previous->primary_incarnation != entry.primary_incarnation) {
+    primary_.reset();
+    end_session();
+    last_primary_contact_ = core_.get_time();
+  } else if (primary_) {
+    core_.proof.mark_proven();  // No other machine has served this shard epoch.
+    primary_->on_view();
+  } else if (!has_same_generations(*previous_view, *core_.view, entry.primary)) {
+    end_session();
+  }
+  update_role();
+  core_.schedule_update();
+}
+
+void Replica::update_role() {
+  if (session_ && session_->get_error()) {
+    const std::string& message = session_->get_error()->message;
+    if (message != last_session_error_) {
+      log_warning("shard {}: ending the session with the primary: {}", core_.shard, message);
+    }
+    last_session_error_ = message;
+    if (!session_->lacks_space()) {
+      end_session();
+    }
+  }
+  if (!core_.view) {
+    return;
+  }
+  const ShardEntry& entry = core_.get_entry();
+  const bool is_named = entry.primary == core_.get_self() &&
+                        entry.primary_incarnation == core_.member.get_incarnation();
+  if (is_named && !primary_ && !core_.is_truncating) {
+    // The monitors name only a proven target, unless they checked its position or were overridden.
+    core_.proof.mark_proven();
+    primary_ = std::make_unique<Primary>(core_, repairer_, fail_back_, create_service_);
+  }
+  if (is_named || !core_.is_self_in_sync() || (session_ && session_->is_streaming())) {
+    recovery_.reset();
+  } else if (!recovery_ || recovery_->get_revision() != entry.revision) {
+    recovery_ = std::make_unique<Recovery>(core_, had_session_);
+  }
+}
+
+void Replica::end_session() {
+  if (session_) {
+    had_session_ = had_session_ || session_->is_streaming();
+    session_.reset();
+    core_.schedule_update();
+  }
+}
+
+void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
+  if (session_ && session_->get_connection_id() == id) {
+    last_primary_contact_ = core_.get_time();
+    session_->on_request(request);
+    return;
+  }
+  Status status;
+  if (auto* hello = std::get_if<PeerHello>(&request)) {
+    status = on_hello(id, hello->sender);
+  } else if (auto* probe = std::get_if<PeerProbe>(&request)) {
+    status = on_probe(id, probe->sender);
+  } else if (const auto* fetch = std::get_if<FetchBlocks>(&request)) {
+    send_blocks(id, fetch->blocks);
+  } else {
+    server_.close_connection(id);
+  }
+  if (!status) {
+    server_.send_reply(id, forward_error(status));
+  }
+}
+
+Status Replica::adopt_sender_view(Sender& sender) {
+  if (Status status = validate_sender(sender, core_.context.cluster.cluster_id, core_.shard);
+      !status) {
+    return status;
+  }
+  // I16: a peer's view may be older than one that an earlier process of this target acted on, and
+  // the peer could then vouch for an old copy of this disk. The monitors' first view never is.
+  if (!core_.view) {
+    return make_error(ErrorCode::unavailable, "no view from the monitors yet");
+  }
+  const auto view = std::make_shared<const View>(std::move(sender.view));
+  if (view->targets.size() != core_.view->targets.size() || !core_.member.is_named_in(*view)) {
+    return make_error(ErrorCode::stale, "view {} names another machine as this target",
+                      view->version);
+  }
+  adopt_view(view);
+  if (!has_same_generations(*view, *core_.view, sender.target)) {
+    return make_error(ErrorCode::stale, "view {} names another machine than view {}", view->version,
+                      core_.view->version);
+  }
+  return {};
+}
+
+Status Replica::on_hello(PeerConnectionId id, Sender& sender) {
+  const ShardEpoch epoch = to_integer(core_.shard) < sender.view.shards.size()
+                               ? sender.view.get_shard(core_.shard).epoch
+                               : ShardEpoch{};
+  if (Status status = adopt_sender_view(sender); !status) {
+    return status;
+  }
+  const ShardEntry& entry = core_.get_entry();
+  if (epoch != entry.epoch || sender.target != entry.primary || sender.target == core_.get_self() ||
+      sender.incarnation != entry.primary_incarnation) {
+    increment_counter<"replication.stale_primary_rejected">();
+    return make_error(ErrorCode::stale,
+                      "target {} of shard epoch {} is not the primary of epoch {}", sender.target,
+                      epoch, entry.epoch);
+  }
+  // I22: the view is an old copy, and a resync would discard commits.
+  if (const LogPosition position = core_.store.get_appended_state().position;
+      position.epoch > epoch) {
+    return make_error(ErrorCode::stale, "the log ends at {}, after shard epoch {}",
+                      format_position(position), epoch);
+  }
+  if (core_.is_truncating) {
+    return make_error(ErrorCode::busy, "the log is being truncated");
+  }
+  end_session();
+  last_primary_contact_ = core_.get_time();
+  session_ = std::make_unique<BackupSession>(core_, server_, id);
+  return {};
+}
+
+Status Replica::on_probe(PeerConnectionId id, Sender& sender) {
+  if (Status status = adopt_sender_view(sender); !status) {
+    return status;
+  }
+  // The primary has restarted; after a power loss its old connection stays open.
+  const ShardEntry& entry = core_.get_entry();
+  if (sender.target == entry.primary && sender.incarnation != entry.primary_incarnation) {
+    end_session();
+  }
+  server_.send_reply(id, core_.make_status());
+  return {};
+}
+
+void Replica::send_blocks(PeerConnectionId id, const BlockSet& blocks) {
+  core_.store.read(blocks, [this, id](const StoreReadResult& result) {
+    const ByteView data = result.blocks.data;
+    server_.send_reply(id, FetchedBlocks{result.blocks.mapped, {data.begin(), data.end()}});
+  });
+}
+
+void Replica::on_tick() {
+  core_.timeouts.record_tick(core_.store.get_write_stall());
+  tick_timer_->start(core_.timeouts.get_tick_delay(primary_ ? primary_->get_oldest_contact()
+                                                            : last_primary_contact_));
+  if (primary_) {
+    primary_->on_tick();
+  }
+  update_state();
+}
+
+void Replica::update_state() {
+  update_role();
+  if (primary_) {
+    primary_->update_state();
+  }
+  publish_report();
+  if (on_stopped_ && (!primary_ || primary_->is_ready_to_stop())) {
+    core_.store.wait_until_durable(std::exchange(on_stopped_, nullptr));
+  }
+}
+
+void Replica::fill_backup_report(ShardReport& report) {
+  const TargetId primary = core_.get_entry().primary;
+  if (!is_replica(core_.get_entry(), core_.get_self())) {
+    return;
+  }
+  if (!core_.is_self_in_sync()) {
+    report.role = session_ ? ReplicaRole::resyncing : ReplicaRole::waiting;
+    report.resync_remaining_bytes = session_ ? session_->get_resync_remaining_bytes() : 0;
+    report.resync_duration = session_ ? core_.get_time() - core_.resync_start_time : Duration{};
+    if (core_.view->is_out_of_service(core_.get_self())) {
+      report.waiting_reason = "drained; `fencevol target undrain` resyncs it";
+    } else if (!last_session_error_.empty()) {
+      report.waiting_reason = fmt::format("the last resync from {} failed: {}",
+                                          core_.get_target_name(primary), last_session_error_);
+    } else if (!session_) {
+      report.waiting_reason =
+          fmt::format("not in sync, so it is never promoted; waiting to catch up from {}",
+                      core_.get_target_name(primary));
+    }
+  } else if (recovery_) {
+    recovery_->decide_recovery_action(last_primary_contact_, report);
+  } else if (session_) {
+    report.role = ReplicaRole::backup;
+    last_session_error_.clear();
+    if (core_.timeouts.is_peer_silent(last_primary_contact_)) {
+      report.change = core_.make_exclusion(primary, ExclusionReason::peer_silent);
+    }
+  } else {
+    report.waiting_reason = "truncating the log";
+  }
+}
+
+void Replica::publish_report() {
+  core_.conditions.stale.set_membership(
+      core_.shard,
+      !core_.view || (core_.is_self_in_sync() && core_.get_disk_state() == DiskState::stale));
+  const ShardState& state = core_.store.get_appended_state();
+  const uint64_t data_block_count =
+      core_.store.get_live_block_count() - core_.store.get_stamp_block_count();
+  ShardReport report{.shard = core_.shard,
+                     .revision = core_.view ? core_.get_entry().revision : 0,
+                     .last_position = get_position_at(
+                         state, std::min(core_.store.get_durable_lsn(), state.position.lsn)),
+                     .committed_position = core_.store.get_committed_state().position,
+                     .disk_stall = core_.store.get_write_stall(),
+                     .live_bytes = data_block_count * block_size,
+                     .data_capacity_bytes = core_.store.get_data_capacity() * block_size,
+                     .resync_copied_bytes = core_.resync_copied_bytes};
+  report.is_old_copy = core_.proof.get_state() == DiskState::stale;
+  if (!primary_ && !session_) {
+    for (const auto& [host, record] : state.hosts) {
+      const LoggedHost logged{host, record.slot_epoch, record.fenced_epoch};
+      if (!core_.view || !logged.is_known_to(*core_.view)) {
+        report.unknown_hosts.push_back(logged);
+      }
+    }
+  }
+  if (primary_) {
+    primary_->fill_report(report);
+  } else if (core_.view) {
+    fill_backup_report(report);
+  } else {
+    report.waiting_reason = "waiting for a view from a majority of the monitors";
+  }
+  // When all targets stop together, they all stay in sync.
+  if (core_.is_stopping && report.change && report.change->kind != ShardChangeKind::hand_over) {
+    report.change.reset();
+  }
+  core_.statistics.report = report;
+  core_.member.set_shard_report(std::move(report));
+}
+
+void Replica::shut_down(Callback<> done) {
+  core_.is_stopping = true;
+  on_stopped_ = std::move(done);
+  if (session_) {
+    session_->on_durable();  // Tells the primary not to hand over.
+  }
+  core_.schedule_update();
+}
+
+Status Replica::check_is_serving() const {
+  if (!is_serving()) {
+    return make_error(ErrorCode::unavailable, "{} does not serve shard {}", core_.context.node.name,
+                      core_.shard);
+  }
+  return {};
+}
+
+Result<std::vector<BlockSet>> Replica::list_blocks_as_primary() const {
+  return check_is_serving().map([this] { return primary_->list_mapped_blocks(); });
+}
+
+void Replica::read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done) {
+  if (const Status status = check_is_serving(); !status) {
+    done(forward_error(status));
+    return;
+  }
+  repairer_.read_blocks(
+      blocks, [blocks, done = std::move(done)](const StoreReadResult& result) mutable {
+        if (!result.corrupt.is_empty()) {
+          done(make_error(ErrorCode::corruption, "{} blocks in extent {} have no readable copy",
+                          result.corrupt.count_blocks(), blocks.extent));
+          return;
+        }
+        done(expand_blocks(result.blocks, blocks.mask));
+      });
+}
+
+void Replica::compare_replicas(Callback<std::optional<ReplicaComparison>> done) {
+  if (is_serving()) {
+    primary_->compare_replicas(std::move(done));
+  } else {
+    done(std::nullopt);
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,53 @@
+#include "target/replication/replica_core.h"
+
+#include "base/checksum.h"
+
+namespace fencevol {
+
+bool is_replica(const ShardEntry& entry, TargetId target) {
+  return std::ranges::find(entry.replicas, target) != entry.replicas.end();
+}
+
+bool is_in_sync(const ShardEntry& entry, TargetId target) {
+  return std::ranges::find(entry.in_sync, target) != entry.in_sync.end();
+}
+
+void ReplicaCore::record_event(std::string kind, TargetId subject,
+                               const std::string& detail) const {
+  context.events.record_event(std::move(kind), get_target_name(subject),
+                              fmt::format("shard {}: {}", shard, detail));
+}
+
+ReplicaDigest ReplicaCore::compute_digest() const {
+  const ShardState& state = store.get_committed_state();
+  return {.position = state.position,
+          .block_digest = store.get_digest(),
+          .state_checksum = compute_crc32c(encode(state))};
+}
+
+ShardChange ReplicaCore::make_exclusion(TargetId peer, ExclusionReason reason) const {
+  return {.kind = ShardChangeKind::exclude_peer,
+          .revision = get_entry().revision,
+          .peer = peer,
+          .reason = reason};
+}
+
+DiskState ReplicaCore::get_disk_state() const {
+  if (is_self_in_sync() && store.get_appended_state().position < get_entry().committed_floor) {
+    return DiskState::stale;
+  }
+  return proof.get_state();
+}
+
+ReplicaStatus ReplicaCore::make_status() const {
+  const ShardState& state = store.get_appended_state();
+  return {.incarnation = member.get_incarnation(),
+          .revision = view ? get_entry().revision : 0,
+          .disk = get_disk_state(),
+          .position = state.position,
+          .epoch_starts = state.epoch_starts,
+          .durable_lsn = std::min(store.get_durable_lsn(), state.position.lsn),
+          .committed_lsn = store.get_committed_state().position.lsn};
+}
+
+}  // namespace fencevol

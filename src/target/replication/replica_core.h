@@ -1,0 +1,61 @@
+// The state of a replica that outlives its roles.
+#pragma once
+
+#include "target/replication/disk_proof.h"
+#include "target/replication/peer_timeouts.h"
+#include "target/replication/replica_reports.h"
+#include "target/replication/shard_set.h"
+
+namespace fencevol {
+
+bool is_replica(const ShardEntry& entry, TargetId target);
+bool is_in_sync(const ShardEntry& entry, TargetId target);
+
+// Guards callbacks that cannot be cancelled: they capture get_observer() and test expired().
+class LifetimeToken {
+ public:
+  std::weak_ptr<void> get_observer() const { return token_; }
+
+ private:
+  std::shared_ptr<void> token_ = std::make_shared<char>();
+};
+
+struct ReplicaCore {
+  TimePoint get_time() const { return context.loop.get_time(); }
+  TargetId get_self() const { return member.get_target_id(); }
+  // Makes the replica reconsider its role and publish its report, after the current call stack.
+  void schedule_update() const { update_timer->start_unless_pending({}); }
+  // Records an event about `subject`; the detail is prefixed with the shard.
+  void record_event(std::string kind, TargetId subject, const std::string& detail) const;
+  ReplicaDigest compute_digest() const;
+
+  // The following functions require `view`.
+  const ShardEntry& get_entry() const { return view->get_shard(shard); }
+  const std::string& get_target_name(TargetId target) const {
+    return view->get_target(target).name;
+  }
+  bool is_self_in_sync() const { return view && is_in_sync(get_entry(), get_self()); }
+  Sender make_sender() const { return {get_self(), member.get_incarnation(), *view}; }
+  ShardChange make_exclusion(TargetId peer, ExclusionReason reason) const;
+
+  // The state of the proof, or `stale` if an in-sync log ends before the committed floor.
+  DiskState get_disk_state() const;
+  ReplicaStatus make_status() const;
+
+  NodeContext context;
+  ShardId shard;
+  ShardStore& store;
+  TargetMember& member;
+  ShardConditions& conditions;
+  DiskProof proof;
+  PeerTimeouts timeouts;
+  std::unique_ptr<Timer> update_timer;
+  ViewPointer view;  // Null until the first one is adopted.
+  ReplicaStatistics statistics;
+  uint64_t resync_copied_bytes = 0;  // By this target as a joiner.
+  TimePoint resync_start_time;
+  bool is_truncating = false;  // No role may start until ShardStore::truncate() completes.
+  bool is_stopping = false;
+};
+
+}  // namespace fencevol

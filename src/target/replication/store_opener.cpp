@@ -1,0 +1,243 @@
+#include "target/replication/store_opener.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "target/replication/position_marker.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration min_retry_delay = 500ms;
+// Failing recoveries of a large store take at most this fraction of the time.
+constexpr int retry_delay_factor = 10;
+
+// Each attempt claims the device exclusively, which would disturb the owner of another device.
+bool is_fatal(ErrorCode code) {
+  return code == ErrorCode::already_exists || code == ErrorCode::invalid_argument ||
+         code == ErrorCode::busy;
+}
+
+}  // namespace
+
+// Consecutive data shards prefer different primaries, so each pair goes to one group: every thread
+// then has as many primaries as backups.
+StoreParameters make_store_parameters(const ClusterConfig& cluster, TargetId target,
+                                      uint32_t data_shard_count) {
+  const auto pair_count = static_cast<uint32_t>(divide_round_up(data_shard_count, 2));
+  const uint32_t group_count = std::clamp(pair_count, 1U, std::max(cluster.shard_group_count, 1U));
+  StoreParameters parameters{cluster.cluster_id, target, {group_count - 1}};
+  for (uint32_t index = 0; index < data_shard_count; ++index) {
+    parameters.shard_groups.push_back(index / 2 % group_count);
+  }
+  return parameters;
+}
+
+StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
+    : context_(context),
+      member_(member),
+      retry_timer_(context.loop.create_timer([this] { is_attempt_due_.notify_all(); })) {
+  member_.subscribe_without_store(context_.loop, [this](ViewPointer view) {
+    if (!std::exchange(view_, std::move(view))) {
+      request_attempt();
+      has_view_.notify_all();
+    }
+  });
+}
+
+void StoreOpener::request_attempt() {
+  is_attempt_requested_ = true;
+  retry_timer_->start({});
+}
+
+Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
+  while (true) {
+    const TimePoint start_time = context_.loop.get_time();
+    is_attempt_requested_ = false;
+    const bool accepts_data_loss = !salvage_requests_.empty();
+    OpenResult store = co_await open_existing_store(accepts_data_loss);
+    bool is_final = store || is_fatal(store.error().code);
+    if (!is_final) {
+      report_failure(store.error());
+      if (is_replaceable()) {
+        store = co_await replace_store(store.error());
+        is_final = true;
+      }
+    }
+    if (accepts_data_loss || is_final) {
+      for (Callback<Status>& done : std::exchange(salvage_requests_, {})) {
+        done(store ? Status() : forward_error(store));
+      }
+    }
+    if (is_final) {
+      absent_replicas_.clear();
+      co_return store;
+    }
+    if (const Status status = start_absent_replicas(); !status) {
+      co_return forward_error(status);
+    }
+    const Duration delay = retry_delay_factor * (context_.loop.get_time() - start_time);
+    retry_timer_->start(is_attempt_requested_ ? Duration{} : std::max(delay, min_retry_delay));
+    co_await is_attempt_due_.wait();
+  }
+}
+
+Task<Status> StoreOpener::salvage_store() {
+  request_attempt();
+  const std::string problem = problem_;
+  const Status status = co_await await_callback<Status>(
+      [this](auto done) { salvage_requests_.emplace_back(std::move(done)); });
+  co_return status.map(
+      [&] { context_.events.record_event("store_salvaged", context_.node.name, problem); });
+}
+
+Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
+  Result<StoreParameters> parameters = co_await read_store_parameters(context_);
+  if (!parameters && accepts_data_loss && !is_fatal(parameters.error().code) &&
+      parameters.error().code != ErrorCode::not_found) {
+    const ClusterConfig& cluster = context_.cluster;
+    const Status status = co_await restore_superblock(
+        context_,
+        make_store_parameters(cluster, member_.get_target_id(), cluster.data_shard_count));
+    parameters = status ? co_await read_store_parameters(context_) : forward_error(status);
+  }
+  co_return parameters.map([this](const StoreParameters& value) { parameters_ = value; });
+}
+
+Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data_loss) {
+  if (const Status status = co_await load_parameters(accepts_data_loss); !status) {
+    co_return forward_error(status);
+  }
+  if (fault_ == Fault::blank) {
+    report_fault(Fault::unavailable, "it is being opened", "wait until its log is replayed");
+  }
+  while (group_loops_.size() < parameters_.get_group_count()) {
+    EventLoop& loop =
+        context_.runtime.create_loop(fmt::format("shard-group-{}", group_loops_.size()));
+    loop.post([&loop, poll_time = context_.node.settings.target.poll_time] {
+      loop.set_poll_time(poll_time);
+    });
+    group_loops_.push_back(&loop);
+  }
+  std::vector<EventLoop*> loops(group_loops_.begin(),
+                                group_loops_.begin() + parameters_.get_group_count());
+  const DurablePositionQuery query_positions = [this](Callback<DurablePositions> done) {
+    tasks_.spawn(find_durable_positions(), std::move(done));
+  };
+  co_return co_await open_store(context_, member_.get_target_id(), std::move(loops),
+                                {query_positions, accepts_data_loss});
+}
+
+// A marker is written before its position is acknowledged, so no committed floor is higher. A
+// committed record has been durable on every target that is in sync (I12). A target that is not in
+// sync needs none of its last records, because the resync copies them again.
+Task<DurablePositions> StoreOpener::find_durable_positions() {
+  DurablePositions positions(get_shard_count());
+  for (uint32_t shard = 0; shard < positions.size(); ++shard) {
+    const Result<PositionMarker> marker = PositionMarker::open_marker(context_, ShardId{shard});
+    const auto marked = marker ? marker->read_position() : std::nullopt;
+    if (!marked && !view_) {
+      log_info("the end of the log is torn or damaged; waiting for the monitors' view");
+      co_await has_view_.wait();
+    }
+    if (!view_ || (shard < view_->shards.size() &&
+                   view_->shards[shard].is_in_sync(member_.get_target_id()))) {
+      positions[shard] = marked ? marked->position : view_->shards[shard].committed_floor;
+    }
+  }
+  co_return positions;
+}
+
+// A missing file is a lost store only in an empty data directory.
+Status StoreOpener::check_may_create_file() const {
+  const std::string& path = context_.node.store_path;
+  const std::string mount_point =
+      view_ ? view_->get_target(member_.get_target_id()).store_mount_point : "";
+  return context_.runtime.check_file_location(path, mount_point).and_then([&]() -> Status {
+    if (!view_ || !path.starts_with(context_.node.data_directory + "/")) {
+      return make_error(ErrorCode::unavailable, "{} does not exist", path);
+    }
+    return {};
+  });
+}
+
+void StoreOpener::report_failure(const Error& cause) {
+  if (cause.code == ErrorCode::corruption) {
+    report_fault(Fault::damaged, cause.message,
+                 "it is replaced once another target serves every shard");
+  } else if (cause.code == ErrorCode::unavailable) {
+    report_fault(Fault::unavailable, cause.message,
+                 "check store_path, and erase the store if another target serves every shard");
+  } else if (cause.code != ErrorCode::not_found) {
+    report_fault(Fault::unavailable, cause.message, "correct that, and the target opens it");
+  } else if (const Status status = check_may_create_file();
+             !status && !context_.loop.open_file(context_.node.store_path)) {
+    report_fault(
+        Fault::unavailable, status.error().message,
+        "attach or mount it, and the target opens it. Only if it is lost for good, provide "
+        "a blank device or an empty file instead");
+  } else {
+    report_fault(Fault::blank, cause.message,
+                 "stop the target and restore it, or else an empty one is created once another "
+                 "target serves every shard");
+  }
+}
+
+void StoreOpener::report_fault(Fault fault, const std::string& cause, std::string_view remedy) {
+  if (std::exchange(fault_, fault) != fault) {
+    absent_replicas_.clear();
+  }
+  const std::string problem = fmt::format("no usable store ({}); {}", cause, remedy);
+  if (std::exchange(problem_, problem) != problem) {
+    log_warning("{}", problem);
+  }
+  member_.set_store_report(
+      {fault == Fault::blank ? StoreState::blank : StoreState::unavailable, problem});
+}
+
+Status StoreOpener::start_absent_replicas() {
+  if (!view_ || !absent_replicas_.empty()) {
+    return {};
+  }
+  const auto on_replaceable = [this] {
+    if (is_replaceable()) {
+      request_attempt();
+    }
+  };
+  for (uint32_t shard = 0; shard < view_->shards.size(); ++shard) {
+    if (!view_->shards[shard].is_replica(member_.get_target_id())) {
+      continue;
+    }
+    absent_replicas_.push_back(std::make_unique<AbsentReplica>(
+        context_, ShardId{shard}, member_, fault_ == Fault::blank, on_replaceable));
+    if (Status status = absent_replicas_.back()->start_listening(); !status) {
+      return status;
+    }
+  }
+  return {};
+}
+
+bool StoreOpener::is_replaceable() const {
+  const auto is_own_shard = [this](const ShardEntry& entry) {
+    return entry.is_replica(member_.get_target_id());
+  };
+  return fault_ != Fault::unavailable && view_ &&
+         std::ranges::count_if(absent_replicas_, &AbsentReplica::is_replaceable) ==
+             std::ranges::count_if(view_->shards, is_own_shard);
+}
+
+// I3: an empty store is created only once another target serves every shard.
+Task<StoreOpener::OpenResult> StoreOpener::replace_store(Error cause) {
+  const auto data_shard_count = static_cast<uint32_t>(view_->shards.size() - 1);
+  const Status status = co_await format_store(
+      context_, make_store_parameters(context_.cluster, member_.get_target_id(), data_shard_count),
+      fault_ == Fault::damaged ? FormatMode::reinitialize : FormatMode::preserve_data);
+  if (!status) {
+    co_return forward_error(status);
+  }
+  increment_counter<"replication.store_replaced">();
+  context_.events.record_event("store_replaced", context_.node.name, cause.message);
+  fault_ = Fault::unavailable;
+  co_return co_await open_existing_store(false);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,59 @@
+#include "target/replication/store_watcher.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+
+namespace fencevol {
+
+StoreWatcher::StoreWatcher(const NodeContext& context, TargetMember& member, Store& store)
+    : context_(context),
+      member_(member),
+      store_(store),
+      report_{.state = StoreState::open, .mount_point = store.get_mount_point()},
+      timer_(context.loop.create_timer([this] { on_timer(); })) {
+  member_.set_store_report(report_);
+  member_.subscribe(context_.loop, [this](ViewPointer view) { view_ = std::move(view); });
+  timer_->start(context_.node.settings.heartbeat_interval);
+}
+
+Status StoreWatcher::check_store() {
+  Status status = add_error_context("its store is lost", store_.check_presence());
+  const StoreState state = status ? StoreState::open : StoreState::lost;
+  report_.problem =
+      status ? ""
+             : status.error().message + "; do not stop it: it exits once its peer has all data";
+  if (std::exchange(report_.state, state) != state) {
+    log_warning("{}", status ? "its store is at its path again" : report_.problem);
+  }
+  member_.set_store_report(report_);
+  return status;
+}
+
+Status StoreWatcher::check_may_stop() {
+  const Status status = check_store();
+  if (status || status.error().code != ErrorCode::not_found) {
+    return {};
+  }
+  const TargetId self = member_.get_target_id();
+  // Of two targets that have both lost their stores, the second can restart to get a new one.
+  const auto keeps_data = [&](TargetId target) {
+    return target < self || (target > self && !view_->get_target(target).is_store_lost);
+  };
+  if (view_ && std::ranges::all_of(view_->shards, [&](const ShardEntry& entry) {
+        return !entry.is_in_sync(self) || std::ranges::any_of(entry.in_sync, keeps_data);
+      })) {
+    return {};
+  }
+  return add_error_context("it has the only current copy of a shard", status);
+}
+
+void StoreWatcher::on_timer() {
+  timer_->start(context_.node.settings.heartbeat_interval);
+  const Status status = check_store();
+  if (!status && view_ && !view_->is_in_any_sync_set(member_.get_target_id())) {
+    increment_counter<"replication.exit_after_store_loss">();
+    context_.runtime.exit_with_error(status.error());
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,128 @@
+#include "target/service/cached_io.h"
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "cluster/metadata_block.h"
+
+namespace fencevol {
+
+Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
+  if (!locks_.holds_lock(host, request.blocks, LockMode::shared)) {
+    return make_error(ErrorCode::protocol_violation, "host {} reads extent {} without a lock", host,
+                      request.blocks.extent);
+  }
+  ++pending_read_counts_[host];
+  const auto send_reply = [this, host, session_number = session_numbers_[host],
+                           id = request.id](const Result<BlockData>& contents) {
+    --pending_read_counts_[host];
+    if (session_numbers_[host] == session_number) {
+      sender_.send_message(host, ReadReply{id, contents});
+    }
+  };
+  if (space_ != nullptr || request.blocks.mask.count_blocks() != 1) {
+    log_.read(request.blocks, send_reply);
+    return {};
+  }
+  // A host can pin the image of a lost metadata block, and so replace it.
+  log_.read(request.blocks, [this, send_reply,
+                             mask = request.blocks.mask](const Result<BlockData>& contents) {
+    const Bytes image = contents ? Bytes() : make_lost_block(log_.get_state().position.lsn);
+    send_reply(contents.value_or(BlockData{mask, image}));
+  });
+  return {};
+}
+
+Status CachedIo::handle_write(HostIdentity host, WriteRequest& request) {
+  const size_t block_count = request.blocks.size();
+  if (block_count == 0 || block_count > max_record_block_count ||
+      request.data.size() != block_count * block_size) {
+    return make_error(ErrorCode::protocol_violation, "host {} writes {} bytes to {} blocks",
+                      host.host, request.data.size(), block_count);
+  }
+  return append_record(host, request.sequence, WriteBlocks{std::move(request.blocks)},
+                       request.data);
+}
+
+Status CachedIo::handle_zero(HostIdentity host, const ZeroRequest& request) {
+  if (request.blocks.mask.is_empty()) {
+    return make_error(ErrorCode::protocol_violation, "host {} zeroes no block", host.host);
+  }
+  return append_record(host, request.sequence, ZeroBlocks{request.blocks}, {});
+}
+
+bool CachedIo::has_pending_read(HostId host) const {
+  const auto found = pending_read_counts_.find(host);
+  return found != pending_read_counts_.end() && found->second > 0;
+}
+
+void CachedIo::on_commit() {
+  const LogPosition position = log_.get_committed_position();
+  const auto end = std::ranges::find_if(
+      pending_writes_, [&](const PendingWrite& write) { return write.lsn > position.lsn; });
+  uint64_t block_count = 0;
+  for (auto write = pending_writes_.begin(); write != end; ++write) {
+    block_count += write->block_count;
+  }
+  CommitNotice notice{.position = position};
+  if (space_ != nullptr) {
+    space_->commit_blocks(block_count);
+  }
+  for (auto write = pending_writes_.begin(); write != end; ++write) {
+    if (session_numbers_[write->host] != write->session_number) {
+      continue;
+    }
+    notice.sequence = write->sequence;
+    notice.credit += space_ == nullptr ? 0 : space_->grant_credit(write->host, write->block_count);
+    if (std::next(write) == end || std::next(write)->host != write->host) {
+      sender_.send_message(write->host, notice);
+      notice.credit = 0;
+    }
+  }
+  pending_writes_.erase(pending_writes_.begin(), end);
+}
+
+Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody body,
+                               ByteView data) {
+  const RequestId id{host.host, host.epoch, cached_write_slot, sequence};
+  // I13: the duplicate check comes before the lock check.
+  const bool is_duplicate = log_.get_state().find_duplicate(id) != nullptr;
+  if (is_duplicate) {
+    increment_counter<"shard.duplicate_write">();
+  } else if (const auto* write = std::get_if<WriteBlocks>(&body);
+             write != nullptr && space_ != nullptr && !log_.has_space_for(*write)) {
+    // I18: the quota covers all credit, so the host has exceeded what it was granted.
+    increment_counter<"shard.write_exceeds_quota">();
+    return make_error(ErrorCode::protocol_violation,
+                      "write {} of host {} exceeds the quota of {} blocks", sequence, host.host,
+                      log_.get_quota());
+  } else if (is_covered_by_locks(host.host, body)) {
+    log_.append({{id}}, std::move(body), Bytes(data.begin(), data.end()));
+  } else {
+    return make_error(ErrorCode::protocol_violation,
+                      "write {} of host {} is not covered by an exclusive lock", sequence,
+                      host.host);
+  }
+  const uint64_t block_count = data.size() / block_size;
+  if (space_ != nullptr) {
+    space_->spend_credit(host.host, block_count);
+  }
+  pending_writes_.push_back({log_.get_state().position.lsn, host.host, session_numbers_[host.host],
+                             sequence, block_count});
+  if (is_duplicate) {
+    on_commit();
+  }
+  return {};
+}
+
+// I8: a cached write needs an exclusive lock on each of its blocks.
+bool CachedIo::is_covered_by_locks(HostId host, const RecordBody& body) const {
+  if (const auto* zero = std::get_if<ZeroBlocks>(&body)) {
+    return locks_.holds_lock(host, zero->blocks, LockMode::exclusive);
+  }
+  return std::ranges::all_of(std::get<WriteBlocks>(body).blocks, [&](BlockIndex block) {
+    return locks_.holds_lock(host, BlockSet::make_single(block), LockMode::exclusive);
+  });
+}
+
+}  // namespace fencevol

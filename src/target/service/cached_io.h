@@ -1,0 +1,48 @@
+// The primary's handling of the reads and writes that hosts make under their cache locks.
+#pragma once
+
+#include <deque>
+
+#include "target/locks/lock_master.h"
+#include "target/space/space_account.h"
+
+namespace fencevol {
+
+class CachedIo {
+ public:
+  // `space` is null on the metadata shard, whose space is reserved.
+  CachedIo(PrimaryLog& log, const LockMaster& locks, SpaceAccount* space, HostSender& sender)
+      : log_(log), locks_(locks), space_(space), sender_(sender) {}
+
+  Status handle_read(HostId host, const ReadRequest& request);
+  Status handle_write(HostIdentity host, WriteRequest& request);
+  Status handle_zero(HostIdentity host, const ZeroRequest& request);
+
+  bool has_pending_read(HostId host) const;
+  // No reply to an earlier request of `host` is sent afterwards.
+  void cancel_requests(HostId host) { ++session_numbers_[host]; }
+  // Acknowledges the writes that have committed.
+  void on_commit();
+
+ private:
+  struct PendingWrite {
+    Lsn lsn = 0;
+    HostId host{};
+    uint64_t session_number = 0;
+    uint64_t sequence = 0;
+    uint64_t block_count = 0;
+  };
+
+  Status append_record(HostIdentity host, uint64_t sequence, RecordBody body, ByteView data);
+  bool is_covered_by_locks(HostId host, const RecordBody& body) const;
+
+  PrimaryLog& log_;
+  const LockMaster& locks_;
+  SpaceAccount* space_;
+  HostSender& sender_;
+  boost::unordered_flat_map<HostId, uint64_t> session_numbers_;
+  boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
+  std::deque<PendingWrite> pending_writes_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,53 @@
+// Decides how much of the disk and of the group's thread compaction may use. Both serve the log
+// too, so compaction works in short steps while it keeps up, and takes more as free space falls.
+#pragma once
+
+#include "runtime/loop/task.h"
+#include "target/store/group_context.h"
+
+namespace fencevol {
+
+class CompactionPacer {
+ public:
+  static constexpr uint32_t max_io_block_count = 512;
+
+  // Yields to the loop if that is due. It allocates nothing.
+  class [[nodiscard]] SliceAwaiter {
+   public:
+    explicit SliceAwaiter(CompactionPacer& pacer) : pacer_(pacer) {}
+    SliceAwaiter(const SliceAwaiter&) = delete;
+    ~SliceAwaiter() { pacer_.yield_timer_->cancel(); }
+
+    bool await_ready() { return pacer_.remaining_slice_count_-- > 0; }
+    void await_suspend(std::coroutine_handle<> task) { pacer_.start_yield(task); }
+    void await_resume() {}
+
+   private:
+    CompactionPacer& pacer_;
+  };
+
+  // The pacer serves one task, and outlives it.
+  explicit CompactionPacer(const GroupContext& context);
+
+  // The limits of one read, with its gaps, and of one write.
+  uint32_t get_read_block_count() const;
+  uint32_t get_write_block_count() const;
+  Task<> pause_after_io(TimePoint start_time) const;
+
+  // Called after each slice of computation, which takes about 20 us.
+  SliceAwaiter finish_slice() { return SliceAwaiter(*this); }
+
+ private:
+  // Falls from 1, when compaction starts, to 0 when half of the margin is used.
+  double get_slack() const;
+  void start_yield(std::coroutine_handle<> task);
+  void finish_yield();
+
+  const GroupContext& context_;
+  int64_t remaining_slice_count_ = 0;  // Until the next yield.
+  TimePoint yield_start_time_;
+  std::coroutine_handle<> yielding_task_;
+  std::unique_ptr<Timer> yield_timer_;
+};
+
+}  // namespace fencevol

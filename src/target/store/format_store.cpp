@@ -1,0 +1,118 @@
+#include "base/counters.h"
+#include "target/store/checkpoint_format.h"
+#include "target/store/checksummed_value.h"
+#include "target/store/store_ownership.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t max_shard_count = 256;
+
+Result<StoreLayout> make_layout(const std::string& path, uint64_t size,
+                                const StoreParameters& parameters) {
+  if (parameters.shard_groups.empty() || parameters.shard_groups.size() > max_shard_count ||
+      std::ranges::max(parameters.shard_groups) >= max_shard_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "store {} needs 1 to {} shards and groups, but has {} shards in {} groups",
+                      path, max_shard_count, parameters.shard_groups.size(),
+                      parameters.get_group_count());
+  }
+  const auto layout = StoreLayout::make_for_size(size, parameters.get_group_count());
+  if (size < min_store_size || layout.get_capacity_block_count() == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "store {} has {} bytes, which is too few for {} groups; the minimum is {}",
+                      path, size, layout.group_count, min_store_size);
+  }
+  return layout;
+}
+
+Status create_store_file(const NodeContext& context, const StoreParameters& parameters) {
+  const uint64_t size = context.node.settings.target.store_size;
+  return make_layout(context.node.store_path, size, parameters).and_then([&](const StoreLayout&) {
+    return context.runtime.create_file(context.node.store_path, size);
+  });
+}
+
+// Returns whether `file` is a damaged store of the owner in `parameters`.
+Task<Result<bool>> check_may_overwrite(StoreFile& file, StoreParameters parameters,
+                                       FormatMode mode) {
+  const Result<Superblock> existing =
+      co_await identify_store(file, {parameters.cluster_id, parameters.target});
+  if (existing || existing.error().code == ErrorCode::corruption) {
+    if (mode == FormatMode::reinitialize ||
+        (existing && existing->nonce == incomplete_format_nonce)) {
+      co_return !existing;
+    }
+    co_return make_error(ErrorCode::already_exists,
+                         "store {} is already formatted for target {} of cluster {:016x}",
+                         file.get_path(), parameters.target, to_integer(parameters.cluster_id));
+  }
+  if (existing.error().code == ErrorCode::not_found) {
+    co_return (co_await check_range_is_blank(file, 0, file.get_size())).map([] { return false; });
+  }
+  if (existing.error().code == ErrorCode::io_error) {
+    co_return forward_error(existing);
+  }
+  co_return make_error(ErrorCode::already_exists, "{}", existing.error().message);
+}
+
+// A first superblock shows that a store whose format is interrupted has this owner and no data.
+Task<Status> write_empty_store(StoreFile& file, Superblock superblock) {
+  const Superblock incomplete{superblock.parameters, incomplete_format_nonce, superblock.layout};
+  if (const Status status = co_await repair_superblock(file, incomplete); !status) {
+    co_return status;
+  }
+  const StoreLayout& layout = superblock.layout;
+  for (uint32_t group = 0; group < layout.group_count; ++group) {
+    for (uint32_t copy = 0; copy < root_copy_count; ++copy) {
+      const Status status = co_await file.try_write_blocks(
+          layout.get_root_location(group, copy),
+          encode_checksummed(CheckpointRoot{.nonce = superblock.nonce, .group = group}));
+      if (!status) {
+        co_return status;
+      }
+    }
+  }
+  co_return co_await repair_superblock(file, superblock);
+}
+
+}  // namespace
+
+uint32_t StoreParameters::get_group_count() const {
+  return shard_groups.empty() ? 0 : std::ranges::max(shard_groups) + 1;
+}
+
+Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode) {
+  const std::string& path = context.node.store_path;
+  auto file = StoreFile::open(context);
+  const bool is_new = !file && file.error().code == ErrorCode::not_found;
+  if (is_new) {
+    file =
+        create_store_file(context, parameters).and_then([&] { return StoreFile::open(context); });
+  }
+  if (!file) {
+    co_return forward_error(file);
+  }
+  const Result<bool> is_damaged =
+      is_new ? Result<bool>(false) : co_await check_may_overwrite(**file, parameters, mode);
+  if (!is_damaged) {
+    co_return forward_error(is_damaged);
+  }
+  // An empty file gets the configured size, and so does a store that was truncated.
+  const bool has_own_size = !*is_damaged && (*file)->get_size() != 0;
+  const Result<StoreLayout> layout =
+      (*file)
+          ->get_file()
+          .reserve_space(has_own_size ? 0 : context.node.settings.target.store_size)
+          .and_then([&] { return make_layout(path, (*file)->get_size(), parameters); });
+  if (!layout) {
+    co_return forward_error(layout);
+  }
+  if (mode == FormatMode::reinitialize) {
+    increment_counter<"store.reinitialized">();
+  }
+  const StoreNonce nonce{std::max<uint64_t>(context.loop.get_random(), 1)};
+  co_return co_await write_empty_store(**file, {std::move(parameters), nonce, *layout});
+}
+
+}  // namespace fencevol

@@ -1,0 +1,78 @@
+// What the components of a store share.
+#pragma once
+
+#include <atomic>
+
+#include "target/store/quota_table.h"
+#include "target/store/segment_pool.h"
+#include "target/store/segment_table.h"
+#include "target/store/superblock.h"
+
+namespace fencevol {
+
+// Written by one group's thread and read by any. See StoreStatistics.
+struct GroupStatistics {
+  std::atomic<uint64_t> appended_bytes = 0;
+  std::atomic<uint64_t> log_bytes = 0;
+  std::atomic<uint64_t> compaction_bytes = 0;
+  std::atomic<uint64_t> compaction_read_bytes = 0;
+  std::atomic<uint64_t> checkpoint_bytes = 0;
+  std::atomic<uint64_t> checkpoint_count = 0;
+  std::atomic<uint64_t> log_write_count = 0;
+  std::atomic<Duration::rep> total_log_write_ticks = 0;
+  std::atomic<Duration::rep> max_log_write_ticks = 0;
+  std::atomic<uint64_t> corrupt_block_count = 0;
+};
+
+// Shared by all groups. Thread-safe.
+struct SharedStoreState {
+  explicit SharedStoreState(const Superblock& superblock)
+      : superblock(superblock),
+        pool(superblock.layout),
+        quotas(superblock.layout, superblock.parameters.shard_groups.size()) {}
+
+  const Superblock superblock;
+  SegmentPool pool;
+  QuotaTable quotas;
+};
+
+// Shared by the components of one group, which it outlives.
+struct GroupContext {
+  GroupContext(EventLoop& loop, SharedStoreState& shared, uint32_t group, uint64_t cache_size)
+      : loop(loop),
+        layout(shared.superblock.layout),
+        nonce(shared.superblock.nonce),
+        group(group),
+        pool(shared.pool),
+        quotas(shared.quotas),
+        cache(layout, cache_size / layout.group_count),
+        segments(layout, cache) {}
+
+  // Returns a long-lived buffer for I/O. Small stores are not worth 2 MiB for each buffer.
+  AlignedBuffer allocate_buffer(uint32_t block_count) const {
+    const size_t size = size_t{block_count} * block_size;
+    return layout.get_size() < 256 * mebibyte ? AlignedBuffer(size)
+                                              : AlignedBuffer::make_contiguous(size);
+  }
+
+  bool may_log_wait() const { return pool.get_deficit() > layout.get_compaction_margin(); }
+
+  void reduce_reserve_if_overcommitted() {
+    if (quotas.is_overcommitted() && may_log_wait()) {
+      pool.reduce_checkpoint_reserve();
+    }
+  }
+
+  EventLoop& loop;
+  const StoreLayout layout;
+  const StoreNonce nonce;
+  const uint32_t group;
+  SegmentPool& pool;
+  QuotaTable& quotas;
+  LogCache cache;
+  SegmentTable segments;
+  GroupStatistics statistics;
+  std::unique_ptr<StoreFile> file;
+};
+
+}  // namespace fencevol

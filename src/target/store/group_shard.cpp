@@ -1,0 +1,304 @@
+#include "target/store/group_shard.h"
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// The entries and blocks that one call of scan_changed_extents() examines.
+constexpr size_t change_scan_cost = 16384;
+
+}  // namespace
+
+GroupShard::GroupShard(GroupContext& context, ShardContents& contents, LogWriter& log,
+                       Compactor& compactor)
+    : context_(context),
+      contents_(contents),
+      log_(log),
+      compactor_(compactor),
+      durable_lsn_(contents.get_last_lsn()) {
+  rebuild_appended_state(durable_lsn_);
+}
+
+void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> blocks) {
+  if (const auto* header = std::get_if<RecordHeader>(&body)) {
+    if (pending_truncation_lsn_ && header->position.lsn > *pending_truncation_lsn_) {
+      increment_counter<"store.pending_record_truncated">();
+      return;
+    }
+    joiner_quota_.reset();
+  } else if (std::holds_alternative<TruncateEntry>(body)) {
+    pending_truncation_lsn_.reset();
+  } else if (std::holds_alternative<ShardState>(body) ||
+             std::holds_alternative<StagedPublication>(body)) {
+    --pending_state_count_;
+    joiner_quota_.reset();
+  } else if (std::holds_alternative<ClearEntry>(body)) {
+    --pending_state_count_;
+  }
+  contents_.apply_entry(std::move(body), std::move(blocks));
+  if (pending_state_count_ == 0 && contents_.get_last_lsn() > durable_lsn_) {
+    durable_lsn_ = contents_.get_last_lsn();
+    has_durable_lsn_advanced_ = true;
+  }
+}
+
+void GroupShard::on_batch_durable() {
+  update_reservation();
+  if (std::exchange(has_durable_lsn_advanced_, false) && on_durable_) {
+    const std::shared_ptr<Callback<>> handler = on_durable_;
+    (*handler)();
+  }
+}
+
+const ShardState& GroupShard::get_committed_state() const {
+  return pending_state_count_ > 0 ? pending_state_ : contents_.get_committed_state();
+}
+
+Duration GroupShard::get_write_stall() const {
+  return !log_.has_active_write() && get_space_stall() ? Duration::zero() : log_.get_write_stall();
+}
+
+std::optional<Duration> GroupShard::get_space_stall() const {
+  if (!context_.may_log_wait() || !context_.quotas.is_filled_by_tails()) {
+    return std::nullopt;
+  }
+  return log_.has_active_write() ? Duration::zero() : log_.get_write_stall();
+}
+
+void GroupShard::set_durable_handler(Callback<> on_durable) {
+  on_durable_ = on_durable ? std::make_shared<Callback<>>(std::move(on_durable)) : nullptr;
+}
+
+void GroupShard::append(const RecordHeader& header, ByteView data) {
+  const auto* write = std::get_if<WriteBlocks>(&header.body);
+  FENCEVOL_CHECK(data.size() == (write == nullptr ? 0 : write->blocks.size()) * block_size,
+                 "shard={} lsn={} size={}", get_shard(), header.position.lsn, data.size());
+  FENCEVOL_CHECK(!pending_truncation_lsn_, "shard={} appends during a truncation", get_shard());
+  apply_appended_record(header);
+  if (std::holds_alternative<ShardQuota>(header.body)) {
+    update_reservation();
+  }
+  log_.append_entry(get_shard(), header, data);
+}
+
+void GroupShard::apply_appended_record(const RecordHeader& header) {
+  appended_state_.apply_record(header);
+  if (const auto* quota = std::get_if<ShardQuota>(&header.body)) {
+    tail_reservations_[header.position.lsn] = quota->reserved_count;
+  }
+}
+
+void GroupShard::commit(Lsn lsn) {
+  if (lsn <= get_committed_state().position.lsn) {
+    return;
+  }
+  FENCEVOL_CHECK(lsn <= durable_lsn_, "shard={} lsn={} durable={}", get_shard(), lsn, durable_lsn_);
+  contents_.commit(lsn);
+  tail_reservations_.erase(tail_reservations_.begin(), tail_reservations_.upper_bound(lsn));
+  update_reservation();
+  context_.reduce_reserve_if_overcommitted();
+  log_.on_commit();
+  compactor_.on_references_dropped();
+}
+
+void GroupShard::truncate(Lsn lsn, Callback<> done) {
+  FENCEVOL_CHECK(lsn >= get_committed_state().position.lsn && !pending_truncation_lsn_,
+                 "shard={} lsn={} committed={}", get_shard(), lsn,
+                 get_committed_state().position.lsn);
+  // I18: the tail releases its space at once, because the log may be waiting for that space.
+  contents_.truncate(lsn);
+  compactor_.on_references_dropped();
+  durable_lsn_ = std::min(durable_lsn_, lsn);
+  pending_truncation_lsn_ = lsn;
+  rebuild_appended_state(lsn);
+  log_.append_entry(get_shard(), TruncateEntry{lsn}, {});
+  log_.wait_until_durable(std::move(done));
+}
+
+void GroupShard::rebuild_appended_state(Lsn last_lsn) {
+  appended_state_ = get_committed_state();
+  tail_reservations_.clear();
+  for (const TailRecord& record : contents_.get_tail()) {
+    apply_appended_record(record.header);
+  }
+  log_.for_each_pending_entry([&](const LogEntry& entry) {
+    const auto* header = std::get_if<RecordHeader>(&entry.body);
+    if (entry.shard == get_shard() && header != nullptr && header->position.lsn <= last_lsn) {
+      apply_appended_record(*header);
+    }
+  });
+  update_reservation();
+}
+
+void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> done) {
+  const ExtentEntry& entry = contents_.get_index().get_extent(blocks.extent);
+  PendingRead read{.done = std::move(done)};
+  ReadPlan plan;
+  (entry.get_mapped_mask() & blocks.mask).for_each_block([&](uint32_t offset) {
+    const StoredBlock stored = *entry.find_block(offset);
+    if (stored.location == no_location) {
+      read.corrupt.set(offset);
+      return;
+    }
+    read.mapped.set(offset);
+    read.blocks.push_back(stored);
+    context_.segments.add_reference(stored.location);
+    plan.add_block(stored.location);
+  });
+  if (read.blocks.empty()) {
+    read.done({.corrupt = read.corrupt});
+    return;
+  }
+  AlignedBuffer output(size_t{plan.get_block_count()} * block_size);
+  if (copy_cached_blocks(read.blocks, output)) {
+    finish_read(read, output);
+    return;
+  }
+  context_.file->read(plan, std::move(output),
+                      [this, read = std::move(read)](const AlignedBuffer& buffer) mutable {
+                        finish_read(read, buffer);
+                      });
+}
+
+// Returns false unless all of `blocks` are cached.
+bool GroupShard::copy_cached_blocks(std::span<const StoredBlock> blocks,
+                                    const AlignedBuffer& output) const {
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const uint8_t* cached = context_.cache.find_block(blocks[index].location);
+    if (cached == nullptr) {
+      return false;
+    }
+    std::copy_n(cached, block_size, get_blocks(output, index, 1).data());
+  }
+  return true;
+}
+
+void GroupShard::drop_cached_blocks(const BlockSet& blocks) {
+  const ExtentEntry& entry = contents_.get_index().get_extent(blocks.extent);
+  (entry.get_mapped_mask() & blocks.mask).for_each_block([&](uint32_t offset) {
+    context_.cache.drop_block(entry.find_block(offset)->location);
+  });
+}
+
+void GroupShard::finish_read(PendingRead& read, const AlignedBuffer& buffer) {
+  size_t index = 0;
+  size_t intact_count = 0;
+  read.mapped.for_each_block([&](uint32_t offset) {
+    const ByteView data = get_blocks(buffer, index, 1);
+    context_.segments.remove_reference(read.blocks[index].location);
+    if (compute_crc32c(data) != read.blocks[index].checksum) {
+      increment_counter<"store.corrupt_block_read">();
+      ++context_.statistics.corrupt_block_count;
+      read.corrupt.set(offset);
+    } else if (intact_count++ != index) {
+      std::ranges::copy(data, get_blocks(buffer, intact_count - 1, 1).data());
+    }
+    ++index;
+  });
+  compactor_.on_references_dropped();
+  read.done({{read.mapped - read.corrupt, get_blocks(buffer, 0, intact_count)}, read.corrupt});
+}
+
+BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
+  return contents_.get_index().get_extent(extent).get_mapped_mask();
+}
+
+bool GroupShard::repair_block(BlockIndex block, ByteView data) {
+  const auto stored = contents_.get_index().find_block(block);
+  if (!stored || stored->location == no_location || data.size() != block_size ||
+      compute_crc32c(data) != stored->checksum) {
+    return false;
+  }
+  increment_counter<"store.block_repaired">();
+  log_.append_entry(get_shard(), RepairEntry{block, stored->location}, data);
+  return true;
+}
+
+uint64_t GroupShard::get_live_block_count() const {
+  return contents_.get_index().get_block_count();
+}
+
+uint64_t GroupShard::get_quota_limit() const {
+  return context_.quotas.get_quota_limit(get_shard());
+}
+
+uint64_t GroupShard::get_joiner_quota_limit() const {
+  return context_.quotas.get_joiner_quota_limit(get_shard());
+}
+
+uint64_t GroupShard::reserve_joiner_quota(uint64_t block_count) {
+  const uint64_t missing_count = context_.quotas.try_reserve_for_joiner(get_shard(), block_count);
+  if (missing_count == 0) {
+    joiner_quota_ = block_count;
+    update_reservation();
+  }
+  return missing_count;
+}
+
+uint64_t GroupShard::get_data_capacity() const {
+  return context_.quotas.get_data_capacity();
+}
+
+// I18: a raise takes its space when it is appended, and a lowering frees it when it is committed.
+void GroupShard::update_reservation() {
+  uint64_t block_count = std::max(
+      get_live_block_count(), joiner_quota_.value_or(get_committed_state().quota.reserved_count));
+  for (const auto& [lsn, reserved_count] : tail_reservations_) {
+    block_count = std::max(block_count, reserved_count);
+  }
+  context_.quotas.set_reservation(get_shard(), block_count);
+  context_.quotas.set_tail_count(get_shard(), contents_.get_tail_block_count());
+}
+
+ChangedExtents GroupShard::scan_changed_extents(Lsn lsn, ExtentIndex start) const {
+  ChangedExtents changed;
+  changed.next = contents_.get_index().visit_extents(
+      start, change_scan_cost, [&](ExtentIndex extent, const ExtentEntry& entry) {
+        if (entry.get_max_lsn() > lsn) {
+          changed.extents.push_back(extent);
+        }
+      });
+  return changed;
+}
+
+BlockMask GroupShard::get_changed_blocks(ExtentIndex extent, Lsn lsn) const {
+  return contents_.get_index().get_extent(extent).get_changes_after(lsn);
+}
+
+void GroupShard::install_blocks(const BlockSet& blocks, const BlockData& contents,
+                                const BlockMask& lost, Lsn source_lsn) {
+  check_tail_is_empty();
+  FENCEVOL_CHECK(blocks.mask.contains(contents.mapped | lost) &&
+                     contents.data.size() == size_t{contents.mapped.count_blocks()} * block_size,
+                 "shard={} extent={} size={}", get_shard(), blocks.extent, contents.data.size());
+  log_.append_entry(get_shard(), InstallEntry{blocks, contents.mapped, lost, source_lsn},
+                    contents.data);
+}
+
+void GroupShard::publish_staged_blocks(const StagedPublication& publication) {
+  if (publication.discards_all_blocks) {
+    durable_lsn_ = 0;  // The old log may share no record with the new one.
+  }
+  replace_state(publication.state, publication);
+}
+
+void GroupShard::replace_state(const ShardState& state, LogEntryBody entry) {
+  check_tail_is_empty();
+  pending_state_ = state;
+  appended_state_ = pending_state_;
+  ++pending_state_count_;
+  durable_lsn_ = std::min(durable_lsn_, pending_state_.position.lsn);
+  log_.append_entry(get_shard(), std::move(entry), {});
+}
+
+void GroupShard::check_tail_is_empty() const {
+  FENCEVOL_CHECK(
+      appended_state_.position == get_committed_state().position && !pending_truncation_lsn_,
+      "shard={} appended={} committed={}", get_shard(), appended_state_.position.lsn,
+      get_committed_state().position.lsn);
+}
+
+}  // namespace fencevol

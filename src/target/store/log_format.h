@@ -1,0 +1,121 @@
+// The stored form of a group's log: a sequence of batches, each written durably at once.
+//
+//   batch = BatchHeader, continuation segments, BatchMetadata, BatchParity, padding, data blocks
+//
+// A batch that starts a segment is preceded by a block with a second copy of its header. A batch
+// that is larger than a segment starts one, and continues in the segments that it lists.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/record.h"
+#include "target/store/staging.h"
+#include "target/store/superblock.h"
+
+namespace fencevol {
+
+struct TruncateEntry {
+  Lsn lsn = 0;
+};
+
+struct InstallEntry {
+  BlockSet blocks;
+  BlockMask mapped;  // The entry's data.
+  BlockMask lost;
+  Lsn source_lsn = 0;
+};
+
+struct ClearEntry {};
+
+// Takes effect only if the block is still at `corrupt_location` with the checksum of the new copy.
+struct RepairEntry {
+  BlockIndex block = 0;
+  Location corrupt_location = no_location;
+};
+
+// ShardState as format version 1 stored it, without a quota. It is only read.
+struct ShardStateVersion1 {
+  ShardState convert_to_state() const { return {position, epoch_starts, hosts, {}}; }
+
+  LogPosition position;
+  std::vector<LogPosition> epoch_starts;
+  std::map<HostId, HostRecord> hosts;
+};
+
+using LogEntryBody = std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1,
+                                  ClearEntry, RepairEntry, ShardState, StagedPublication>;
+
+struct LogEntry {
+  ShardId shard{};
+  LogEntryBody body;
+  std::vector<uint32_t> checksums;  // One for each of the entry's data blocks.
+};
+
+// The state of a shard before the entries of the batch.
+struct CommitMark {
+  ShardId shard{};
+  Lsn committed_lsn = 0;
+  Lsn change_floor = 0;
+};
+
+struct BatchMetadata {
+  std::vector<CommitMark> marks;
+  std::vector<LogEntry> entries;
+};
+
+struct BatchHeader {
+  uint32_t get_metadata_block_count() const;
+  uint32_t get_block_count() const { return get_metadata_block_count() + data_block_count; }
+
+  StoreNonce nonce{};
+  uint32_t group = 0;
+  uint64_t sequence = 0;
+  uint32_t continuation_count = 0;
+  uint32_t metadata_size = 0;  // Includes the BatchParity.
+  uint32_t data_block_count = 0;
+  uint32_t metadata_checksum = 0;  // Of the continuation segments and the metadata.
+};
+
+// The encoded header and its CRC32C.
+inline constexpr size_t batch_header_size = 40;
+
+void encode_batch_header(const BatchHeader& header, MutableByteView block);
+// Returns the header at the start of `block` if it is intact and belongs to the store.
+std::optional<BatchHeader> decode_batch_header(ByteView block, StoreNonce nonce);
+
+// Where the next batch is: at `location` if it fits there, or else at the start of a segment.
+struct LogCursor {
+  uint64_t sequence = 0;
+  Location location = no_location;
+};
+
+// The locations of the blocks of one batch.
+struct BatchPlacement {
+  // Returns the offset of the BatchMetadata from the header.
+  size_t get_metadata_offset() const {
+    return batch_header_size + continuations.size() * sizeof(SegmentIndex);
+  }
+  Location get_location(const StoreLayout& layout, uint32_t block_index) const;
+  // Returns the location that the next batch may use, if any.
+  Location get_next_location(const StoreLayout& layout, uint32_t block_count) const;
+  // Returns the data blocks of each entry of the batch.
+  std::vector<std::vector<StoredBlock>> locate_blocks(const StoreLayout& layout,
+                                                      const BatchHeader& header,
+                                                      const BatchMetadata& metadata) const;
+
+  Location start = no_location;
+  std::vector<SegmentIndex> continuations;
+};
+
+// Restores any one block of the previous batch's description: its bytes from the header to the end
+// of the BatchMetadata. The first batch of a process, and those of format version 1, have none.
+struct BatchParity {
+  BatchPlacement placement;
+  uint32_t description_size = 0;
+  uint32_t description_checksum = 0;
+  Bytes parity;  // Of the description's blocks.
+};
+
+}  // namespace fencevol

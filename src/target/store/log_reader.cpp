@@ -1,0 +1,359 @@
+#include "target/store/log_reader.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/counters.h"
+#include "target/store/parity.h"
+#include "target/store/recovery_validation.h"
+
+namespace fencevol {
+namespace {
+
+// The blocks of a segment in which a batch that starts it has its two headers.
+constexpr uint32_t header_copy_count = 2;
+
+struct StoredBatch {
+  BatchHeader header;
+  BatchPlacement placement;
+  BatchMetadata metadata;
+  std::optional<BatchParity> previous_parity;
+};
+
+// `bytes` are verified, and start with the header.
+std::optional<StoredBatch> decode_metadata(StoredBatch batch, ByteView bytes) {
+  Decoder decoder(bytes.subspan(batch.placement.get_metadata_offset()));
+  if (!decoder.read(batch.metadata) || !is_valid_metadata(batch.metadata, batch.header)) {
+    return std::nullopt;
+  }
+  if (BatchParity parity; decoder.read(parity)) {
+    batch.previous_parity = std::move(parity);
+  }
+  return batch;
+}
+
+LogPosition get_durable_position(const DurablePositions& positions, ShardId shard) {
+  return to_integer(shard) < positions.size() ? positions[to_integer(shard)] : LogPosition{};
+}
+
+// I17: no entry counts as durable before its whole batch is, so one such entry proves the batch. A
+// known position beyond the last batch shows an old copy, which may have been made during its
+// write.
+bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
+                                 const DurablePositions& positions) {
+  std::map<ShardId, LogPosition> last_positions;
+  bool has_durable_entry = false;
+  for (const LogEntry& entry : entries) {
+    LogPosition position;
+    if (const auto* record = std::get_if<RecordHeader>(&entry.body)) {
+      position = record->position;
+    } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
+      position = state->position;
+    }
+    if (position.lsn != 0) {
+      last_positions[entry.shard] = position;
+      has_durable_entry |= position <= get_durable_position(positions, entry.shard);
+    }
+  }
+  return has_durable_entry && std::ranges::all_of(last_positions, [&](const auto& last) {
+           return get_durable_position(positions, last.first) <= last.second;
+         });
+}
+
+class LogReader {
+ public:
+  LogReader(GroupContext& context, GroupContents& contents, LogSegments log_segments,
+            StoreRecoveryOptions options)
+      : context_(context),
+        layout_(context.layout),
+        contents_(contents),
+        log_segments_(std::move(log_segments)),
+        options_(std::move(options)) {}
+
+  Task<Result<uint64_t>> replay(LogCursor cursor) {
+    std::optional<StoredBatch> batch = co_await read_batch(cursor);
+    while (batch) {
+      const LogCursor next_cursor{
+          cursor.sequence + 1,
+          batch->placement.get_next_location(layout_, batch->header.get_block_count())};
+      std::optional<StoredBatch> next_batch = co_await read_batch(next_cursor);
+      // Damaged data of a complete batch is found, block by block, when it is read.
+      if (!next_batch && !co_await has_batch_from(next_cursor) && co_await is_torn(*batch)) {
+        increment_counter<"store.torn_batch">();
+        break;
+      }
+      if (const Status status = apply_batch(std::move(*batch)); !status) {
+        co_return forward_error(status);
+      }
+      batch = std::move(next_batch);
+      cursor = next_cursor;
+    }
+    const Status status = options_.accepts_data_loss ? Status() : co_await check_log_end(cursor);
+    co_return status.map([&] { return cursor.sequence; });
+  }
+
+ private:
+  Task<Status> check_log_end(LogCursor cursor) {
+    const bool has_later_batch = co_await has_batch_after(cursor);
+    if (has_later_batch && log_segments_.read_status) {
+      // I17: only the last batch can be torn.
+      increment_counter<"store.corrupt_log">();
+      co_return make_error(ErrorCode::corruption,
+                           "batch {} of the log of group {} is damaged, but a later batch exists",
+                           cursor.sequence, context_.group);
+    }
+    if (!has_later_batch && !log_segments_.read_status && co_await has_all_durable_records()) {
+      increment_counter<"store.unreadable_block_ignored">();
+      co_return Status{};
+    }
+    co_return log_segments_.read_status;
+  }
+
+  Task<DurablePositions> query_positions() {
+    co_return co_await await_callback<DurablePositions>(
+        [this](auto done) { options_.query_positions(std::move(done)); });
+  }
+
+  Task<bool> has_all_durable_records() {
+    const DurablePositions positions = co_await query_positions();
+    co_return std::ranges::all_of(contents_, [&](const ShardContents& shard) {
+      const LogPosition last = shard.get_tail().empty() ? shard.get_committed_state().position
+                                                        : shard.get_tail().back().header.position;
+      return last >= get_durable_position(positions, shard.get_shard());
+    });
+  }
+
+  // Returns the blocks from `location` to the end of its segment, valid until the next call.
+  Task<ByteView> read_to_segment_end(Location location) {
+    const SegmentIndex segment = layout_.get_segment(location);
+    if (segment != buffered_segment_) {
+      const uint64_t unreadable_count = context_.file->get_unreadable_block_count();
+      buffer_ = co_await context_.file->read_blocks(layout_.get_start(segment),
+                                                    layout_.segment_block_count);
+      buffered_segment_ = segment;
+      if (context_.file->get_unreadable_block_count() > unreadable_count) {
+        log_segments_.read_status = context_.file->make_read_error();
+      }
+    }
+    co_return get_blocks(buffer_, location - layout_.get_start(segment),
+                         layout_.count_remaining_blocks(location));
+  }
+
+  std::optional<BatchHeader> decode_own_header(ByteView block) const {
+    const auto header = decode_batch_header(block, context_.nonce);
+    return header && header->group == context_.group ? header : std::nullopt;
+  }
+
+  // Returns where the batch at `cursor` can be.
+  std::vector<Location> get_possible_starts(LogCursor cursor) const {
+    std::vector<Location> starts;
+    if (cursor.location != no_location) {
+      starts.push_back(cursor.location);
+    }
+    if (const auto found = log_segments_.by_sequence.find(cursor.sequence);
+        found != log_segments_.by_sequence.end()) {
+      starts.push_back(layout_.get_start(found->second) + 1);
+    }
+    return starts;
+  }
+
+  // Returns the batch if its description is intact, or can be restored from the next batch.
+  Task<std::optional<StoredBatch>> read_batch(LogCursor cursor) {
+    for (const Location start : get_possible_starts(cursor)) {
+      if (auto batch = co_await read_intact_batch(start, cursor.sequence)) {
+        co_return batch;
+      }
+    }
+    const std::optional<Location> next_start = co_await find_header(cursor, cursor.sequence + 1);
+    const auto next =
+        next_start ? co_await read_intact_batch(*next_start, cursor.sequence + 1) : std::nullopt;
+    co_return next && next->previous_parity ? co_await restore_batch(*next->previous_parity)
+                                            : std::nullopt;
+  }
+
+  Task<std::optional<StoredBatch>> restore_batch(const BatchParity& parity) {
+    if (!is_valid_parity(parity, layout_)) {
+      co_return std::nullopt;
+    }
+    const Bytes damaged = co_await read_batch_prefix(parity.placement, parity.description_size);
+    for (size_t offset = 0; offset < damaged.size(); offset += block_size) {
+      Bytes description = damaged;
+      restore_piece(description, offset, parity.parity);
+      const std::optional<BatchHeader> header = decode_own_header(description);
+      if (header && compute_crc32c(description) == parity.description_checksum &&
+          header->continuation_count == parity.placement.continuations.size() &&
+          is_valid_placement(parity.placement, *header, layout_)) {
+        increment_counter<"store.batch_restored">();
+        co_return decode_metadata({*header, parity.placement}, description);
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  Task<Bytes> read_batch_prefix(const BatchPlacement& placement, size_t size) {
+    Bytes bytes;
+    for (uint32_t index = 0; bytes.size() < size; ++index) {
+      const ByteView block = co_await read_to_segment_end(placement.get_location(layout_, index));
+      bytes.insert(bytes.end(), block.begin(), block.begin() + block_size);
+    }
+    bytes.resize(size);
+    co_return bytes;
+  }
+
+  Task<std::optional<StoredBatch>> read_intact_batch(Location start, uint64_t sequence) {
+    const ByteView first_block = co_await read_to_segment_end(start);
+    const std::optional<BatchHeader> header = decode_own_header(first_block);
+    if (!header || header->sequence != sequence) {
+      co_return std::nullopt;
+    }
+    StoredBatch batch{*header, {start}};
+    Decoder decoder(first_block.first(block_size).subspan(batch_header_size));
+    for (uint32_t index = 0; index < batch.header.continuation_count; ++index) {
+      SegmentIndex& segment = batch.placement.continuations.emplace_back();
+      if (!decoder.read(segment) || segment >= layout_.segment_count) {
+        co_return std::nullopt;
+      }
+    }
+    if (!is_valid_placement(batch.placement, batch.header, layout_)) {
+      co_return std::nullopt;
+    }
+    const Bytes bytes = co_await read_batch_prefix(
+        batch.placement, batch.placement.get_metadata_offset() + header->metadata_size);
+    if (compute_crc32c(ByteView(bytes).subspan(batch_header_size)) != header->metadata_checksum) {
+      co_return std::nullopt;
+    }
+    co_return decode_metadata(std::move(batch), bytes);
+  }
+
+  // I17: no entry counts as durable before its whole batch is, so one such entry proves the batch.
+  Task<bool> is_torn(const StoredBatch& batch) {
+    if (co_await has_intact_data(batch)) {
+      co_return false;
+    }
+    const DurablePositions positions = co_await query_positions();
+    const bool was_durable = is_last_batch_known_durable(batch.metadata.entries, positions);
+    if (was_durable) {
+      increment_counter<"store.damaged_last_batch_kept">();
+    }
+    co_return !was_durable;
+  }
+
+  Task<bool> has_intact_data(const StoredBatch& batch) {
+    for (const auto& blocks :
+         batch.placement.locate_blocks(layout_, batch.header, batch.metadata)) {
+      for (const StoredBlock& block : blocks) {
+        const ByteView bytes = co_await read_to_segment_end(block.location);
+        if (compute_crc32c(bytes.first(block_size)) != block.checksum) {
+          co_return false;
+        }
+      }
+    }
+    co_return true;
+  }
+
+  // Whether any header shows that the batch at `cursor`, or a later one, was started.
+  Task<bool> has_batch_from(LogCursor cursor) {
+    co_return (co_await find_header(cursor, cursor.sequence)).has_value();
+  }
+  Task<bool> has_batch_after(LogCursor cursor) {
+    co_return (co_await find_header(cursor, cursor.sequence + 1)).has_value();
+  }
+
+  // Returns the start of the first batch from `cursor` on that has at least `min_sequence`.
+  Task<std::optional<Location>> find_header(LogCursor cursor, uint64_t min_sequence) {
+    for (const Location start : get_possible_starts(cursor)) {
+      const ByteView bytes = co_await read_to_segment_end(start);
+      for (size_t offset = 0; offset < bytes.size(); offset += block_size) {
+        const auto header = decode_own_header(bytes.subspan(offset));
+        if (header && header->sequence >= min_sequence) {
+          co_return start + offset / block_size;
+        }
+      }
+    }
+    const auto found = log_segments_.by_sequence.lower_bound(min_sequence);
+    if (found == log_segments_.by_sequence.end()) {
+      co_return std::nullopt;
+    }
+    co_return layout_.get_start(found->second) + 1;
+  }
+
+  Status apply_batch(StoredBatch batch) {
+    increment_counter<"store.batch_replayed">();
+    const auto make_mismatch_error = [&](ShardId shard) {
+      return make_error(ErrorCode::corruption,
+                        "batch {} of the log of group {} does not follow the state of shard {}",
+                        batch.header.sequence, context_.group, shard);
+    };
+    for (const CommitMark& mark : batch.metadata.marks) {
+      ShardContents* shard = find_shard_contents(contents_, mark.shard);
+      if (shard == nullptr || !can_commit(*shard, mark.committed_lsn)) {
+        return make_mismatch_error(mark.shard);
+      }
+      shard->commit(mark.committed_lsn);
+      shard->set_change_floor(mark.change_floor);
+    }
+    auto entry_blocks = batch.placement.locate_blocks(layout_, batch.header, batch.metadata);
+    for (size_t index = 0; index < entry_blocks.size(); ++index) {
+      LogEntry& entry = batch.metadata.entries[index];
+      ShardContents* shard = find_shard_contents(contents_, entry.shard);
+      if (shard == nullptr) {
+        return make_mismatch_error(entry.shard);
+      }
+      shard->apply_entry(std::move(entry.body), std::move(entry_blocks[index]));
+    }
+    context_.segments.close_segment(layout_.get_segment(batch.placement.start), 0);
+    for (const SegmentIndex continuation : batch.placement.continuations) {
+      context_.segments.close_segment(continuation, 0);
+    }
+    return {};
+  }
+
+  GroupContext& context_;
+  const StoreLayout& layout_;
+  GroupContents& contents_;
+  LogSegments log_segments_;  // Its read_status also covers the reads of the replay.
+  const StoreRecoveryOptions options_;
+  AlignedBuffer buffer_;
+  std::optional<SegmentIndex> buffered_segment_;
+};
+
+}  // namespace
+
+Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblock& superblock) {
+  constexpr uint32_t segments_per_read = 128;
+  const StoreLayout& layout = superblock.layout;
+  std::vector<LogSegments> groups(layout.group_count);
+  AlignedBuffer buffer(segments_per_read * header_copy_count * block_size);
+  for (SegmentIndex first = layout.get_first_segment(); first < layout.segment_count;
+       first += segments_per_read) {
+    const uint32_t block_count =
+        std::min(segments_per_read, layout.segment_count - first) * header_copy_count;
+    ReadPlan plan;
+    for (uint32_t index = 0; index < block_count; ++index) {
+      plan.add_block(layout.get_start(first + index / header_copy_count) +
+                     index % header_copy_count);
+    }
+    const uint64_t unreadable_count = file.get_unreadable_block_count();
+    buffer = co_await await_callback<AlignedBuffer>(
+        [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
+    if (file.get_unreadable_block_count() > unreadable_count) {
+      for (LogSegments& group : groups) {
+        group.read_status = file.make_read_error();
+      }
+    }
+    for (uint32_t index = 0; index < block_count; ++index) {
+      const auto header = decode_batch_header(get_blocks(buffer, index, 1), superblock.nonce);
+      if (header && header->group < layout.group_count) {
+        groups[header->group].by_sequence[header->sequence] = first + index / header_copy_count;
+      }
+    }
+  }
+  co_return groups;
+}
+
+Task<Result<uint64_t>> replay_log(GroupContext& context, GroupContents& contents, LogCursor cursor,
+                                  LogSegments log_segments, StoreRecoveryOptions options) {
+  LogReader reader(context, contents, std::move(log_segments), std::move(options));
+  co_return co_await reader.replay(cursor);
+}
+
+}  // namespace fencevol

@@ -1,0 +1,143 @@
+#include "target/store/segment_pool.h"
+
+#include <utility>
+
+#include "base/counters.h"
+
+namespace fencevol {
+
+SegmentPool::SegmentPool(const StoreLayout& layout)
+    : layout_(layout), is_claimed_(layout.segment_count), victim_scores_(layout.group_count) {}
+
+bool SegmentPool::claim_segment(SegmentIndex segment, SegmentUse use) {
+  const std::lock_guard lock(mutex_);
+  if (segment < layout_.get_first_segment() || segment >= layout_.segment_count ||
+      is_claimed_[segment]) {
+    return false;
+  }
+  is_claimed_[segment] = true;
+  checkpoint_segment_count_ += use == SegmentUse::checkpoint ? 1 : 0;
+  return true;
+}
+
+void SegmentPool::finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change) {
+  const std::lock_guard lock(mutex_);
+  on_change_ = std::move(on_change);
+  const auto add_segments = [&](bool are_unwritten) {
+    for (SegmentIndex segment = layout_.segment_count; segment-- > layout_.get_first_segment();) {
+      if (!is_claimed_[segment] && is_unwritten[segment] == are_unwritten) {
+        free_segments_.push_back(segment);
+      }
+    }
+  };
+  add_segments(true);
+  unwritten_count_ = free_segments_.size();
+  add_segments(false);
+  // An earlier process has used a reduced reserve, and compaction needs it to free a segment.
+  is_checkpoint_reserve_reduced_ = free_segments_.size() <= get_reserve(SegmentUse::compaction);
+  update_deficit();
+}
+
+std::vector<SegmentIndex> SegmentPool::allocate_segments(SegmentUse use, uint32_t count) {
+  std::vector<SegmentIndex> segments;
+  {
+    const std::lock_guard lock(mutex_);
+    if (free_segments_.size() < get_reserve(use) + count) {
+      return {};
+    }
+    segments.assign(free_segments_.rbegin(), free_segments_.rbegin() + count);
+    free_segments_.resize(free_segments_.size() - count);
+    unwritten_count_ = std::min(unwritten_count_, free_segments_.size());
+    checkpoint_segment_count_ += use == SegmentUse::checkpoint ? count : 0;
+    clock_ += count;
+    update_deficit();
+  }
+  if (get_deficit() > 0) {
+    on_change_();
+  }
+  return segments;
+}
+
+void SegmentPool::release_segments(std::span<const SegmentIndex> segments, SegmentUse use) {
+  if (segments.empty()) {
+    return;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    free_segments_.insert(free_segments_.end(), segments.begin(), segments.end());
+    checkpoint_segment_count_ -= use == SegmentUse::checkpoint ? segments.size() : 0;
+    update_deficit();
+  }
+  on_change_();
+}
+
+bool SegmentPool::can_allocate_segment(SegmentUse use) const {
+  const std::lock_guard lock(mutex_);
+  return free_segments_.size() > get_reserve(use);
+}
+
+void SegmentPool::reduce_checkpoint_reserve() {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(is_checkpoint_reserve_reduced_, true)) {
+    lock.unlock();
+    increment_counter<"store.checkpoint_reserve_reduced">();
+    on_change_();
+  }
+}
+
+std::optional<SegmentIndex> SegmentPool::allocate_unwritten_segment() {
+  const std::lock_guard lock(mutex_);
+  if (unwritten_count_ == 0 || get_deficit() > 0) {
+    return std::nullopt;
+  }
+  const auto position = free_segments_.begin() + static_cast<ptrdiff_t>(--unwritten_count_);
+  const SegmentIndex segment = *position;
+  free_segments_.erase(position);
+  return segment;
+}
+
+uint32_t SegmentPool::get_unwritten_count() const {
+  const std::lock_guard lock(mutex_);
+  return unwritten_count_;
+}
+
+uint32_t SegmentPool::get_free_count() const {
+  const std::lock_guard lock(mutex_);
+  return free_segments_.size();
+}
+
+double SegmentPool::publish_victim_score(uint32_t group, double score) {
+  std::unique_lock lock(mutex_);
+  const double previous_best = std::ranges::max(victim_scores_);
+  victim_scores_[group] = score;
+  const double best = std::ranges::max(victim_scores_);
+  lock.unlock();
+  if (best < previous_best && get_deficit() > 0) {
+    on_change_();  // Another group may have deferred to the previous score.
+  }
+  return best;
+}
+
+uint32_t SegmentPool::get_unused_checkpoint_budget() const {
+  const uint32_t budget = layout_.get_checkpoint_budget();
+  return std::max(budget - std::min(budget, checkpoint_segment_count_), layout_.group_count);
+}
+
+uint32_t SegmentPool::get_reserve(SegmentUse use) const {
+  if (use == SegmentUse::checkpoint) {
+    return 0;
+  }
+  const uint32_t checkpoint_reserve =
+      std::max(get_unused_checkpoint_budget() / (is_checkpoint_reserve_reduced_ ? 2 : 1),
+               layout_.group_count);
+  return checkpoint_reserve + (use == SegmentUse::log ? layout_.get_compaction_reserve() : 0);
+}
+
+void SegmentPool::update_deficit() {
+  const size_t target = get_unused_checkpoint_budget() + layout_.get_compaction_reserve() +
+                        layout_.get_max_batch_segment_count() + layout_.get_compaction_margin();
+  deficit_ = target - std::min(target, free_segments_.size());
+  is_checkpoint_reserve_reduced_ = is_checkpoint_reserve_reduced_ && deficit_ > 0;
+}
+
+}  // namespace fencevol

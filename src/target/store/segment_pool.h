@@ -1,0 +1,72 @@
+// The free segments of a store, which all groups share. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/callback.h"
+#include "target/store/store_layout.h"
+
+namespace fencevol {
+
+// I18: the log needs compaction to get segments, and compaction needs a checkpoint to free them,
+// so each use leaves a reserve for the uses after it.
+enum class SegmentUse : uint8_t { log, compaction, checkpoint };
+
+class SegmentPool {
+ public:
+  explicit SegmentPool(const StoreLayout& layout);
+
+  // Recovery. Returns false if `segment` is out of range or already claimed.
+  bool claim_segment(SegmentIndex segment, SegmentUse use);
+  // Ends recovery: the unclaimed segments are free. `on_change` is called, on any thread, when a
+  // refused allocation may succeed or a group should reconsider compaction.
+  void finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change);
+
+  // Returns `count` segments, or none.
+  std::vector<SegmentIndex> allocate_segments(SegmentUse use, uint32_t count);
+  void release_segments(std::span<const SegmentIndex> segments, SegmentUse use);
+  bool can_allocate_segment(SegmentUse use) const;
+  // I18: lets an overcommitted store log the discards that empty it. The log and compaction may use
+  // half of the unused checkpoint budget, until the deficit is zero again.
+  void reduce_checkpoint_reserve();
+
+  // Returns a free segment that has never been written, unless there is none or space is short. The
+  // caller releases it as SegmentUse::log.
+  std::optional<SegmentIndex> allocate_unwritten_segment();
+
+  uint32_t get_free_count() const;
+  uint32_t get_unwritten_count() const;  // Of the free segments.
+  // The number of further free segments that compaction aims for. From
+  // StoreLayout::get_compaction_margin() on, the log may have to wait.
+  uint32_t get_deficit() const { return deficit_.load(std::memory_order_relaxed); }
+
+  // Records the score of the best compaction victim of `group`; returns the best of all groups.
+  double publish_victim_score(uint32_t group, double score);
+  // Counts allocations; the unit in which the age of a segment is measured.
+  uint64_t get_clock() const { return clock_.load(std::memory_order_relaxed); }
+
+ private:
+  uint32_t get_unused_checkpoint_budget() const;
+  uint32_t get_reserve(SegmentUse use) const;
+  void update_deficit();
+
+  const StoreLayout layout_;
+  Callback<> on_change_;
+  std::atomic<uint32_t> deficit_ = 0;
+  std::atomic<uint64_t> clock_ = 0;
+
+  mutable std::mutex mutex_;
+  std::vector<bool> is_claimed_;
+  // A stack with the unwritten segments at the bottom, because writing those is slower.
+  std::vector<SegmentIndex> free_segments_;
+  size_t unwritten_count_ = 0;
+  uint32_t checkpoint_segment_count_ = 0;
+  bool is_checkpoint_reserve_reduced_ = false;
+  std::vector<double> victim_scores_;
+};
+
+}  // namespace fencevol

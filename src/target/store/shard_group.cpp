@@ -1,0 +1,170 @@
+#include "target/store/shard_group.h"
+
+#include "base/check.h"
+#include "target/store/checkpoint_reader.h"
+#include "target/store/recovery_validation.h"
+
+namespace fencevol {
+namespace {
+
+// Each start skips this many sequence numbers, so that nothing that an earlier process wrote after
+// the recovered end of the log can be taken for a later batch.
+constexpr uint64_t restart_sequence_gap = uint64_t{1} << 32;
+
+}  // namespace
+
+ShardGroup::ShardGroup(const NodeContext& node, SharedStoreState& shared, uint32_t group)
+    : node_(node),
+      context_(node.loop, shared, group, node.node.settings.target.cache_size),
+      log_(context_, *this),
+      checkpoints_(context_, contents_,
+                   [this] {
+                     return WritePositions{log_.get_cursor(), compactor_.get_write_location()};
+                   }),
+      compactor_(context_, contents_, checkpoints_) {
+  const std::vector<uint32_t>& shard_groups = shared.superblock.parameters.shard_groups;
+  for (uint32_t shard = 0; shard < shard_groups.size(); ++shard) {
+    if (shard_groups[shard] == group) {
+      contents_.emplace_back(ShardId{shard}, context_.segments,
+                             [this](const CheckpointOperation& operation) {
+                               checkpoints_.record_operation(operation);
+                             });
+    }
+  }
+}
+
+// Writes in flight use the buffers of the other members.
+ShardGroup::~ShardGroup() {
+  context_.file.reset();
+}
+
+void ShardGroup::recover(LogSegments log_segments, StoreRecoveryOptions options,
+                         Callback<Status> done) {
+  tasks_.spawn(run_recovery(std::move(log_segments), std::move(options)), std::move(done));
+}
+
+void ShardGroup::start(Callback<Status> done) {
+  tasks_.spawn(run_start(), std::move(done));
+}
+
+Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOptions options) {
+  auto file = StoreFile::open(node_);
+  if (!file) {
+    co_return forward_error(file);
+  }
+  context_.file = std::move(*file);
+  const Result<CheckpointRoot> root = co_await load_checkpoint(context_, contents_);
+  if (!root) {
+    co_return context_.file->get_unreadable_block_count() > 0 ? context_.file->make_read_error()
+                                                              : forward_error(root);
+  }
+  // What the checkpoint refers to is needed until the next one, even if the log supersedes it.
+  close_referenced_segments();
+  checkpoints_.resume_stream(*root);
+  const Result<uint64_t> sequence = co_await replay_log(
+      context_, contents_, root->log, std::move(log_segments), std::move(options));
+  if (!sequence) {
+    co_return forward_error(sequence);
+  }
+  log_.start(*sequence + restart_sequence_gap);
+  if (root->compaction_location != no_location) {
+    compactor_.set_write_location(root->compaction_location);
+    context_.segments.set_state(context_.layout.get_segment(root->compaction_location),
+                                SegmentState::open);
+  }
+  for (ShardContents& contents : contents_) {
+    if (!can_commit(contents, contents.get_last_lsn())) {
+      co_return make_error(ErrorCode::corruption,
+                           "the uncommitted records of shard {} are not consecutive",
+                           contents.get_shard());
+    }
+    shards_.emplace_back(context_, contents, log_, compactor_);
+  }
+  co_return claim_segments(*root);
+}
+
+void ShardGroup::close_referenced_segments() {
+  for (SegmentIndex segment = context_.layout.get_first_segment();
+       segment < context_.layout.segment_count; ++segment) {
+    if (context_.segments.get_reference_count(segment) > 0) {
+      context_.segments.close_segment(segment, 0);
+    }
+  }
+}
+
+Status ShardGroup::claim_segments(const CheckpointRoot& root) {
+  const auto make_conflict_error = [this](SegmentIndex segment) {
+    return make_error(ErrorCode::corruption, "segment {} of group {} has another owner", segment,
+                      context_.group);
+  };
+  for (const SegmentIndex segment : root.segments) {
+    if (!context_.pool.claim_segment(segment, SegmentUse::checkpoint)) {
+      return make_conflict_error(segment);
+    }
+  }
+  for (SegmentIndex segment = 0; segment < context_.layout.segment_count; ++segment) {
+    if (context_.segments.get_state(segment) != SegmentState::unowned &&
+        !context_.pool.claim_segment(segment, SegmentUse::log)) {
+      return make_conflict_error(segment);
+    }
+  }
+  return {};
+}
+
+Task<Status> ShardGroup::run_start() {
+  // This checkpoint fixes the recovered end of the log, and records the new sequence number.
+  co_await checkpoints_.start();
+  compactor_.start();
+  co_return Status{};
+}
+
+void ShardGroup::on_pool_change() {
+  checkpoints_.on_pool_change();
+  compactor_.on_pool_change();
+  log_.on_pool_change();
+}
+
+void ShardGroup::add_statistics(StoreStatistics& total) const {
+  const GroupStatistics& own = context_.statistics;
+  total.appended_bytes += own.appended_bytes;
+  total.log_bytes += own.log_bytes;
+  total.compaction_bytes += own.compaction_bytes;
+  total.compaction_read_bytes += own.compaction_read_bytes;
+  total.checkpoint_bytes += own.checkpoint_bytes;
+  total.checkpoint_count += own.checkpoint_count;
+  total.log_write_count += own.log_write_count;
+  total.total_log_write_time += Duration(own.total_log_write_ticks.load());
+  total.max_log_write_time =
+      std::max(total.max_log_write_time, Duration(own.max_log_write_ticks.load()));
+  total.corrupt_block_count += own.corrupt_block_count;
+}
+
+GroupShard& ShardGroup::find_shard(ShardId shard) {
+  const auto found = std::ranges::find(shards_, shard, &GroupShard::get_shard);
+  FENCEVOL_CHECK(found != shards_.end(), "shard={} group={}", shard, context_.group);
+  return *found;
+}
+
+std::vector<CommitMark> ShardGroup::get_commit_marks() const {
+  std::vector<CommitMark> marks;
+  marks.reserve(contents_.size());
+  for (const ShardContents& shard : contents_) {
+    marks.push_back(
+        {shard.get_shard(), shard.get_committed_state().position.lsn, shard.get_change_floor()});
+  }
+  return marks;
+}
+
+void ShardGroup::on_entry_durable(LogEntry entry, std::vector<StoredBlock> blocks) {
+  find_shard(entry.shard).on_entry_durable(std::move(entry.body), std::move(blocks));
+}
+
+void ShardGroup::on_batch_durable(uint32_t block_count) {
+  checkpoints_.on_log_growth(block_count);
+  compactor_.on_references_dropped();
+  for (GroupShard& shard : shards_) {
+    shard.on_batch_durable();
+  }
+}
+
+}  // namespace fencevol

@@ -1,0 +1,120 @@
+// One shard's part of a target's store. Used from the thread of the shard's group only.
+//
+// The log has a committed prefix, which the index reflects and reads return, and an uncommitted
+// tail, which can be truncated. After a restart the committed prefix may be shorter than it was;
+// the remainder is then part of the tail again. Everything that is recovered is durable.
+//
+// A failed write or sync ends the process through Runtime::exit_with_error(). Callbacks never run
+// inside the call that they were passed to, except where stated.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/error.h"
+#include "base/time.h"
+#include "protocol/record.h"
+#include "target/store/staging.h"
+
+namespace fencevol {
+
+struct StoreReadResult {
+  BlockData blocks;   // Valid until the callback returns. Excludes the corrupt blocks.
+  BlockMask corrupt;  // Unreadable, or different from their checksum.
+};
+
+struct ChangedExtents {
+  std::vector<ExtentIndex> extents;  // Ascending; may be empty before the end.
+  std::optional<ExtentIndex> next;   // Where to continue, unless the listing is complete.
+};
+
+class ShardStore {
+ public:
+  virtual ~ShardStore() = default;
+
+  virtual const ShardState& get_committed_state() const = 0;
+  virtual const ShardState& get_appended_state() const = 0;  // Includes the tail.
+  virtual Lsn get_durable_lsn() const = 0;
+  // For how long appended data has waited while the disk completed no write. Waiting for a
+  // compaction that progresses is overload, not a stall.
+  virtual Duration get_write_stall() const = 0;
+  // Set while uncommitted records, of any shard, fill the store. A log that waits for their space
+  // then counts its wait here instead.
+  virtual std::optional<Duration> get_space_stall() const = 0;
+  // Grows with each completed write of the log that the shards of the group share.
+  virtual uint64_t get_log_sequence() const = 0;
+  // Sets the function that is called after get_durable_lsn() has advanced.
+  virtual void set_durable_handler(Callback<> on_durable) = 0;
+
+  // Copies the next record to the tail. The appends of all shards of the group are written
+  // together. Never fails: if no segment is free, durability waits for compaction.
+  virtual void append(const RecordHeader& header, ByteView data) = 0;
+  // Moves the records up to `lsn`, at most get_durable_lsn(), to the committed prefix.
+  virtual void commit(Lsn lsn) = 0;
+  // Removes the tail after `lsn`, at least the committed LSN; `done` runs once that is durable.
+  // Nothing is appended until then. In a full store it can wait for commits of the remaining tail.
+  virtual void truncate(Lsn lsn, Callback<> done) = 0;
+
+  // Reads the versions that are committed at the call. `done` may run inside the call.
+  virtual void read(const BlockSet& blocks, Callback<const StoreReadResult&> done) = 0;
+  // Makes the next read of `blocks` go to the disk, so that a scrub verifies that copy.
+  virtual void drop_cached_blocks(const BlockSet& blocks) = 0;
+  virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
+  // The live blocks that hold stamps, and so no disk's data.
+  virtual uint64_t get_stamp_block_count() const = 0;
+  // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
+  // that of the block's committed version. Reads return the new copy once it is durable.
+  virtual bool repair_block(BlockIndex block, ByteView data) = 0;
+  // An order-independent hash of the index and checksum of every committed block.
+  virtual uint64_t get_digest() const = 0;
+
+  // Space (I18), in blocks. The store reserves for a shard the largest of its live blocks and of
+  // ShardQuota::reserved_count in its committed state and in its tail.
+  virtual uint64_t get_live_block_count() const = 0;
+  // The highest quota that fits beside the reservations of the other shards.
+  virtual uint64_t get_quota_limit() const = 0;
+  // The same for a joiner, which must also fit a source whose metadata exceeds the capacity.
+  virtual uint64_t get_joiner_quota_limit() const = 0;
+  // Reserves `block_count` in place of the committed quota, until a state or a record is durable,
+  // and returns 0. If it does not fit, returns what the store lacks for all the refused shards.
+  virtual uint64_t reserve_joiner_quota(uint64_t block_count) = 0;
+  // The most blocks that the data shards of the whole store can hold together.
+  virtual uint64_t get_data_capacity() const = 0;
+
+  // Resync source (I15). Change tracking survives restarts.
+  //
+  // Declares that every replica, in sync or not, has the records up to `lsn`.
+  virtual void set_change_floor(Lsn lsn) = 0;
+  // Discards up to this LSN may have been forgotten, so a replica whose base position is lower
+  // must clear() and copy from LSN 0. It rises at install_state(), and when the shard has too many
+  // tombstones; check it again at the end of each listing.
+  virtual Lsn get_oldest_tracked_lsn() const = 0;
+  // Returns a superset of the extents that committed records after `lsn` changed. With `lsn` 0
+  // that includes every extent that has a mapped block. One call examines a bounded number of
+  // extents, from `start` on.
+  virtual ChangedExtents scan_changed_extents(Lsn lsn, ExtentIndex start) const = 0;
+  // Returns a superset of the blocks of `extent` that they changed, which is close to exact if
+  // `lsn` is at least the change floor.
+  virtual BlockMask get_changed_blocks(ExtentIndex extent, Lsn lsn) const = 0;
+
+  // Resync destination. The tail is empty during these calls, and they become durable in order.
+  // The states change at once; blocks, digest and change tracking change when the call is durable.
+  // The caller keeps the live blocks within reserve_joiner_quota().
+  //
+  // Replaces `blocks` with `contents`, the source's committed data as of `source_lsn`, without
+  // changing the shard's state. Blocks in `lost` have no readable copy and read as corrupt.
+  virtual void install_blocks(const BlockSet& blocks, const BlockData& contents,
+                              const BlockMask& lost, Lsn source_lsn) = 0;
+  // Makes `state` the committed state; records may be appended after it at once. The durable LSN
+  // advances to it when it and all earlier calls are durable.
+  virtual void install_state(const ShardState& state) = 0;
+  // The same, in one atomic step with the publication of the staged blocks.
+  virtual void publish_staged_blocks(const StagedPublication& publication) = 0;
+  // Drops every block and resets the state to that of a newly formatted shard.
+  virtual void clear() = 0;
+  // Calls `done` once everything passed to the store so far is durable.
+  virtual void wait_until_durable(Callback<> done) = 0;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,112 @@
+// A target's store: one file or block device, context.node.store_path, that all its shards share.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "runtime/loop/task.h"
+#include "runtime/node_context.h"
+#include "target/store/shard_store.h"
+
+namespace fencevol {
+
+// What the superblock says about the store's owner.
+struct StoreParameters {
+  uint32_t get_group_count() const;
+
+  ClusterId cluster_id{};
+  TargetId target{};
+  std::vector<uint32_t> shard_groups;  // The group of each shard, indexed by ShardId.
+};
+
+enum class FormatMode : uint8_t {
+  // Fails with ErrorCode::already_exists unless the path is absent or blank.
+  preserve_data,
+  // Turns a missing, blank or unrecoverable store into an empty replica. Still fails with
+  // ErrorCode::already_exists if it is not recognizably a store of this target.
+  reinitialize,
+};
+
+// Cumulative since the store was opened, except for the sizes.
+struct StoreStatistics {
+  uint64_t segment_size = 0;
+  uint64_t segment_count = 0;
+  uint64_t free_segment_count = 0;
+  uint64_t capacity_block_count = 0;  // The limit of the sum of all quotas.
+  uint64_t appended_bytes = 0;        // Block data passed to the store.
+  // Bytes written to the disk. Their sum over appended_bytes is the write amplification.
+  uint64_t log_bytes = 0;
+  uint64_t compaction_bytes = 0;
+  uint64_t checkpoint_bytes = 0;
+  uint64_t compaction_read_bytes = 0;  // From the disk.
+  uint64_t checkpoint_count = 0;
+  uint64_t log_write_count = 0;
+  Duration total_log_write_time{};
+  Duration max_log_write_time{};
+  uint64_t corrupt_block_count = 0;  // Checksum mismatches that reads and compaction found.
+};
+
+// Destroy it only when its loops run no more callbacks, or all run on the calling thread.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Thread-safe. The result is used on the loop of the shard's group only.
+  virtual ShardStore& get_shard(ShardId shard) = 0;
+  // Thread-safe.
+  virtual StoreStatistics get_statistics() const = 0;
+
+  // The following functions are for the loop that opened the store.
+
+  // Fails like File::check_identity(), and with ErrorCode::corruption if another program has
+  // overwritten the superblocks. That code is permanent.
+  virtual Status check_presence() = 0;
+  virtual std::string get_mount_point() const = 0;
+};
+
+// For each shard, indexed by ShardId, the highest position that is known to have been durable in
+// the store. A shard beyond the end has none.
+using DurablePositions = std::vector<LogPosition>;
+using DurablePositionQuery = std::function<void(Callback<DurablePositions> done)>;
+
+struct StoreRecoveryOptions {
+  // A damaged or unreadable end of a log looks like a torn or an absent batch. Only then is this
+  // called, on context.loop, to tell them apart (I17). Without it no position is known.
+  DurablePositionQuery query_positions;
+  // Ends a log before a batch that cannot be recovered, instead of failing.
+  bool accepts_data_loss = false;
+};
+
+inline constexpr uint64_t min_store_size = 4 * mebibyte;
+inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larger device is unused.
+
+// The following tasks run on context.loop.
+
+// Creates the file with context.node.settings.target.store_size bytes if the path does not exist.
+Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode);
+
+// Makes a store that is not open use `size` bytes, and returns the size that it then uses. Calls
+// `extend_file` first if the file is smaller. Without `size`, the store uses as much of its file or
+// device as its layout allows. An interruption leaves the old or the new size.
+Task<Result<uint64_t>> grow_store(NodeContext context, std::optional<uint64_t> size,
+                                  Function<Status()> extend_file);
+
+// Fails with ErrorCode::not_found if the path does not exist or its format was interrupted, and
+// otherwise like identify_store().
+Task<Result<StoreParameters>> read_store_parameters(NodeContext context);
+
+// Gives a store that has no intact superblock one with `parameters`. Nothing in such a store names
+// its owner, so only an operator may order this.
+Task<Status> restore_superblock(NodeContext context, StoreParameters parameters);
+
+// Recovers each group on its loop; `group_loops` has get_group_count() elements, and may include
+// context.loop. Fails like read_store_parameters() and File::reserve_space(), and with
+// ErrorCode::corruption if durable records or the checkpoint are damaged beyond repair; that is
+// ErrorCode::io_error if a block is unreadable. After a failure the loops can be used for another
+// attempt. The task is cancelled only under the condition for destroying a Store.
+Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
+                                                std::vector<EventLoop*> group_loops,
+                                                StoreRecoveryOptions options = {});
+
+}  // namespace fencevol

@@ -1,0 +1,122 @@
+#include "target/store/store_file.h"
+
+#include "base/counters.h"
+
+namespace fencevol {
+
+uint32_t ReadPlan::add_block(Location location, uint32_t max_gap) {
+  const Location end = ranges_.empty() ? 0 : ranges_.back().location + ranges_.back().block_count;
+  if (!ranges_.empty() && location >= end && location - end <= max_gap) {
+    ranges_.back().block_count += location - end + 1;
+    block_count_ += location - end + 1;
+  } else {
+    ranges_.push_back({location, 1});
+    ++block_count_;
+  }
+  return block_count_ - 1;
+}
+
+struct StoreFile::PendingRead {
+  AlignedBuffer buffer;
+  Callback<AlignedBuffer> done;
+  size_t request_count = 0;
+};
+
+Result<std::unique_ptr<StoreFile>> StoreFile::open(const NodeContext& context) {
+  auto file = context.loop.open_file(context.node.store_path);
+  if (!file) {
+    return forward_error(file);
+  }
+  return std::make_unique<StoreFile>(context, std::move(*file));
+}
+
+std::vector<bool> StoreFile::find_unwritten_segments(const StoreLayout& layout) const {
+  const uint64_t segment_size = uint64_t{layout.segment_block_count} * block_size;
+  std::vector<bool> is_unwritten(layout.segment_count);
+  for (uint64_t segment = 0; segment < layout.segment_count; ++segment) {
+    segment = file_->find_unwritten_offset(segment * segment_size) / segment_size;
+    if (segment < layout.segment_count) {
+      is_unwritten[segment] = true;
+    }
+  }
+  return is_unwritten;
+}
+
+void StoreFile::read(const ReadPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done) {
+  const auto read = std::make_shared<PendingRead>(std::move(buffer), std::move(done));
+  size_t index = 0;
+  for (const ReadPlan::Range& range : plan.get_ranges()) {
+    read_range(range.location, get_blocks(read->buffer, index, range.block_count), read);
+    index += range.block_count;
+  }
+}
+
+void StoreFile::read_range(Location location, MutableByteView output,
+                           std::shared_ptr<PendingRead> read) {
+  ++read->request_count;
+  auto on_read = [this, location, output, read = std::move(read)](const Status& status) {
+    if (!status && output.size() > block_size) {
+      // Bisection finds the unreadable blocks, and keeps the others.
+      const size_t half_count = output.size() / block_size / 2;
+      read_range(location, output.first(half_count * block_size), read);
+      read_range(location + half_count, output.subspan(half_count * block_size), read);
+    } else if (!status) {
+      increment_counter<"store.unreadable_block">();
+      ++unreadable_block_count_;
+      last_read_error_ = fmt::format("block {}: {}", location, status.error().message);
+      std::ranges::fill(output, 0);
+    }
+    if (--read->request_count == 0) {
+      read->done(std::move(read->buffer));
+    }
+  };
+  file_->read(uint64_t{location} * block_size, output, std::move(on_read));
+}
+
+Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_count) {
+  co_return co_await await_callback<AlignedBuffer>([&](auto done) {
+    read(ReadPlan({location, block_count}), AlignedBuffer(size_t{block_count} * block_size),
+         std::move(done));
+  });
+}
+
+tl::unexpected<Error> StoreFile::make_read_error() const {
+  return make_error(ErrorCode::io_error, "cannot read {} blocks of store {}; {}",
+                    unreadable_block_count_, context_.node.store_path, last_read_error_);
+}
+
+void StoreFile::write(Location location, ByteView data, Callback<> done) {
+  file_->write(
+      uint64_t{location} * block_size, data, WriteMode::durable,
+      [this, location, done = std::move(done)](const Status& status) mutable {
+        if (status) {
+          last_write_time_ = context_.loop.get_time();
+          done();
+          return;
+        }
+        increment_counter<"store.write_failed">();
+        context_.runtime.exit_with_error(
+            {ErrorCode::io_error, fmt::format("cannot write block {} of store {}: {}", location,
+                                              context_.node.store_path, status.error().message)});
+      });
+}
+
+Task<> StoreFile::write_blocks(Location location, ByteView data) {
+  co_await await_callback([&](auto done) { write(location, data, std::move(done)); });
+}
+
+Task<Status> StoreFile::try_write_blocks(Location location, AlignedBuffer buffer) {
+  const ByteView data = buffer.get_bytes();
+  co_return co_await await_callback<Status>([&](auto done) {
+    file_->write(uint64_t{location} * block_size, data, WriteMode::durable,
+                 [buffer = std::move(buffer), done = std::move(done)](Status status) {
+                   done(std::move(status));
+                 });
+  });
+}
+
+Task<Status> StoreFile::try_sync() {
+  co_return co_await await_callback<Status>([&](auto done) { file_->sync(std::move(done)); });
+}
+
+}  // namespace fencevol

@@ -1,0 +1,81 @@
+// Block I/O on a store, with the store's policy for I/O errors.
+#pragma once
+
+#include <vector>
+
+#include "runtime/loop/task.h"
+#include "runtime/node_context.h"
+#include "target/store/store_layout.h"
+
+namespace fencevol {
+
+inline MutableByteView get_blocks(const AlignedBuffer& buffer, size_t first, size_t count) {
+  return buffer.get_bytes().subspan(first * block_size, count * block_size);
+}
+
+// The ranges of the store that are read, one after another, into one buffer.
+class ReadPlan {
+ public:
+  struct Range {
+    Location location = no_location;
+    uint32_t block_count = 0;
+  };
+
+  ReadPlan() = default;
+  explicit ReadPlan(Range range) : ranges_{range}, block_count_(range.block_count) {}
+
+  // Returns the block's index in the buffer. Extends the last range if at most `max_gap` unneeded
+  // blocks lie in between.
+  uint32_t add_block(Location location, uint32_t max_gap = 0);
+
+  const std::vector<Range>& get_ranges() const { return ranges_; }
+  uint32_t get_block_count() const { return block_count_; }
+
+ private:
+  std::vector<Range> ranges_;
+  uint32_t block_count_ = 0;
+};
+
+class StoreFile {
+ public:
+  static Result<std::unique_ptr<StoreFile>> open(const NodeContext& context);
+  StoreFile(const NodeContext& context, std::unique_ptr<File> file)
+      : context_(context), file_(std::move(file)) {}
+
+  File& get_file() const { return *file_; }
+  const std::string& get_path() const { return context_.node.store_path; }
+  uint64_t get_size() const { return file_->get_size(); }
+  // Returns, for each segment, whether any part of it has never been written.
+  std::vector<bool> find_unwritten_segments(const StoreLayout& layout) const;
+
+  // Fills `buffer` by the nonempty `plan` and passes it to `done`. An unreadable block is returned
+  // as zeros, so that the caller's checksum treats it like any other damaged block.
+  void read(const ReadPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done);
+  Task<AlignedBuffer> read_blocks(Location location, uint32_t block_count);
+  // Recovery must not conclude from an unreadable block that something is absent or corrupt.
+  uint64_t get_unreadable_block_count() const { return unreadable_block_count_; }
+  tl::unexpected<Error> make_read_error() const;
+
+  // Writes durably. A failure ends the process, and `done` is not called. `data` stays valid until
+  // then, or until this object is destroyed.
+  void write(Location location, ByteView data, Callback<> done);
+  Task<> write_blocks(Location location, ByteView data);
+  TimePoint get_last_write_time() const { return last_write_time_; }
+
+  // Unlike write(), these leave a failure to the caller.
+  Task<Status> try_write_blocks(Location location, AlignedBuffer buffer);
+  Task<Status> try_sync();
+
+ private:
+  struct PendingRead;
+
+  void read_range(Location location, MutableByteView output, std::shared_ptr<PendingRead> read);
+
+  NodeContext context_;
+  std::unique_ptr<File> file_;
+  uint64_t unreadable_block_count_ = 0;
+  std::string last_read_error_;
+  TimePoint last_write_time_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,66 @@
+#include "target/store/superblock.h"
+
+#include "base/counters.h"
+#include "target/store/checksummed_value.h"
+
+namespace fencevol {
+namespace {
+
+bool is_consistent(const Superblock& superblock) {
+  const StoreLayout& layout = superblock.layout;
+  return std::has_single_bit(layout.segment_block_count) && layout.get_size() < max_store_size &&
+         layout.group_count == superblock.parameters.get_group_count() &&
+         layout.get_capacity_block_count() > 0;
+}
+
+}  // namespace
+
+AlignedBuffer encode_superblock(const Superblock& superblock) {
+  return encode_checksummed(std::pair(StoreFormatTag{}, superblock));
+}
+
+Task<Result<Superblock>> read_superblock(StoreFile& file) {
+  const std::string& path = file.get_path();
+  const uint64_t copy_count =
+      std::min<uint64_t>(superblock_copy_count, file.get_size() / block_size);
+  for (Location copy = 0; copy < copy_count; ++copy) {
+    const AlignedBuffer block = co_await file.read_blocks(copy, 1);
+    Decoder decoder(get_checksummed_payload(block.get_bytes()));
+    StoreFormatTag tag;
+    if (!decoder.read(tag) || tag.magic != StoreFormatTag{}.magic) {
+      continue;
+    }
+    if (tag.version == 0 || tag.version > StoreFormatTag{}.version) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "store {} has format version {}; this program supports 1 to {}", path,
+                           tag.version, StoreFormatTag{}.version);
+    }
+    const auto superblock = decode<Superblock>(decoder.get_remaining());
+    if (!superblock || !is_consistent(*superblock)) {
+      continue;
+    }
+    if (copy != 0) {
+      increment_counter<"store.superblock_copy_used">();
+    }
+    co_return *superblock;
+  }
+  if (file.get_unreadable_block_count() > 0) {
+    co_return file.make_read_error();
+  }
+  co_return make_error(ErrorCode::not_found, "store {} has no intact superblock", path);
+}
+
+Task<Status> repair_superblock(StoreFile& file, Superblock superblock) {
+  const AlignedBuffer expected = encode_superblock(superblock);
+  Status status;
+  for (Location copy = 0; status && copy < superblock_copy_count; ++copy) {
+    const AlignedBuffer stored = co_await file.read_blocks(copy, 1);
+    if (!std::ranges::equal(stored.get_bytes(), expected.get_bytes())) {
+      increment_counter<"store.superblock_copy_rewritten">();
+      status = co_await file.try_write_blocks(copy, encode_superblock(superblock));
+    }
+  }
+  co_return status;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,37 @@
+// The first two blocks of a store: identical copies of what only format and growth change.
+#pragma once
+
+#include "target/store/store.h"
+#include "target/store/store_file.h"
+
+namespace fencevol {
+
+// A random value that is chosen by each format and never leaves the store. It tells the store's own
+// structures from those of an earlier format, and from anything that a tenant writes as data.
+enum class StoreNonce : uint64_t {};
+// The superblock has this nonce until the format is complete.
+inline constexpr StoreNonce incomplete_format_nonce{};
+
+// Precedes the superblock. Every structure of version 1 is valid in version 2.
+struct StoreFormatTag {
+  uint64_t magic = 0x45524f5453564546;  // "FEVSTORE"
+  uint32_t version = 2;
+};
+
+struct Superblock {
+  StoreParameters parameters;
+  StoreNonce nonce{};
+  StoreLayout layout;
+};
+
+AlignedBuffer encode_superblock(const Superblock& superblock);
+
+// Fails with ErrorCode::not_found if no copy is intact, with ErrorCode::io_error if that may be due
+// to a read error, and with ErrorCode::invalid_argument for an unsupported format version.
+Task<Result<Superblock>> read_superblock(StoreFile& file);
+
+// Rewrites each copy that differs from `superblock`, which read_superblock() has returned: one that
+// is damaged or of an older version, or that an interrupted growth has left with another size.
+Task<Status> repair_superblock(StoreFile& file, Superblock superblock);
+
+}  // namespace fencevol
