@@ -103,9 +103,8 @@ MUTATIONS = (
     Mutation(
         "I16-monitor-trusts-its-disk",
         "src/monitor/consensus/consensus.cpp",
-        "(has_all_reports && is_confirmed_by_members)",
-        "(has_all_reports && is_confirmed_by_members) ||"
-        "(report_count >= majority && intact_disk_count > 0)",
+        "if (current_count >= majority) {",
+        "if (current_count >= majority || (report_count >= majority && intact_disk_count > 0)) {",
         ("I16",),
     ),
     Mutation(

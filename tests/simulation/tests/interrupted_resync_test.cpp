@@ -50,7 +50,8 @@ class InterruptedResync : public Scenario, public testing::WithParamInterface<in
     simulator.run_for(1s);
   }
 
-  void force_joiner_during_resync() {
+  // Returns the number of data blocks that the joiner had before it was forced.
+  uint64_t force_joiner_during_resync() {
     network.get_link(get_target(0).machine, get_target(1).machine).conditions.bytes_per_second =
         4 * mebibyte;
     cluster.start_node(get_target(1));
@@ -60,11 +61,17 @@ class InterruptedResync : public Scenario, public testing::WithParamInterface<in
     network.get_link(get_target(0).machine, get_target(1).machine).conditions = {};
     cluster.start_node(get_target(1));
     simulator.run_for(2s);
+    uint64_t block_count = 0;
+    const ClusterStatus status = fetch_status();
+    for (const ShardReport& report : status.targets.at(1).shards) {
+      block_count += report.shard == metadata_shard ? 0 : report.live_bytes / block_size;
+    }
     cluster.get_observer().allow_rollback(0s);
-    ASSERT_TRUE(simulator.run_task(
+    EXPECT_TRUE(simulator.run_task(
         force_primary(cluster.get_controller_loop(), cluster.get_config(), "target-1")));
-    ASSERT_TRUE(simulator.run_until([&] { return count_fences() == 2; }));
+    EXPECT_TRUE(simulator.run_until([&] { return count_fences() == 2; }));
     simulator.run_for(2s);
+    return block_count;
   }
 
   // Expects each extent to hold its value or zeros. Returns how many hold their value, or nullopt
@@ -103,13 +110,16 @@ TEST_P(InterruptedResync, EachDiskKeepsItsOwnDataAndShowsNoOther) {
     create_disk();  // These make the copy of the metadata take a while.
   }
   restart_host();
-  force_joiner_during_resync();
+  const uint64_t joiner_block_count = force_joiner_during_resync();
 
   EXPECT_EQ(count_kept_extents(kept_disk, kept_values), kept_extent_count);
   const std::optional<uint64_t> old_count = count_kept_extents(old_disk, old_values);
   const std::optional<uint64_t> new_count = count_kept_extents(new_disk, new_values);
   EXPECT_NE(old_count.has_value(), new_count.has_value());
-  EXPECT_GT(new_count.value_or(1), 0U) << "its data was copied together with the metadata";
+  if (new_count) {
+    const uint64_t copied_block_count = joiner_block_count - kept_extent_count * old_block_count;
+    EXPECT_EQ(*new_count, divide_round_up(copied_block_count, new_block_count));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Instants, InterruptedResync, testing::Range(0, 500, 50));
