@@ -102,6 +102,8 @@ class History:
     isolations: list[HostInterval] = field(default_factory=list)
     # Throughout the interval, min_copies was 2 and the target named by `host` was not running.
     single_copy_periods: list[HostInterval] = field(default_factory=list)
+    # The host crashed and lost its client registry in the interval, but its clients continued.
+    registry_losses: list[HostInterval] = field(default_factory=list)
     # A fault that can justify a fence of the host.
     fence_causes: list[HostInterval] = field(default_factory=list)
     # A proxy of the test got no CPU time. That can justify a fence of any host.

@@ -12,6 +12,7 @@ from pathlib import Path
 from fleet import SHARED_DISK, ClientPlan
 from harness import Node
 from history import HostInterval
+from long_run_outages import OutageInjector
 from proxy import Conditions
 from scenario import Scenario
 
@@ -26,6 +27,7 @@ class FaultInjector:
         self._scenario = scenario
         self._random = random.Random(seed)
         self._clients = {plan.start_client(scenario.load): plan for plan in plans}
+        self.outages = OutageInjector(scenario, self._random, self._cut_all_power, self._draw_hosts)
         self._servers = scenario.monitors + scenario.targets
         self._old_disks: dict[str, Path] = {}
         self._pass_counts: dict[int | None, int] = {}
@@ -95,6 +97,7 @@ class FaultInjector:
         if not self._pending_actions:
             disk_faults = [self._erase_disk, self._restore_old_disk]
             self._pending_actions = self.list_operator_actions() + disk_faults
+            self._pending_actions += self.outages.list_outages()
             self._random.shuffle(self._pending_actions)
         return self._pending_actions.pop()
 

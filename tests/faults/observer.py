@@ -1,10 +1,12 @@
 """Polls `fencevol status`, and records between which times each host's epoch was bumped."""
 
+import contextlib
 import json
 import math
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +23,7 @@ class Observer:
         self._history = history
         self._config_path = config_path
         self._view_version = 0
+        self._earliest_poll_start = -math.inf
         # For each host: its epoch, and when it was last seen active in it, if it was.
         self._epochs: dict[str, tuple[int, float]] = {}
         self._started_hosts: set[str] = set()  # Those that were last seen within their epoch.
@@ -36,6 +39,13 @@ class Observer:
         if self._thread.is_alive():
             self._thread.join()
 
+    @contextlib.contextmanager
+    def ignore_views(self) -> Iterator[None]:
+        """For monitors that run on old disks, whose views are outside the cluster's history."""
+        self._earliest_poll_start = math.inf
+        yield
+        self._earliest_poll_start = time.monotonic()
+
     def poll_status(self) -> Any:
         """Returns the status, or None if no monitor answers."""
         start = time.monotonic()
@@ -45,7 +55,8 @@ class Observer:
             return None
         status = json.loads(result.stdout)
         with self._lock:
-            if status["quorum"] and status["view_version"] >= self._view_version:
+            is_trusted = status["quorum"] and start > self._earliest_poll_start
+            if is_trusted and status["view_version"] >= self._view_version:
                 self._view_version = status["view_version"]
                 for host in status["hosts"]:
                     self._record_host(host, status["epoch_floor"], start)

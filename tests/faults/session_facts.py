@@ -74,10 +74,13 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
     sessions = [session for session in history.sessions if session.requests]
     sessions_by_client: dict[tuple[str, str, str], list[SessionFacts]] = defaultdict(list)
     facts_by_disk: dict[str, list[SessionFacts]] = defaultdict(list)
+    host_use_times: dict[tuple[str, str], float] = {}
     for session in sessions:
         earlier = sessions_by_client[session.name, session.host, session.disk.partition("#")[0]]
         first_use_time = earlier[0].open_start if earlier else session.requests[0].start
         facts = collect_own_facts(history, session, first_use_time)
+        host_use_time = host_use_times.setdefault((session.name, session.host), first_use_time)
+        add_registry_losses(facts, host_use_time, history)
         for earlier_facts in earlier if facts.open_end < math.inf else []:
             # P7: the host serves this process again, so it has lost none of its writes.
             earlier_facts.save_time = math.inf
@@ -138,6 +141,13 @@ def find_fence_time(
             if not any(connected_time < stop.end <= fence.end for stop in stops):
                 return fence.end
     return math.inf
+
+
+def add_registry_losses(facts: SessionFacts, host_use_time: float, history: History) -> None:
+    """A process that had used the host by then may be stale for every disk."""
+    for loss in history.registry_losses:
+        if loss.host == facts.session.host and host_use_time < loss.end:
+            facts.earliest_stale_time = min(facts.earliest_stale_time, loss.start)
 
 
 def add_reopen(facts: SessionFacts, opens: list[Request]) -> None:

@@ -151,6 +151,15 @@ def test_later_fence_does_not_excuse_an_error():
     assert find_promises(early_error, fences=[FENCE]) == {"availability"}
 
 
+@pytest.mark.parametrize("first_use_time, expected", [(1, set()), (55, {"availability"})])
+def test_lost_registry_excuses_only_earlier_clients_of_its_host(first_use_time, expected):
+    first = make_session("a", make_flush(first_use_time), disk="other")
+    second = Session("a", "a", "disk", [make_request("open", 60, result=REFUSED)])
+    assert find_promises(first, second, fences=[FENCE], registry_losses=[FENCE]) == expected
+    other_losses = [HostInterval("b", 49, 50), HostInterval("a", 69, 70)]
+    assert find_promises(first, second, registry_losses=other_losses) == {"availability"}
+
+
 def test_fence_needs_a_fault_of_its_host_at_that_time():
     def count_violations(*causes, stalls=()):
         history = History(fences=[FENCE], fence_causes=list(causes), proxy_stalls=list(stalls))

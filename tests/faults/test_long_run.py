@@ -11,13 +11,17 @@ from record_checker import check_record
 
 
 @pytest.mark.parametrize("unstarted_scenario", [4], indirect=True)
-@pytest.mark.parametrize("part", ["operator_actions", "episodes"])
+@pytest.mark.parametrize("part", ["operator_actions", "outages", "episodes"])
 def test_long_run(unstarted_scenario, part):
     scenario = unstarted_scenario
     injector = create_injector(scenario, seed=1)
     injector.wait_for_recovery()
-    steps = injector.list_operator_actions() if part == "operator_actions" else []
-    for step in steps or [injector.run_episode] * 4:
+    steps = {
+        "operator_actions": injector.list_operator_actions(),
+        "outages": injector.outages.list_outages(),
+        "episodes": [injector.run_episode] * 4,
+    }
+    for step in steps[part]:
         step()
         injector.wait_for_recovery()
     scenario.read_everything_back()
