@@ -52,6 +52,7 @@ struct TargetHeartbeat {
 struct Heartbeat {
   const HostHeartbeat* find_host() const { return std::get_if<HostHeartbeat>(&member); }
   const TargetHeartbeat* find_target() const { return std::get_if<TargetHeartbeat>(&member); }
+  ViewId get_view_id() const { return {confirmed_cold_start, view_version}; }
 
   MonitorIdentity receiver;
   Incarnation incarnation{};

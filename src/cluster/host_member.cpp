@@ -27,6 +27,11 @@ class HeartbeatHostMember final : public HostMember {
     });
   }
 
+  void stop_joining() override {
+    may_join_ = false;
+    publish_state();
+  }
+
   void leave(Callback<Status> done) override {
     FENCEVOL_CHECK(!is_leaving_);
     is_leaving_ = true;
@@ -128,7 +133,7 @@ class HeartbeatHostMember final : public HostMember {
       auto& heartbeat = std::get<HostHeartbeat>(content.member);
       heartbeat.identity = identity_;
       heartbeat.ended_epoch = ended_epoch_;
-      heartbeat.is_leaving = is_leaving_;
+      heartbeat.is_leaving = is_leaving_ || (!identity_ && !may_join_);
       heartbeat.has_promised_lease = has_promised_lease_;
       content.lease = lease_;
       return true;
@@ -141,6 +146,7 @@ class HeartbeatHostMember final : public HostMember {
   std::shared_ptr<RenewableLease> lease_;  // Set together with identity_.
   HostEpoch ended_epoch_{};
   bool has_promised_lease_ = false;
+  bool may_join_ = true;
   bool is_leaving_ = false;
   Callback<Status> on_left_;
   bool has_logged_wait_reason_ = false;

@@ -48,6 +48,8 @@ class HostMember {
   virtual ~HostMember() = default;
 
   virtual void set_report(HostReport report) = 0;
+  // The member requests no further epoch, which a process that is stopping would abandon.
+  virtual void stop_joining() = 0;
   // Requests the state `stopped`, which skips fence records and journal replay: every write of the
   // epoch must be committed in place, and none may follow. Calls `done` once the epoch has ended,
   // with ErrorCode::stale if it ended by fencing. The member does not rejoin afterwards.

@@ -144,6 +144,7 @@ class HostNode final : public Node, private HostMemberObserver {
   // Fencing may end the epoch during any step; the remaining steps then have nothing to commit.
   Task<> leave_cluster(Callback<> done) {
     log_info("{} is stopping", context_.node.name);
+    member_->stop_joining();
     co_await await_callback([this](auto closed) { nbd_server_->shut_down(std::move(closed)); });
     co_await admin_.drain_requests();
     if (transfers_) {

@@ -52,8 +52,7 @@ void HeartbeatServer::handle_message(uint64_t session_id, MemberMessage& message
   if (!is_congested) {
     session.connection->send(acknowledgement);
   }
-  session.view_id =
-      std::max(session.view_id, ViewId{heartbeat.confirmed_cold_start, heartbeat.view_version});
+  session.view_id = std::max(session.view_id, heartbeat.get_view_id());
   send_view_update(session);
 }
 
@@ -93,8 +92,10 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
   const auto is_named = [&](const TargetHeartbeat& process) {
     return index < entries.size() && entries[index].boot_id == process.boot_id;
   };
+  // I16: a view on an old disk must not keep out the target that would expose it.
+  const bool has_newer_view = heartbeat.get_view_id() > observer_.get_accepted_view().get_id();
   std::string conflict;
-  if (index < entries.size() && entries[index].address != target->address) {
+  if (!has_newer_view && index < entries.size() && entries[index].address != target->address) {
     increment_counter<"membership.target_address_rejected">();
     conflict = describe_address_conflict(name, target->address, entries[index].address);
   } else if (other != nullptr && (is_named(*other) || !is_named(*target))) {

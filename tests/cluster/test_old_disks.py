@@ -193,3 +193,28 @@ def test_status_names_a_monitor_whose_state_file_is_gone(cluster):
     monitor.restart_process()
     wait_until(lambda: not cluster.get_status()["warnings"], "the warning is gone")
     assert state_path.exists()
+
+
+def test_target_at_a_newer_address_exposes_old_monitors(cluster, disk):
+    old_target, moved_target = cluster.targets
+    copy_disks(cluster.monitors)
+    old_address = cluster.read_node_config(moved_target)["address"]
+    cluster.replace_config_text(old_address, cluster.make_unused_address(moved_target))
+    cluster.run_cli("config", "apply")
+    cluster.reopen_cluster()
+    cluster.wait_for_health("redundant")
+    save_pattern(cluster.hosts[0], disk, NEW_PATTERN)
+    cluster.cut_power([*cluster.monitors, old_target, *cluster.hosts])
+
+    exchange_disks(cluster, cluster.monitors)
+    start_nodes(cluster.monitors)
+
+    def are_disks_exposed():
+        status = cluster.get_status()
+        assert not status["quorum"]
+        return any("disks are old" in monitor["waiting_reason"] for monitor in status["monitors"])
+
+    wait_until(are_disks_exposed, "the monitors know that their disks are old")
+    cluster.run_cli("force", "monitor-0", "--accept-data-loss")
+    cluster.reopen_cluster()
+    verify_pattern(cluster, disk, NEW_PATTERN)

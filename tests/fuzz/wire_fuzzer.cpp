@@ -1,10 +1,12 @@
 // Decodes the input as a message of each protocol between nodes, alone and as a stream of frames.
-#include "cli/metrics/node_statistics.h"
 #include "fuzz/fuzz_target.h"
+#include "host/host_admin.h"
 #include "host/host_transfer.h"
+#include "monitor/monitor_admin.h"
 #include "monitor/peer_links.h"
 #include "protocol/shard_messages.h"
 #include "target/replication/messages.h"
+#include "target/target_admin.h"
 
 namespace fencevol {
 namespace {

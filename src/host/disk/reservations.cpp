@@ -149,6 +149,9 @@ Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupInde
   if (!pinned) {
     co_return forward_error(pinned);
   }
+  if (const Status status = co_await store_.ensure_block_space(pinned->pin); !status) {
+    co_return forward_error(status);
+  }
   FreeGroupResult found = co_await pin_any_free_group(group, is_group_full);
   if (!found) {
     co_return forward_error(found);
@@ -157,6 +160,9 @@ Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupInde
     co_return BatchFill{group, 0};
   }
   Pinned<GroupBitmap>& bitmap = (*found)->bitmap;
+  if (const Status status = co_await store_.ensure_block_space(bitmap.pin); !status) {
+    co_return forward_error(status);
+  }
   ReservationBatch& batch = pinned->value;
   FENCEVOL_CHECK(batch.count == 0 && size > 0 && size <= max_batch_size, "count {}, size {}",
                  batch.count, size);

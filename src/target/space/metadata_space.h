@@ -1,5 +1,5 @@
 // I18 on the primary of the metadata shard. Metadata is written without credit and never freed, so
-// a host asks before it first writes a disk header or a map block, whose number has no other bound.
+// a host asks before it first writes a block for a new disk or a new extent.
 #pragma once
 
 #include <map>

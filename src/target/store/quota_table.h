@@ -42,7 +42,7 @@ class QuotaTable {
 
   const uint64_t capacity_;
   const uint64_t metadata_reserve_;
-  // Journals and bitmaps need no admission, so metadata can exceed the capacity by this much.
+  // Journals and catalog pages need no admission, so metadata can exceed the capacity by this much.
   const uint64_t metadata_excess_;
   std::mutex mutex_;                      // Serializes the changes.
   std::vector<uint64_t> reservations_;    // Indexed by ShardId.

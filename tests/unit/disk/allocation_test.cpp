@@ -166,6 +166,22 @@ TEST(RecoveryTest, AnotherHostFinishesAnInterruptedDelete) {
   EXPECT_EQ(report.problems, no_problems);
 }
 
+// The volume has one bitmap and one stamp block, so only the second host's batch block is new.
+TEST(AllocationTest, AHostsFirstReservationNeedsMetadataSpace) {
+  DiskCluster cluster({.volume_size = 256 * mebibyte, .data_shard_count = 1});
+  DiskHandle& first = cluster.create_and_open_disk(0, "a", 64 * mebibyte);
+  ASSERT_TRUE(cluster.write_extents(first, 0, 1, 1));
+  cluster.close_disk(first);
+  cluster.stop_host(0);
+  cluster.logs[0]->peer_capacity = 0;
+  cluster.logs[0]->request_quota(0);
+
+  DiskHandle& second = cluster.open_disk(1, "a");
+  EXPECT_EQ(get_error_code(cluster.write_extents(second, 1, 2, 2)), ErrorCode::no_space);
+  cluster.logs[0]->peer_capacity = UINT64_MAX;
+  EXPECT_TRUE(cluster.write_extents(second, 1, 2, 2));
+}
+
 TEST(RecoveryTest, DeletingADiskEmptiesAFullStore) {
   DiskCluster cluster({.data_shard_count = 1});
   cluster.logs[1]->capacity = 300;

@@ -118,6 +118,16 @@ TEST_F(RecoveryTest, RunningMembersExposeOldDisksOnEveryMonitor) {
   EXPECT_GE(get_entry("host-1").epoch, HostEpoch{override_generation_step});
 }
 
+TEST_F(RecoveryTest, StoppingHostDoesNotRejoinAfterAFence) {
+  StubHost& host = get_host("host-1");
+  const HostIdentity identity = *host.identity;
+  host.get_member().stop_joining();
+  find_monitor(find_leader())->request_fence(identity);
+  simulator.run_for(5s);
+  EXPECT_EQ(get_entry("host-1").state, HostState::fenced);
+  EXPECT_EQ(get_entry("host-1").epoch, get_next(identity.epoch));
+}
+
 TEST_F(RecoveryTest, EmptyMajorityWaitsForTheOverrideAndUsesAMembersView) {
   for (const NodeConfig& monitor : config.monitors) {
     restart_with_disk(monitor.name, {});
