@@ -13,6 +13,9 @@ from history import HostInterval
 from scenario import Scenario
 from store_files import get_store_path
 
+# Several intervals of the atomic operations, each of which commits.
+MIN_LOAD_DURATION = 0.1
+
 
 @dataclass
 class OutageInjector:
@@ -43,8 +46,9 @@ class OutageInjector:
 
     def _start_old_copy_of_only_target(self) -> None:
         target, peer = self._degrade_pair()
+        time.sleep(self.generator.choice([0, 2]))
         self._copy_disks([target])
-        self._wait_for_commits()
+        self._wait_for_commit()
         self._cut_power_with([target])
         with self._use_copied_disks([target]):
             is_cold_start = self.scenario.monitors[0].get_pid() is None
@@ -58,7 +62,8 @@ class OutageInjector:
         target, peer = self._draw_pair()
         self._copy_disks(scenario.monitors)
         scenario.heal_faults()
-        scenario.wait_for_recovery()
+        # A fail-back would leave a newer epoch in the log of `target`, which exposes the old view.
+        scenario.wait_for_state(peer, "in_sync")
         self._exclude_target(target)
         self._cut_power_with(scenario.monitors)
         scenario.expect_no_service(*scenario.hosts)
@@ -110,14 +115,15 @@ class OutageInjector:
         scenario.stop_hosts(host)
         scenario.start_nodes(host)
 
-    def _wait_for_commits(self) -> None:
-        """Waits for a few clients only, so that a copy of a disk stays recent."""
-        self.scenario.load.wait_for_progress(list(self.scenario.load.running_clients)[:3])
+    def _wait_for_commit(self) -> None:
+        """Waits for one client only, so that a copy of a disk stays recent."""
+        time.sleep(MIN_LOAD_DURATION)
+        self.scenario.load.wait_for_progress(list(self.scenario.load.running_clients)[:1])
 
     def _exclude_target(self, target: Node) -> None:
         self.generator.choice([self.scenario.kill_nodes, self.scenario.cut_power])(target)
         self.scenario.cluster.wait_for_exclusion(target)
-        self._wait_for_commits()
+        self._wait_for_commit()
 
     def _degrade_pair(self) -> list[Node]:
         """Returns the only in-sync target, and its peer, which is down."""
