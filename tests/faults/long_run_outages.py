@@ -13,9 +13,6 @@ from history import HostInterval
 from scenario import Scenario
 from store_files import get_store_path
 
-# Several intervals of the atomic operations, each of which commits.
-MIN_LOAD_DURATION = 0.1
-
 
 @dataclass
 class OutageInjector:
@@ -48,7 +45,7 @@ class OutageInjector:
         target, peer = self._degrade_pair()
         time.sleep(self.generator.choice([0, 2]))
         self._copy_disks([target])
-        self._wait_for_commit()
+        self._commit_records()
         self._cut_power_with([target])
         with self._use_copied_disks([target]):
             is_cold_start = self.scenario.monitors[0].get_pid() is None
@@ -115,15 +112,14 @@ class OutageInjector:
         scenario.stop_hosts(host)
         scenario.start_nodes(host)
 
-    def _wait_for_commit(self) -> None:
-        """Waits for one client only, so that a copy of a disk stays recent."""
-        time.sleep(MIN_LOAD_DURATION)
-        self.scenario.load.wait_for_progress(list(self.scenario.load.running_clients)[:1])
+    def _commit_records(self) -> None:
+        """Is quicker than a wait for the clients' flushes, so a copy of a disk stays recent."""
+        self.scenario.cluster.run_cli("disk", "delete", self.scenario.cluster.create_disk())
 
     def _exclude_target(self, target: Node) -> None:
         self.generator.choice([self.scenario.kill_nodes, self.scenario.cut_power])(target)
         self.scenario.cluster.wait_for_exclusion(target)
-        self._wait_for_commit()
+        self._commit_records()
 
     def _degrade_pair(self) -> list[Node]:
         """Returns the only in-sync target, and its peer, which is down."""
