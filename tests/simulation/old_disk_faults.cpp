@@ -95,13 +95,23 @@ Task<> restore_old_sole_copy(FaultContext& context) {
   context.disk_replacement_times[Role::target] = never - 1h;
   const auto target = static_cast<TargetId>(node->index);
   if (ClusterNode* peer = context.claim_node(Role::target)) {
-    context.record_fault("kill", peer->get_name());
-    peer->process->kill_process();
+    // A peer that stops only with the node stays in sync, so no exact floor exposes the copy.
+    const bool is_peer_excluded = context.random.draw_chance(0.6);
+    const auto kill_peer = [&context, peer] {
+      context.record_fault("kill", peer->get_name());
+      peer->process->kill_process();
+    };
+    if (is_peer_excluded) {
+      kill_peer();
+    }
     co_await context.sleep_until_burst(context.random.draw_duration(1ms, 300ms));
     const Snapshots old_disks = take_snapshots(cluster);
     co_await context.sleep_until_burst(context.random.draw_duration(5ms, 50ms));
     co_await cluster.sleep(context.random.draw_duration(0ms, 5ms));
 
+    if (!is_peer_excluded) {
+      kill_peer();
+    }
     context.record_fault("old_sole_copy", node->get_name());
     node->machine.cut_power();
     const Snapshots current_disks = take_snapshots(cluster);
