@@ -3,7 +3,7 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
 and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-four later checks repeated them, and [the last one](#the-check-of-aed6d1c) is of today's code.
+five later checks repeated them, and [the last one](#the-check-with-outages) is of today's code.
 
 ## Choices
 
@@ -303,8 +303,55 @@ No node crashed. The run on one machine had these other outputs:
 | One open failed with `EINVAL`. | A client that was already stale reconnected within 4 ms of the start of every host's clean stop. As before, the error is probably libnbd's own. |
 | Proxies stalled 4 times, for up to 0.3 s. | No fence needed that excuse. |
 
+### The check with outages
+
+This check is model-labelled, by a model that wrote none of the product. It follows the exact floor, cold
+starts, rollbacks, the store guards and the client summary. `long_run_outages.py` adds seven faults of those
+kinds. None needs `force`, so no data rule of the checker is relaxed. Its one new rule is that a process that
+had used a host may be stale for every disk after that host has crashed and lost its registry.
+
+As a control, three outages ran against a6518d9 with 4 hosts, with complete power cuts and without the
+assertion on `status`. The first versions of two of them found nothing there.
+
+| Outage | First version | Last version |
+|---|---|---|
+| Lost registry | P1, P3, P7 | Unchanged |
+| Old disks on all monitors | Nothing: a fail-back before the power cut probably exposed the old view | P1 and P4 in 2 of 2 runs |
+| Old copy of the only in-sync target | Nothing in 3 runs: waiting for the clients' flushes made the copy 1 s old, which the old floor exposed | P1 in 2 of 2 runs |
+
+Each run below ran once, with the default timeouts. They shared 10 cores of a machine whose load average was 10
+to 135, mostly from other work. The stores were in memory, except for seeds 84202, 84203 and 759327. A star marks a
+run whose only operator actions were outages. Only the last two runs had the last version of all outages.
+
+| Source | Seed | Hosts | Minutes | Faults | Of those, outages | Requests | Fences | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| 47c74be | 83101 | 32 | 5 | 118 | 0 | 545,329 | 216 | None |
+| 47c74be | 83501 to 83503* | 6 | 4 each | 167 | 39 | 458,073 | 87 | None |
+| c746100 | 84201* | 32 | 7 | 69 | 16 | 506,878 | 182 | None |
+| c746100 | 84202* | 6 | 7 | 99 | 20 | 177,968 | 45 | None |
+| c746100 | 84203 | 8 | 7 | 115 | 6 | 191,927 | 71 | None |
+| c746100 | 84204* | 4 | 7 | 83 | 19 | 143,547 | 23 | None |
+| 7db6a38 | 833774 | 64 | 15 | 198 | 15 | 1,890,516 | 536 | **3 refused opens** |
+| 7db6a38 | 759327 | 8 | 15 | 310 | 22 | 552,679 | 144 | None |
+| 7db6a38 | 557979 | 12 | 15 | 291 | 16 | 589,571 | 179 | **26 refused opens** |
+| 7db6a38 | 90401* | 6 | 10 | 167 | 37 | 184,656 | 101 | None |
+| f6b7d55 | 300820 | 64 | 8 | 120 | 7 | 1,103,366 | 289 | None |
+
+No run violated a data guarantee, no node crashed, and every fence had an injected fault. One open of a stale
+client failed with `EINVAL` while its host was being killed, as in earlier checks.
+
+**The refused opens were an error in the test.** In both runs, a power cut of every machine followed a `force`, by
+22 and 16 s. The harness deletes the runtime directories, and restarts the clients before the hosts. A host
+that had not renewed its client summary since the `force` then refused every older process, as `docs/nbd.md`
+specifies. That sequence alone gave 15 such refusals on 16 hosts.
+
+An excuse in the checker would need each process's start time and each summary's age. The harness now opens a
+disk on every host after its `force`, and the checker is unchanged. The same sequence then had no refusal. The long
+run no longer reaches a lost registry with an unreliable summary; `client_registry_test.cpp` covers that.
+
 ### Not covered
 
+- The long run has no damaged block, no `force` that loses a saved write, and no client that is a VM or a copy tool.
 - Torn writes and clock drift: only the simulator has them. Five monitors likewise.
 - The tests for crashes during replay, resync, fail-back and compaction wait until `status` or a
   counter shows that phase, but do not control the step at which the process dies.
