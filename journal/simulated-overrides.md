@@ -53,3 +53,17 @@ blocks in which every operation wrote or returned zeros.
 
 The last fix is partial: if the floor lies exactly in the torn batch, nothing tells it from a damaged one. The generator
 therefore lets the target's writes complete before it copies the disk.
+
+## Longer ranges
+
+About 30,000 seeds from 90000001, on the source of 7db6a38, had six failures with three causes. None gave a client
+a wrong answer. f6b7d55 fixes them, each with a scripted test, because a fix changes every trace.
+
+| Seeds | Cause |
+|---|---|
+| 90001174, 90012988, 90015807, 90027023 | Five hosts on a full store of 4 MiB, whose pair stayed degraded. Only the first was traced. Wrong guess, from seed 802167: the journals. They had 17 blocks, and the reservations, which needed no admission either, had 47 |
+| 90009305 | Monitors with an old view refused both targets at their newer addresses, so `force` did not get the newest view |
+| 90009704 | A host that was fenced during its clean stop asked for a new epoch, and exited |
+
+The mutation that makes a target trust its disk needed 3,485 seeds once the floor was exact. A schedule in which
+the peer stops at the instant of the rollback brought that down to 47.
