@@ -298,7 +298,7 @@ class Cluster:
         for node in running_nodes:
             node.kill_process()
         for node in nodes:
-            shutil.rmtree(self.read_node_config(node)["runtime_directory"], ignore_errors=True)
+            shutil.rmtree(self.get_runtime_directory(node), ignore_errors=True)
 
     def _find_nodes(self, role: str) -> list[Node]:
         node_count = len(list(self.directory.glob(f"{role}-*/")))

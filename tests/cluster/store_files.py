@@ -30,7 +30,7 @@ def create_sparse_file(path: Path, size: int) -> Path:
 
 
 def erase_runtime_directory(cluster: Cluster, node: Node) -> None:
-    shutil.rmtree(cluster.read_node_config(node)["runtime_directory"])
+    shutil.rmtree(cluster.get_runtime_directory(node))
 
 
 def create_written_disk(cluster: Cluster) -> str:

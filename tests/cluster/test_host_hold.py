@@ -27,7 +27,7 @@ def test_hold_lasts_through_restarts_until_unfence(cluster):
         assert_host_is_held(cluster, host, disk)
     cluster.kill_nodes()
     for node in cluster.nodes:
-        shutil.rmtree(cluster.read_node_config(node)["runtime_directory"])
+        shutil.rmtree(cluster.get_runtime_directory(node))
     cluster.reopen_cluster()
     cluster.run_cli("host", "fence", host.name)
     cluster.run_cli("wait")

@@ -18,7 +18,7 @@ def erase_machine(cluster, node):
     """Kills the node and deletes its disk and its markers."""
     node.kill_process()
     shutil.rmtree(node.directory / "data")
-    shutil.rmtree(cluster.read_node_config(node)["runtime_directory"])
+    shutil.rmtree(cluster.get_runtime_directory(node))
 
 
 def test_writes_wait_for_the_second_copy(unstarted_cluster):

@@ -138,7 +138,7 @@ class Scenario:
 
     def lose_volatile_state(self, node: Node) -> None:
         """Has the effect of a reboot on the files of a node that is not running."""
-        shutil.rmtree(self.cluster.read_node_config(node)["runtime_directory"], ignore_errors=True)
+        shutil.rmtree(self.cluster.get_runtime_directory(node), ignore_errors=True)
         if node not in self.hosts:
             file_name = "store" if node in self.targets else "monitor.state"
             self.shim.drop_unsynced_writes(node.name, self.get_data_directory(node) / file_name)
