@@ -77,7 +77,7 @@ def match_map_block(mapped_extent: int) -> BlockPredicate:
     return lambda block: any(block[offset:offset + 4]) and not any(block[PAYLOAD_OFFSET:offset])
 
 
-def match_journal_blocks(host_id: int, sequences: range = range(1 << 32)) -> BlockPredicate:
+def match_journal_blocks(host_id: int, sequences: range) -> BlockPredicate:
     def is_selected(block: bytes) -> bool:
         magic, owner, sequence = struct.unpack_from("<4x8s12xI8xQ", block)
         return bool(magic == b"FVOLJRNL" and owner == host_id and sequence in sequences)

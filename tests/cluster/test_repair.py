@@ -8,7 +8,7 @@ import pytest
 import store_damage
 from clients import QemuClient, open_disk, run_qemu_io
 from harness import FENCEVOL, KIB, MIB, run_command, wait_until
-from store_damage import corrupt_blocks, match_journal_blocks
+from store_damage import corrupt_blocks
 
 MAP_SPAN = 1020 * MIB
 VICTIM_SIZE = MAP_SPAN + 4 * MIB
@@ -74,6 +74,12 @@ def save_first_writes(cluster, extents):
     """Writes the first block of each of the victim's `extents` through host-1."""
     writes = [f"write -P 5 {extent}M 4k" for extent in extents]
     run_qemu_io(cluster.hosts[1], "victim", *writes, "flush")
+
+
+def match_journal_blocks(cluster, sequences=range(1 << 32)):
+    """Matches the journal of host-1. Hosts get their ids in the order of their first joins."""
+    names = list(dict.fromkeys(event["subject"] for event in cluster.list_events("joined")))
+    return store_damage.match_journal_blocks(names.index("host-1"), sequences)
 
 
 def kill_host_and_corrupt_journal(cluster, is_selected):
@@ -163,7 +169,8 @@ def test_export_salvages_the_readable_ranges(cluster):
 def test_repair_restores_blocks_from_the_cache_of_a_host(cluster):
     with QemuClient(cluster.hosts[1], "victim", reconnect_delay=0) as client:
         assert client.run_request(f"write -f -P 7 {DATA_OFFSET} 4k")
-        for is_selected in (IS_VICTIM_MAP, store_damage.match_header(1), match_journal_blocks(1)):
+        is_journal = match_journal_blocks(cluster)
+        for is_selected in (IS_VICTIM_MAP, store_damage.match_header(1), is_journal):
             corrupt_blocks(cluster.targets, is_selected)
         kinds = {block["kind"] for block in run_check(cluster)["damaged_blocks"]}
         assert kinds == {"map", "disk header", "journal"}
@@ -201,7 +208,7 @@ def test_obsolete_journal_block_costs_nothing(cluster):
     run_qemu_io(cluster.hosts[1], filler, "write -z 0 1500M", "write -z 1500M 1500M")
     extents = range(10)
     save_first_writes(cluster, extents)
-    kill_host_and_corrupt_journal(cluster, match_journal_blocks(1, range(1)))
+    kill_host_and_corrupt_journal(cluster, match_journal_blocks(cluster, range(1)))
     cluster.run_cli("host", "fence", "host-1")
     reads = [f"read -P 5 {extent}M 4k" for extent in extents]
     run_qemu_io(cluster.hosts[0], "victim", *reads, "read -P 0 800M 4k")
@@ -213,7 +220,7 @@ def test_obsolete_journal_block_costs_nothing(cluster):
 @pytest.mark.parametrize("restarts_targets", [False, True])
 def test_lost_journal_block_fails_only_ranges_that_it_may_have_mapped(cluster, restarts_targets):
     save_first_writes(cluster, range(4))
-    kill_host_and_corrupt_journal(cluster, match_journal_blocks(1))
+    kill_host_and_corrupt_journal(cluster, match_journal_blocks(cluster))
     for target in cluster.targets if restarts_targets else []:
         target.restart_process()
         cluster.wait_for_state(target, "in_sync")
