@@ -61,6 +61,7 @@ class LogWriter {
   Batch& get_open_batch(size_t entry_size, uint32_t data_block_count);
   void write_next_batch();
   bool assign_batch_position(Batch& batch);
+  void close_segment(SegmentIndex segment, bool has_room_for_summary);
   // Returns the index in the batch's buffer of the header block.
   uint32_t encode_batch(Batch& batch);
   void write_range(Location location, ByteView data);
@@ -71,6 +72,7 @@ class LogWriter {
   LogWriterHandler& handler_;
   BatchBufferPool buffers_;
   LogCursor cursor_;
+  uint32_t segment_data_block_count_ = 0;  // In the open segment.
   Bytes last_parity_;  // Of the last batch that was written, until the next one takes it.
   std::deque<Batch> batches_;
   uint32_t active_write_count_ = 0;  // For the first batch.

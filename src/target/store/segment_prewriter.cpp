@@ -50,14 +50,14 @@ Task<> prewrite_segments(EventLoop& loop, StoreFile& file, StoreLayout layout, S
     for (uint32_t offset = 0; offset < layout.segment_block_count; offset += block_count) {
       const TimePoint start_time = loop.get_time();
       co_await await_callback([&](auto done) {
-        file.write(layout.get_start(*segment) + offset, zeros->get_bytes(),
+        file.write(layout.get_start(*segment) + offset, zeros->get_bytes(), WriteMode::durable,
                    [zeros, done] { done(); });
       });
       const int factor = is_idle() ? idle_pause_factor : busy_pause_factor;
       co_await sleep_after_io(loop, loop.get_time() - start_time, factor, max_pause);
     }
     increment_counter<"store.segment_prewritten">();
-    pool.release_segments({&*segment, 1}, SegmentUse::log);
+    pool.release_segments({&*segment, 1}, is_idle() ? SegmentUse::compaction : SegmentUse::log);
   }
 }
 

@@ -72,7 +72,7 @@ uint32_t StoreLayout::get_max_batch_segment_count() const {
 }
 
 uint32_t StoreLayout::get_compaction_margin() const {
-  return std::max(2U, segment_count / 32);
+  return std::max(2U, segment_count / 64);
 }
 
 uint64_t StoreLayout::get_capacity_block_count() const {

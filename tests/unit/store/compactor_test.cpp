@@ -31,8 +31,8 @@ class CompactorTest : public testing::Test {
     destination_ = segments.at(1);
     fill_victim();
     // The copy of the victim ends this segment, whose earlier blocks are all garbage.
-    context_->segments.set_state(destination_, SegmentState::open);
-    compactor_->set_write_location(layout_.get_start(destination_ + 1) - victim_block_count);
+    compactor_->get_destinations().resume_segment(layout_.get_summary_location(destination_) -
+                                                  victim_block_count);
   }
 
   // Writes in flight use the buffers of the other members.
@@ -108,8 +108,7 @@ TEST_F(CompactorTest, VictimWithoutLiveBlocksIsNotFreedWhileItIsRead) {
 
   EXPECT_EQ(std::ranges::count(run_first_checkpoint(), victim_), 0);
   ASSERT_EQ(context_->statistics.compaction_bytes, 0U) << "the read has completed too early";
-  EXPECT_TRUE(
-      simulator_.run_until([&] { return context_->segments.get_reference_count(victim_) == 0; }));
+  EXPECT_TRUE(simulator_.run_until([&] { return context_->segments.get_pin_count(victim_) == 0; }));
 }
 
 // I17: the first slices relocate nothing, so no block refers to the closed destination yet.
@@ -123,6 +122,97 @@ TEST_F(CompactorTest, DestinationIsNotFreedBetweenTwoSlicesOfTheRelocation) {
 
   EXPECT_EQ(std::ranges::count(run_first_checkpoint(), destination_), 0);
   EXPECT_TRUE(simulator_.run_until([&] { return get_segment_of(last_block) != victim_; }));
+}
+
+// I17: the checkpoint in progress still refers to the discarded blocks.
+TEST_F(CompactorTest, DeadRunsWaitForACheckpointThatBeginsAfterThem) {
+  DestinationQueue destinations(*context_);
+  TaskScope tasks;
+  tasks.spawn(checkpoints_->start());
+  ASSERT_TRUE(simulator_.run_until([&] { return context_->started_generation == 1; }));
+  discard_leading_blocks(1);
+  destinations.add_dead_runs(victim_, {layout_.get_start(victim_)});
+  ASSERT_TRUE(simulator_.run_until([&] { return context_->statistics.checkpoint_count == 1; }));
+  EXPECT_EQ(destinations.count_writable_blocks(), 0U);
+
+  checkpoints_->request_checkpoint();
+  ASSERT_TRUE(simulator_.run_until([&] { return destinations.count_writable_blocks() == 1; }));
+  EXPECT_EQ(context_->statistics.checkpoint_count, 2U);
+}
+
+// I17: the block that dies during the search makes up for the one that the summary lacks.
+TEST_F(CompactorTest, LiveBlockThatTheSummaryLacksIsNeverTakenForDead) {
+  const Location start = layout_.get_start(victim_);
+  for (uint32_t block = 0; block + 1 < victim_block_count; ++block) {
+    context_->summaries.record_block(start + block, metadata_shard, block);
+  }
+  CompactionPacer pacer(*context_);
+  LiveBlockFinder finder(*context_, contents_, pacer);
+  std::optional<std::vector<Location>> dead_locations;
+  TaskScope tasks;
+  tasks.spawn(finder.find_dead_blocks(victim_),
+              [&](std::vector<Location> locations) { dead_locations = std::move(locations); });
+  ASSERT_EQ(context_->segments.get_pin_count(victim_), 1U) << "the search is not in progress";
+  discard_leading_blocks(1);
+  ASSERT_TRUE(simulator_.run_until([&] { return dead_locations.has_value(); }));
+  EXPECT_EQ(std::ranges::count(*dead_locations, start + victim_block_count - 1), 0);
+
+  dead_locations = simulator_.run_task(finder.find_dead_blocks(victim_));
+  ASSERT_GT(dead_locations->size(), 1U);
+  EXPECT_EQ(dead_locations->at(0), start);
+  EXPECT_EQ(dead_locations->at(1), start + victim_block_count);
+}
+
+TEST_F(CompactorTest, DeadBlocksAreFoundWhileOthersDie) {
+  const Location start = layout_.get_start(victim_);
+  for (uint32_t block = 0; block < victim_block_count; ++block) {
+    context_->summaries.record_block(start + block, metadata_shard, block);
+  }
+  CompactionPacer pacer(*context_);
+  LiveBlockFinder finder(*context_, contents_, pacer);
+  std::vector<Location> dead_locations;
+  TaskScope tasks;
+  tasks.spawn(finder.find_dead_blocks(victim_),
+              [&](std::vector<Location> locations) { dead_locations = std::move(locations); });
+  discard_leading_blocks(victim_block_count / 2);
+  ASSERT_TRUE(simulator_.run_until([&] { return !dead_locations.empty(); }));
+  EXPECT_EQ(dead_locations.front(), start + victim_block_count);
+}
+
+// I18: the log waits for a segment, so no further event wakes the compactor.
+TEST_F(CompactorTest, CancelledDestinationWithoutLiveBlocksIsFreed) {
+  compactor_->get_destinations().add_dead_runs(victim_,
+                                               {layout_.get_start(victim_) + victim_block_count});
+  simulator_.run_task(checkpoints_->start());
+  discard_leading_blocks(victim_block_count);
+  compactor_->start();
+  simulator_.run_for(10s);
+  EXPECT_EQ(context_->segments.count_reclaimable_segments(), 0U);
+  EXPECT_TRUE(shared_.pool.can_allocate_segment(SegmentUse::log));
+}
+
+// I17: format version 1 stores data in the last blocks of a segment.
+TEST_F(CompactorTest, SummaryDoesNotOverwriteALiveBlock) {
+  const BlockMask mask = BlockMask::make_single(0);
+  contents_.front().apply_entry(InstallEntry{.blocks = {1, mask}, .mapped = mask, .source_lsn = 2},
+                                {StoredBlock{layout_.get_summary_location(victim_)}});
+  CompactionPacer pacer(*context_);
+  LiveBlockFinder finder(*context_, contents_, pacer);
+  ASSERT_FALSE(simulator_.run_task(finder.find_dead_blocks(victim_)).empty());
+  simulator_.run_task(context_->summaries.write_summary(*context_->file, victim_));
+
+  Bytes block(block_size);
+  harness_.get_file().read_bytes(uint64_t{layout_.get_summary_location(victim_)} * block_size,
+                                 block);
+  EXPECT_TRUE(block == Bytes(block_size));
+}
+
+// A root of format version 1 can name such a location.
+TEST_F(CompactorTest, LocationInTheSummaryIsNotResumed) {
+  DestinationQueue destinations(*context_);
+  destinations.resume_segment(layout_.get_summary_location(victim_));
+  ASSERT_EQ(context_->segments.get_state(victim_), SegmentState::closed);
+  EXPECT_EQ(destinations.get_resume_location(), no_location);
 }
 
 }  // namespace

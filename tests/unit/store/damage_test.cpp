@@ -104,7 +104,12 @@ class DamageTest : public testing::TestWithParam<Damage>, public StoreHarness {
     if (GetParam() == Damage::unreadable) {
       get_file().make_unreadable(offset);
     } else if (GetParam() == Damage::flipped_bit) {
-      get_file().flip_bit(offset + simulator.get_random().draw_index(2 * batch_header_size), 0);
+      // No checksum covers the padding after a superblock.
+      const size_t range =
+          location < superblock_copy_count
+              ? sizeof(ChecksummedPrefix) + get_checksummed_payload(read_block(location)).size()
+              : 2 * batch_header_size;
+      get_file().flip_bit(offset + simulator.get_random().draw_index(range), 0);
     } else {
       get_file().write_pages(offset, Bytes(block_size), WriteMode::durable);
     }
