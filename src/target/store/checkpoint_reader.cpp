@@ -99,7 +99,7 @@ class StreamReader {
     piece->block_count = std::min<uint64_t>(
         {piece_block_count_, layout.count_remaining_blocks(location), root_.end - next_position_});
     next_position_ += piece->block_count;
-    context_.file->read(ReadPlan({location, piece->block_count}), std::move(buffer),
+    context_.file->read(TransferPlan({location, piece->block_count}), std::move(buffer),
                         [piece](AlignedBuffer filled) {
                           piece->buffer = std::move(filled);
                           piece->is_read.notify_all();

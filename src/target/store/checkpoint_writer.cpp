@@ -1,16 +1,19 @@
 #include "target/store/checkpoint_writer.h"
 
 #include "base/counters.h"
+#include "base/tune.h"
 #include "target/store/checksummed_value.h"
 
 namespace fencevol {
 namespace {
 
-// Bytes of snapshots for each byte of other operations. A higher value shortens the stream that a
-// restart reads, and costs write bandwidth.
-constexpr int64_t sweep_ratio = 4;
-// The entries and blocks in one uninterrupted part of a sweep: at most 26 KiB, about 20 us.
-constexpr size_t sweep_slice_cost = 1024;
+// Bytes of snapshots for each byte of other operations. The higher value costs write bandwidth, and
+// bounds the stream that a restart reads and that StoreLayout::get_checkpoint_budget() must hold.
+constexpr int64_t long_stream_sweep_ratio = 4;
+#define short_stream_sweep_ratio int64_t(TUNE(RATIO, 1))
+constexpr uint64_t max_short_stream_size = 128 * mebibyte;
+// The entries and blocks in one uninterrupted part of a sweep: at most 13 KiB, about 20 us.
+constexpr size_t sweep_slice_cost = 512;
 constexpr Duration sweep_slice_interval = 50us;
 
 constexpr uint32_t pages_per_write = 64;
@@ -34,7 +37,7 @@ CheckpointWriter::CheckpointWriter(GroupContext& context, GroupContents& content
       timer_(context.loop.create_timer([this] { on_timer(); })) {}
 
 void CheckpointWriter::resume_stream(const CheckpointRoot& root) {
-  generation_ = root.generation;
+  context_.started_generation = root.generation;
   begin_ = root.begin;
   sealed_end_ = root.end;
   sweep_ = root.sweep;
@@ -58,14 +61,20 @@ Task<> CheckpointWriter::start() {
 
 void CheckpointWriter::record_operation(const CheckpointOperation& operation) {
   const size_t size = append_operation(operation);
-  sweep_.due_bytes += sweep_ratio * static_cast<int64_t>(size);
+  sweep_.due_bytes += get_sweep_ratio() * static_cast<int64_t>(size);
   operation_bytes_ += size;
   // Only a checkpoint trims the stream.
   if (operation_bytes_ >= context_.layout.get_size() / 1024) {
     request_checkpoint();
   }
-  if (is_sweep_due()) {
+  if (!is_sweep_due()) {
+    return;
+  }
+  // I18: the timer sweeps between commits, but must not fall behind without a bound.
+  if (!is_started_ || std::cmp_greater(sweep_.due_bytes, context_.layout.get_block_count() / 4)) {
     advance_sweep();
+  } else {
+    timer_->start_unless_pending(sweep_slice_interval);
   }
 }
 
@@ -121,6 +130,15 @@ void CheckpointWriter::begin_sweep() {
     sweep_.due_bytes -=
         static_cast<int64_t>(append_operation({shard.get_shard(), shard.get_committed_state()}));
   }
+}
+
+// I18: beside short streams, the budget has room for a whole sweep at the higher ratio.
+int64_t CheckpointWriter::get_sweep_ratio() const {
+  const StoreLayout& layout = context_.layout;
+  const uint64_t size = (sealed_end_ - begin_) * block_size;
+  return size < max_short_stream_size && size * layout.group_count < layout.get_size() / 72
+             ? short_stream_sweep_ratio
+             : long_stream_sweep_ratio;
 }
 
 bool CheckpointWriter::is_sweep_due() const {
@@ -184,11 +202,11 @@ bool CheckpointWriter::should_drop_tombstone(const ShardContents& shard,
 void CheckpointWriter::begin_checkpoint() {
   for (const ShardContents& shard : contents_) {
     sweep_.due_bytes +=
-        sweep_ratio *
+        get_sweep_ratio() *
         static_cast<int64_t>(append_operation({shard.get_shard(), shard.make_summary()}));
   }
   Chunk& chunk = seal_chunk();
-  sweep_.due_bytes += sweep_ratio * 2 * block_size;  // For the padding and the parity.
+  sweep_.due_bytes += get_sweep_ratio() * 2 * block_size;  // For the padding and the parity.
   if (sweep_.is_active) {
     marks_.push_back({sealed_end_, sweep_.shard_index, sweep_.next_extent});
     trim_previous_sweep();
@@ -198,19 +216,14 @@ void CheckpointWriter::begin_checkpoint() {
   Checkpoint& checkpoint = chunk.checkpoint.emplace();
   checkpoint.root = {.nonce = context_.nonce,
                      .group = context_.group,
-                     .generation = ++generation_,
+                     .generation = ++context_.started_generation,
                      .begin = begin_,
                      .end = sealed_end_,
                      .sweep = sweep_,
                      .log = positions.log,
                      .compaction_location = positions.compaction_location};
   // I17: neither the state that this checkpoint stores nor the log after it refers to these.
-  for (SegmentIndex segment = 0; segment < context_.layout.segment_count; ++segment) {
-    if (context_.segments.is_reclaimable(segment)) {
-      context_.segments.set_state(segment, SegmentState::releasing);
-      checkpoint.unreferenced_segments.push_back(segment);
-    }
-  }
+  checkpoint.unreferenced_segments = context_.segments.begin_release();
   is_requested_ = false;
   is_in_progress_ = true;
   log_block_count_ = 0;
@@ -259,7 +272,8 @@ Task<> CheckpointWriter::write_chunk(const Chunk& chunk) {
                         get_blocks(page_buffer_, count, 1));
     }
     context_.statistics.checkpoint_bytes += count * block_size;
-    co_await context_.file->write_blocks(location, get_blocks(page_buffer_, 0, count));
+    co_await context_.file->write_blocks(location, get_blocks(page_buffer_, 0, count),
+                                         TUNE(SYNC, 0) ? WriteMode::durable : WriteMode::unsynced);
   }
 }
 
@@ -273,6 +287,8 @@ Task<> CheckpointWriter::finish_checkpoint(Checkpoint checkpoint) {
   first_segment_number_ = first_needed_number;
   checkpoint.root.segments.assign(segments_.begin(), segments_.end());
 
+  // I17: the root refers to pages and to copied blocks that were written without a sync.
+  co_await context_.file->sync();
   // One copy at a time, so that a power loss leaves one intact; both before any segment is reused,
   // so that either copy suffices if the other is damaged later.
   const AlignedBuffer root = encode_checksummed(checkpoint.root);
@@ -281,11 +297,18 @@ Task<> CheckpointWriter::finish_checkpoint(Checkpoint checkpoint) {
     co_await context_.file->write_blocks(layout.get_root_location(context_.group, copy),
                                          root.get_bytes());
   }
+  context_.durable_generation = checkpoint.root.generation;
+  std::vector<SegmentIndex> young_segments;
+  std::vector<SegmentIndex> old_segments;
   for (const SegmentIndex segment : checkpoint.unreferenced_segments) {
-    context_.segments.set_state(segment, SegmentState::unowned);
+    const bool is_young = context_.segments.get_generation(segment) == SegmentGeneration::young;
+    (is_young ? young_segments : old_segments).push_back(segment);
+    context_.segments.finish_release(segment);
+    context_.summaries.drop_summary(segment);
   }
   context_.pool.release_segments(trimmed_segments, SegmentUse::checkpoint);
-  context_.pool.release_segments(checkpoint.unreferenced_segments, SegmentUse::log);
+  context_.pool.release_segments(young_segments, SegmentUse::log);
+  context_.pool.release_segments(old_segments, SegmentUse::compaction);
   ++context_.statistics.checkpoint_count;
   is_in_progress_ = false;
   timer_->start_unless_pending(0ns);

@@ -56,6 +56,7 @@ class CheckpointWriter {
   void on_timer();
 
   void begin_sweep();
+  int64_t get_sweep_ratio() const;
   bool is_sweep_due() const;
   void advance_sweep();
   void trim_previous_sweep();
@@ -79,7 +80,6 @@ class CheckpointWriter {
   std::deque<SweepMark> marks_;
   std::deque<SweepMark> previous_marks_;
 
-  uint64_t generation_ = 0;
   uint64_t log_block_count_ = 0;  // Since the last checkpoint.
   uint64_t operation_bytes_ = 0;  // Since the last checkpoint.
   bool is_started_ = false;

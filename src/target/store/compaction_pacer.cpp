@@ -1,17 +1,21 @@
 #include "target/store/compaction_pacer.h"
 
+#include "base/tune.h"
 #include "runtime/loop/pacing.h"
 
 namespace fencevol {
 namespace {
 
 // A log write waits behind a request, so requests are short while compaction keeps up.
-constexpr uint32_t paced_read_block_count = 40;
-constexpr uint32_t paced_write_block_count = 48;
+#define paced_read_block_count uint32_t(TUNE(RB, 40))
+#define paced_write_block_count uint32_t(TUNE(WB, 48))
+#define paced_request_count uint32_t(TUNE(RQ, 12))
+constexpr uint32_t max_request_count = 32;
 
 constexpr Duration max_counted_io_time = 10ms;
-constexpr Duration slice_time = 20us;
-constexpr int64_t max_slice_count = 64;
+// The longest computation between two iterations of the loop, with and without slack.
+#define paced_turn_time Duration(int64_t(TUNE(TURN, 50) * 1000))
+constexpr Duration max_turn_time = 1ms;
 
 }  // namespace
 
@@ -19,11 +23,15 @@ CompactionPacer::CompactionPacer(const GroupContext& context)
     : context_(context), yield_timer_(context.loop.create_timer([this] { finish_yield(); })) {}
 
 uint32_t CompactionPacer::get_read_block_count() const {
-  return get_slack() > 0 ? paced_read_block_count : max_io_block_count;
+  return get_space_slack() > 0 ? paced_read_block_count : max_io_block_count;
 }
 
 uint32_t CompactionPacer::get_write_block_count() const {
-  return get_slack() > 0 ? paced_write_block_count : max_io_block_count;
+  return get_space_slack() > 0 ? paced_write_block_count : max_io_block_count;
+}
+
+uint32_t CompactionPacer::get_request_count() const {
+  return get_slack() > 0 ? paced_request_count : max_request_count;
 }
 
 // Compaction uses the disk a quarter of the time at first, and all the time once no slack is left.
@@ -39,18 +47,24 @@ void CompactionPacer::start_yield(std::coroutine_handle<> task) {
   yield_timer_->start(1ns);
 }
 
-// A busy loop has long iterations. The number of slices between two of them follows their length,
-// so that compaction keeps a third of the thread, or half once no slack is left.
+// A turn is no longer than the iteration before it, so compaction takes at most half of the thread.
 void CompactionPacer::finish_yield() {
-  const Duration yield_time = context_.loop.get_time() - yield_start_time_;
-  const Duration time_per_slice = get_slack() > 0 ? 2 * slice_time : slice_time;
-  remaining_slice_count_ = std::min(yield_time / time_per_slice, max_slice_count) - 1;
+  const TimePoint now = context_.loop.get_time();
+  const Duration yield_time = now - yield_start_time_ - 1ns;
+  turn_end_time_ =
+      now + std::min(yield_time, get_space_slack() > 0 ? paced_turn_time : max_turn_time);
   yielding_task_.resume();
 }
 
+double CompactionPacer::get_space_slack() const {
+  return 1 - std::min(1.0, TUNE(STEEP, 1.3) * context_.pool.get_deficit() /
+                               context_.layout.get_compaction_margin());
+}
+
 double CompactionPacer::get_slack() const {
-  return 1 -
-         std::min(1.0, 2.0 * context_.pool.get_deficit() / context_.layout.get_compaction_margin());
+  const YoungGeneration& young = context_.young;
+  const double excess = 8.0 * young.count_expired_segments() / (1 + young.get_size_limit());
+  return std::min(get_space_slack(), 1 - std::min(1.0, excess));
 }
 
 }  // namespace fencevol

@@ -18,7 +18,7 @@ class CompactionPacer {
     SliceAwaiter(const SliceAwaiter&) = delete;
     ~SliceAwaiter() { pacer_.yield_timer_->cancel(); }
 
-    bool await_ready() { return pacer_.remaining_slice_count_-- > 0; }
+    bool await_ready() { return pacer_.context_.loop.get_time() < pacer_.turn_end_time_; }
     void await_suspend(std::coroutine_handle<> task) { pacer_.start_yield(task); }
     void await_resume() {}
 
@@ -32,19 +32,22 @@ class CompactionPacer {
   // The limits of one read, with its gaps, and of one write.
   uint32_t get_read_block_count() const;
   uint32_t get_write_block_count() const;
+  uint32_t get_request_count() const;
   Task<> pause_after_io(TimePoint start_time) const;
 
-  // Called after each slice of computation, which takes about 20 us.
+  // Called after each slice of computation, which takes about 10 us.
   SliceAwaiter finish_slice() { return SliceAwaiter(*this); }
 
  private:
   // Falls from 1, when compaction starts, to 0 when half of the margin is used.
+  double get_space_slack() const;
+  // The same, but it also falls while the young generation exceeds its limit.
   double get_slack() const;
   void start_yield(std::coroutine_handle<> task);
   void finish_yield();
 
   const GroupContext& context_;
-  int64_t remaining_slice_count_ = 0;  // Until the next yield.
+  TimePoint turn_end_time_;
   TimePoint yield_start_time_;
   std::coroutine_handle<> yielding_task_;
   std::unique_ptr<Timer> yield_timer_;

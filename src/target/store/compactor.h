@@ -1,14 +1,11 @@
-// Frees a group's segments by copying their live blocks elsewhere.
-//
-// A pass chooses victims, scans the index for their blocks, and copies those to segments that hold
-// no new writes, which separates cold data from hot. The copies bypass the log: they reach the disk
-// state through the checkpoint stream, and the next checkpoint frees the victims.
+// Decides which of a group's segments are freed by copying their live blocks to the old generation:
+// the sparse ones that leave the young generation and, while free segments are short, the best of
+// all.
 #pragma once
 
-#include <map>
-
+#include "target/store/block_mover.h"
 #include "target/store/checkpoint_writer.h"
-#include "target/store/compaction_pacer.h"
+#include "target/store/segment_ranking.h"
 
 namespace fencevol {
 
@@ -16,49 +13,34 @@ class Compactor {
  public:
   Compactor(GroupContext& context, GroupContents& contents, CheckpointWriter& checkpoints);
 
-  // Where the next block is copied to, or no_location if that needs a new segment.
-  Location get_write_location() const { return write_location_; }
-  void set_write_location(Location location) { write_location_ = location; }
+  DestinationQueue& get_destinations() { return destinations_; }
 
   void start() { tasks_.spawn(run_passes()); }
-  void on_pool_change() { has_changed_.notify_all(); }
-  // Some blocks may have become garbage.
+  void on_pool_change();
+  // Some blocks may have become garbage, or the log has grown.
   void on_references_dropped();
 
  private:
-  struct LiveBlock {
-    ShardContents* shard = nullptr;
-    BlockReference reference;
-  };
-
-  // The live blocks of each victim.
-  using VictimBlocks = std::map<SegmentIndex, std::vector<LiveBlock>>;
-
+  Task<> wait_for_change();
   Task<> run_passes();
+  Task<> expire_young_segments();
   // Returns the segments that are free after the next checkpoint, and requests it if that is due.
   uint32_t reclaim_segments(bool is_pass_running);
-  // Returns them best first, or none if the group should not compact now.
-  std::vector<SegmentIndex> choose_victims();
-  Task<VictimBlocks> find_live_blocks(std::vector<SegmentIndex> victims);
-  template <class Visitor>
-  Task<> visit_in_slices(std::span<const LiveBlock> blocks, Visitor visit);
-  // These two return false, and do nothing, if there is no space for the blocks.
-  Task<bool> evacuate_victim(SegmentIndex victim, std::span<const LiveBlock> candidates);
-  Task<bool> move_blocks(std::vector<LiveBlock> blocks);
-  // Copies a prefix of `blocks` with one write, and returns its length.
-  Task<size_t> copy_blocks(std::span<const LiveBlock> blocks);
-  // These two copy a prefix of `blocks` into `output`, and return its length.
-  size_t copy_cached_blocks(std::span<const LiveBlock> blocks, MutableByteView output) const;
-  Task<size_t> read_blocks(std::span<const LiveBlock> blocks, MutableByteView output);
-  uint32_t get_writable_block_count() const;
+  // Returns none if the group should not compact now.
+  Task<std::vector<RankedSegment>> choose_victims();
+  // Returns false, and does nothing, if there is no space for the blocks.
+  Task<bool> evacuate_segment(ClosedSegment victim);
+  Task<> replenish_dead_runs();
+  Task<> queue_dead_runs(SegmentIndex segment);
+  Task<std::vector<LiveBlock>> find_all_blocks(SegmentIndex segment);
 
   GroupContext& context_;
-  GroupContents& contents_;
   CheckpointWriter& checkpoints_;
   CompactionPacer pacer_;
-  Location write_location_ = no_location;
-  AlignedBuffer read_buffer_;
-  AlignedBuffer write_buffer_;
+  LiveBlockFinder finder_;
+  DestinationQueue destinations_;
+  BlockMover mover_;
+  bool is_change_pending_ = false;
   Condition has_changed_;
   std::unique_ptr<Timer> garbage_timer_;
   TaskScope tasks_;

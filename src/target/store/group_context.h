@@ -5,8 +5,9 @@
 
 #include "target/store/quota_table.h"
 #include "target/store/segment_pool.h"
-#include "target/store/segment_table.h"
+#include "target/store/segment_summaries.h"
 #include "target/store/superblock.h"
+#include "target/store/young_generation.h"
 
 namespace fencevol {
 
@@ -46,7 +47,9 @@ struct GroupContext {
         pool(shared.pool),
         quotas(shared.quotas),
         cache(layout, cache_size / layout.group_count),
-        segments(layout, cache) {}
+        segments(layout, cache),
+        summaries(layout),
+        young(layout, segments, cache_size / layout.group_count) {}
 
   // Returns a long-lived buffer for I/O. Small stores are not worth 2 MiB for each buffer.
   AlignedBuffer allocate_buffer(uint32_t block_count) const {
@@ -71,6 +74,11 @@ struct GroupContext {
   QuotaTable& quotas;
   LogCache cache;
   SegmentTable segments;
+  SegmentSummaries summaries;
+  YoungGeneration young;
+  // The generations of the last checkpoint that has begun, and of the last one that is durable.
+  uint64_t started_generation = 0;
+  uint64_t durable_generation = 0;
   GroupStatistics statistics;
   std::unique_ptr<StoreFile> file;
 };

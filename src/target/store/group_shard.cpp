@@ -136,7 +136,7 @@ void GroupShard::rebuild_appended_state(Lsn last_lsn) {
 void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> done) {
   const ExtentEntry& entry = contents_.get_index().get_extent(blocks.extent);
   PendingRead read{.done = std::move(done)};
-  ReadPlan plan;
+  TransferPlan plan;
   (entry.get_mapped_mask() & blocks.mask).for_each_block([&](uint32_t offset) {
     const StoredBlock stored = *entry.find_block(offset);
     if (stored.location == no_location) {
@@ -145,7 +145,7 @@ void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> d
     }
     read.mapped.set(offset);
     read.blocks.push_back(stored);
-    context_.segments.add_reference(stored.location);
+    context_.segments.pin_segment(context_.layout.get_segment(stored.location));
     plan.add_block(stored.location);
   });
   if (read.blocks.empty()) {
@@ -188,7 +188,7 @@ void GroupShard::finish_read(PendingRead& read, const AlignedBuffer& buffer) {
   size_t intact_count = 0;
   read.mapped.for_each_block([&](uint32_t offset) {
     const ByteView data = get_blocks(buffer, index, 1);
-    context_.segments.remove_reference(read.blocks[index].location);
+    context_.segments.unpin_segment(context_.layout.get_segment(read.blocks[index].location));
     if (compute_crc32c(data) != read.blocks[index].checksum) {
       increment_counter<"store.corrupt_block_read">();
       ++context_.statistics.corrupt_block_count;

@@ -33,15 +33,26 @@ void LogCache::insert_block(Location location, ByteView data) {
   if (!ensure_free_block()) {
     return;
   }
+  copy_past_processor_cache(data.data(), free_blocks_.back());
+  get_or_create_slot(location) = free_blocks_.back();
+  free_blocks_.pop_back();
+}
+
+void LogCache::move_block(Location source, Location destination) {
+  if (find_block(source) != nullptr && find_block(destination) == nullptr) {
+    get_or_create_slot(destination) = std::exchange(get_or_create_slot(source), nullptr);
+  }
+  drop_block(source);
+}
+
+uint8_t*& LogCache::get_or_create_slot(Location location) {
   const SegmentIndex index = layout_.get_segment(location);
   CachedSegment& segment = segments_[index];
   if (segment.blocks.empty()) {
     segment = {next_age_rank_++, std::vector<uint8_t*>(layout_.segment_block_count)};
     segments_by_age_.emplace(segment.age_rank, index);
   }
-  copy_past_processor_cache(data.data(), free_blocks_.back());
-  segment.blocks[location - layout_.get_start(index)] = free_blocks_.back();
-  free_blocks_.pop_back();
+  return segment.blocks[location - layout_.get_start(index)];
 }
 
 const uint8_t* LogCache::find_block(Location location) const {

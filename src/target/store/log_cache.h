@@ -1,8 +1,7 @@
 // Copies in memory of the live blocks that a group's log has written most recently.
 //
-// Compaction's victims are mostly log segments that are about one wrap of the store old, and only a
-// part of their blocks is still live. Keeping that part saves most of compaction's reads, which
-// would otherwise cost more disk time than its writes. The copies also serve reads.
+// Compaction copies the survivors of the young generation from here, so it reads only old segments.
+// The copies also serve reads.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -24,6 +23,7 @@ class LogCache {
   void insert_block(Location location, ByteView data);
   // Returns null if the block is not cached. The result is valid until the next insertion.
   const uint8_t* find_block(Location location) const;
+  void move_block(Location source, Location destination);
   void drop_block(Location location);
   // Must precede the reuse of the segment.
   void drop_segment(SegmentIndex segment);
@@ -34,6 +34,7 @@ class LogCache {
     std::vector<uint8_t*> blocks;  // Empty, or one element for each block of the segment.
   };
 
+  uint8_t*& get_or_create_slot(Location location);
   bool ensure_free_block();
   MutableByteView allocate_chunk();
 

@@ -53,6 +53,21 @@ struct LogEntry {
   std::vector<uint32_t> checksums;  // One for each of the entry's data blocks.
 };
 
+// Calls `visit` with the index of each data block of the entry, in order.
+template <class Visitor>
+void for_each_entry_block(const LogEntryBody& body, Visitor visit) {
+  if (const auto* header = std::get_if<RecordHeader>(&body)) {
+    if (const auto* write = std::get_if<WriteBlocks>(&header->body)) {
+      std::ranges::for_each(write->blocks, visit);
+    }
+  } else if (const auto* install = std::get_if<InstallEntry>(&body)) {
+    install->mapped.for_each_block(
+        [&](uint32_t offset) { visit(install->blocks.get_block(offset)); });
+  } else if (const auto* repair = std::get_if<RepairEntry>(&body)) {
+    visit(repair->block);
+  }
+}
+
 // The state of a shard before the entries of the batch.
 struct CommitMark {
   ShardId shard{};

@@ -327,7 +327,7 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
        first += segments_per_read) {
     const uint32_t block_count =
         std::min(segments_per_read, layout.segment_count - first) * header_copy_count;
-    ReadPlan plan;
+    TransferPlan plan;
     for (uint32_t index = 0; index < block_count; ++index) {
       plan.add_block(layout.get_start(first + index / header_copy_count) +
                      index % header_copy_count);

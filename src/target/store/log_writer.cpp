@@ -9,7 +9,8 @@
 namespace fencevol {
 namespace {
 
-// A batch takes no further entry beyond this metadata size, or beyond one record's worth of data.
+// A batch takes no further entry beyond these sizes. Four full batches fit in a segment of 4 MiB.
+constexpr uint32_t max_shared_block_count = 252;
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
 constexpr Duration idle_mark_delay = 20ms;
 
@@ -78,8 +79,9 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t entry_size, uint32_t data_blo
   if (batches_.size() > (active_write_count_ > 0 ? 1 : 0)) {
     const BatchHeader& header = batches_.back().header;
     // In a small store, a batch that fits in one segment wastes less space.
-    const uint32_t max_block_count =
-        std::min(max_record_block_count, context_.layout.segment_block_count - 2);
+    const StoreLayout& layout = context_.layout;
+    const uint32_t max_block_count = std::min(
+        max_shared_block_count, layout.segment_block_count - layout.get_summary_block_count() - 2);
     const bool is_data_fitting =
         data_block_count == 0 || header.data_block_count + data_block_count <= max_block_count;
     if (is_data_fitting && header.metadata_size + entry_size <= max_shared_metadata_size) {
@@ -137,7 +139,7 @@ bool LogWriter::assign_batch_position(Batch& batch) {
   BatchHeader& header = batch.header;
   header.continuation_count = 0;
   if (cursor_.location != no_location &&
-      header.get_block_count() <= layout.count_remaining_blocks(cursor_.location)) {
+      header.get_block_count() <= layout.count_blocks_before_summary(cursor_.location)) {
     batch.placement = {cursor_.location};
     return true;
   }
@@ -153,16 +155,22 @@ bool LogWriter::assign_batch_position(Batch& batch) {
     return false;
   }
   for (const SegmentIndex segment : segments) {
-    context_.segments.set_state(segment, SegmentState::open);
+    context_.segments.open_segment(segment, SegmentGeneration::young);
   }
   if (cursor_.location != no_location) {
-    context_.segments.close_segment(layout.get_segment(cursor_.location),
-                                    context_.pool.get_clock());
+    const SegmentIndex segment = layout.get_segment(cursor_.location);
+    close_segment(segment, cursor_.location <= layout.get_summary_location(segment));
     cursor_.location = no_location;
   }
   batch.placement = {layout.get_start(segments.front()) + 1,
                      {segments.begin() + 1, segments.end()}};
   return true;
+}
+
+void LogWriter::close_segment(SegmentIndex segment, bool has_room_for_summary) {
+  context_.segments.close_segment(segment, context_.pool.get_clock());
+  context_.summaries.set_writable(segment, has_room_for_summary);
+  context_.young.add_segment(segment);
 }
 
 uint32_t LogWriter::encode_batch(Batch& batch) {
@@ -207,7 +215,7 @@ uint32_t LogWriter::encode_batch(Batch& batch) {
 
 void LogWriter::write_range(Location location, ByteView data) {
   ++active_write_count_;
-  context_.file->write(location, data, [this] {
+  context_.file->write(location, data, WriteMode::durable, [this] {
     if (--active_write_count_ == 0) {
       finish_batch();
     }
@@ -237,10 +245,9 @@ void LogWriter::finish_batch() {
   const uint32_t block_count = batch.header.get_block_count();
   cursor_ = {cursor_.sequence + 1, batch.placement.get_next_location(layout, block_count)};
   if (cursor_.location == no_location) {
-    const uint64_t clock = context_.pool.get_clock();
-    context_.segments.close_segment(layout.get_segment(batch.placement.start), clock);
+    close_segment(layout.get_segment(batch.placement.start), false);
     for (const SegmentIndex continuation : batch.placement.continuations) {
-      context_.segments.close_segment(continuation, clock);
+      close_segment(continuation, false);
     }
   }
   buffers_.return_buffer(std::move(batch.buffer));

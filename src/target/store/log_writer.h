@@ -61,6 +61,7 @@ class LogWriter {
   Batch& get_open_batch(size_t entry_size, uint32_t data_block_count);
   void write_next_batch();
   bool assign_batch_position(Batch& batch);
+  void close_segment(SegmentIndex segment, bool has_room_for_summary);
   // Returns the index in the batch's buffer of the header block.
   uint32_t encode_batch(Batch& batch);
   void write_range(Location location, ByteView data);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/counters.h"
+#include "base/tune.h"
 
 namespace fencevol {
 
@@ -23,18 +24,13 @@ bool SegmentPool::claim_segment(SegmentIndex segment, SegmentUse use) {
 void SegmentPool::finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change) {
   const std::lock_guard lock(mutex_);
   on_change_ = std::move(on_change);
-  const auto add_segments = [&](bool are_unwritten) {
-    for (SegmentIndex segment = layout_.segment_count; segment-- > layout_.get_first_segment();) {
-      if (!is_claimed_[segment] && is_unwritten[segment] == are_unwritten) {
-        free_segments_.push_back(segment);
-      }
+  for (SegmentIndex segment = layout_.segment_count; segment-- > layout_.get_first_segment();) {
+    if (!is_claimed_[segment]) {
+      (is_unwritten[segment] ? unwritten_segments_ : old_segments_).push_back(segment);
     }
-  };
-  add_segments(true);
-  unwritten_count_ = free_segments_.size();
-  add_segments(false);
+  }
   // An earlier process has used a reduced reserve, and compaction needs it to free a segment.
-  is_checkpoint_reserve_reduced_ = free_segments_.size() <= get_reserve(SegmentUse::compaction);
+  is_checkpoint_reserve_reduced_ = count_free_segments() <= get_reserve(SegmentUse::compaction);
   update_deficit();
 }
 
@@ -42,12 +38,10 @@ std::vector<SegmentIndex> SegmentPool::allocate_segments(SegmentUse use, uint32_
   std::vector<SegmentIndex> segments;
   {
     const std::lock_guard lock(mutex_);
-    if (free_segments_.size() < get_reserve(use) + count) {
+    if (count_free_segments() < get_reserve(use) + count) {
       return {};
     }
-    segments.assign(free_segments_.rbegin(), free_segments_.rbegin() + count);
-    free_segments_.resize(free_segments_.size() - count);
-    unwritten_count_ = std::min(unwritten_count_, free_segments_.size());
+    std::generate_n(std::back_inserter(segments), count, [&] { return take_segment(use); });
     checkpoint_segment_count_ += use == SegmentUse::checkpoint ? count : 0;
     clock_ += count;
     update_deficit();
@@ -64,7 +58,9 @@ void SegmentPool::release_segments(std::span<const SegmentIndex> segments, Segme
   }
   {
     const std::lock_guard lock(mutex_);
-    free_segments_.insert(free_segments_.end(), segments.begin(), segments.end());
+    auto& stack =
+        use == SegmentUse::compaction || TUNE(ONESTACK, 0) ? old_segments_ : young_segments_;
+    stack.insert(stack.end(), segments.begin(), segments.end());
     checkpoint_segment_count_ -= use == SegmentUse::checkpoint ? segments.size() : 0;
     update_deficit();
   }
@@ -73,7 +69,7 @@ void SegmentPool::release_segments(std::span<const SegmentIndex> segments, Segme
 
 bool SegmentPool::can_allocate_segment(SegmentUse use) const {
   const std::lock_guard lock(mutex_);
-  return free_segments_.size() > get_reserve(use);
+  return count_free_segments() > get_reserve(use);
 }
 
 void SegmentPool::reduce_checkpoint_reserve() {
@@ -87,23 +83,22 @@ void SegmentPool::reduce_checkpoint_reserve() {
 
 std::optional<SegmentIndex> SegmentPool::allocate_unwritten_segment() {
   const std::lock_guard lock(mutex_);
-  if (unwritten_count_ == 0 || get_deficit() > 0) {
+  if (unwritten_segments_.empty() || get_deficit() > 0) {
     return std::nullopt;
   }
-  const auto position = free_segments_.begin() + static_cast<ptrdiff_t>(--unwritten_count_);
-  const SegmentIndex segment = *position;
-  free_segments_.erase(position);
+  const SegmentIndex segment = unwritten_segments_.back();
+  unwritten_segments_.pop_back();
   return segment;
 }
 
 uint32_t SegmentPool::get_unwritten_count() const {
   const std::lock_guard lock(mutex_);
-  return unwritten_count_;
+  return unwritten_segments_.size();
 }
 
 uint32_t SegmentPool::get_free_count() const {
   const std::lock_guard lock(mutex_);
-  return free_segments_.size();
+  return count_free_segments();
 }
 
 double SegmentPool::publish_victim_score(uint32_t group, double score) {
@@ -116,6 +111,21 @@ double SegmentPool::publish_victim_score(uint32_t group, double score) {
     on_change_();  // Another group may have deferred to the previous score.
   }
   return best;
+}
+
+uint32_t SegmentPool::count_free_segments() const {
+  return young_segments_.size() + old_segments_.size() + unwritten_segments_.size();
+}
+
+SegmentIndex SegmentPool::take_segment(SegmentUse use) {
+  const auto stacks = use == SegmentUse::compaction
+                          ? std::array{&old_segments_, &unwritten_segments_, &young_segments_}
+                          : std::array{&young_segments_, &old_segments_, &unwritten_segments_};
+  std::vector<SegmentIndex>& stack =
+      **std::ranges::find_if(stacks, [](const auto* segments) { return !segments->empty(); });
+  const SegmentIndex segment = stack.back();
+  stack.pop_back();
+  return segment;
 }
 
 uint32_t SegmentPool::get_unused_checkpoint_budget() const {
@@ -134,9 +144,10 @@ uint32_t SegmentPool::get_reserve(SegmentUse use) const {
 }
 
 void SegmentPool::update_deficit() {
-  const size_t target = get_unused_checkpoint_budget() + layout_.get_compaction_reserve() +
-                        layout_.get_max_batch_segment_count() + layout_.get_compaction_margin();
-  deficit_ = target - std::min(target, free_segments_.size());
+  const uint32_t target = get_unused_checkpoint_budget() + layout_.get_compaction_reserve() +
+                          layout_.get_max_batch_segment_count() + layout_.get_compaction_margin();
+  deficit_ = target - std::min(target, count_free_segments());
+  is_space_short_ = count_free_segments() < target + layout_.get_compaction_margin();
   is_checkpoint_reserve_reduced_ = is_checkpoint_reserve_reduced_ && deficit_ > 0;
 }
 

@@ -28,14 +28,15 @@ class SegmentPool {
 
   // Returns `count` segments, or none.
   std::vector<SegmentIndex> allocate_segments(SegmentUse use, uint32_t count);
+  // The segments are preferably allocated for the same generation as `use` again, so that young
+  // data stays in one small part of the disk.
   void release_segments(std::span<const SegmentIndex> segments, SegmentUse use);
   bool can_allocate_segment(SegmentUse use) const;
   // I18: lets an overcommitted store log the discards that empty it. The log and compaction may use
   // half of the unused checkpoint budget, until the deficit is zero again.
   void reduce_checkpoint_reserve();
 
-  // Returns a free segment that has never been written, unless there is none or space is short. The
-  // caller releases it as SegmentUse::log.
+  // Returns a free segment that has never been written, unless there is none or space is short.
   std::optional<SegmentIndex> allocate_unwritten_segment();
 
   uint32_t get_free_count() const;
@@ -43,6 +44,8 @@ class SegmentPool {
   // The number of further free segments that compaction aims for. From
   // StoreLayout::get_compaction_margin() on, the log may have to wait.
   uint32_t get_deficit() const { return deficit_.load(std::memory_order_relaxed); }
+  // Whether the deficit begins within StoreLayout::get_compaction_margin() further segments.
+  bool is_space_short() const { return is_space_short_.load(std::memory_order_relaxed); }
 
   // Records the score of the best compaction victim of `group`; returns the best of all groups.
   double publish_victim_score(uint32_t group, double score);
@@ -50,6 +53,8 @@ class SegmentPool {
   uint64_t get_clock() const { return clock_.load(std::memory_order_relaxed); }
 
  private:
+  uint32_t count_free_segments() const;
+  SegmentIndex take_segment(SegmentUse use);
   uint32_t get_unused_checkpoint_budget() const;
   uint32_t get_reserve(SegmentUse use) const;
   void update_deficit();
@@ -57,13 +62,15 @@ class SegmentPool {
   const StoreLayout layout_;
   Callback<> on_change_;
   std::atomic<uint32_t> deficit_ = 0;
+  std::atomic<bool> is_space_short_ = false;
   std::atomic<uint64_t> clock_ = 0;
 
   mutable std::mutex mutex_;
   std::vector<bool> is_claimed_;
-  // A stack with the unwritten segments at the bottom, because writing those is slower.
-  std::vector<SegmentIndex> free_segments_;
-  size_t unwritten_count_ = 0;
+  // Stacks of free segments, by what they held last. Writing an unwritten one is slower.
+  std::vector<SegmentIndex> young_segments_;
+  std::vector<SegmentIndex> old_segments_;
+  std::vector<SegmentIndex> unwritten_segments_;
   uint32_t checkpoint_segment_count_ = 0;
   bool is_checkpoint_reserve_reduced_ = false;
   std::vector<double> victim_scores_;

@@ -1,6 +1,7 @@
 #include "target/store/segment_prewriter.h"
 
 #include "base/counters.h"
+#include "base/tune.h"
 #include "runtime/loop/pacing.h"
 
 namespace fencevol {
@@ -10,7 +11,7 @@ constexpr uint32_t max_write_block_count = 128;
 // A store is idle when its log has not been written for this long.
 constexpr Duration idle_time = 100ms;
 // A busy store keeps only this many written segments ready.
-constexpr uint32_t busy_ready_count = 8;
+
 // The pause after a write, as a multiple of its duration. Even an idle store may share its disk.
 constexpr int idle_pause_factor = 1;
 constexpr int busy_pause_factor = 9;
@@ -38,7 +39,7 @@ Task<> prewrite_segments(EventLoop& loop, StoreFile& file, StoreLayout layout, S
   };
   while (pool.get_unwritten_count() > 0) {
     const bool is_due =
-        is_idle() || pool.get_free_count() < pool.get_unwritten_count() + busy_ready_count;
+        is_idle() || pool.get_free_count() < pool.get_unwritten_count() + TUNE(READY, 8);
     const auto segment = is_due ? pool.allocate_unwritten_segment() : std::nullopt;
     if (!segment && pool.get_deficit() > 0) {
       co_return;  // The remaining free segments are about to be used.
@@ -50,14 +51,14 @@ Task<> prewrite_segments(EventLoop& loop, StoreFile& file, StoreLayout layout, S
     for (uint32_t offset = 0; offset < layout.segment_block_count; offset += block_count) {
       const TimePoint start_time = loop.get_time();
       co_await await_callback([&](auto done) {
-        file.write(layout.get_start(*segment) + offset, zeros->get_bytes(),
+        file.write(layout.get_start(*segment) + offset, zeros->get_bytes(), WriteMode::durable,
                    [zeros, done] { done(); });
       });
       const int factor = is_idle() ? idle_pause_factor : busy_pause_factor;
       co_await sleep_after_io(loop, loop.get_time() - start_time, factor, max_pause);
     }
     increment_counter<"store.segment_prewritten">();
-    pool.release_segments({&*segment, 1}, SegmentUse::log);
+    pool.release_segments({&*segment, 1}, is_idle() ? SegmentUse::compaction : SegmentUse::log);
   }
 }
 

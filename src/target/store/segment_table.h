@@ -1,6 +1,8 @@
 // One group's view of the segments that hold its log and its blocks.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <vector>
 
 #include "target/store/log_cache.h"
@@ -15,50 +17,95 @@ enum class SegmentState : uint8_t {
   releasing,  // Unreferenced; free once the checkpoint in progress is durable.
 };
 
+// Identifies one use of a segment.
+struct ClosedSegment {
+  SegmentIndex index = 0;
+  uint64_t close_clock = 0;
+};
+
 class SegmentTable {
  public:
   SegmentTable(const StoreLayout& layout, LogCache& cache)
       : layout_(layout),
         cache_(cache),
         reference_counts_(layout.segment_count),
-        states_(layout.segment_count, SegmentState::unowned),
-        close_clocks_(layout.segment_count) {}
+        segments_(layout.segment_count) {}
 
-  // I17: the index, tail records and reads in flight each hold a reference to their blocks.
-  void add_reference(Location location) { ++reference_counts_[layout_.get_segment(location)]; }
-  void remove_reference(Location location) { --reference_counts_[layout_.get_segment(location)]; }
+  // I17: the index and the tail records hold a reference to each of their blocks.
+  void add_reference(Location location) {
+    ++reference_counts_[layout_.get_segment(location)];
+    ++total_reference_count_;
+  }
+  void remove_reference(Location location) {
+    --total_reference_count_;
+    if (--reference_counts_[layout_.get_segment(location)] == 0) {
+      note_if_reclaimable(layout_.get_segment(location));
+    }
+  }
   // The index no longer refers to the block.
   void remove_index_reference(Location location) {
     remove_reference(location);
     cache_.drop_block(location);
   }
+  void move_reference(Location source, Location destination) {
+    add_reference(destination);
+    remove_reference(source);
+    cache_.move_block(source, destination);
+  }
   uint32_t get_reference_count(SegmentIndex segment) const { return reference_counts_[segment]; }
+  uint64_t get_total_reference_count() const { return total_reference_count_; }
 
-  SegmentState get_state(SegmentIndex segment) const { return states_[segment]; }
-  void set_state(SegmentIndex segment, SegmentState state) {
-    states_[segment] = state;
-    if (state == SegmentState::unowned) {
-      cache_.drop_segment(segment);
-    }
+  // I17: a segment is not freed while I/O on it is in flight.
+  void pin_segment(SegmentIndex segment) { ++segments_[segment].pin_count; }
+  void unpin_segment(SegmentIndex segment);
+  uint32_t get_pin_count(SegmentIndex segment) const { return segments_[segment].pin_count; }
+
+  SegmentState get_state(SegmentIndex segment) const { return segments_[segment].state; }
+  SegmentGeneration get_generation(SegmentIndex segment) const {
+    return segments_[segment].generation;
+  }
+  ClosedSegment identify_segment(SegmentIndex segment) const {
+    return {segment, segments_[segment].close_clock};
+  }
+  // Returns false once a checkpoint has begun to free `segment`.
+  bool is_current(ClosedSegment segment) const {
+    return get_state(segment.index) == SegmentState::closed &&
+           segments_[segment.index].close_clock == segment.close_clock;
   }
 
+  void open_segment(SegmentIndex segment, SegmentGeneration generation);
   // `clock` is SegmentPool::get_clock().
-  void close_segment(SegmentIndex segment, uint64_t clock) {
-    states_[segment] = SegmentState::closed;
-    close_clocks_[segment] = clock;
+  void close_segment(SegmentIndex segment, uint64_t clock);
+  void promote_segment(SegmentIndex segment) {
+    segments_[segment].generation = SegmentGeneration::old;
   }
-  uint64_t get_close_clock(SegmentIndex segment) const { return close_clocks_[segment]; }
 
-  bool is_reclaimable(SegmentIndex segment) const {
-    return states_[segment] == SegmentState::closed && reference_counts_[segment] == 0;
-  }
+  // The closed segments without a reference or a pin.
+  uint32_t count_reclaimable_segments();
+  // Returns those, which are releasing from now on.
+  std::vector<SegmentIndex> begin_release();
+  void finish_release(SegmentIndex segment);
+  uint32_t get_releasing_count() const { return releasing_count_; }
 
  private:
+  struct Segment {
+    uint64_t close_clock = 0;
+    uint32_t pin_count = 0;
+    SegmentState state = SegmentState::unowned;
+    SegmentGeneration generation = SegmentGeneration::old;
+  };
+
+  bool is_reclaimable(SegmentIndex segment) const;
+  void note_if_reclaimable(SegmentIndex segment);
+
   const StoreLayout layout_;
   LogCache& cache_;
   std::vector<uint32_t> reference_counts_;
-  std::vector<SegmentState> states_;
-  std::vector<uint64_t> close_clocks_;
+  uint64_t total_reference_count_ = 0;
+  std::vector<Segment> segments_;
+  // A superset, because recovery and a publication can restore references.
+  absl::btree_set<SegmentIndex> reclaimable_segments_;
+  uint32_t releasing_count_ = 0;
 };
 
 }  // namespace fencevol

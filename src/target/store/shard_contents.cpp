@@ -153,8 +153,7 @@ void ShardContents::relocate_block(const BlockReference& reference, Location loc
     perform_operation(MoveBlock{reference.block, location});
   } else if (const auto found = find_in_tail(reference)) {
     increment_counter<"store.tail_block_relocated">();
-    segments_.remove_reference(reference.stored.location);
-    segments_.add_reference(location);
+    segments_.move_reference(reference.stored.location, location);
     tail_[found->first].blocks[found->second].location = location;
   }
 }

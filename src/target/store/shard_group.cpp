@@ -19,7 +19,8 @@ ShardGroup::ShardGroup(const NodeContext& node, SharedStoreState& shared, uint32
       log_(context_, *this),
       checkpoints_(context_, contents_,
                    [this] {
-                     return WritePositions{log_.get_cursor(), compactor_.get_write_location()};
+                     return WritePositions{log_.get_cursor(),
+                                           compactor_.get_destinations().get_resume_location()};
                    }),
       compactor_(context_, contents_, checkpoints_) {
   const std::vector<uint32_t>& shard_groups = shared.superblock.parameters.shard_groups;
@@ -67,11 +68,7 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
     co_return forward_error(sequence);
   }
   log_.start(*sequence + restart_sequence_gap);
-  if (root->compaction_location != no_location) {
-    compactor_.set_write_location(root->compaction_location);
-    context_.segments.set_state(context_.layout.get_segment(root->compaction_location),
-                                SegmentState::open);
-  }
+  compactor_.get_destinations().resume_segment(root->compaction_location);
   for (ShardContents& contents : contents_) {
     if (!can_commit(contents, contents.get_last_lsn())) {
       co_return make_error(ErrorCode::corruption,
@@ -156,6 +153,10 @@ std::vector<CommitMark> ShardGroup::get_commit_marks() const {
 }
 
 void ShardGroup::on_entry_durable(LogEntry entry, std::vector<StoredBlock> blocks) {
+  auto stored = blocks.begin();
+  for_each_entry_block(entry.body, [&](BlockIndex block) {
+    context_.summaries.record_block(stored++->location, entry.shard, block);
+  });
   find_shard(entry.shard).on_entry_durable(std::move(entry.body), std::move(blocks));
 }
 

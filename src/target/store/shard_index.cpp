@@ -79,8 +79,7 @@ bool ShardIndex::unmap_blocks(const BlockSet& blocks, Lsn lsn, Lsn change_floor)
 
 void ShardIndex::move_block(BlockIndex block, Location location) {
   if (const auto previous = find_block(block)) {
-    segments_.remove_index_reference(previous->location);
-    segments_.add_reference(location);
+    segments_.move_reference(previous->location, location);
     get_or_create_extent(block / blocks_per_extent).move_block(block % blocks_per_extent, location);
   }
 }

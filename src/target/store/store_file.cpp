@@ -4,7 +4,7 @@
 
 namespace fencevol {
 
-uint32_t ReadPlan::add_block(Location location, uint32_t max_gap) {
+uint32_t TransferPlan::add_block(Location location, uint32_t max_gap) {
   const Location end = ranges_.empty() ? 0 : ranges_.back().location + ranges_.back().block_count;
   if (!ranges_.empty() && location >= end && location - end <= max_gap) {
     ranges_.back().block_count += location - end + 1;
@@ -42,10 +42,10 @@ std::vector<bool> StoreFile::find_unwritten_segments(const StoreLayout& layout) 
   return is_unwritten;
 }
 
-void StoreFile::read(const ReadPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done) {
+void StoreFile::read(const TransferPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done) {
   const auto read = std::make_shared<PendingRead>(std::move(buffer), std::move(done));
   size_t index = 0;
-  for (const ReadPlan::Range& range : plan.get_ranges()) {
+  for (const TransferPlan::Range& range : plan.get_ranges()) {
     read_range(range.location, get_blocks(read->buffer, index, range.block_count), read);
     index += range.block_count;
   }
@@ -75,7 +75,7 @@ void StoreFile::read_range(Location location, MutableByteView output,
 
 Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_count) {
   co_return co_await await_callback<AlignedBuffer>([&](auto done) {
-    read(ReadPlan({location, block_count}), AlignedBuffer(size_t{block_count} * block_size),
+    read(TransferPlan({location, block_count}), AlignedBuffer(size_t{block_count} * block_size),
          std::move(done));
   });
 }
@@ -85,24 +85,54 @@ tl::unexpected<Error> StoreFile::make_read_error() const {
                     unreadable_block_count_, context_.node.store_path, last_read_error_);
 }
 
-void StoreFile::write(Location location, ByteView data, Callback<> done) {
-  file_->write(
-      uint64_t{location} * block_size, data, WriteMode::durable,
-      [this, location, done = std::move(done)](const Status& status) mutable {
-        if (status) {
-          last_write_time_ = context_.loop.get_time();
-          done();
-          return;
-        }
-        increment_counter<"store.write_failed">();
-        context_.runtime.exit_with_error(
-            {ErrorCode::io_error, fmt::format("cannot write block {} of store {}: {}", location,
-                                              context_.node.store_path, status.error().message)});
-      });
+void StoreFile::write(Location location, ByteView data, WriteMode mode, Callback<> done) {
+  file_->write(uint64_t{location} * block_size, data, mode,
+               [this, location, done = std::move(done)](const Status& status) mutable {
+                 if (status) {
+                   last_write_time_ = context_.loop.get_time();
+                   done();
+                   return;
+                 }
+                 exit_after_failure(fmt::format("write block {} of", location), status.error());
+               });
 }
 
-Task<> StoreFile::write_blocks(Location location, ByteView data) {
-  co_await await_callback([&](auto done) { write(location, data, std::move(done)); });
+Task<> StoreFile::write_blocks(Location location, ByteView data, WriteMode mode) {
+  co_await await_callback([&](auto done) { write(location, data, mode, std::move(done)); });
+}
+
+Task<> StoreFile::write_ranges(const TransferPlan& plan, ByteView data, WriteMode mode) {
+  co_await await_callback([&](auto done) {
+    const auto remaining_count = std::make_shared<size_t>(plan.get_ranges().size());
+    for (const TransferPlan::Range& range : plan.get_ranges()) {
+      const size_t size = size_t{range.block_count} * block_size;
+      write(range.location, data.first(size), mode, [remaining_count, done] {
+        if (--*remaining_count == 0) {
+          done();
+        }
+      });
+      data = data.subspan(size);
+    }
+  });
+}
+
+Task<> StoreFile::sync() {
+  co_await await_callback([this](auto done) {
+    file_->sync([this, done](const Status& status) {
+      if (status) {
+        done();
+      } else {
+        exit_after_failure("sync", status.error());
+      }
+    });
+  });
+}
+
+void StoreFile::exit_after_failure(std::string_view operation, const Error& error) const {
+  increment_counter<"store.write_failed">();
+  context_.runtime.exit_with_error(
+      {ErrorCode::io_error,
+       fmt::format("cannot {} store {}: {}", operation, get_path(), error.message)});
 }
 
 Task<Status> StoreFile::try_write_blocks(Location location, AlignedBuffer buffer) {

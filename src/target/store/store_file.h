@@ -13,16 +13,16 @@ inline MutableByteView get_blocks(const AlignedBuffer& buffer, size_t first, siz
   return buffer.get_bytes().subspan(first * block_size, count * block_size);
 }
 
-// The ranges of the store that are read, one after another, into one buffer.
-class ReadPlan {
+// The ranges of the store that correspond, one after another, to one buffer.
+class TransferPlan {
  public:
   struct Range {
     Location location = no_location;
     uint32_t block_count = 0;
   };
 
-  ReadPlan() = default;
-  explicit ReadPlan(Range range) : ranges_{range}, block_count_(range.block_count) {}
+  TransferPlan() = default;
+  explicit TransferPlan(Range range) : ranges_{range}, block_count_(range.block_count) {}
 
   // Returns the block's index in the buffer. Extends the last range if at most `max_gap` unneeded
   // blocks lie in between.
@@ -50,16 +50,18 @@ class StoreFile {
 
   // Fills `buffer` by the nonempty `plan` and passes it to `done`. An unreadable block is returned
   // as zeros, so that the caller's checksum treats it like any other damaged block.
-  void read(const ReadPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done);
+  void read(const TransferPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done);
   Task<AlignedBuffer> read_blocks(Location location, uint32_t block_count);
   // Recovery must not conclude from an unreadable block that something is absent or corrupt.
   uint64_t get_unreadable_block_count() const { return unreadable_block_count_; }
   tl::unexpected<Error> make_read_error() const;
 
-  // Writes durably. A failure ends the process, and `done` is not called. `data` stays valid until
-  // then, or until this object is destroyed.
-  void write(Location location, ByteView data, Callback<> done);
-  Task<> write_blocks(Location location, ByteView data);
+  // A failure of these ends the process, and they do not complete. `data` stays valid until they
+  // do, or until this object is destroyed.
+  void write(Location location, ByteView data, WriteMode mode, Callback<> done);
+  Task<> write_blocks(Location location, ByteView data, WriteMode mode = WriteMode::durable);
+  Task<> write_ranges(const TransferPlan& plan, ByteView data, WriteMode mode);
+  Task<> sync();
   TimePoint get_last_write_time() const { return last_write_time_; }
 
   // Unlike write(), these leave a failure to the caller.
@@ -69,6 +71,7 @@ class StoreFile {
  private:
   struct PendingRead;
 
+  void exit_after_failure(std::string_view operation, const Error& error) const;
   void read_range(Location location, MutableByteView output, std::shared_ptr<PendingRead> read);
 
   NodeContext context_;

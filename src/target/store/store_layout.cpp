@@ -1,5 +1,6 @@
 #include "target/store/store_layout.h"
 
+#include "base/tune.h"
 #include "protocol/record.h"
 #include "target/store/store.h"
 
@@ -72,7 +73,7 @@ uint32_t StoreLayout::get_max_batch_segment_count() const {
 }
 
 uint32_t StoreLayout::get_compaction_margin() const {
-  return std::max(2U, segment_count / 32);
+  return std::max(2U, uint32_t(segment_count / TUNE(MARGIN, 64)));
 }
 
 uint64_t StoreLayout::get_capacity_block_count() const {

@@ -16,6 +16,10 @@ using SegmentIndex = uint32_t;
 inline constexpr Location no_location = 0;
 inline constexpr uint32_t superblock_copy_count = 2;
 inline constexpr uint32_t root_copy_count = 2;
+inline constexpr size_t summary_entry_size = 8;
+
+// A young segment holds what is likely to be garbage soon: a recent part of a log, or checkpoints.
+enum class SegmentGeneration : uint8_t { young, old };
 
 // A mapped block with no_location is lost: it reads as corrupt.
 struct StoredBlock {
@@ -42,6 +46,19 @@ struct StoreLayout {
   }
   uint64_t get_block_count() const { return uint64_t{segment_count} * segment_block_count; }
   uint64_t get_size() const { return get_block_count() * block_size; }
+
+  // The last blocks of a segment hold its summary. A store with small segments keeps all in memory.
+  uint32_t get_summary_block_count() const {
+    return segment_block_count < 64
+               ? 0
+               : count_blocks_for_bytes(segment_block_count * summary_entry_size);
+  }
+  Location get_summary_location(SegmentIndex segment) const {
+    return get_start(segment + 1) - get_summary_block_count();
+  }
+  uint32_t count_blocks_before_summary(Location location) const {
+    return std::max(location, get_summary_location(get_segment(location))) - location;
+  }
 
   uint32_t get_root_block_count() const;
   Location get_root_location(uint32_t group, uint32_t copy) const;

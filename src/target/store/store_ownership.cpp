@@ -64,7 +64,7 @@ Status check_zeros(const StoreFile& file, uint64_t offset, ByteView bytes) {
                     file.get_path(), offset + (nonzero - bytes.begin()));
 }
 
-Task<Status> check_blocks_are_zeros(StoreFile& file, ReadPlan::Range range) {
+Task<Status> check_blocks_are_zeros(StoreFile& file, TransferPlan::Range range) {
   const uint64_t unreadable_count = file.get_unreadable_block_count();
   const AlignedBuffer buffer = co_await file.read_blocks(range.location, range.block_count);
   if (file.get_unreadable_block_count() - unreadable_count == range.block_count) {

@@ -31,8 +31,8 @@ class CompactorTest : public testing::Test {
     destination_ = segments.at(1);
     fill_victim();
     // The copy of the victim ends this segment, whose earlier blocks are all garbage.
-    context_->segments.set_state(destination_, SegmentState::open);
-    compactor_->set_write_location(layout_.get_start(destination_ + 1) - victim_block_count);
+    compactor_->get_destinations().resume_segment(layout_.get_summary_location(destination_) -
+                                                  victim_block_count);
   }
 
   // Writes in flight use the buffers of the other members.
@@ -108,8 +108,7 @@ TEST_F(CompactorTest, VictimWithoutLiveBlocksIsNotFreedWhileItIsRead) {
 
   EXPECT_EQ(std::ranges::count(run_first_checkpoint(), victim_), 0);
   ASSERT_EQ(context_->statistics.compaction_bytes, 0U) << "the read has completed too early";
-  EXPECT_TRUE(
-      simulator_.run_until([&] { return context_->segments.get_reference_count(victim_) == 0; }));
+  EXPECT_TRUE(simulator_.run_until([&] { return context_->segments.get_pin_count(victim_) == 0; }));
 }
 
 // I17: the first slices relocate nothing, so no block refers to the closed destination yet.

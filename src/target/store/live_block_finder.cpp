@@ -1,0 +1,128 @@
+#include "target/store/live_block_finder.h"
+
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// The entries and blocks that one slice of an index scan examines.
+constexpr size_t scan_slice_cost = 4096;
+
+// A publication changes the index of a staged block, but not its location.
+std::optional<BlockReference> find_reference(const ShardIndex& index, BlockIndex block,
+                                             Location location) {
+  constexpr BlockIndex first_staging_block = first_staging_extent * blocks_per_extent;
+  if (const auto stored = index.find_block(block); stored && stored->location == location) {
+    return BlockReference{block, 0, *stored};
+  }
+  return block >= first_staging_block ? find_reference(index, block - first_staging_block, location)
+                                      : std::nullopt;
+}
+
+}  // namespace
+
+void prefetch_entries(const GroupContents& contents, std::span<const LiveBlock> blocks) {
+  std::vector<BlockIndex> shard_blocks;
+  shard_blocks.reserve(blocks.size());
+  for (const ShardContents& shard : contents) {
+    shard_blocks.clear();
+    for (const LiveBlock& block : blocks) {
+      if (block.shard == &shard) {
+        shard_blocks.push_back(block.reference.block);
+      }
+    }
+    shard.get_index().prefetch_blocks(shard_blocks);
+  }
+}
+
+template <class Visitor>
+void LiveBlockFinder::for_each_tail_block(Visitor visit) {
+  for (ShardContents& shard : contents_) {
+    for (const TailRecord& record : shard.get_tail()) {
+      for (size_t index = 0; index < record.blocks.size(); ++index) {
+        visit(LiveBlock{&shard,
+                        {std::get<WriteBlocks>(record.header.body).blocks[index],
+                         record.header.position.lsn, record.blocks[index]}});
+      }
+    }
+  }
+}
+
+Task<std::vector<LiveBlock>> LiveBlockFinder::find_blocks(SegmentIndex segment) {
+  const StoreLayout& layout = context_.layout;
+  const SegmentSummary summary = co_await context_.summaries.read_summary(*context_.file, segment);
+  std::vector<LiveBlock> blocks;
+  blocks.reserve(context_.segments.get_reference_count(segment));
+  // The tails come first, because their blocks can enter the index behind the lookups.
+  std::map<Location, LiveBlock> tail_blocks;
+  for_each_tail_block([&](const LiveBlock& block) {
+    if (layout.get_segment(block.reference.stored.location) == segment) {
+      tail_blocks.emplace(block.reference.stored.location, block);
+    }
+  });
+  std::vector<LiveBlock> candidates;
+  for (uint32_t offset = 0; offset < summary.size();) {
+    candidates.clear();
+    for (; offset < summary.size() && candidates.size() < lookup_slice_count; ++offset) {
+      const Location location = layout.get_start(segment) + offset;
+      if (const auto found = tail_blocks.find(location); found != tail_blocks.end()) {
+        candidates.push_back(found->second);
+      } else if (auto* shard = find_shard_contents(contents_, summary[offset].get_shard())) {
+        candidates.push_back({shard, {summary[offset].get_block(), 0, {location}}});
+      }
+    }
+    prefetch_entries(contents_, candidates);
+    for (const auto& [shard, candidate] : candidates) {
+      const auto reference =
+          candidate.tail_lsn != 0
+              ? candidate
+              : find_reference(shard->get_index(), candidate.block, candidate.stored.location);
+      if (reference) {
+        blocks.push_back({shard, *reference});
+      }
+    }
+    co_await pacer_.finish_slice();
+  }
+  co_return blocks;
+}
+
+Task<> LiveBlockFinder::rebuild_summaries(std::vector<SegmentIndex> segments) {
+  increment_counter<"store.summaries_rebuilt">();
+  for (const ClosedSegment previous : std::exchange(rebuilt_segments_, {})) {
+    if (context_.segments.is_current(previous)) {
+      context_.summaries.drop_summary(previous.index);
+    }
+  }
+  std::vector<bool> is_selected(context_.layout.segment_count);
+  for (const SegmentIndex segment : segments) {
+    is_selected[segment] = true;
+    if (!context_.summaries.is_in_memory(segment)) {
+      rebuilt_segments_.push_back(context_.segments.identify_segment(segment));
+    }
+  }
+  const auto is_in_selection = [&](StoredBlock stored) -> bool {
+    return is_selected[context_.layout.get_segment(stored.location)];
+  };
+  const auto record_block = [&](const LiveBlock& block) {
+    if (is_in_selection(block.reference.stored)) {
+      context_.summaries.record_block(block.reference.stored.location, block.shard->get_shard(),
+                                      block.reference.block);
+    }
+  };
+  for_each_tail_block(record_block);
+  for (ShardContents& shard : contents_) {
+    const auto record_extent = [&](ExtentIndex extent, const ExtentEntry& entry) {
+      if (std::ranges::any_of(entry.get_blocks(), is_in_selection)) {
+        for_each_stored_block(extent, entry, [&](BlockIndex block, StoredBlock stored) {
+          record_block({&shard, {block, 0, stored}});
+        });
+      }
+    };
+    for (std::optional<ExtentIndex> start = 0; start;) {
+      start = shard.get_index().visit_extents(*start, scan_slice_cost, record_extent);
+      co_await pacer_.finish_slice();
+    }
+  }
+}
+
+}  // namespace fencevol
