@@ -6,8 +6,7 @@
 namespace fencevol {
 namespace {
 
-// Bounds the memory of the summaries that one scan rebuilds to 128 MiB.
-constexpr uint32_t max_rebuilt_block_count = 16 * mebibyte;
+constexpr uint32_t max_candidate_count = 32;
 // Bounds how often a group that is short of space examines all segments.
 constexpr Duration garbage_check_interval = 2ms;
 
@@ -124,80 +123,33 @@ Task<bool> Compactor::evacuate_segment(ClosedSegment victim) {
   // From here on the victim must not be reused, even if all its blocks die.
   context_.segments.pin_segment(victim.index);
   co_await replenish_dead_runs();
-  const std::vector<LiveBlock> blocks = co_await find_all_blocks(victim.index);
+  const std::vector<LiveBlock> blocks = co_await finder_.find_live_blocks(victim.index);
   const bool is_moved = co_await mover_.move_blocks(blocks);
   context_.segments.unpin_segment(victim.index);
   co_return is_moved;
 }
 
-// The queue lasts for about two checkpoints, so that its first part is writable.
+// The blocks that remain when the queue is replenished last until the next checkpoint is durable.
 Task<> Compactor::replenish_dead_runs() {
-  const uint32_t segment_count = get_pass_segment_count(context_.layout);
+  const uint32_t min_block_count = std::max(2U, get_pass_segment_count(context_.layout) / 4) *
+                                   context_.layout.segment_block_count;
   if (!TUNE(FILL, 1) || !context_.pool.is_space_short() ||
-      destinations_.count_queued_blocks() >=
-          segment_count * context_.layout.segment_block_count / 4) {
+      destinations_.count_queued_blocks() >= min_block_count) {
     co_return;
   }
   for (const RankedSegment& candidate :
-       co_await rank_segments(context_, pacer_, RankingPurpose::filling, segment_count)) {
-    if (context_.segments.get_reference_count(candidate.segment.index) <
-        TUNE(UMIN, 0) * context_.layout.segment_block_count)
-      co_return;
+       co_await rank_segments(context_, pacer_, RankingPurpose::filling, max_candidate_count)) {
+    if (destinations_.count_queued_blocks() >= 2 * min_block_count) {
+      break;
+    }
     if (context_.segments.is_current(candidate.segment)) {
-      co_await queue_dead_runs(candidate.segment.index);
+      const SegmentIndex segment = candidate.segment.index;
+      destinations_.add_dead_runs(segment, co_await finder_.find_dead_blocks(segment));
     }
   }
   if (destinations_.count_queued_blocks() > destinations_.count_writable_blocks()) {
     checkpoints_.request_checkpoint();
   }
-}
-
-Task<> Compactor::queue_dead_runs(SegmentIndex segment) {
-  SegmentTable& table = context_.segments;
-  const uint32_t live_count = table.get_reference_count(segment);
-  table.pin_segment(segment);
-  const std::vector<LiveBlock> blocks = co_await find_all_blocks(segment);
-  table.unpin_segment(segment);
-  // I17: each found block was live before the search, so only the full count proves that the others
-  // are dead. A read in flight may be of a dead block.
-  if (blocks.empty() || blocks.size() != live_count || table.get_pin_count(segment) > 0) {
-    increment_counter<"store.dead_runs_unproven">();
-    co_return;
-  }
-  const Location end = context_.layout.get_summary_location(segment);
-  std::vector<Location> dead_locations;
-  auto live = blocks.begin();
-  for (Location location = context_.layout.get_start(segment); location < end; ++location) {
-    if (live != blocks.end() && live->reference.stored.location == location) {
-      ++live;
-    } else {
-      dead_locations.push_back(location);
-    }
-  }
-  for (const auto& [shard, reference] : blocks) {
-    context_.summaries.record_block(reference.stored.location, shard->get_shard(), reference.block);
-  }
-  context_.summaries.set_writable(segment, live == blocks.end());
-  destinations_.add_dead_runs(segment, std::move(dead_locations));
-}
-
-Task<std::vector<LiveBlock>> Compactor::find_all_blocks(SegmentIndex segment) {
-  std::vector<LiveBlock> blocks = co_await finder_.find_blocks(segment);
-  if (blocks.size() >= context_.segments.get_reference_count(segment)) {
-    co_return blocks;
-  }
-  // The next victims may lack their summaries too, and one scan serves all of them.
-  const StoreLayout& layout = context_.layout;
-  const std::vector<RankedSegment> victims =
-      co_await rank_segments(context_, pacer_, RankingPurpose::evacuation,
-                             std::min(8 + layout.segment_count / 16,
-                                      max_rebuilt_block_count / layout.segment_block_count));
-  std::vector<SegmentIndex> segments{segment};
-  for (const RankedSegment& victim : victims) {
-    segments.push_back(victim.segment.index);
-  }
-  co_await finder_.rebuild_summaries(std::move(segments));
-  co_return co_await finder_.find_blocks(segment);
 }
 
 }  // namespace fencevol

@@ -31,8 +31,6 @@ class Compactor {
   // Returns false, and does nothing, if there is no space for the blocks.
   Task<bool> evacuate_segment(ClosedSegment victim);
   Task<> replenish_dead_runs();
-  Task<> queue_dead_runs(SegmentIndex segment);
-  Task<std::vector<LiveBlock>> find_all_blocks(SegmentIndex segment);
 
   GroupContext& context_;
   CheckpointWriter& checkpoints_;

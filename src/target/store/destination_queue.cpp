@@ -35,6 +35,9 @@ void DestinationQueue::add_unused_blocks(Location start) {
 }
 
 void DestinationQueue::add_dead_runs(SegmentIndex segment, std::vector<Location> dead_locations) {
+  if (dead_locations.empty()) {
+    return;
+  }
   for (const Location location : dead_locations) {
     context_.cache.drop_block(location);  // The blocks of truncated records are still cached.
   }

@@ -1,10 +1,13 @@
 #include "target/store/live_block_finder.h"
 
 #include "base/counters.h"
+#include "target/store/segment_ranking.h"
 
 namespace fencevol {
 namespace {
 
+// Bounds the memory of the summaries that one scan rebuilds to 128 MiB.
+constexpr uint32_t max_rebuilt_block_count = 16 * mebibyte;
 // The entries and blocks that one slice of an index scan examines.
 constexpr size_t scan_slice_cost = 4096;
 
@@ -48,7 +51,55 @@ void LiveBlockFinder::for_each_tail_block(Visitor visit) {
   }
 }
 
-Task<std::vector<LiveBlock>> LiveBlockFinder::find_blocks(SegmentIndex segment) {
+Task<std::vector<LiveBlock>> LiveBlockFinder::find_live_blocks(SegmentIndex segment) {
+  std::vector<LiveBlock> blocks = co_await look_up_summary(segment);
+  if (blocks.size() >= context_.segments.get_reference_count(segment)) {
+    co_return blocks;
+  }
+  // The next victims may lack their summaries too, and one scan serves all of them.
+  const StoreLayout& layout = context_.layout;
+  const std::vector<RankedSegment> victims =
+      co_await rank_segments(context_, pacer_, RankingPurpose::evacuation,
+                             std::min(8 + layout.segment_count / 16,
+                                      max_rebuilt_block_count / layout.segment_block_count));
+  std::vector<SegmentIndex> segments{segment};
+  for (const RankedSegment& victim : victims) {
+    segments.push_back(victim.segment.index);
+  }
+  co_await rebuild_summaries(std::move(segments));
+  co_return co_await look_up_summary(segment);
+}
+
+Task<std::vector<Location>> LiveBlockFinder::find_dead_blocks(SegmentIndex segment) {
+  SegmentTable& table = context_.segments;
+  const uint32_t live_count = table.get_reference_count(segment);
+  table.pin_segment(segment);
+  const std::vector<LiveBlock> blocks = co_await find_live_blocks(segment);
+  table.unpin_segment(segment);
+  // I17: each found block was live before the search, so only the full count proves that the others
+  // are dead. A read in flight may be of a dead block.
+  if (blocks.empty() || blocks.size() != live_count || table.get_pin_count(segment) > 0) {
+    increment_counter<"store.dead_runs_unproven">();
+    co_return {};
+  }
+  const Location end = context_.layout.get_summary_location(segment);
+  std::vector<Location> dead_locations;
+  auto live = blocks.begin();
+  for (Location location = context_.layout.get_start(segment); location < end; ++location) {
+    if (live != blocks.end() && live->reference.stored.location == location) {
+      ++live;
+    } else {
+      dead_locations.push_back(location);
+    }
+  }
+  for (const auto& [shard, reference] : blocks) {
+    context_.summaries.record_block(reference.stored.location, shard->get_shard(), reference.block);
+  }
+  context_.summaries.set_writable(segment, live == blocks.end());
+  co_return dead_locations;
+}
+
+Task<std::vector<LiveBlock>> LiveBlockFinder::look_up_summary(SegmentIndex segment) {
   const StoreLayout& layout = context_.layout;
   const SegmentSummary summary = co_await context_.summaries.read_summary(*context_.file, segment);
   std::vector<LiveBlock> blocks;

@@ -22,12 +22,17 @@ class LiveBlockFinder {
   LiveBlockFinder(GroupContext& context, GroupContents& contents, CompactionPacer& pacer)
       : context_(context), contents_(contents), pacer_(pacer) {}
 
-  // Returns them by location. They are incomplete if the summary of the pinned `segment` is.
-  Task<std::vector<LiveBlock>> find_blocks(SegmentIndex segment);
-  // Scans the whole index. The summaries stay in memory until the next call.
-  Task<> rebuild_summaries(std::vector<SegmentIndex> segments);
+  // Returns those of the closed and pinned `segment`, by location.
+  Task<std::vector<LiveBlock>> find_live_blocks(SegmentIndex segment);
+  // Returns the ascending locations in the closed `segment` that nothing refers to or reads, and
+  // keeps its summary in memory for them. Returns none if that is uncertain.
+  Task<std::vector<Location>> find_dead_blocks(SegmentIndex segment);
 
  private:
+  // The result is incomplete if the summary is.
+  Task<std::vector<LiveBlock>> look_up_summary(SegmentIndex segment);
+  // Scans the whole index. The summaries stay in memory until the next call.
+  Task<> rebuild_summaries(std::vector<SegmentIndex> segments);
   template <class Visitor>
   void for_each_tail_block(Visitor visit);
 

@@ -124,5 +124,44 @@ TEST_F(CompactorTest, DestinationIsNotFreedBetweenTwoSlicesOfTheRelocation) {
   EXPECT_TRUE(simulator_.run_until([&] { return get_segment_of(last_block) != victim_; }));
 }
 
+// I17: the checkpoint in progress still refers to the discarded blocks.
+TEST_F(CompactorTest, DeadRunsWaitForACheckpointThatBeginsAfterThem) {
+  DestinationQueue destinations(*context_);
+  TaskScope tasks;
+  tasks.spawn(checkpoints_->start());
+  ASSERT_TRUE(simulator_.run_until([&] { return context_->started_generation == 1; }));
+  discard_leading_blocks(1);
+  destinations.add_dead_runs(victim_, {layout_.get_start(victim_)});
+  ASSERT_TRUE(simulator_.run_until([&] { return context_->statistics.checkpoint_count == 1; }));
+  EXPECT_EQ(destinations.count_writable_blocks(), 0U);
+
+  checkpoints_->request_checkpoint();
+  ASSERT_TRUE(simulator_.run_until([&] { return destinations.count_writable_blocks() == 1; }));
+  EXPECT_EQ(context_->statistics.checkpoint_count, 2U);
+}
+
+// I17: the block that dies during the search makes up for the one that the summary lacks.
+TEST_F(CompactorTest, LiveBlockThatTheSummaryLacksIsNeverTakenForDead) {
+  const Location start = layout_.get_start(victim_);
+  for (uint32_t block = 0; block + 1 < victim_block_count; ++block) {
+    context_->summaries.record_block(start + block, metadata_shard, block);
+  }
+  CompactionPacer pacer(*context_);
+  LiveBlockFinder finder(*context_, contents_, pacer);
+  std::optional<std::vector<Location>> dead_locations;
+  TaskScope tasks;
+  tasks.spawn(finder.find_dead_blocks(victim_),
+              [&](std::vector<Location> locations) { dead_locations = std::move(locations); });
+  ASSERT_EQ(context_->segments.get_pin_count(victim_), 1U) << "the search is not in progress";
+  discard_leading_blocks(1);
+  ASSERT_TRUE(simulator_.run_until([&] { return dead_locations.has_value(); }));
+  EXPECT_EQ(std::ranges::count(*dead_locations, start + victim_block_count - 1), 0);
+
+  dead_locations = simulator_.run_task(finder.find_dead_blocks(victim_));
+  ASSERT_GT(dead_locations->size(), 1U);
+  EXPECT_EQ(dead_locations->at(0), start);
+  EXPECT_EQ(dead_locations->at(1), start + victim_block_count);
+}
+
 }  // namespace
 }  // namespace fencevol

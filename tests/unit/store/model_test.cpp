@@ -14,9 +14,8 @@ std::vector<uint32_t> draw_shard_groups(Random random) {
 
 class ModelRun {
  public:
-  explicit ModelRun(uint64_t seed)
-      : harness_(seed, Random(~seed).draw_one_of<uint64_t>({4, 4, 6, 16}) * mebibyte,
-                 draw_shard_groups(Random(seed))),
+  ModelRun(uint64_t seed, uint64_t store_size)
+      : harness_(seed, store_size, draw_shard_groups(Random(seed))),
         random_(harness_.simulator.get_random()),
         environment_{harness_},
         crash_probability_(random_.draw_one_of({0.0005, 0.003, 0.03})),
@@ -135,7 +134,10 @@ TEST(StoreModelTest, MatchesModelUnderFaults) {
   }
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    ModelRun(seed).run_steps();
+    ModelRun(seed, Random(~seed).draw_one_of<uint64_t>({4, 4, 6, 16}) * mebibyte).run_steps();
+    if (seed % 4 == 0) {
+      ModelRun(seed, 64 * mebibyte).run_steps();  // The smallest store that writes summaries.
+    }
   }
   if (seeds != nullptr) {
     for (const auto& [name, count] : get_counters()) {

@@ -38,7 +38,7 @@ class StoreTest : public testing::Test, public StoreHarness {
     commit_record(shard, WriteBlocks{blocks}, versions);
   }
 
-  // Makes compaction move every segment of the data shard's group.
+  // Makes compaction evacuate or fill every segment of the data shard's group.
   void churn_segments() {
     for (BlockIndex round = 1; round <= 800; ++round) {
       write_blocks(data_shard, 1000 * blocks_per_extent, 8, round << 32);
@@ -234,7 +234,10 @@ TEST_F(StoreTest, DataThatImitatesABatchIsIgnored) {
 }
 
 TEST_F(StoreTest, CorruptBlockSurvivesCompactionUntilItIsRepaired) {
+  set_cache_size(mebibyte);  // A young segment is evacuated, and never filled.
+  ASSERT_TRUE(open());
   write_blocks(data_shard, 1, 3, 100);
+  get_data_shard().drop_cached_blocks({0, BlockMask::make_full()});
   const uint64_t offset = find_version_offset(102);
   get_file().flip_bit(offset + 100, 0);
   churn_segments();
