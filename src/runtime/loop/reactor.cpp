@@ -8,6 +8,8 @@
 #include <ctime>
 #include <thread>
 
+#include "base/tune.h"
+
 namespace fencevol {
 namespace {
 
@@ -17,7 +19,7 @@ constexpr int max_batching_round_count = 4;
 // The loop polls if this many of its last 32 waits were short.
 constexpr int min_short_wait_count = 24;
 // Further small sends to nodes go to worker threads (journal/hot-blocks.md).
-constexpr int max_inline_send_count = 8;
+#define max_inline_send_count TUNE(INLINE, 8)
 // In one iteration. The other buffers remain for the streams that have no backlog.
 constexpr int max_queued_receive_count = ReceiveBuffers::buffer_count / 2;
 
