@@ -28,12 +28,14 @@ for variant in args:
     time.sleep(float(keys.get("REST", 0)))
     env = dict(os.environ, **{"T_" + k: v for k, v in keys.items()})
     p = subprocess.Popen([root + "/bench/run-fleet", directory, "--no-read-back", *options], env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-    log = []; pinned = False
+    io = []; log = []; pinned = False
     for line in p.stderr:
         log.append(line)
+        if len(log) % 5 == 0 and " s  " in line: io.append((time.time(), int(open("/sys/block/vda/stat").read().split()[6])))
         if "PIN" in keys and not pinned and " warm-up " in line: pinned = True; pin(directory, keys["PIN"])
     open("/tmp/r.log", "w").write("".join(log))
     t = [float(m) for m in re.findall(r" s  (?:warm-up|measure).*p99 +([0-9.]+)", "".join(log))]
     print(f"[{variant}]", p.stdout.read().split(": ")[-1].strip() or "".join(log[-3:]))
     print("   prefill", sum(" prefill " in l for l in log), "s; median/max p99 per 10 s:", " ".join(f"{sorted(t[i:i+10])[len(t[i:i+10])//2]:.1f}/{max(t[i:i+10]):.0f}" for i in range(0, len(t), 10)), flush=True)
+    print("   MB/s per 5 s:", *(int((b[1] - a[1]) / 1953 / (b[0] - a[0])) for a, b in zip(io, io[1:])), flush=True)
     p.wait()

@@ -23,11 +23,11 @@ CompactionPacer::CompactionPacer(const GroupContext& context)
     : context_(context), yield_timer_(context.loop.create_timer([this] { finish_yield(); })) {}
 
 uint32_t CompactionPacer::get_read_block_count() const {
-  return get_space_slack() > 0 ? paced_read_block_count : max_io_block_count;
+  return get_slack() > 0 ? paced_read_block_count : max_io_block_count;
 }
 
 uint32_t CompactionPacer::get_write_block_count() const {
-  return get_space_slack() > 0 ? paced_write_block_count : max_io_block_count;
+  return get_slack() > 0 ? paced_write_block_count : max_io_block_count;
 }
 
 uint32_t CompactionPacer::get_request_count() const {

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/counters.h"
 #include "target/store/parity.h"
+#include "target/store/shared_log_prototype.h"
 
 namespace fencevol {
 namespace {
@@ -215,11 +216,21 @@ uint32_t LogWriter::encode_batch(Batch& batch) {
 
 void LogWriter::write_range(Location location, ByteView data) {
   ++active_write_count_;
-  context_.file->write(location, data, WriteMode::durable, [this] {
-    if (--active_write_count_ == 0) {
-      finish_batch();
-    }
-  });
+  static SharedLog* shared =
+      TUNE(HASSHARED, 0) ? new SharedLog(context_.file->get_path()) : nullptr;
+  if (TUNE(SHARED, 0)) {
+    shared->write({&context_.loop, data, [this] {
+                     --active_write_count_;
+                     finish_batch();
+                   }});
+    return;
+  }
+  context_.file->write(location, data, TUNE(NOSYNC, 0) ? WriteMode::unsynced : WriteMode::durable,
+                       [this] {
+                         if (--active_write_count_ == 0) {
+                           finish_batch();
+                         }
+                       });
 }
 
 void LogWriter::finish_batch() {
