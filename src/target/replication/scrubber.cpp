@@ -1,6 +1,7 @@
 #include "target/replication/scrubber.h"
 
 #include "base/counters.h"
+#include "runtime/loop/concurrency.h"
 
 namespace fencevol {
 namespace {
@@ -43,13 +44,11 @@ Task<ScrubReport> Scrubber::run_pass(Pace pace) {
       co_return report;
     }
     const ChangedExtents part = core_.store.scan_changed_extents(0, *start);
-    std::vector<Task<Status>> tasks;
-    tasks.reserve(part.extents.size());
-    for (const ExtentIndex extent : part.extents) {
-      tasks.push_back(scrub_extent(extent, pace, report));
-    }
+    const auto scrub = [&](uint64_t index) {
+      return scrub_extent(part.extents[index], pace, report);
+    };
     const size_t concurrency = pace == Pace::immediate ? immediate_concurrency : 1;
-    if (!co_await run_concurrently(std::move(tasks), concurrency)) {
+    if (!co_await for_each_index(part.extents.size(), concurrency, scrub)) {
       co_return report;
     }
     start = part.next;

@@ -68,7 +68,8 @@ Task<> Compactor::run_passes() {
 Task<> Compactor::expire_young_segments() {
   while (const std::optional<ClosedSegment> segment = context_.young.take_expired_segment()) {
     context_.segments.pin_segment(segment->index);
-    if (context_.young.is_worth_evacuating(segment->index) && co_await evacuate_segment(*segment)) {
+    if (context_.young.is_worth_evacuating(segment->index, context_.pool.is_space_short()) &&
+        co_await evacuate_segment(*segment)) {
       increment_counter<"store.young_segment_evacuated">();
     } else {
       increment_counter<"store.young_segment_promoted">();

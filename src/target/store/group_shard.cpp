@@ -8,7 +8,7 @@ namespace fencevol {
 namespace {
 
 // The entries and blocks that one call of scan_changed_extents() examines.
-constexpr size_t change_scan_cost = 16384;
+constexpr size_t change_scan_cost = 4096;
 
 }  // namespace
 

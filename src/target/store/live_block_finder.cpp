@@ -74,28 +74,34 @@ Task<std::vector<Location>> LiveBlockFinder::find_dead_blocks(SegmentIndex segme
   SegmentTable& table = context_.segments;
   const uint32_t live_count = table.get_reference_count(segment);
   table.pin_segment(segment);
+  table.start_watching(segment);
   const std::vector<LiveBlock> blocks = co_await find_live_blocks(segment);
   table.unpin_segment(segment);
-  // I17: each found block was live before the search, so only the full count proves that the others
-  // are dead. A read in flight may be of a dead block.
-  if (blocks.empty() || blocks.size() != live_count || table.get_pin_count(segment) > 0) {
+  const Location start = context_.layout.get_start(segment);
+  std::vector<bool> was_live(context_.layout.segment_block_count);
+  for (const Location location : table.stop_watching()) {
+    was_live[location - start] = true;
+  }
+  for (const LiveBlock& block : blocks) {
+    was_live[block.reference.stored.location - start] = true;
+  }
+  // I17: only the full count proves that the summary hides no live block. A read in flight may be
+  // of a dead block.
+  if (std::ranges::count(was_live, true) != live_count || table.get_pin_count(segment) > 0) {
     increment_counter<"store.dead_runs_unproven">();
     co_return {};
   }
-  const Location end = context_.layout.get_summary_location(segment);
+  const uint32_t end = context_.layout.count_blocks_before_summary(start);
   std::vector<Location> dead_locations;
-  auto live = blocks.begin();
-  for (Location location = context_.layout.get_start(segment); location < end; ++location) {
-    if (live != blocks.end() && live->reference.stored.location == location) {
-      ++live;
-    } else {
-      dead_locations.push_back(location);
+  for (uint32_t offset = 0; offset < end; ++offset) {
+    if (!was_live[offset]) {
+      dead_locations.push_back(start + offset);
     }
   }
   for (const auto& [shard, reference] : blocks) {
     context_.summaries.record_block(reference.stored.location, shard->get_shard(), reference.block);
   }
-  context_.summaries.set_writable(segment, live == blocks.end());
+  context_.summaries.set_writable(segment, dead_locations.size() + live_count == end);
   co_return dead_locations;
 }
 

@@ -2,6 +2,11 @@
 
 namespace fencevol {
 
+std::vector<Location> SegmentTable::stop_watching() {
+  watched_segment_.reset();
+  return std::exchange(watched_removals_, {});
+}
+
 void SegmentTable::unpin_segment(SegmentIndex segment) {
   --segments_[segment].pin_count;
   note_if_reclaimable(segment);

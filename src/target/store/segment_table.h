@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <optional>
 #include <vector>
 
 #include "target/store/log_cache.h"
@@ -38,8 +39,12 @@ class SegmentTable {
   }
   void remove_reference(Location location) {
     --total_reference_count_;
-    if (--reference_counts_[layout_.get_segment(location)] == 0) {
-      note_if_reclaimable(layout_.get_segment(location));
+    const SegmentIndex segment = layout_.get_segment(location);
+    if (segment == watched_segment_) {
+      watched_removals_.push_back(location);
+    }
+    if (--reference_counts_[segment] == 0) {
+      note_if_reclaimable(segment);
     }
   }
   // The index no longer refers to the block.
@@ -54,6 +59,10 @@ class SegmentTable {
   }
   uint32_t get_reference_count(SegmentIndex segment) const { return reference_counts_[segment]; }
   uint64_t get_total_reference_count() const { return total_reference_count_; }
+
+  // stop_watching() returns the locations in `segment` that have lost a reference in between.
+  void start_watching(SegmentIndex segment) { watched_segment_ = segment; }
+  std::vector<Location> stop_watching();
 
   // I17: a segment is not freed while I/O on it is in flight.
   void pin_segment(SegmentIndex segment) { ++segments_[segment].pin_count; }
@@ -106,6 +115,8 @@ class SegmentTable {
   // A superset, because recovery and a publication can restore references.
   absl::btree_set<SegmentIndex> reclaimable_segments_;
   uint32_t releasing_count_ = 0;
+  std::optional<SegmentIndex> watched_segment_;
+  std::vector<Location> watched_removals_;
 };
 
 }  // namespace fencevol

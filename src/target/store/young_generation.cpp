@@ -40,10 +40,11 @@ std::optional<ClosedSegment> YoungGeneration::take_expired_segment() {
 }
 
 // At this limit the copies cost as much as compaction does in a store that is half full.
-bool YoungGeneration::is_worth_evacuating(SegmentIndex segment) const {
+bool YoungGeneration::is_worth_evacuating(SegmentIndex segment, bool is_space_short) const {
   const bool is_compaction_behind = count_expired_segments() >= get_size_limit();
   return !is_compaction_behind &&
-         segments_.get_reference_count(segment) <= segment_block_count_ * TUNE(EVAC, 0.4);
+         segments_.get_reference_count(segment) <=
+             segment_block_count_ * (is_space_short ? TUNE(EVACS, 0.6) : TUNE(EVAC, 0.4));
 }
 
 }  // namespace fencevol

@@ -24,7 +24,7 @@ class YoungGeneration {
   uint32_t count_expired_segments() const;
   // Removes the oldest segment beyond the limit. Skips those that have been freed.
   std::optional<ClosedSegment> take_expired_segment();
-  bool is_worth_evacuating(SegmentIndex segment) const;
+  bool is_worth_evacuating(SegmentIndex segment, bool is_space_short) const;
 
  private:
   const uint32_t segment_block_count_;

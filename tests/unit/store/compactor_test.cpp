@@ -163,5 +163,21 @@ TEST_F(CompactorTest, LiveBlockThatTheSummaryLacksIsNeverTakenForDead) {
   EXPECT_EQ(dead_locations->at(1), start + victim_block_count);
 }
 
+TEST_F(CompactorTest, DeadBlocksAreFoundWhileOthersDie) {
+  const Location start = layout_.get_start(victim_);
+  for (uint32_t block = 0; block < victim_block_count; ++block) {
+    context_->summaries.record_block(start + block, metadata_shard, block);
+  }
+  CompactionPacer pacer(*context_);
+  LiveBlockFinder finder(*context_, contents_, pacer);
+  std::vector<Location> dead_locations;
+  TaskScope tasks;
+  tasks.spawn(finder.find_dead_blocks(victim_),
+              [&](std::vector<Location> locations) { dead_locations = std::move(locations); });
+  discard_leading_blocks(victim_block_count / 2);
+  ASSERT_TRUE(simulator_.run_until([&] { return !dead_locations.empty(); }));
+  EXPECT_EQ(dead_locations.front(), start + victim_block_count);
+}
+
 }  // namespace
 }  // namespace fencevol
