@@ -179,5 +179,33 @@ TEST_F(CompactorTest, DeadBlocksAreFoundWhileOthersDie) {
   EXPECT_EQ(dead_locations.front(), start + victim_block_count);
 }
 
+// I18: the log waits for a segment, so no further event wakes the compactor.
+TEST_F(CompactorTest, CancelledDestinationWithoutLiveBlocksIsFreed) {
+  compactor_->get_destinations().add_dead_runs(victim_,
+                                               {layout_.get_start(victim_) + victim_block_count});
+  simulator_.run_task(checkpoints_->start());
+  discard_leading_blocks(victim_block_count);
+  compactor_->start();
+  simulator_.run_for(10s);
+  EXPECT_EQ(context_->segments.count_reclaimable_segments(), 0U);
+  EXPECT_TRUE(shared_.pool.can_allocate_segment(SegmentUse::log));
+}
+
+// I17: format version 1 stores data in the last blocks of a segment.
+TEST_F(CompactorTest, SummaryDoesNotOverwriteALiveBlock) {
+  const BlockMask mask = BlockMask::make_single(0);
+  contents_.front().apply_entry(InstallEntry{.blocks = {1, mask}, .mapped = mask, .source_lsn = 2},
+                                {StoredBlock{layout_.get_summary_location(victim_)}});
+  CompactionPacer pacer(*context_);
+  LiveBlockFinder finder(*context_, contents_, pacer);
+  ASSERT_FALSE(simulator_.run_task(finder.find_dead_blocks(victim_)).empty());
+  simulator_.run_task(context_->summaries.write_summary(*context_->file, victim_));
+
+  Bytes block(block_size);
+  harness_.get_file().read_bytes(uint64_t{layout_.get_summary_location(victim_)} * block_size,
+                                 block);
+  EXPECT_TRUE(block == Bytes(block_size));
+}
+
 }  // namespace
 }  // namespace fencevol
