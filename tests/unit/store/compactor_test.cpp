@@ -207,5 +207,13 @@ TEST_F(CompactorTest, SummaryDoesNotOverwriteALiveBlock) {
   EXPECT_TRUE(block == Bytes(block_size));
 }
 
+// A root of format version 1 can name such a location.
+TEST_F(CompactorTest, LocationInTheSummaryIsNotResumed) {
+  DestinationQueue destinations(*context_);
+  destinations.resume_segment(layout_.get_summary_location(victim_));
+  ASSERT_EQ(context_->segments.get_state(victim_), SegmentState::closed);
+  EXPECT_EQ(destinations.get_resume_location(), no_location);
+}
+
 }  // namespace
 }  // namespace fencevol
