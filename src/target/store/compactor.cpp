@@ -66,17 +66,17 @@ Task<> Compactor::run_passes() {
 }
 
 Task<> Compactor::expire_young_segments() {
-  while (const std::optional<ClosedSegment> segment = context_.young.take_expired_segment()) {
-    context_.segments.pin_segment(segment->index);
-    if (context_.young.is_worth_evacuating(segment->index, context_.pool.is_space_short()) &&
-        co_await evacuate_segment(*segment)) {
+  while (const auto expiry = context_.young.take_expired_segment(context_.pool.is_space_short())) {
+    const SegmentIndex segment = expiry->segment.index;
+    context_.segments.pin_segment(segment);
+    if (expiry->is_worth_evacuating && co_await evacuate_segment(expiry->segment)) {
       increment_counter<"store.young_segment_evacuated">();
-    } else {
+    } else if (context_.segments.get_reference_count(segment) > 0) {
       increment_counter<"store.young_segment_promoted">();
-      context_.segments.promote_segment(segment->index);
-      co_await context_.summaries.write_summary(*context_.file, segment->index);
+      context_.segments.promote_segment(segment);
+      co_await context_.summaries.write_summary(*context_.file, segment);
     }
-    context_.segments.unpin_segment(segment->index);
+    context_.segments.unpin_segment(segment);
     reclaim_segments(true);
   }
 }
@@ -102,12 +102,11 @@ Task<std::vector<RankedSegment>> Compactor::choose_victims() {
   std::vector<RankedSegment> victims;
   if (const uint32_t deficit = context_.pool.get_deficit();
       deficit > 0 && reclaim_segments(false) < deficit) {
+    victims = co_await rank_segments(context_, pacer_, RankingPurpose::evacuation,
+                                     get_pass_segment_count(context_.layout),
+                                     destinations_.count_reservable_blocks());
     // I18: the queued destinations may hold all the garbage.
-    do {
-      victims = co_await rank_segments(context_, pacer_, RankingPurpose::evacuation,
-                                       get_pass_segment_count(context_.layout),
-                                       destinations_.count_reservable_blocks());
-    } while (victims.empty() && destinations_.cancel_dead_runs());
+    is_change_pending_ |= victims.empty() && destinations_.cancel_dead_runs();
   }
   const double score = victims.empty() ? 0 : victims.front().score;
   if (score < context_.pool.publish_victim_score(context_.group, score) / 2) {
@@ -143,8 +142,9 @@ Task<> Compactor::replenish_dead_runs() {
     if (destinations_.count_queued_blocks() >= 2 * min_block_count) {
       break;
     }
-    if (context_.segments.is_current(candidate.segment)) {
-      const SegmentIndex segment = candidate.segment.index;
+    const SegmentIndex segment = candidate.segment.index;
+    if (context_.segments.is_current(candidate.segment) &&
+        context_.segments.get_pin_count(segment) == 0) {
       destinations_.add_dead_runs(segment, co_await finder_.find_dead_blocks(segment));
     }
   }

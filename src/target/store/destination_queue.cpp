@@ -55,6 +55,7 @@ bool DestinationQueue::cancel_dead_runs() {
              increment_counter<"store.dead_runs_cancelled">();
              context_.segments.close_segment(destination.segment.index,
                                              destination.segment.close_clock);
+             context_.summaries.evict_summary(destination.segment.index);
            }
            return is_unused;
          }) > 0;

@@ -171,7 +171,7 @@ bool LogWriter::assign_batch_position(Batch& batch) {
 void LogWriter::close_segment(SegmentIndex segment, bool has_room_for_summary) {
   context_.segments.close_segment(segment, context_.pool.get_clock());
   context_.summaries.set_writable(segment, has_room_for_summary);
-  context_.young.add_segment(segment);
+  context_.young.add_segment(segment, std::exchange(segment_data_block_count_, 0));
 }
 
 uint32_t LogWriter::encode_batch(Batch& batch) {
@@ -254,6 +254,8 @@ void LogWriter::finish_batch() {
                               std::move(entry_blocks[index]));
   }
   const uint32_t block_count = batch.header.get_block_count();
+  segment_data_block_count_ = std::min(segment_data_block_count_ + batch.header.data_block_count,
+                                       layout.segment_block_count);
   cursor_ = {cursor_.sequence + 1, batch.placement.get_next_location(layout, block_count)};
   if (cursor_.location == no_location) {
     close_segment(layout.get_segment(batch.placement.start), false);

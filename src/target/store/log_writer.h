@@ -72,6 +72,7 @@ class LogWriter {
   LogWriterHandler& handler_;
   BatchBufferPool buffers_;
   LogCursor cursor_;
+  uint32_t segment_data_block_count_ = 0;  // In the open segment.
   Bytes last_parity_;  // Of the last batch that was written, until the next one takes it.
   std::deque<Batch> batches_;
   uint32_t active_write_count_ = 0;  // For the first batch.

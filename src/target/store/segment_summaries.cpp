@@ -17,9 +17,16 @@ void SegmentSummaries::set_writable(SegmentIndex segment, bool is_writable) {
   get_or_create_summary(segment).is_writable = is_writable && layout_.get_summary_block_count() > 0;
 }
 
+void SegmentSummaries::evict_summary(SegmentIndex segment) {
+  if (layout_.get_size() > gibibyte) {
+    drop_summary(segment);
+  }
+}
+
 Task<> SegmentSummaries::write_summary(StoreFile& file, SegmentIndex segment) {
   const auto found = summaries_.find(segment);
   if (found == summaries_.end() || !found->second.is_writable) {
+    evict_summary(segment);
     co_return;
   }
   AlignedBuffer buffer(size_t{layout_.get_summary_block_count()} * block_size);

@@ -39,6 +39,8 @@ class SegmentSummaries {
 
   bool is_in_memory(SegmentIndex segment) const { return summaries_.contains(segment); }
   void drop_summary(SegmentIndex segment) { summaries_.erase(segment); }
+  // The same, unless the store is so small that all its summaries may stay in memory.
+  void evict_summary(SegmentIndex segment);
 
   // For these two, `segment` is closed and pinned.
   //

@@ -14,24 +14,37 @@ namespace fencevol {
 
 class YoungGeneration {
  public:
+  struct Expiry {
+    ClosedSegment segment;
+    bool is_worth_evacuating = false;
+  };
+
   // `cache_size` is the group's part of the cache, in bytes.
   YoungGeneration(const StoreLayout& layout, const SegmentTable& segments, uint64_t cache_size);
 
-  // `segment` has just been closed.
-  void add_segment(SegmentIndex segment);
+  // `segment` has just been closed, after `block_count` data blocks were written to it.
+  void add_segment(SegmentIndex segment, uint32_t block_count);
   // In segments.
   uint32_t get_size_limit() const;
   uint32_t count_expired_segments() const;
   // Removes the oldest segment beyond the limit. Skips those that have been freed.
-  std::optional<ClosedSegment> take_expired_segment();
-  bool is_worth_evacuating(SegmentIndex segment, bool is_space_short) const;
+  std::optional<Expiry> take_expired_segment(bool is_space_short);
 
  private:
+  struct Member {
+    ClosedSegment segment;
+    uint32_t written_count = 0;
+    uint32_t half_age_live_count = 0;
+  };
+
+  bool is_worth_evacuating(const Member& member, bool is_space_short) const;
+
   const uint32_t segment_block_count_;
   const uint64_t usable_block_count_;
   const uint64_t cache_block_count_;
   const SegmentTable& segments_;
-  std::deque<ClosedSegment> members_;
+  std::deque<Member> members_;
+  size_t unsampled_count_ = 0;  // The newest members, which have not reached half of the age limit.
 };
 
 }  // namespace fencevol

@@ -104,8 +104,11 @@ class DamageTest : public testing::TestWithParam<Damage>, public StoreHarness {
     if (GetParam() == Damage::unreadable) {
       get_file().make_unreadable(offset);
     } else if (GetParam() == Damage::flipped_bit) {
-      // No checksum covers the padding after a superblock, which is shorter than two headers.
-      const size_t range = (location < superblock_copy_count ? 1 : 2) * batch_header_size;
+      // No checksum covers the padding after a superblock.
+      const size_t range =
+          location < superblock_copy_count
+              ? sizeof(ChecksummedPrefix) + get_checksummed_payload(read_block(location)).size()
+              : 2 * batch_header_size;
       get_file().flip_bit(offset + simulator.get_random().draw_index(range), 0);
     } else {
       get_file().write_pages(offset, Bytes(block_size), WriteMode::durable);

@@ -92,6 +92,13 @@ TEST_F(GenerationTest, SequentialOverwritesAreNotCopied) {
   expect_contents_across_power_loss();
 }
 
+// A quarter of the blocks outlives the young generation.
+TEST_F(GenerationTest, UniformOverwritesOfASmallRangeAreMostlyNotCopied) {
+  write_sequentially(1280);
+  overwrite_uniformly(store_block_count);
+  EXPECT_LT(get_store().get_statistics().compaction_bytes, store_size / 8);
+}
+
 TEST_F(GenerationTest, FullStoreCopiesAboutWhatItReceivesAndScansNoIndex) {
   const uint64_t scan_count = count_index_scans();
   write_sequentially(get_store().get_statistics().capacity_block_count - record_block_count);
