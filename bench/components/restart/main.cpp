@@ -23,6 +23,8 @@ namespace {
 
 const uint32_t group_count = ClusterConfig().shard_group_count;
 constexpr uint64_t writes_per_checkpoint = 131072;  // As in a store of 16 GiB or more.
+// Only a complete sweep stores the whole index, and it is slow during these first overwrites.
+constexpr uint64_t short_stream_write_count = 20 * writes_per_checkpoint;
 // With their headers, these are slightly less than the 512 MiB of log that start a checkpoint.
 constexpr uint32_t log_record_count = 1900;
 constexpr uint32_t blocks_per_record = 64;
@@ -151,8 +153,10 @@ Task<Status> fill_store(NodeContext context, std::vector<EventLoop*> loops, Opti
   shared.pool.finish_claims(std::vector<bool>(layout.segment_count), [] {});
 
   const uint64_t extent_count = options.fill_size / extent_size / group_count;
-  const auto write_count = static_cast<uint64_t>(
-      options.overwrite_fraction * static_cast<double>(extent_count * blocks_per_extent));
+  const auto write_count =
+      short_stream_write_count +
+      static_cast<uint64_t>(options.overwrite_fraction *
+                            static_cast<double>(extent_count * blocks_per_extent));
   std::vector<std::optional<GroupFiller>> fillers(group_count);
   const auto fill_group = [&](uint32_t group) {
     const SegmentIndex first = first_data_segment + group * group_size;
