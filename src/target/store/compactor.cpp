@@ -65,7 +65,8 @@ Task<> Compactor::run_passes() {
 }
 
 Task<> Compactor::expire_young_segments() {
-  while (const auto expiry = context_.young.take_expired_segment(context_.pool.is_space_short())) {
+  while (const auto expiry = context_.young.take_expired_segment(
+             context_.pool.is_space_short() ? old_live_count_ : 0)) {
     const SegmentIndex segment = expiry->segment.index;
     context_.segments.pin_segment(segment);
     if (expiry->is_worth_evacuating && co_await evacuate_segment(expiry->segment)) {
@@ -135,8 +136,15 @@ Task<> Compactor::replenish_dead_runs() {
   if (!context_.pool.is_space_short() || destinations_.count_queued_blocks() >= min_block_count) {
     co_return;
   }
-  for (const RankedSegment& candidate :
-       co_await rank_segments(context_, pacer_, RankingPurpose::filling, max_candidate_count)) {
+  const std::vector<RankedSegment> candidates =
+      co_await rank_segments(context_, pacer_, RankingPurpose::filling, max_candidate_count);
+  old_live_count_ = candidates.empty()
+                        ? 0
+                        : context_.segments.get_reference_count(candidates.front().segment.index);
+  if (old_live_count_ < context_.layout.segment_block_count / 4) {
+    co_return;  // Evacuating such a segment costs about as much, and keeps the writes sequential.
+  }
+  for (const RankedSegment& candidate : candidates) {
     if (destinations_.count_queued_blocks() >= 2 * min_block_count) {
       break;
     }

@@ -38,6 +38,7 @@ class Compactor {
   LiveBlockFinder finder_;
   DestinationQueue destinations_;
   BlockMover mover_;
+  uint32_t old_live_count_ = 0;  // Of the best candidate for filling, at the last ranking.
   bool is_change_pending_ = false;
   Condition has_changed_;
   std::unique_ptr<Timer> garbage_timer_;

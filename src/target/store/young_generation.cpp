@@ -3,10 +3,10 @@
 namespace fencevol {
 namespace {
 
-// The largest live fraction that is evacuated. Once space is short, a promoted segment is also
-// compacted later, and must then be read.
-constexpr double live_limit = 0.4;
-constexpr double short_space_live_limit = 0.7;
+// A segment with at most this live fraction is evacuated to keep the log small. Up to the higher
+// fraction, it is evacuated if waiting does not make the old segments any sparser.
+constexpr double min_live_limit = 0.4;
+constexpr double max_live_limit = 0.7;
 constexpr double min_survival_increase = 1.15;
 
 }  // namespace
@@ -39,27 +39,28 @@ uint32_t YoungGeneration::count_expired_segments() const {
   return members_.size() - std::min<size_t>(members_.size(), get_size_limit());
 }
 
-std::optional<YoungGeneration::Expiry> YoungGeneration::take_expired_segment(bool is_space_short) {
+std::optional<YoungGeneration::Expiry> YoungGeneration::take_expired_segment(
+    uint32_t old_live_count) {
   while (count_expired_segments() > 0) {
     const Member oldest = members_.front();
     members_.pop_front();
     if (segments_.is_current(oldest.segment)) {
-      return Expiry{oldest.segment, is_worth_evacuating(oldest, is_space_short)};
+      return Expiry{oldest.segment, is_worth_evacuating(oldest, old_live_count)};
     }
   }
   return std::nullopt;
 }
 
-bool YoungGeneration::is_worth_evacuating(const Member& member, bool is_space_short) const {
+bool YoungGeneration::is_worth_evacuating(const Member& member, uint32_t old_live_count) const {
   const double live_count = segments_.get_reference_count(member.segment.index);
   const double half_age_count = member.half_age_live_count;
   // Under uniform overwrites, the same fraction survives each half of the age, so waiting pays.
   const bool are_survivors_colder =
       live_count * member.written_count >= min_survival_increase * half_age_count * half_age_count;
   const bool is_compaction_behind = count_expired_segments() >= get_size_limit();
-  return are_survivors_colder && !is_compaction_behind &&
-         live_count <=
-             segment_block_count_ * (is_space_short ? short_space_live_limit : live_limit);
+  const double live_limit = std::clamp<double>(
+      old_live_count, min_live_limit * segment_block_count_, max_live_limit * segment_block_count_);
+  return are_survivors_colder && !is_compaction_behind && live_count <= live_limit;
 }
 
 }  // namespace fencevol

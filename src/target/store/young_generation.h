@@ -27,8 +27,9 @@ class YoungGeneration {
   // In segments.
   uint32_t get_size_limit() const;
   uint32_t count_expired_segments() const;
-  // Removes the oldest segment beyond the limit. Skips those that have been freed.
-  std::optional<Expiry> take_expired_segment(bool is_space_short);
+  // Removes the oldest segment beyond the limit. Skips those that have been freed. `old_live_count`
+  // is that of the best old segment while space is short, and otherwise 0.
+  std::optional<Expiry> take_expired_segment(uint32_t old_live_count);
 
  private:
   struct Member {
@@ -37,7 +38,7 @@ class YoungGeneration {
     uint32_t half_age_live_count = 0;
   };
 
-  bool is_worth_evacuating(const Member& member, bool is_space_short) const;
+  bool is_worth_evacuating(const Member& member, uint32_t old_live_count) const;
 
   const uint32_t segment_block_count_;
   const uint64_t usable_block_count_;

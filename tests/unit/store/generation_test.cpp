@@ -92,6 +92,15 @@ TEST_F(GenerationTest, SequentialOverwritesAreNotCopied) {
   expect_contents_across_power_loss();
 }
 
+// Half of the blocks outlives the young generation, but each old segment then dies as a whole.
+TEST_F(GenerationTest, StreamBesideHotBlocksIsMostlyNotCopied) {
+  for (BlockIndex index = 0; index < 2 * store_block_count; index += 4) {
+    const BlockIndex first = 4 + index % (store_block_count * 5 / 16);
+    write_blocks({0, 1, 2, first, first + 1, first + 2, first + 3});
+  }
+  EXPECT_LT(get_store().get_statistics().compaction_bytes, store_size / 8);
+}
+
 // A quarter of the blocks outlives the young generation.
 TEST_F(GenerationTest, UniformOverwritesOfASmallRangeAreMostlyNotCopied) {
   write_sequentially(1280);
