@@ -19,6 +19,8 @@ are history; [docs/](../docs/) describes the present.
 - [store-design](store-design.md): A log-structured store, against a write-ahead log with updates in place
 - [store-checkpoints](store-checkpoints.md): Checkpoints and the index
 - [store-compaction](store-compaction.md): Compaction: finding a victim's blocks, the policy, the pacing
+- [store-generations](store-generations.md): A reused log, dead runs, summaries, and why the disk still throttles
+- [shared-log](shared-log.md): One log write for all threads of a target
 - [target-cache](target-cache.md): A block cache on the targets
 - [store-faults](store-faults.md): Foreign devices, lost stores and bad blocks
 - [space-limits](space-limits.md): Keeping every shard within one store

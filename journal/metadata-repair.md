@@ -54,3 +54,10 @@ the loss. A mask of overwritten blocks makes lost data behave like a corrupt dat
   skipped deltas. The primary stores the loss.
 - "One pass frees everything." An extent that was mapped twice loses both mappings, and is leaked only
   afterwards. `LostJournalTest.AJournalWithoutWriteIntentsMakesEveryDiskWaitForTheRepair` found it.
+
+## A test that damaged the wrong journal
+
+`test_lost_journal_block_fails_only_ranges_that_it_may_have_mapped` failed in 3 of 500 runs: the replay succeeded although both copies were
+damaged. A stale page cache was the first guess, and direct reads refuted it. The damaged block belonged to host-0. Ids follow the order
+of the joins, and the test had assumed that host-1 has id 1. With the id looked up, 500 runs passed, 8 of them with the other order.
+A model-labelled second reading found the test as strict as before.

@@ -3,7 +3,7 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
 and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-five later checks repeated them, and [the last one](#the-check-with-outages) is of today's code.
+five later checks repeated them, and [the last one](#the-check-of-the-generational-store) is of the newest store.
 
 ## Choices
 
@@ -360,3 +360,13 @@ run no longer reaches a lost registry with an unreliable summary; `client_regist
 - The history does not show the order of lock grants, the cause of a lost lock, bit clear, or a flush
   on another connection. `tests/cluster` has a test of each but the first, which is a unit test.
 - On separate machines, machines with hosts lose power but are not replaced, because they hold the record.
+
+## The check of the generational store
+
+A model-labelled check of f163d2b ran the long run's load for 20 minutes in three configurations: stores of 128 and 256 MiB at 90 to 94% of
+their capacity, with 141 crashes of one target, 170 of both, and 341 power losses. There was no violation in 1,240,457 requests. It filled
+22,480 segments, and no block was repaired from the peer; each replica alone then served a full read-back.
+
+It noticed dropped syncs, and a checkpoint without its sync. It did not notice dead runs that were filled before their checkpoint;
+only `CompactorTest` does. `run-long` itself ignores the repair counters, so it would pass a store fault that the peer repairs.
+Six times a rejoining target of equal size reported a full store, and recovered by itself.
