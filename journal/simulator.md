@@ -201,3 +201,9 @@ Seeds 30,000,001 to 30,100,000 at aed6d1c, of which none failed.
 | `fault.final_power_cycle` | 30,058 | 30,058 | `fault.slow_links` | 58,861 | 31,160 |
 | `fault.follower_disks_stalled` | 58,579 | 31,416 | `fault.stalled_disk` | 22,974 | 16,928 |
 | `fault.kill` | 293,407 | 63,416 | `fault.volume_growth` | 49,319 | 28,158 |
+
+## An operator who trusted an old report
+
+Seed 94005884 failed on 0e7c6a8 with "the override discarded committed records". A target's older disk held every commit and was accepted. The target
+served a new epoch, while a cut hid its reports. The simulated operator took its last report for a refusal, and put back the replaced disk, which lacked
+that epoch. The monitors rightly refused it. The operator now restores a disk only if the floor is no newer than the epoch of the fault.

@@ -66,15 +66,18 @@ void start_nodes(SimulatedCluster& cluster, const ClusterNode* absent_node = nul
 }
 
 // Returns nothing while `status` shows neither that the target's disk is refused nor that it
-// serves.
-std::optional<bool> is_disk_refused(const ClusterStatus& status, TargetId target) {
+// serves. `fault_view` is the view in which the target got that disk.
+std::optional<bool> is_disk_refused(const ClusterStatus& status, const View& fault_view,
+                                    TargetId target) {
   const TargetStatus& node = status.targets.at(to_integer(target));
   bool is_accepted = node.shards.size() == status.shards.size();
   for (const ShardReport& report : node.shards) {
     const ShardEntry& entry = status.view.get_shard(report.shard);
-    // The last report of a serving target can be older than the floor.
+    // The last report of a serving target can be older than the floor. A floor of a later epoch
+    // was written after the fault, so the original disk does not reach it either.
     if (entry.in_sync == std::vector{target} && report.role == ReplicaRole::waiting &&
-        report.last_position < entry.committed_floor) {
+        report.last_position < entry.committed_floor &&
+        entry.committed_floor.epoch <= fault_view.get_shard(report.shard).epoch) {
       return true;
     }
     is_accepted = is_accepted && status.shards.at(to_integer(report.shard)).is_serving;
@@ -116,6 +119,7 @@ Task<> restore_old_sole_copy(FaultContext& context) {
     node->machine.cut_power();
     const Snapshots current_disks = take_snapshots(cluster);
     restore_snapshots({node}, old_disks);
+    const View fault_view = cluster.get_observer().get_view();
     std::vector<ClusterNode*> hosts;
     while (ClusterNode* host = context.claim_node(Role::host)) {
       context.record_disruption(*host, 1s);
@@ -132,7 +136,8 @@ Task<> restore_old_sole_copy(FaultContext& context) {
     for (int count = 0; !is_refused && count < 300; ++count) {
       co_await context.sleep_until_burst(1s);
       const Result<ClusterStatus> status = co_await cluster.fetch_status();
-      is_refused = status && status->has_quorum ? is_disk_refused(*status, target) : std::nullopt;
+      is_refused = status && status->has_quorum ? is_disk_refused(*status, fault_view, target)
+                                                : std::nullopt;
     }
     if (is_refused.value_or(false)) {
       context.record_fault("current_disks_restored", "by the operator");
