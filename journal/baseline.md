@@ -69,3 +69,51 @@ infers an overload.)
 transactions instead of 10,000. The scenario was wrong, and was made stricter (review.md). The one
 later `host-killed` run passed its checks on a saturated disk, where unrelated requests had queued for
 20 s before the fault, so its stall says nothing about the fault.
+
+## The first release against the baseline
+
+"Current" is the first release here.
+
+### Against the first working version
+
+The baseline is commit `8a6c831`. Each cell has three alternating runs.
+
+| Saved write, in ms | Baseline | Current |
+|---|---|---|
+| One client, p50 | 0.61, 0.64, 0.67 | 0.45, 0.43, 0.40 |
+| 50,000 ops/s, p99 | 5.8, 5.9, 7.2 | 2.4, 7.9, 2.5 |
+| 72,000 ops/s, p50 | 3.2, 2.2, 2.1 | 1.5, 1.5, 1.5 |
+| The same, p99 of the median second | 9.3, 6.6, 6.4 | 3.2, 3.3, 3.3 |
+| The same, **p99 of the whole run** | 16, 14, 10 | **71, 38, 25** |
+
+The current version is twice as fast in a typical second, and **worse in the tail of these long runs** near the
+disk's limit: each run had seconds with a p99 of 60 to 250 ms. It issues twice as many disk requests,
+which may cost more while the disk is throttled; that has not been measured. Its targets use 5.7 cores at
+50,000 ops/s, and the baseline's 2.4, because they poll.
+
+### Long runs on 20 cores
+
+These are four alternating runs of 60 s at 72,000 ops/s, with `fencevol-bench run fleet` under `taskset -c 0-19`.
+Builds and tests ran on the other 12 cores, and could use the same disk. Each cluster was new, its stores
+were not filled with zeros, and it ran for 50 s after the prefill, so that compaction had started.
+The first three current runs are of `21f47a4` plus `ebffd7b`, with their since removed
+[deferral of compaction](slow-disk.md) switched off; the second followed another run on its
+cluster. The fourth is of `b6d1057`. Both versions were driven by the generator of `21f47a4`.
+
+| Saved write, in ms | Baseline | Current |
+|---|---|---|
+| p50 | 3.5, 2.9, 223, 4.3 | 1.7, 1.5, 3.9, 1.3 |
+| p99 of the median second | 13, 11, 566, 13 | 6.3, 7.3, 37, 6.7 |
+| **p99 of the whole run** | 16, 13, 2,080, 15 | **7.7, 14, 53, 7.0** |
+| p99.9 | 45, 28, 2,785, 155 | 31, 60, 131, 33 |
+
+| The machine in those runs | Baseline | Current |
+|---|---|---|
+| Probe before the run: synced 4 KiB write, p50 in ms | 0.21, 0.19, 0.24, 0.22 | 0.25, 0.20, 0.24, 0.17 |
+| The same: GB/s for 128 MiB, which the disk does not sustain | 5.0, 4.2, 4.0, 4.1 | 4.7, 4.2, 3.3, 3.4 |
+| Written to the disk during the run, MB/s | 677, 687, 621, 684 | 735, 701, 714, 741 |
+| Steal time: cores that the hypervisor withheld | 0.1, 0.0, 2.3, 0.0 | 0.1, 0.0, 0.8, 0.0 |
+
+Every run misses the target of 5 ms. The tail is better than the baseline's in three of the four pairs,
+though steal time distorts the third. No change is known to explain the difference from the runs on
+32 cores, so their tail does not count as fixed.
