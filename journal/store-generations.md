@@ -98,6 +98,8 @@ reasons; neither was isolated.
 
 The development machine's disk throttles later. There the job had a p99 of 25 s before the change. With filling it had 0.93 s (steal 2.6),
 9.9 ms (steal 0.33, with variants rotating) and 232 ms (beside a fault test); with copying 2.8 and 0.33 s (steal 1.5 and 3.9).
+The final code, unpinned and alone on that machine, had no backlog in one run: p50 2.2 ms, p99 6.6, p99.9 14, at 7.8 + 0.0 KB per operation and a steal time of 0.11.
+It passed `check` and the read-back. One pinned run in memory had 0.93, 4.95 and 14 ms (steal 0.50).
 
 ## Safety of filling
 
