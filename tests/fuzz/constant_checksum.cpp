@@ -12,4 +12,8 @@ uint64_t compute_crc64(ByteView /*data*/) {
   return 0x600dc0de;
 }
 
+uint64_t compute_keyed_checksum(ByteView /*data*/, uint64_t /*key*/) {
+  return 0x600dc0de;
+}
+
 }  // namespace fencevol

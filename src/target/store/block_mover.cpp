@@ -99,8 +99,9 @@ Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
   }
   context_.statistics.compaction_read_bytes += size_t{plan.get_block_count()} * block_size;
   const TimePoint start_time = context_.loop.get_time();
-  read_buffer_ = co_await await_callback<AlignedBuffer>(
+  TransferResult result = co_await await_callback<TransferResult>(
       [&](auto done) { context_.file->read(plan, std::move(read_buffer_), std::move(done)); });
+  read_buffer_ = std::move(result.buffer);
   co_await pacer_.pause_after_io(start_time);
 
   for (size_t index = 0; index < buffer_indexes.size(); ++index) {

@@ -63,7 +63,7 @@ struct ShardSummary {
 struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
-               ShardStateVersion1, ShardSummary, ShardState, DropStagedBlocks>
+               ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks, ShardState>
       body;
 };
 

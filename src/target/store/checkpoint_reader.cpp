@@ -100,8 +100,8 @@ class StreamReader {
         {piece_block_count_, layout.count_remaining_blocks(location), root_.end - next_position_});
     next_position_ += piece->block_count;
     context_.file->read(TransferPlan({location, piece->block_count}), std::move(buffer),
-                        [piece](AlignedBuffer filled) {
-                          piece->buffer = std::move(filled);
+                        [piece](TransferResult filled) {
+                          piece->buffer = std::move(filled.buffer);
                           piece->is_read.notify_all();
                         });
   }

@@ -154,12 +154,12 @@ void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> d
   }
   AlignedBuffer output(size_t{plan.get_block_count()} * block_size);
   if (copy_cached_blocks(read.blocks, output)) {
-    finish_read(read, output);
+    finish_read(read, {std::move(output)});
     return;
   }
   context_.file->read(plan, std::move(output),
-                      [this, read = std::move(read)](const AlignedBuffer& buffer) mutable {
-                        finish_read(read, buffer);
+                      [this, read = std::move(read)](const TransferResult& result) mutable {
+                        finish_read(read, result);
                       });
 }
 
@@ -183,13 +183,18 @@ void GroupShard::drop_cached_blocks(const BlockSet& blocks) {
   });
 }
 
-void GroupShard::finish_read(PendingRead& read, const AlignedBuffer& buffer) {
+void GroupShard::finish_read(PendingRead& read, const TransferResult& result) {
+  const AlignedBuffer& buffer = result.buffer;
+  BlockMask unreadable;
   size_t index = 0;
   size_t intact_count = 0;
   read.mapped.for_each_block([&](uint32_t offset) {
     const ByteView data = get_blocks(buffer, index, 1);
     context_.segments.unpin_segment(context_.layout.get_segment(read.blocks[index].location));
-    if (compute_crc32c(data) != read.blocks[index].checksum) {
+    if (result.is_unreadable(index)) {
+      unreadable.set(offset);
+    }
+    if (result.is_unreadable(index) || compute_crc32c(data) != read.blocks[index].checksum) {
       increment_counter<"store.corrupt_block_read">();
       ++context_.statistics.corrupt_block_count;
       read.corrupt.set(offset);
@@ -199,7 +204,9 @@ void GroupShard::finish_read(PendingRead& read, const AlignedBuffer& buffer) {
     ++index;
   });
   compactor_.on_references_dropped();
-  read.done({{read.mapped - read.corrupt, get_blocks(buffer, 0, intact_count)}, read.corrupt});
+  read.done({{read.mapped - read.corrupt, get_blocks(buffer, 0, intact_count)},
+             read.corrupt,
+             unreadable});
 }
 
 BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {

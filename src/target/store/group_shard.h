@@ -65,7 +65,7 @@ class GroupShard final : public ShardStore {
   };
 
   bool copy_cached_blocks(std::span<const StoredBlock> blocks, const AlignedBuffer& output) const;
-  void finish_read(PendingRead& read, const AlignedBuffer& buffer);
+  void finish_read(PendingRead& read, const TransferResult& result);
   void replace_state(const ShardState& state, LogEntryBody entry);
   void rebuild_appended_state(Lsn last_lsn);
   void check_tail_is_empty() const;

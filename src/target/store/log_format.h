@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "protocol/record.h"
-#include "target/store/staging.h"
+#include "target/store/old_states.h"
 #include "target/store/superblock.h"
 
 namespace fencevol {
@@ -35,17 +35,9 @@ struct RepairEntry {
   Location corrupt_location = no_location;
 };
 
-// ShardState as format version 1 stored it, without a quota. It is only read.
-struct ShardStateVersion1 {
-  ShardState convert_to_state() const { return {position, epoch_starts, hosts, {}}; }
-
-  LogPosition position;
-  std::vector<LogPosition> epoch_starts;
-  std::map<HostId, HostRecord> hosts;
-};
-
 using LogEntryBody = std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1,
-                                  ClearEntry, RepairEntry, ShardState, StagedPublication>;
+                                  ClearEntry, RepairEntry, ShardStateVersion2,
+                                  StagedPublicationVersion2, ShardState, StagedPublication>;
 
 struct LogEntry {
   ShardId shard{};

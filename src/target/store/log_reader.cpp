@@ -48,6 +48,8 @@ bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
       position = record->position;
     } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
       position = state->position;
+    } else if (const auto* old_state = std::get_if<ShardStateVersion2>(&entry.body)) {
+      position = old_state->state.position;
     }
     if (position.lsn != 0) {
       last_positions[entry.shard] = position;
@@ -332,10 +334,10 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
       plan.add_block(layout.get_start(first + index / header_copy_count) +
                      index % header_copy_count);
     }
-    const uint64_t unreadable_count = file.get_unreadable_block_count();
-    buffer = co_await await_callback<AlignedBuffer>(
+    TransferResult result = co_await await_callback<TransferResult>(
         [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
-    if (file.get_unreadable_block_count() > unreadable_count) {
+    buffer = std::move(result.buffer);
+    if (!result.unreadable_indexes.empty()) {
       for (LogSegments& group : groups) {
         group.read_status = file.make_read_error();
       }

@@ -30,6 +30,10 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
         perform_operation(std::move(state));
       },
       [&](const ShardStateVersion1& state) { apply_entry(state.convert_to_state(), {}); },
+      [&](const ShardStateVersion2& state) { apply_entry(state.convert_to_state(), {}); },
+      [&](const StagedPublicationVersion2& publication) {
+        publish_staged_blocks(publication.convert_to_publication());
+      },
       [&](const ClearEntry& /*entry*/) { perform_operation(ClearShard{}); },
       [&](const RepairEntry& entry) {
         relocate_block({entry.block, 0, {entry.corrupt_location, blocks.front().checksum}},
@@ -213,6 +217,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
       },
       [&](const ShardState& state) { state_ = state; },
       [&](const ShardStateVersion1& state) { state_ = state.convert_to_state(); },
+      [&](const ShardStateVersion2& state) { state_ = state.convert_to_state(); },
       [&](const ShardSummary& summary) {
         change_floor_ = summary.change_floor;
         oldest_tracked_lsn_ = summary.oldest_tracked_lsn;

@@ -22,6 +22,9 @@ namespace fencevol {
 struct StoreReadResult {
   BlockData blocks;   // Valid until the callback returns. Excludes the corrupt blocks.
   BlockMask corrupt;  // Unreadable, or different from their checksum.
+  // The subset of `corrupt` whose read failed with an I/O error. Their stored bytes are unknown,
+  // and a later read may return them intact.
+  BlockMask unreadable;
 };
 
 struct ChangedExtents {

@@ -17,8 +17,8 @@ uint32_t TransferPlan::add_block(Location location, uint32_t max_gap) {
 }
 
 struct StoreFile::PendingRead {
-  AlignedBuffer buffer;
-  Callback<AlignedBuffer> done;
+  TransferResult result;
+  Callback<TransferResult> done;
   size_t request_count = 0;
 };
 
@@ -42,11 +42,13 @@ std::vector<bool> StoreFile::find_unwritten_segments(const StoreLayout& layout) 
   return is_unwritten;
 }
 
-void StoreFile::read(const TransferPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done) {
-  const auto read = std::make_shared<PendingRead>(std::move(buffer), std::move(done));
+void StoreFile::read(const TransferPlan& plan, AlignedBuffer buffer,
+                     Callback<TransferResult> done) {
+  const auto read =
+      std::make_shared<PendingRead>(TransferResult{std::move(buffer)}, std::move(done));
   size_t index = 0;
   for (const TransferPlan::Range& range : plan.get_ranges()) {
-    read_range(range.location, get_blocks(read->buffer, index, range.block_count), read);
+    read_range(range.location, get_blocks(read->result.buffer, index, range.block_count), read);
     index += range.block_count;
   }
 }
@@ -65,19 +67,22 @@ void StoreFile::read_range(Location location, MutableByteView output,
       ++unreadable_block_count_;
       last_read_error_ = fmt::format("block {}: {}", location, status.error().message);
       std::ranges::fill(output, 0);
+      read->result.unreadable_indexes.insert(
+          (output.data() - read->result.buffer.get_bytes().data()) / block_size);
     }
     if (--read->request_count == 0) {
-      read->done(std::move(read->buffer));
+      read->done(std::move(read->result));
     }
   };
   file_->read(uint64_t{location} * block_size, output, std::move(on_read));
 }
 
 Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_count) {
-  co_return co_await await_callback<AlignedBuffer>([&](auto done) {
+  TransferResult result = co_await await_callback<TransferResult>([&](auto done) {
     read(TransferPlan({location, block_count}), AlignedBuffer(size_t{block_count} * block_size),
          std::move(done));
   });
+  co_return std::move(result.buffer);
 }
 
 tl::unexpected<Error> StoreFile::make_read_error() const {

@@ -1,6 +1,7 @@
 // Block I/O on a store, with the store's policy for I/O errors.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "runtime/loop/task.h"
@@ -36,6 +37,13 @@ class TransferPlan {
   uint32_t block_count_ = 0;
 };
 
+struct TransferResult {
+  bool is_unreadable(size_t index) const { return unreadable_indexes.contains(index); }
+
+  AlignedBuffer buffer;
+  std::set<size_t> unreadable_indexes;  // The blocks of `buffer` whose read failed. They are zeros.
+};
+
 class StoreFile {
  public:
   static Result<std::unique_ptr<StoreFile>> open(const NodeContext& context);
@@ -48,9 +56,8 @@ class StoreFile {
   // Returns, for each segment, whether any part of it has never been written.
   std::vector<bool> find_unwritten_segments(const StoreLayout& layout) const;
 
-  // Fills `buffer` by the nonempty `plan` and passes it to `done`. An unreadable block is returned
-  // as zeros, so that the caller's checksum treats it like any other damaged block.
-  void read(const TransferPlan& plan, AlignedBuffer buffer, Callback<AlignedBuffer> done);
+  // Fills `buffer` by the nonempty `plan` and passes it to `done`.
+  void read(const TransferPlan& plan, AlignedBuffer buffer, Callback<TransferResult> done);
   Task<AlignedBuffer> read_blocks(Location location, uint32_t block_count);
   // Recovery must not conclude from an unreadable block that something is absent or corrupt.
   uint64_t get_unreadable_block_count() const { return unreadable_block_count_; }

@@ -12,10 +12,10 @@ enum class StoreNonce : uint64_t {};
 // The superblock has this nonce until the format is complete.
 inline constexpr StoreNonce incomplete_format_nonce{};
 
-// Precedes the superblock. Every structure of version 1 is valid in version 2.
+// Precedes the superblock. Every structure of an earlier version is valid in this one.
 struct StoreFormatTag {
   uint64_t magic = 0x45524f5453564546;  // "FEVSTORE"
-  uint32_t version = 2;
+  uint32_t version = 3;
 };
 
 struct Superblock {
