@@ -76,6 +76,16 @@ def save_first_writes(cluster, extents):
     run_qemu_io(cluster.hosts[1], "victim", *writes, "flush")
 
 
+def get_victim_id(cluster):
+    """A disk's id depends on the id of the host that created it."""
+    disks = json.loads(cluster.run_cli("disk", "list", "--json"))
+    return next(disk["id"] for disk in disks if disk["name"] == "victim")
+
+
+def match_victim_header(cluster):
+    return store_damage.match_header(get_victim_id(cluster))
+
+
 def match_journal_blocks(cluster, sequences=range(1 << 32)):
     """Matches the journal of host-1. Hosts get their ids in the order of their first joins."""
     names = list(dict.fromkeys(event["subject"] for event in cluster.list_events("joined")))
@@ -96,14 +106,14 @@ def kill_host_and_corrupt_journal(cluster, is_selected):
         ("superblock", store_damage.is_superblock),
         ("slot pool", store_damage.match_slot_pool(2)),
         ("catalog page", store_damage.match_catalog_page("victim")),
-        ("disk header", store_damage.match_header(1)),
+        ("disk header", None),
         ("bitmap", store_damage.is_bitmap),
         ("extent stamps", store_damage.is_stamp_block),
         ("reservation batch", store_damage.is_reservation_batch),
     ],
 )
 def test_repair_rebuilds_a_lost_block_without_loss(cluster, kind, is_selected):
-    corrupt_blocks(cluster.targets, is_selected)
+    corrupt_blocks(cluster.targets, is_selected or match_victim_header(cluster))
     report = run_check(cluster)
     assert {block["kind"] for block in report["damaged_blocks"]} == {kind}
     assert kind in report["problems"][0] and "check --repair" in report["problems"][-1]
@@ -170,7 +180,7 @@ def test_repair_restores_blocks_from_the_cache_of_a_host(cluster):
     with QemuClient(cluster.hosts[1], "victim", reconnect_delay=0) as client:
         assert client.run_request(f"write -f -P 7 {DATA_OFFSET} 4k")
         is_journal = match_journal_blocks(cluster)
-        for is_selected in (IS_VICTIM_MAP, store_damage.match_header(1), is_journal):
+        for is_selected in (IS_VICTIM_MAP, match_victim_header(cluster), is_journal):
             corrupt_blocks(cluster.targets, is_selected)
         kinds = {block["kind"] for block in run_check(cluster)["damaged_blocks"]}
         assert kinds == {"map", "disk header", "journal"}
@@ -248,9 +258,10 @@ def test_lost_client_blocks_protect_the_disks_of_a_stopped_host(cluster, is_fenc
     host = cluster.hosts[1]
     with QemuClient(host, "victim", reconnect_delay=0) as client:
         epoch = cluster.get_node_status(host)["epoch"]
+        disk_id = get_victim_id(cluster)
         host.stop_process()
         corrupt_blocks(cluster.targets, store_damage.match_client_summary(client.process.pid))
-        corrupt_blocks(cluster.targets, store_damage.match_reserved_disk(epoch, 1))
+        corrupt_blocks(cluster.targets, store_damage.match_reserved_disk(epoch, disk_id))
         assert len(run_check(cluster)["damaged_blocks"]) == 2
         assert "host-1 has stopped" in cluster.run_failing_cli("disk", "delete", "victim")
         if is_fenced:
