@@ -71,7 +71,7 @@ class ApplicationGroup final : public CommandGroup {
     return command;
   }
 
-  // CLI11 would split an argument such as "[a,b]" into a list.
+  // CLI11 would take options of fencevol, and another "--", out of the command.
   Status take_command_verbatim() {
     const std::vector<std::string>& arguments = line_.get_arguments();
     const auto separator = std::ranges::find(arguments, "--");

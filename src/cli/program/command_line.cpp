@@ -8,6 +8,33 @@ namespace {
 
 constexpr int usage_exit_status = 2;
 
+// CLI11 splits a value "[a,b]" of an option with several values into a list. An argument that ends
+// with a bracket is therefore parsed with this suffix, which no argument can contain.
+constexpr char verbatim_suffix = '\0';
+
+// In the reversed order that CLI11 takes.
+std::vector<std::string> escape_arguments(std::span<const std::string> arguments) {
+  std::vector<std::string> escaped(arguments.rbegin(), arguments.rend());
+  for (std::string& argument : escaped) {
+    if (argument.ends_with(']')) {
+      argument += verbatim_suffix;
+    }
+  }
+  return escaped;
+}
+
+void add_unescape_transforms(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](std::string value) {
+      std::erase(value, verbatim_suffix);
+      return value;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    add_unescape_transforms(*subcommand);
+  }
+}
+
 }  // namespace
 
 CommandLine::CommandLine() {
@@ -20,8 +47,9 @@ CommandLine::CommandLine() {
 
 int CommandLine::run_command(int argument_count, char** arguments) {
   arguments_.assign(arguments, arguments + argument_count);
+  add_unescape_transforms(application_);
   try {
-    application_.parse(argument_count, arguments);
+    application_.parse(escape_arguments(std::span(arguments_).subspan(argument_count > 0 ? 1 : 0)));
   } catch (const CLI::ParseError& error) {
     return application_.exit(error) == 0 ? EXIT_SUCCESS : usage_exit_status;
   }
