@@ -1,7 +1,8 @@
 // The administration protocol of a host: protocol/rpc.h on admin_channel.
 //
 // A disk request waits up to 10 s for an epoch. If the epoch ends while it runs, it fails with
-// ErrorCode::unavailable, and may or may not have taken effect.
+// ErrorCode::unavailable, and may or may not have taken effect. A change of a disk does not start
+// once its caller has timed out or disconnected.
 #pragma once
 
 #include <string>
@@ -120,13 +121,20 @@ using HostAdminResponse =
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
                  ReleaseDiskRequest::Response, RepairReport>;
 
+struct HostAdminCall {
+  Duration
+      timeout{};  // The caller's. It applies even if the end of the connection does not arrive.
+  HostAdminRequest request;
+};
+
 // Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
 template <class Request>
 Task<Result<typename Request::Response>> call_host(EventLoop& loop, std::string address,
                                                    Request request, Duration timeout) {
+  const HostAdminCall call{timeout, std::move(request)};
   co_return take_alternative<typename Request::Response>(
-      co_await call_remote<HostAdminResponse>(loop, Endpoint{address, admin_channel},
-                                              HostAdminRequest(std::move(request)), timeout),
+      co_await call_remote<HostAdminResponse>(loop, Endpoint{address, admin_channel}, call,
+                                              timeout),
       address);
 }
 

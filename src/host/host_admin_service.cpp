@@ -7,7 +7,6 @@ namespace fencevol {
 namespace {
 
 constexpr Duration poll_interval = 10ms;
-// Bounded, so that a request does not take effect long after its caller has given up.
 constexpr Duration epoch_timeout = 10s;
 
 Result<HostAdminResponse> make_response(const Status& status) {
@@ -29,7 +28,9 @@ HostAdminService::HostAdminService(const NodeContext& context,
       get_readiness_(std::move(get_readiness)),
       get_statistics_(std::move(get_statistics)),
       release_disk_(std::move(release_disk)),
-      server_([this](HostAdminRequest request) { return handle_request(std::move(request)); }) {}
+      server_([this](HostAdminCall call, RpcCaller caller) {
+        return handle_request(std::move(call), std::move(caller));
+      }) {}
 
 Status HostAdminService::listen() {
   return server_.listen(context_.loop, {context_.node.address, admin_channel});
@@ -54,7 +55,9 @@ Task<> HostAdminService::drain_requests() {
   }
 }
 
-Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminRequest request) {
+Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminCall call,
+                                                                 RpcCaller caller) {
+  HostAdminRequest& request = call.request;
   if (std::holds_alternative<HostReadinessRequest>(request)) {
     co_return get_readiness_();
   }
@@ -70,8 +73,11 @@ Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminReques
   if (const Status status = co_await wait_for_epoch(); !status) {
     co_return forward_error(status);
   }
+  const Cancellation cancellation{[this, caller, timeout = call.timeout] {
+    return !caller.is_connected() || context_.loop.get_time() - caller.accept_time >= timeout;
+  }};
   co_return co_await await_callback<Result<HostAdminResponse>>(
-      [&](auto done) { start_disk_request(std::move(request), std::move(done)); });
+      [&](auto done) { start_disk_request(std::move(request), cancellation, std::move(done)); });
 }
 
 Task<Status> HostAdminService::wait_for_epoch() {
@@ -86,7 +92,8 @@ Task<Status> HostAdminService::wait_for_epoch() {
   co_return Status();
 }
 
-void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCallback done) {
+void HostAdminService::start_disk_request(HostAdminRequest request,
+                                          const Cancellation& cancellation, ResponseCallback done) {
   const uint64_t id = next_request_id_++;
   disk_requests_[id] = std::move(done);
   const auto finish = [this, id](auto result) {
@@ -95,19 +102,22 @@ void HostAdminService::start_disk_request(HostAdminRequest request, ResponseCall
   std::visit(
       Overloaded{
           [&](CreateDisksRequest& create) {
-            disks_->create_disks(std::move(create.names), create.size, create.policy, finish);
+            disks_->create_disks(std::move(create.names), create.size, create.policy, finish,
+                                 cancellation);
           },
           [&](DeleteDisksRequest& remove) {
-            disks_->delete_disks(std::move(remove.names), finish);
+            disks_->delete_disks(std::move(remove.names), finish, cancellation);
           },
           [&](ResizeDiskRequest& resize) {
-            disks_->resize_disk(std::move(resize.name), resize.size, resize.may_shrink, finish);
+            disks_->resize_disk(std::move(resize.name), resize.size, resize.may_shrink, finish,
+                                cancellation);
           },
           [&](RenameDiskRequest& rename) {
-            disks_->rename_disk(std::move(rename.name), std::move(rename.new_name), finish);
+            disks_->rename_disk(std::move(rename.name), std::move(rename.new_name), finish,
+                                cancellation);
           },
           [&](SetDiskPolicyRequest& change) {
-            disks_->set_policy(std::move(change.name), change.policy, finish);
+            disks_->set_policy(std::move(change.name), change.policy, finish, cancellation);
           },
           [&](DescribeDiskRequest& query) { disks_->describe_disk(std::move(query.name), finish); },
           [&](ListDisksRequest&) { disks_->list_disks(finish); },

@@ -25,9 +25,10 @@ class HostAdminService {
  private:
   using ResponseCallback = Callback<Result<HostAdminResponse>>;
 
-  Task<Result<HostAdminResponse>> handle_request(HostAdminRequest request);
+  Task<Result<HostAdminResponse>> handle_request(HostAdminCall call, RpcCaller caller);
   Task<Status> wait_for_epoch();
-  void start_disk_request(HostAdminRequest request, ResponseCallback done);
+  void start_disk_request(HostAdminRequest request, const Cancellation& cancellation,
+                          ResponseCallback done);
   void finish_disk_request(uint64_t id, Result<HostAdminResponse> response);
 
   NodeContext context_;
@@ -38,7 +39,7 @@ class HostAdminService {
   bool is_stopping_ = false;
   std::map<uint64_t, ResponseCallback> disk_requests_;
   uint64_t next_request_id_ = 0;
-  RpcServer<HostAdminRequest, HostAdminResponse> server_;
+  RpcServer<HostAdminCall, HostAdminResponse> server_;
 };
 
 }  // namespace fencevol

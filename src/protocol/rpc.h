@@ -2,6 +2,7 @@
 // ByteView.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "protocol/connection.h"
@@ -40,38 +41,54 @@ Result<Value> take_alternative(Result<Variant> response, const std::string& send
                     sender, response->index());
 }
 
+struct RpcCaller {
+  TimePoint accept_time;
+  std::function<bool()> is_connected;
+};
+
 // Runs `handler` for each request. A handler continues if its caller disconnects.
 template <class Request, class Response>
 class RpcServer {
  public:
   using Handler = Function<Task<Result<Response>>(Request)>;
+  using CallerHandler = Function<Task<Result<Response>>(Request, RpcCaller)>;
 
-  explicit RpcServer(Handler handler) : handler_(std::move(handler)) {}
+  explicit RpcServer(CallerHandler handler) : handler_(std::move(handler)) {}
+  explicit RpcServer(Handler handler)
+      : handler_([handler = std::move(handler)](Request request, const RpcCaller&) mutable {
+          return handler(std::move(request));
+        }) {}
 
   Status listen(EventLoop& loop, const Endpoint& endpoint) {
-    return loop.listen(endpoint, [this](auto stream) { accept_stream(std::move(stream)); })
+    return loop
+        .listen(endpoint,
+                [this, &loop](auto stream) { accept_stream(std::move(stream), loop.get_time()); })
         .map([this](auto listener) { listener_ = std::move(listener); });
   }
 
  private:
   using CallerConnection = Connection<Request, Result<Response>>;
 
-  void accept_stream(std::unique_ptr<Stream> stream) {
+  void accept_stream(std::unique_ptr<Stream> stream, TimePoint accept_time) {
     const uint64_t id = next_connection_id_++;
     connections_[id] = std::make_unique<CallerConnection>(
-        std::move(stream), [this, id](Request& request) { start_request(id, std::move(request)); },
+        std::move(stream),
+        [this, id, accept_time](Request& request) {
+          start_request(id, accept_time, std::move(request));
+        },
         [this, id](const Error&) { connections_.erase(id); });
   }
 
-  void start_request(uint64_t id, Request request) {
-    tasks_.spawn(handler_(std::move(request)), [this, id](Result<Response> response) {
+  void start_request(uint64_t id, TimePoint accept_time, Request request) {
+    const RpcCaller caller{accept_time, [this, id] { return connections_.contains(id); }};
+    tasks_.spawn(handler_(std::move(request), caller), [this, id](Result<Response> response) {
       if (const auto found = connections_.find(id); found != connections_.end()) {
         found->second->send(response);
       }
     });
   }
 
-  Handler handler_;
+  CallerHandler handler_;
   std::unique_ptr<Listener> listener_;
   std::map<uint64_t, std::unique_ptr<CallerConnection>> connections_;
   uint64_t next_connection_id_ = 0;

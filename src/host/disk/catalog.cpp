@@ -371,9 +371,11 @@ Task<Result<WriterRecord>> Catalog::record_read_barrier(uint64_t disk_id) {
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }
 
-Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy) {
-  const auto updated = co_await update_header(disk_id, [policy](DiskHeader& header) {
-    if (header.writer.policy != policy) {
+Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy, Cancellation cancellation) {
+  Status status;
+  const auto updated = co_await update_header(disk_id, [&](DiskHeader& header) {
+    status = cancellation.check_caller();
+    if (status && header.writer.policy != policy) {
       const uint64_t revision = header.writer.revision + 1;
       if (const uint64_t open_number = header.writer.open_number; open_number != 0) {
         header.erased_writers = {revision,
@@ -382,7 +384,7 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy) {
       header.writer = {.revision = revision, .revocation_revision = revision, .policy = policy};
     }
   });
-  co_return updated.map([](const DiskHeader&) {});
+  co_return updated.and_then([&](const DiskHeader&) { return status; });
 }
 
 Task<Result<DiskHeader>> Catalog::record_shrink(uint64_t disk_id) {

@@ -48,7 +48,7 @@ class Catalog {
   Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number,
                                            uint64_t barrier_revision);
   Task<Result<WriterRecord>> record_read_barrier(uint64_t disk_id);
-  Task<Status> set_policy(uint64_t disk_id, DiskPolicy policy);
+  Task<Status> set_policy(uint64_t disk_id, DiskPolicy policy, Cancellation cancellation);
   Task<Result<OpenHistory>> get_open_history(uint64_t disk_id);
 
  private:

@@ -55,7 +55,7 @@ Status DiskMaintenance::validate_size(uint64_t size) const {
 }
 
 Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint64_t size,
-                                           DiskPolicy policy) {
+                                           DiskPolicy policy, Cancellation cancellation) {
   Status status = validate_size(size).and_then([&] { return validate_names(names); });
   if (!status || names.empty()) {
     co_return status;
@@ -65,6 +65,7 @@ Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint6
   status = co_await for_each_index(names.size(), scan_concurrency, [&](uint64_t index) {
     return check_name_is_free(names[index]);
   });
+  status = status.and_then([&] { return cancellation.check_caller(); });
   if (!status) {
     co_return status;
   }
@@ -96,10 +97,11 @@ Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
   co_return entry.error().code == ErrorCode::not_found ? Status{} : forward_error(entry);
 }
 
-Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names) {
+Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
+                                           Cancellation cancellation) {
   std::vector<Status> results(names.size());
   static_cast<void>(co_await for_each_index(names.size(), delete_concurrency, [&](uint64_t index) {
-    return store_result(delete_disk(names[index]), results[index]);
+    return store_result(delete_disk(names[index], cancellation), results[index]);
   }));
   std::erase_if(results, [](const Status& status) { return status.has_value(); });
   if (results.empty()) {
@@ -111,16 +113,17 @@ Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names) {
                                                   results.front());
 }
 
-Task<Status> DiskMaintenance::delete_disk(std::string name) {
+Task<Status> DiskMaintenance::delete_disk(std::string name, Cancellation cancellation) {
   AdvisoryLockGuard lock;
   const Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
   if (!entry) {
     co_return forward_error(entry);
   }
-  co_return co_await truncate_disk(*entry, 0, true);
+  co_return co_await truncate_disk(*entry, 0, true, cancellation);
 }
 
-Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool may_shrink) {
+Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool may_shrink,
+                                          Cancellation cancellation) {
   if (Status status = validate_size(size); !status) {
     co_return status;
   }
@@ -137,7 +140,10 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool 
                          entry->name, format_size(entry->size), format_size(size));
   }
   if (size < entry->size) {
-    co_return co_await truncate_disk(*entry, size, false);
+    co_return co_await truncate_disk(*entry, size, false, cancellation);
+  }
+  if (Status status = cancellation.check_caller(); !status) {
+    co_return status;
   }
   // I23: an override can keep a shrink and undo its zeroing of the last extent.
   const Status status =
@@ -150,7 +156,8 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool 
 }
 
 // Clients reconnect by name, so a disk is not renamed while it is open.
-Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name) {
+Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name,
+                                          Cancellation cancellation) {
   Status status = validate_disk_name(new_name);
   if (!status) {
     co_return status;
@@ -167,6 +174,9 @@ Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name
   AdvisoryLockGuard creation_lock;
   co_await creation_lock.acquire(store_.get_volume(), make_creation_lock({new_name}), true);
   if (status = co_await check_name_is_free(new_name); !status) {
+    co_return status;
+  }
+  if (status = cancellation.check_caller(); !status) {
     co_return status;
   }
   co_return co_await catalog_.rename_entry(*entry, std::move(new_name));
@@ -259,9 +269,13 @@ Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, Cata
   }
 }
 
-Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted) {
+Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted,
+                                            Cancellation cancellation) {
   AdvisoryLockGuard open_lock;
   if (Status status = co_await exclude_clients(open_lock, entry); !status) {
+    co_return status;
+  }
+  if (Status status = cancellation.check_caller(); !status) {
     co_return status;
   }
   // P7: a client that `disk release` has suspended would otherwise resume without its data.

@@ -16,17 +16,19 @@ class DiskMaintenance {
                   ClientSummaryStore& summaries)
       : store_(store), catalog_(catalog), io_(io), open_disks_(open_disks), summaries_(summaries) {}
 
-  Task<Status> create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy);
-  Task<Status> delete_disks(std::vector<std::string> names);
-  Task<Status> resize_disk(std::string name, uint64_t size, bool may_shrink);
-  Task<Status> rename_disk(std::string name, std::string new_name);
+  Task<Status> create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
+                            Cancellation cancellation);
+  Task<Status> delete_disks(std::vector<std::string> names, Cancellation cancellation);
+  Task<Status> resize_disk(std::string name, uint64_t size, bool may_shrink,
+                           Cancellation cancellation);
+  Task<Status> rename_disk(std::string name, std::string new_name, Cancellation cancellation);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
   Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
 
  private:
-  Task<Status> delete_disk(std::string name);
+  Task<Status> delete_disk(std::string name, Cancellation cancellation);
   Status validate_size(uint64_t size) const;
   Task<Status> check_name_is_free(std::string name);
   Task<bool> acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait);
@@ -34,7 +36,8 @@ class DiskMaintenance {
   // These require the disk's maintenance lock.
   // Takes the open lock exclusively, or fails with ErrorCode::busy if the disk is open or reserved.
   Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry);
-  Task<Status> truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted);
+  Task<Status> truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted,
+                             Cancellation cancellation);
   Task<Status> finish_cleanup(CatalogEntry& entry);
   Task<Status> discard_range(uint64_t disk_id, uint64_t begin, uint64_t end);
 

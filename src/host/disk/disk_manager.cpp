@@ -28,25 +28,35 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   void create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
-                    Callback<Status> done) override {
-    start_request(maintenance_.create_disks(std::move(names), size, policy), std::move(done));
+                    Callback<Status> done, Cancellation cancellation) override {
+    start_request(
+        maintenance_.create_disks(std::move(names), size, policy, std::move(cancellation)),
+        std::move(done));
   }
 
-  void delete_disks(std::vector<std::string> names, Callback<Status> done) override {
-    start_request(maintenance_.delete_disks(std::move(names)), std::move(done));
+  void delete_disks(std::vector<std::string> names, Callback<Status> done,
+                    Cancellation cancellation) override {
+    start_request(maintenance_.delete_disks(std::move(names), std::move(cancellation)),
+                  std::move(done));
   }
 
-  void resize_disk(std::string name, uint64_t size, bool may_shrink,
-                   Callback<Status> done) override {
-    start_request(maintenance_.resize_disk(std::move(name), size, may_shrink), std::move(done));
+  void resize_disk(std::string name, uint64_t size, bool may_shrink, Callback<Status> done,
+                   Cancellation cancellation) override {
+    start_request(
+        maintenance_.resize_disk(std::move(name), size, may_shrink, std::move(cancellation)),
+        std::move(done));
   }
 
-  void rename_disk(std::string name, std::string new_name, Callback<Status> done) override {
-    start_request(maintenance_.rename_disk(std::move(name), std::move(new_name)), std::move(done));
+  void rename_disk(std::string name, std::string new_name, Callback<Status> done,
+                   Cancellation cancellation) override {
+    start_request(
+        maintenance_.rename_disk(std::move(name), std::move(new_name), std::move(cancellation)),
+        std::move(done));
   }
 
-  void set_policy(std::string name, DiskPolicy policy, Callback<Status> done) override {
-    start_request(set_policy(std::move(name), policy), std::move(done));
+  void set_policy(std::string name, DiskPolicy policy, Callback<Status> done,
+                  Cancellation cancellation) override {
+    start_request(set_policy(std::move(name), policy, std::move(cancellation)), std::move(done));
   }
 
   void describe_disk(std::string name, Callback<Result<DiskDescription>> done) override {
@@ -228,12 +238,12 @@ class DiskManagerImpl final : public DiskManager {
     co_return entry.map(get_disk_info);
   }
 
-  Task<Status> set_policy(std::string name, DiskPolicy policy) {
+  Task<Status> set_policy(std::string name, DiskPolicy policy, Cancellation cancellation) {
     const Result<CatalogEntry> entry = co_await catalog_.find_entry(std::move(name));
     if (!entry) {
       co_return forward_error(entry);
     }
-    const Status status = co_await catalog_.set_policy(entry->id, policy);
+    const Status status = co_await catalog_.set_policy(entry->id, policy, cancellation);
     if (status) {
       co_await writers_.announce_change(entry->id);
     }

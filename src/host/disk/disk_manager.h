@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cancellation.h"
 #include "host/cache/volume.h"
 #include "host/disk/client_summary.h"
 #include "host/disk/client_traits.h"
@@ -172,17 +173,20 @@ class DiskManager {
   // Creates all of the disks, durably, or none if a name is invalid, repeated or taken. After
   // another error, such as a full store, the message says how many of them exist.
   virtual void create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
-                            Callback<Status> done) = 0;
+                            Callback<Status> done, Cancellation cancellation = {}) = 0;
   // Frees the extents and the store space of each disk. Attempts every name, and returns the error
   // of the first that fails: ErrorCode::busy if a host has that disk open.
-  virtual void delete_disks(std::vector<std::string> names, Callback<Status> done) = 0;
+  virtual void delete_disks(std::vector<std::string> names, Callback<Status> done,
+                            Cancellation cancellation = {}) = 0;
   // Shrinking fails unless `may_shrink` is set, and with ErrorCode::busy if the disk is open.
-  virtual void resize_disk(std::string name, uint64_t size, bool may_shrink,
-                           Callback<Status> done) = 0;
+  virtual void resize_disk(std::string name, uint64_t size, bool may_shrink, Callback<Status> done,
+                           Cancellation cancellation = {}) = 0;
   // Atomic. Fails with ErrorCode::busy if a host has the disk open.
-  virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done) = 0;
+  virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done,
+                           Cancellation cancellation = {}) = 0;
   // Completes when the policy applies to the disk's current clients on every host.
-  virtual void set_policy(std::string name, DiskPolicy policy, Callback<Status> done) = 0;
+  virtual void set_policy(std::string name, DiskPolicy policy, Callback<Status> done,
+                          Cancellation cancellation = {}) = 0;
   virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done) = 0;
   virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
   virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;

@@ -88,6 +88,34 @@ TEST_F(HostNodeTest, RequestWaitsForAnEpochForALimitedTime) {
   EXPECT_TRUE(simulator.run_task(send_request(ListDisksRequest{})).value().empty());
 }
 
+TEST_F(HostNodeTest, ChangesDoNotStartAfterTheirCallerHasTimedOutOrExited) {
+  const CreateDisksRequest creation{{"a", "b", "c", "d"}, 2 * mebibyte, DiskPolicy::shared};
+  ASSERT_TRUE(simulator.run_task(send_request(creation)));
+  const auto get_catalog = [this] {
+    return encode(simulator.run_task(send_request(ListDisksRequest{})).value());
+  };
+  const Bytes catalog = get_catalog();
+  for (const Duration timeout : {Duration(50ms), Duration(1h)}) {
+    set_paused(Role::target, true);
+    const auto send_change = [&](auto request) {
+      tasks.spawn(call_host(cluster.get_controller_loop(), cluster.get_config().hosts[0].address,
+                            std::move(request), timeout),
+                  [](const Result<std::monostate>& result) { EXPECT_FALSE(result); });
+    };
+    send_change(DeleteDisksRequest{{"a"}});
+    send_change(ResizeDiskRequest{"b", mebibyte, true});
+    send_change(ResizeDiskRequest{"c", 3 * mebibyte});
+    send_change(RenameDiskRequest{"d", "renamed"});
+    send_change(CreateDisksRequest{{"created"}, mebibyte});
+    simulator.run_for(100ms);
+    tasks.cancel_all();
+    simulator.run_for(100ms);
+    set_paused(Role::target, false);
+    simulator.run_for(5s);
+    EXPECT_EQ(get_catalog(), catalog);
+  }
+}
+
 TEST_F(HostNodeTest, FencingFailsARequestInProgress) {
   start_stalled_request();
   start_fencing();

@@ -60,14 +60,17 @@ class MemoryDiskManager final : public DiskManager {
                            Callback<Status> done) override;
 
   // The NBD server does not use these.
-  void create_disks(std::vector<std::string>, uint64_t, DiskPolicy, Callback<Status>) override {
+  void create_disks(std::vector<std::string>, uint64_t, DiskPolicy, Callback<Status>,
+                    Cancellation) override {
     abort();
   }
-  void rename_disk(std::string, std::string, Callback<Status>) override { abort(); }
-  void set_policy(std::string, DiskPolicy, Callback<Status>) override { abort(); }
+  void rename_disk(std::string, std::string, Callback<Status>, Cancellation) override { abort(); }
+  void set_policy(std::string, DiskPolicy, Callback<Status>, Cancellation) override { abort(); }
   void describe_disk(std::string, Callback<Result<DiskDescription>>) override { abort(); }
-  void delete_disks(std::vector<std::string>, Callback<Status>) override { abort(); }
-  void resize_disk(std::string, uint64_t, bool, Callback<Status>) override { abort(); }
+  void delete_disks(std::vector<std::string>, Callback<Status>, Cancellation) override { abort(); }
+  void resize_disk(std::string, uint64_t, bool, Callback<Status>, Cancellation) override {
+    abort();
+  }
   void repair_metadata(RepairOptions, Callback<Result<RepairReport>>) override { abort(); }
   void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }
   void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
