@@ -68,10 +68,12 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
   }
   Request& request = start_request(std::move(extent.pin), std::move(done));
   request.is_flush_expected = is_flush_expected;
+  request.generation = reference_->get_modifications().start_modification();
   permit_.start_write();
   volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
                 [this, &request](Status status) {
                   permit_.finish_write();
+                  reference_->get_modifications().finish_modification(request.generation);
                   if (request.is_flush_expected) {
                     increment_counter<"disk.early_write_back">();
                     io_.flush(write_state_, [] {});
@@ -126,7 +128,17 @@ void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
 }
 
 void ClientHandle::release_lock(RangeLockId id, Callback<Status> done) {
-  run_task(locks_.release_lock(id), std::move(done));
+  start_task(release_after_modifications(id), std::move(done));
+}
+
+// The lock may cover the requests of other connections, such as those of a command under `fencevol
+// lock`. The wait does not count as an operation, because a takeover among them waits for those.
+Task<Status> ClientHandle::release_after_modifications(RangeLockId id) {
+  permit_.finish_operation();
+  co_await await_callback(
+      [this](auto done) { reference_->wait_for_modifications(std::move(done)); });
+  permit_.start_operation();
+  co_return co_await locks_.release_lock(id);
 }
 
 void ClientHandle::close(Callback<> done) {
@@ -168,11 +180,16 @@ void ClientHandle::finish_request(Request& request, Status status) {
 
 template <class Value>
 void ClientHandle::run_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
-  FENCEVOL_CHECK(!is_closing_);
   if (permit_.is_stale()) {
     done(permit_.make_superseded_error());
-    return;
+  } else {
+    start_task(std::move(task), std::move(done));
   }
+}
+
+template <class Value>
+void ClientHandle::start_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  FENCEVOL_CHECK(!is_closing_);
   ++operation_count_;
   permit_.start_operation();
   tasks_.spawn(std::move(task), [this, done = std::move(done)](Result<Value> result) mutable {
@@ -187,14 +204,18 @@ void ClientHandle::run_modification(Task<Result<Value>> task, Callback<Result<Va
 
 template <class Value>
 Task<Result<Value>> ClientHandle::run_with_permit(Task<Result<Value>> task) {
+  ModificationTracker& modifications = reference_->get_modifications();
+  const uint64_t generation = modifications.start_modification();
   if (!permit_.may_write()) {
     if (const Status status = co_await permit_.acquire(); !status) {
+      modifications.finish_modification(generation);
       co_return forward_error(status);
     }
   }
   permit_.start_write();
   Result<Value> result = co_await task;
   permit_.finish_write();
+  modifications.finish_modification(generation);
   co_return result;
 }
 
@@ -222,6 +243,14 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
 }
 
 void ClientHandle::finish_close() {
+  if (locks_.has_locks()) {
+    reference_->wait_for_modifications([this] { flush_and_release(); });
+  } else {
+    flush_and_release();
+  }
+}
+
+void ClientHandle::flush_and_release() {
   io_.flush(write_state_, [this] {
     locks_.release_all_locks();
     permit_.release_claims();

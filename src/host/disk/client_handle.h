@@ -21,6 +21,9 @@ class ClientHandle final : public DiskHandle {
   const DiskInfo& get_info() const override { return info_; }
   void track_writer(WriterState& state) override { permit_.track_writer(state); }
   void admit_client(ClientTraits traits, Callback<Status> done) override;
+  Status check_staleness() const override {
+    return permit_.is_stale() ? permit_.make_superseded_error() : Status{};
+  }
 
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
@@ -43,7 +46,9 @@ class ClientHandle final : public DiskHandle {
   struct Request {
     BlockPin map_pin;
     Callback<Status> done;
-    bool is_flush_expected = false;  // Of a write.
+    // Of a write.
+    bool is_flush_expected = false;
+    uint64_t generation = 0;
   };
 
   // Returns an empty pin unless the range lies in one extent whose map block is available.
@@ -52,6 +57,9 @@ class ClientHandle final : public DiskHandle {
   void finish_request(Request& request, Status status);
   template <class Value>
   void run_task(Task<Result<Value>> task, Callback<Result<Value>> done);
+  // As run_task(), also for a stale client.
+  template <class Value>
+  void start_task(Task<Result<Value>> task, Callback<Result<Value>> done);
   // As run_task(), for a task that modifies the disk.
   template <class Value>
   void run_modification(Task<Result<Value>> task, Callback<Result<Value>> done);
@@ -61,7 +69,9 @@ class ClientHandle final : public DiskHandle {
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
   Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
   Task<Status> run_large_zero(Task<Status> task);
+  Task<Status> release_after_modifications(RangeLockId id);
   void finish_close();
+  void flush_and_release();
 
   Volume& volume_;
   ExtentMap& map_;

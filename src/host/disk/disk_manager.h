@@ -83,6 +83,8 @@ class DiskHandle {
   virtual void track_writer(WriterState& state) = 0;
   // Call it after track_writer(), as the first operation. Fails for the second start of a VM.
   virtual void admit_client(ClientTraits traits, Callback<Status> done) = 0;
+  // Fails if the single-writer policy has made the client stale.
+  virtual Status check_staleness() const { return {}; }
 
   virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
@@ -101,9 +103,11 @@ class DiskHandle {
   // `done` never runs inside the call. It receives false only if `wait` is false and the range is
   // taken. Locks conflict even if one handle holds both.
   virtual RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) = 0;
-  // Withdraws a request whose `done` has not run, and never will.
+  // Withdraws a request whose `done` has not run, and never will, or is running.
   virtual void cancel_lock(RangeLockId id) = 0;
-  // Flushes, then releases a granted lock. Completes once the lock master has released it.
+  // Waits for the started modifications of every handle of this disk on this host, flushes, and
+  // releases a granted lock, also of a stale client. Completes once the lock master has released
+  // it.
   virtual void release_lock(RangeLockId id, Callback<Status> done) = 0;
   // Returns a time before which fencing takes no granted lock away. It may be in the past.
   virtual TimePoint promise_locks() = 0;

@@ -29,6 +29,19 @@ Task<> OpenDiskTable::Reference::wait_for_open_lock() {
   disk_->locked.notify_all();
 }
 
+// A client that is being killed can start further requests during the first wait. Once its
+// predicate has returned true it starts none, even from the input that its socket still holds.
+void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
+  disk_->modifications.wait_for_modifications([disk = disk_, done = std::move(done)]() mutable {
+    for (Client& client : disk->clients) {
+      if (client.is_closed) {
+        client.is_closed();
+      }
+    }
+    disk->modifications.wait_for_modifications(std::move(done));
+  });
+}
+
 // The last release destroys the write group with its flush callbacks, so a release completes too.
 void OpenDiskTable::Reference::commit_writes(Callback<> done) {
   if (disk_ == nullptr) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/disk/disk_io.h"
+#include "host/disk/modification_tracker.h"
 
 namespace fencevol {
 
@@ -17,6 +18,7 @@ class OpenDiskTable {
   struct OpenDisk {
     DiskInfo info;  // As of the latest open.
     DiskWriteState write_state;
+    ModificationTracker modifications;
     AdvisoryLockGuard open_lock;
     bool is_locked = false;
     Condition locked;
@@ -35,6 +37,10 @@ class OpenDiskTable {
     // Call it once, immediately after construction.
     Task<> wait_for_open_lock();
     DiskWriteState& get_write_state() const { return disk_->write_state; }
+    ModificationTracker& get_modifications() const { return disk_->modifications; }
+    // Completes when the modifications that any client of this host has started have ended, and its
+    // disconnected clients can start no more.
+    void wait_for_modifications(Callback<> done);
     // While `is_closed` returns true, probes of the disk wait for release().
     void set_closed_predicate(Function<bool()> is_closed) {
       client_->is_closed = std::move(is_closed);

@@ -16,6 +16,7 @@ class RangeLocks {
 
   RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done);
   void cancel_lock(RangeLockId id);
+  bool has_locks() const { return !entries_.empty(); }
   Task<Status> release_lock(RangeLockId id);
   // Requires that the disk has just been flushed.
   void release_all_locks();

@@ -78,6 +78,9 @@ void ApplicationSession::fail_requests() {
 }
 
 Status ApplicationSession::start_lock(uint64_t cookie, const LockCommand& command) {
+  if (Status status = disk_->check_staleness(); !status) {
+    return status;
+  }
   if (locks_.contains(cookie)) {
     return make_error(ErrorCode::invalid_argument, "cookie {} already identifies a lock", cookie);
   }
@@ -95,6 +98,11 @@ void ApplicationSession::finish_lock(uint64_t cookie, bool is_granted) {
   if (!is_granted) {
     locks_.erase(cookie);
     send_result(cookie, 0);
+    return;
+  }
+  if (const Status status = disk_->check_staleness(); !status) {
+    disk_->cancel_lock(locks_.extract(cookie).mapped().id);
+    send_result(cookie, forward_error(status));
     return;
   }
   locks_.at(cookie).state = LockState::held;
