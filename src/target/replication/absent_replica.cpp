@@ -25,6 +25,12 @@ Status AbsentReplica::start_listening() {
 void AbsentReplica::on_request(PeerConnectionId id, const PeerRequest& request) {
   const auto* hello = std::get_if<PeerHello>(&request);
   const auto* probe = std::get_if<PeerProbe>(&request);
+  // Only a blank store is known to hold no log and no copy of a block.
+  if (hello == nullptr && !is_blank_) {
+    server_.send_reply(
+        id, make_error(ErrorCode::unavailable, "{} cannot read its store", context_.node.name));
+    return;
+  }
   if (hello == nullptr && probe == nullptr) {
     server_.send_reply(id, FetchedBlocks{});
     return;
@@ -32,11 +38,6 @@ void AbsentReplica::on_request(PeerConnectionId id, const PeerRequest& request) 
   const Sender& sender = hello != nullptr ? hello->sender : probe->sender;
   if (const Status status = validate_sender(sender, context_.cluster.cluster_id, shard_); !status) {
     server_.send_reply(id, forward_error(status));
-    return;
-  }
-  if (probe != nullptr && !is_blank_) {
-    server_.send_reply(
-        id, make_error(ErrorCode::unavailable, "{} cannot read its store", context_.node.name));
     return;
   }
   const ShardEntry& entry = sender.view.get_shard(shard_);

@@ -330,7 +330,6 @@ void BackupLink::send_keepalive() {
   if (state_ == State::copying || state_ == State::streaming) {
     connection_->send(
         Keepalive{.committed_lsn = get_committed_lsn(),
-                  .change_floor = shipping_.change_floor,
                   .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0});
   }
 }

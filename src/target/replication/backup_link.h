@@ -18,8 +18,7 @@ struct UncommittedRecord {
 // What the primary shares with its links.
 struct ShippingState {
   std::deque<UncommittedRecord> records;  // Consecutive, up to the end of the log.
-  Lsn change_floor = 0;
-  bool is_log_committed = false;  // The StartEpoch record is committed.
+  bool is_log_committed = false;          // The StartEpoch record is committed.
 };
 
 class BackupLink {

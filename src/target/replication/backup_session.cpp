@@ -126,6 +126,7 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
   }
   state_ = State::copying;
   core_.proof.mark_unproven();
+  core_.change_watcher.on_resync_started();
   core_.resync_copied_bytes = 0;
   core_.resync_start_time = core_.get_time();
   core_.schedule_update();
@@ -303,9 +304,7 @@ Status BackupSession::append_record(const AppendRecord& record) {
       return status;
     }
   }
-  store_.append(record.header, record.data);
-  ++core_.statistics.appended_record_count;
-  core_.statistics.appended_bytes += record.data.size();
+  core_.append_record(record.header, record.data);
   advance_commit(record.committed_lsn);
   return {};
 }
@@ -318,10 +317,6 @@ Status BackupSession::compare_digest(Lsn committed_lsn) {
 
 void BackupSession::on_keepalive(const Keepalive& keepalive) {
   advance_commit(keepalive.committed_lsn);
-  if (state_ == State::streaming && keepalive.change_floor != 0) {
-    store_.set_change_floor(
-        std::min(keepalive.change_floor, store_.get_committed_state().position.lsn));
-  }
   resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
   send_acknowledgement();
 }
@@ -340,7 +335,7 @@ void BackupSession::advance_commit(Lsn committed_lsn) {
   }
   const Lsn lsn = std::min(commit_mark_, store_.get_durable_lsn());
   if (lsn > store_.get_committed_state().position.lsn) {
-    store_.commit(lsn);
+    core_.commit_records(lsn);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "target/replication/block_repairer.h"
 
 #include "base/counters.h"
+#include "target/replication/log_history.h"
 #include "target/replication/peer_channel.h"
 
 namespace fencevol {
@@ -8,10 +9,32 @@ namespace {
 
 // Each fetch opens a connection.
 constexpr size_t max_active_repair_count = 8;
-// A peer can hold another version for one tick, until the next commit mark arrives.
+// A read can fail, or return wrong bytes, only once.
 constexpr int max_attempt_count = 4;
 
+bool is_well_formed(const FetchedBlocks& copies, const BlockMask& requested) {
+  return requested.contains(copies.mapped) &&
+         copies.data.size() == size_t{copies.mapped.count_blocks()} * block_size;
+}
+
 }  // namespace
+
+Status RepairedRead::get_status(ShardId shard, ExtentIndex extent) const {
+  // The readers of the metadata shard do not handle ErrorCode::unavailable yet.
+  if (const BlockMask unavailable = unreadable | unproven;
+      !unavailable.is_empty() && shard != metadata_shard) {
+    return make_error(ErrorCode::unavailable,
+                      "{} blocks in extent {} of shard {} have no readable copy now: a target has "
+                      "read errors or is not in sync",
+                      unavailable.count_blocks(), extent, shard);
+  }
+  if (!missing.is_empty()) {
+    return make_error(ErrorCode::corruption,
+                      "{} blocks in extent {} of shard {} have no readable copy",
+                      missing.count_blocks(), extent, shard);
+  }
+  return {};
+}
 
 Task<> BlockRepairer::read_missing_blocks(std::shared_ptr<Recovered> recovered) {
   co_await await_callback([&](auto done) {
@@ -22,92 +45,120 @@ Task<> BlockRepairer::read_missing_blocks(std::shared_ptr<Recovered> recovered) 
         data = data.subspan(block_size);
       });
       recovered->missing.mask = result.corrupt;
+      recovered->unreadable = result.unreadable;
+      recovered->unproven = {};
       done();
     });
   });
 }
 
 // The result is assembled in memory, because a failing disk may not read the repaired copy either.
-Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const StoreReadResult&> done) {
+Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const RepairedRead&> done) {
   const auto recovered = std::make_shared<Recovered>(Recovered{blocks});
   const BlockMask& missing = recovered->missing.mask;
+  const VersionProof proof(core_.store, core_.change_watcher, blocks.extent);
+  const bool was_in_sync = core_.is_self_in_sync();
   for (int attempt_count = 0; attempt_count < max_attempt_count && !missing.is_empty();) {
+    if (!was_in_sync || !proof.is_valid() || !core_.is_self_in_sync()) {
+      recovered->unreadable = missing;
+      break;
+    }
     while (active_repair_count_ == max_active_repair_count) {
       co_await repair_finished_.wait();
     }
     ++active_repair_count_;
     co_await read_missing_blocks(recovered);
-    const FetchOutcome outcome =
-        missing.is_empty() ? FetchOutcome::repaired : co_await fetch_from_peers(*recovered);
+    bool is_answered = true;
+    const ViewPointer view = core_.view;
+    for (const TargetId peer : view->get_shard(core_.shard).replicas) {
+      if (peer != core_.get_self() && !missing.is_empty()) {
+        is_answered &= co_await fetch_from_peer(peer, proof, *recovered);
+      }
+    }
     --active_repair_count_;
     repair_finished_.notify_all();
-    attempt_count += outcome == FetchOutcome::no_match ? 1 : 0;
-    if (outcome != FetchOutcome::repaired && attempt_count < max_attempt_count) {
+    attempt_count += is_answered ? 1 : 0;
+    if (!missing.is_empty() && attempt_count < max_attempt_count) {
       co_await sleep_for(core_.context.loop, core_.timeouts.get_tick_interval());
     }
   }
-  if (!missing.is_empty()) {
+  RepairedRead result{.missing = missing,
+                      .unreadable = recovered->unreadable & missing,
+                      .unproven = recovered->unproven & missing};
+  if (const Status status = result.get_status(core_.shard, blocks.extent); !status) {
+    const bool is_corrupt = status.error().code == ErrorCode::corruption;
     increment_counter<"replication.repair_failed">();
     core_.statistics.unrepaired_block_count += missing.count_blocks();
-    core_.record_event("corruption", core_.get_self(),
-                       fmt::format("{} blocks of extent {} have no readable copy",
-                                   missing.count_blocks(), blocks.extent));
+    core_.record_event(
+        "corruption", core_.get_self(),
+        fmt::format("{} blocks of extent {} have no readable copy{}", missing.count_blocks(),
+                    blocks.extent, is_corrupt ? "" : " now"));
   }
-  BlockMask mapped;
   Bytes data;
   for (const auto& [offset, contents] : recovered->blocks) {
-    mapped.set(offset);
+    result.blocks.mapped.set(offset);
     data.insert(data.end(), contents.begin(), contents.end());
   }
-  done({{mapped, data}, missing});
+  result.blocks.data = data;
+  done(result);
 }
 
-Task<BlockRepairer::FetchOutcome> BlockRepairer::fetch_from_peers(Recovered& recovered) {
-  const BlockSet corrupt = recovered.missing;
-  const ViewPointer view = core_.view;
-  const ShardEntry& entry = view->get_shard(core_.shard);
-  FetchOutcome outcome = FetchOutcome::no_match;
-  for (const TargetId peer : entry.replicas) {
-    if (peer == core_.get_self()) {
-      continue;
-    }
-    const Result<FetchedBlocks> copies = co_await call_peer<FetchedBlocks>(
-        core_.context.loop, get_peer_endpoint(*view, core_.shard, peer), FetchBlocks{corrupt},
-        core_.timeouts.get_timeout());
-    if (!copies) {
-      if (is_in_sync(entry, peer) && core_.is_self_in_sync()) {
-        outcome = FetchOutcome::peer_unavailable;
-      }
-    } else if (const uint32_t block_count = install_copies(*copies, recovered); block_count != 0) {
-      increment_counter<"replication.block_repaired">();
-      core_.statistics.repaired_block_count += block_count;
-      core_.record_event("repair", core_.get_self(),
-                         fmt::format("{} blocks of extent {} from {}", block_count, corrupt.extent,
-                                     core_.get_target_name(peer)));
-      co_return FetchOutcome::repaired;
-    }
+Task<bool> BlockRepairer::fetch_from_peer(TargetId peer, const VersionProof& proof,
+                                          Recovered& recovered) {
+  const BlockMask& missing = recovered.missing.mask;
+  const ShardState& state = core_.store.get_committed_state();
+  FetchBlocks request{recovered.missing, state.position, state.epoch_starts};
+  const Result<FetchedBlocks> copies = co_await call_peer<FetchedBlocks>(
+      core_.context.loop, get_peer_endpoint(*core_.view, core_.shard, peer), std::move(request),
+      core_.timeouts.get_timeout());
+  if (copies) {
+    co_await wait_for_commit(copies->position);
   }
-  co_return outcome;
+  const bool is_peer_in_sync = is_in_sync(core_.get_entry(), peer);
+  if (!copies || !is_well_formed(*copies, missing) || !proof.is_valid()) {
+    recovered.unreadable = missing;
+    co_return !is_peer_in_sync;
+  }
+  const ProvenBlocks proven = proof.find_proven_blocks(*copies);
+  take_copies(peer, *copies, proven, recovered);
+  recovered.unreadable |= copies->unreadable & (proven.valid | copies->pending);
+  recovered.unproven |= copies->pending - proven.valid;
+  co_return !is_peer_in_sync || proven.valid.contains(missing);
 }
 
-uint32_t BlockRepairer::install_copies(const FetchedBlocks& copies, Recovered& recovered) {
-  BlockSet& corrupt = recovered.missing;
-  if (!corrupt.mask.contains(copies.mapped) ||
-      copies.data.size() != size_t{copies.mapped.count_blocks()} * block_size) {
-    return 0;
+// A backup learns of a commit after its primary.
+Task<> BlockRepairer::wait_for_commit(LogPosition position) {
+  const TimePoint deadline = core_.get_time() + core_.timeouts.get_timeout();
+  while (contains_position(core_.store.get_appended_state(), position) &&
+         core_.store.get_committed_state().position.lsn < position.lsn &&
+         core_.get_time() < deadline) {
+    co_await sleep_for(core_.context.loop, core_.timeouts.get_tick_interval() / 10);
   }
+}
+
+void BlockRepairer::take_copies(TargetId peer, const FetchedBlocks& copies,
+                                const ProvenBlocks& proven, Recovered& recovered) {
+  BlockSet& missing = recovered.missing;
   uint32_t repaired_count = 0;
-  ByteView data = copies.data;
+  ByteView remaining = copies.data;
   copies.mapped.for_each_block([&](uint32_t offset) {
-    const BlockIndex block = corrupt.extent * blocks_per_extent + offset;
-    if (core_.store.repair_block(block, data.first(block_size))) {
-      recovered.blocks[offset].assign(data.begin(), data.begin() + block_size);
-      corrupt.mask.reset(offset);
-      ++repaired_count;
+    const ByteView data = remaining.first(block_size);
+    remaining = remaining.subspan(block_size);
+    const bool is_current = proven.current.test(offset);
+    if (is_current ? core_.store.repair_block(missing.get_block(offset), data)
+                   : proven.valid.test(offset)) {
+      recovered.blocks[offset].assign(data.begin(), data.end());
+      missing.mask.reset(offset);
+      repaired_count += is_current ? 1 : 0;
     }
-    data = data.subspan(block_size);
   });
-  return repaired_count;
+  if (repaired_count != 0) {
+    increment_counter<"replication.block_repaired">();
+    core_.statistics.repaired_block_count += repaired_count;
+    core_.record_event("repair", core_.get_self(),
+                       fmt::format("{} blocks of extent {} from {}", repaired_count, missing.extent,
+                                   core_.get_target_name(peer)));
+  }
 }
 
 }  // namespace fencevol

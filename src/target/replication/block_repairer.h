@@ -8,21 +8,34 @@
 
 namespace fencevol {
 
-// Any peer may provide a block, in sync or not: the store accepts only data that matches the
-// checksum of its own committed version.
+struct RepairedRead {
+  // Returns ErrorCode::corruption only if no replica can have a copy of any missing block.
+  Status get_status(ShardId shard, ExtentIndex extent) const;
+
+  BlockData blocks;   // Valid until the callback returns. Excludes the missing blocks.
+  BlockMask missing;  // No replica has provided an intact copy.
+  // The subset of `missing` for which a replica had an I/O error or did not answer.
+  BlockMask unreadable;
+  // The subset of `missing` of which a joiner has a copy whose version is unknown until it is in
+  // sync.
+  BlockMask unproven;
+};
+
+// Any peer may provide a block, in sync or not, if the log positions prove that it has the same
+// version (block_versions.h). A checksum only detects decay.
 class BlockRepairer {
  public:
   explicit BlockRepairer(ReplicaCore& core) : core_(core) {}
 
-  // Like ShardStore::read(), but the blocks that remain corrupt have no reachable copy. The result
-  // holds versions that were committed during the operation. It waits for an in-sync peer that
-  // does not answer until the peer answers or is excluded.
+  // Like ShardStore::read(), but passes a RepairedRead, which holds versions that were committed
+  // during the operation. It waits for an in-sync peer that does not answer, or whose commit mark
+  // lags, until the peer catches up or is excluded.
   template <class Handler>
   void read_blocks(const BlockSet& blocks, Handler done) {
     core_.store.read(blocks,
                      [this, blocks, done = std::move(done)](const StoreReadResult& result) mutable {
                        if (result.corrupt.is_empty()) {
-                         done(result);
+                         done(RepairedRead{result.blocks});
                        } else {
                          tasks_.spawn(repair_and_read(blocks, std::move(done)));
                        }
@@ -33,15 +46,18 @@ class BlockRepairer {
   // The blocks of one read that have been obtained so far.
   struct Recovered {
     BlockSet missing;
+    BlockMask unreadable;  // In the current attempt, like `unproven`.
+    BlockMask unproven;
     std::map<uint32_t, Bytes> blocks;  // By offset in the extent.
   };
 
-  enum class FetchOutcome : uint8_t { repaired, no_match, peer_unavailable };
-
-  Task<> repair_and_read(BlockSet blocks, Callback<const StoreReadResult&> done);
+  Task<> repair_and_read(BlockSet blocks, Callback<const RepairedRead&> done);
   Task<> read_missing_blocks(std::shared_ptr<Recovered> recovered);
-  Task<FetchOutcome> fetch_from_peers(Recovered& recovered);
-  uint32_t install_copies(const FetchedBlocks& copies, Recovered& recovered);
+  // Returns false if the answer of an in-sync peer is still outstanding.
+  Task<bool> fetch_from_peer(TargetId peer, const VersionProof& proof, Recovered& recovered);
+  Task<> wait_for_commit(LogPosition position);
+  void take_copies(TargetId peer, const FetchedBlocks& copies, const ProvenBlocks& proven,
+                   Recovered& recovered);
 
   ReplicaCore& core_;
   size_t active_repair_count_ = 0;

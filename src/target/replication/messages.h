@@ -38,6 +38,8 @@ struct PeerProbe {
 // Answered by FetchedBlocks.
 struct FetchBlocks {
   BlockSet blocks;
+  LogPosition position;  // Of the sender's last committed record.
+  std::vector<LogPosition> epoch_starts;
 };
 
 // The receiver has every committed record, and its log is a prefix of the primary's.
@@ -80,7 +82,6 @@ struct AppendRecord {
 // Sent at every tick and when a quota record commits. Answered by Acknowledgement.
 struct Keepalive {
   Lsn committed_lsn = 0;
-  Lsn change_floor = 0;
   uint64_t resync_remaining_bytes = 0;
 };
 
@@ -111,9 +112,16 @@ struct Acknowledgement {
   bool is_stopping = false;
 };
 
+// The sender's committed versions, and what identifies them (block_versions.h).
 struct FetchedBlocks {
-  BlockMask mapped;
+  BlockMask mapped;  // The intact blocks.
   Bytes data;
+  BlockMask unreadable;  // See StoreReadResult.
+  LogPosition position;  // Of the sender's last committed record.
+  Lsn common_lsn = 0;    // Of the last record that both have committed.
+  BlockMask changed;     // A superset of the blocks that the sender has changed after it.
+  // The sender may have the requested version in its tail, or from an unfinished resync.
+  BlockMask pending;
 };
 
 struct ReplicaDigest {

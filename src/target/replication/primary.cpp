@@ -44,13 +44,11 @@ Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes
   record.data = std::move(data);
   const AppendRecord& message = record.message.emplace<AppendRecord>(AppendRecord{
       {{epoch_, lsn}, std::move(requests), std::move(body)}, record.data, get_store_commit().lsn});
-  store_.append(message.header, message.data);
+  core_.append_record(message.header, message.data);
   for (const auto& link : links_) {
     link->ship_record(record);
   }
   uncommitted_bytes_ += message.data.size();
-  ++core_.statistics.appended_record_count;
-  core_.statistics.appended_bytes += message.data.size();
   return lsn;
 }
 
@@ -77,7 +75,7 @@ void Primary::advance_commit() {
     return;
   }
   core_.proof.record_durable_lsn(lsn);
-  store_.commit(lsn);
+  core_.commit_records(lsn);
   commit_stall_start_.reset();
   while (!shipping_.records.empty()) {
     const AppendRecord& record = shipping_.records.front().get_append();
@@ -127,21 +125,19 @@ std::vector<BlockSet> Primary::list_mapped_blocks() const {
 }
 
 void Primary::read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) {
-  repairer_.read_blocks(blocks, [this, extent = blocks.extent, done = std::move(done),
-                                 lifetime = service_lifetime_->get_observer()](
-                                    const StoreReadResult& result) mutable {
-    if (lifetime.expired()) {
-      return;
-    }
-    if (result.corrupt.is_empty()) {
-      core_.statistics.read_bytes += result.blocks.data.size();
-      done(result.blocks);
-    } else {
-      done(make_error(ErrorCode::corruption,
-                      "{} blocks in extent {} of shard {} have no readable copy",
-                      result.corrupt.count_blocks(), extent, core_.shard));
-    }
-  });
+  repairer_.read_blocks(
+      blocks, [this, extent = blocks.extent, done = std::move(done),
+               lifetime = service_lifetime_->get_observer()](const RepairedRead& result) mutable {
+        if (lifetime.expired()) {
+          return;
+        }
+        if (const Status status = result.get_status(core_.shard, extent); status) {
+          core_.statistics.read_bytes += result.blocks.data.size();
+          done(result.blocks);
+        } else {
+          done(forward_error(status));
+        }
+      });
 }
 
 bool Primary::has_changes_after(Lsn lsn) const {
@@ -190,7 +186,6 @@ void Primary::on_tick() {
   } else if (!commit_stall_start_) {
     commit_stall_start_ = core_.get_time();
   }
-  advance_change_floor();
   if (floor_client_) {
     floor_client_->maintain_links(core_.timeouts.get_timeout());
   }
@@ -207,14 +202,6 @@ TimePoint Primary::get_oldest_contact() const {
     }
   }
   return oldest;
-}
-
-void Primary::advance_change_floor() {
-  const ShardEntry& entry = core_.get_entry();
-  if (shipping_.is_log_committed && entry.in_sync.size() == entry.replicas.size()) {
-    shipping_.change_floor = get_store_commit().lsn;
-    store_.set_change_floor(shipping_.change_floor);
-  }
 }
 
 // I14: the service starts only after the whole log is committed.

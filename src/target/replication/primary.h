@@ -77,7 +77,6 @@ class Primary final : public PrimaryLog {
   bool is_quota_limited_by_own_resync() const;
   void append_quota(ShardQuota quota);
   void continue_quota_request();
-  void advance_change_floor();
   void start_hand_over_if_due();
   void continue_hand_over();
   void end_hand_over();

@@ -27,7 +27,9 @@ class PrimaryLog {
   virtual Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) = 0;
 
   // Reads versions that were committed at some time during the operation. A corrupt block is
-  // fetched from the peer and repaired; ErrorCode::corruption means that no copy is readable.
+  // fetched from the peer and repaired. Fails with ErrorCode::unavailable while a copy of one of
+  // the missing blocks may exist: a replica has an I/O error, is absent, or is catching up. Fails
+  // with ErrorCode::corruption only once every replica has answered, and none has an intact copy.
   // `done` may run inside the call, and never runs after the service is destroyed.
   virtual void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) = 0;
   virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;

@@ -128,7 +128,7 @@ void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
   } else if (auto* probe = std::get_if<PeerProbe>(&request)) {
     status = on_probe(id, probe->sender);
   } else if (const auto* fetch = std::get_if<FetchBlocks>(&request)) {
-    send_blocks(id, fetch->blocks);
+    status = send_blocks(id, *fetch);
   } else {
     server_.close_connection(id);
   }
@@ -203,11 +203,25 @@ Status Replica::on_probe(PeerConnectionId id, Sender& sender) {
   return {};
 }
 
-void Replica::send_blocks(PeerConnectionId id, const BlockSet& blocks) {
-  core_.store.read(blocks, [this, id](const StoreReadResult& result) {
-    const ByteView data = result.blocks.data;
-    server_.send_reply(id, FetchedBlocks{result.blocks.mapped, {data.begin(), data.end()}});
+Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request) {
+  ShardStore& store = core_.store;
+  if (core_.is_truncating || store.get_durable_lsn() < store.get_committed_state().position.lsn) {
+    return make_error(ErrorCode::busy, "a resync is replacing the log");
+  }
+  // Without a session, no commit mark would ever make the tail readable.
+  if (!primary_ && !session_) {
+    const Lsn common_lsn =
+        find_common_lsn(store.get_appended_state(), request.epoch_starts, request.position);
+    store.commit(std::min(common_lsn, store.get_durable_lsn()));
+  }
+  store.read(request.blocks, [this, id, reply = describe_versions(store, request)](
+                                 const StoreReadResult& result) mutable {
+    reply.mapped = result.blocks.mapped;
+    reply.data.assign(result.blocks.data.begin(), result.blocks.data.end());
+    reply.unreadable = result.unreadable;
+    server_.send_reply(id, std::move(reply));
   });
+  return {};
 }
 
 void Replica::on_tick() {
@@ -329,15 +343,12 @@ void Replica::read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> do
     done(forward_error(status));
     return;
   }
-  repairer_.read_blocks(
-      blocks, [blocks, done = std::move(done)](const StoreReadResult& result) mutable {
-        if (!result.corrupt.is_empty()) {
-          done(make_error(ErrorCode::corruption, "{} blocks in extent {} have no readable copy",
-                          result.corrupt.count_blocks(), blocks.extent));
-          return;
-        }
-        done(expand_blocks(result.blocks, blocks.mask));
-      });
+  repairer_.read_blocks(blocks, [shard = core_.shard, blocks,
+                                 done = std::move(done)](const RepairedRead& result) mutable {
+    done(result.get_status(shard, blocks.extent).map([&] {
+      return expand_blocks(result.blocks, blocks.mask);
+    }));
+  });
 }
 
 void Replica::compare_replicas(Callback<std::optional<ReplicaComparison>> done) {

@@ -51,7 +51,7 @@ class Replica {
   Status on_hello(PeerConnectionId id, Sender& sender);
   Status on_probe(PeerConnectionId id, Sender& sender);
   Status adopt_sender_view(Sender& sender);
-  void send_blocks(PeerConnectionId id, const BlockSet& blocks);
+  Status send_blocks(PeerConnectionId id, const FetchBlocks& request);
   void end_session();
 
   void on_tick();

@@ -25,6 +25,26 @@ ReplicaDigest ReplicaCore::compute_digest() const {
           .state_checksum = compute_crc32c(encode(state))};
 }
 
+void ReplicaCore::append_record(const RecordHeader& header, ByteView data) {
+  store.append(header, data);
+  change_watcher.on_record_appended(header);
+  ++statistics.appended_record_count;
+  statistics.appended_bytes += data.size();
+}
+
+// The change floor follows every commit, so the changes after an exclusion are tracked exactly.
+void ReplicaCore::commit_records(Lsn lsn) const {
+  const ShardEntry& entry = get_entry();
+  const bool has_all_replicas = entry.in_sync.size() == entry.replicas.size();
+  if (has_all_replicas) {
+    store.set_change_floor(store.get_committed_state().position.lsn);
+  }
+  store.commit(lsn);
+  if (has_all_replicas) {
+    store.set_change_floor(lsn);
+  }
+}
+
 ShardChange ReplicaCore::make_exclusion(TargetId peer, ExclusionReason reason) const {
   return {.kind = ShardChangeKind::exclude_peer,
           .revision = get_entry().revision,

@@ -1,6 +1,7 @@
 // The state of a replica that outlives its roles.
 #pragma once
 
+#include "target/replication/block_versions.h"
 #include "target/replication/disk_proof.h"
 #include "target/replication/peer_timeouts.h"
 #include "target/replication/replica_reports.h"
@@ -28,6 +29,10 @@ struct ReplicaCore {
   // Records an event about `subject`; the detail is prefixed with the shard.
   void record_event(std::string kind, TargetId subject, const std::string& detail) const;
   ReplicaDigest compute_digest() const;
+  // Appends a record to the store.
+  void append_record(const RecordHeader& header, ByteView data);
+  // Commits the records up to `lsn`, which are durable on every in-sync target.
+  void commit_records(Lsn lsn) const;
 
   // The following functions require `view`.
   const ShardEntry& get_entry() const { return view->get_shard(shard); }
@@ -52,6 +57,7 @@ struct ReplicaCore {
   std::unique_ptr<Timer> update_timer;
   ViewPointer view;  // Null until the first one is adopted.
   ReplicaStatistics statistics;
+  ChangeWatcher change_watcher;
   uint64_t resync_copied_bytes = 0;  // By this target as a joiner.
   TimePoint resync_start_time;
   bool is_truncating = false;  // No role may start until ShardStore::truncate() completes.

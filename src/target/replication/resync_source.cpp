@@ -175,15 +175,14 @@ void ResyncSource::start_read(const BlockSet& blocks) {
   pacer_.record_copied_bytes(size);
   const auto read = reads_.insert(reads_.end(), {blocks, size});
   repairer_.read_blocks(
-      blocks, [this, read, lifetime = lifetime_.get_observer()](const StoreReadResult& result) {
+      blocks, [this, read, lifetime = lifetime_.get_observer()](const RepairedRead& result) {
         if (!lifetime.expired()) {
           finish_read(read, result);
         }
       });
 }
 
-void ResyncSource::finish_read(std::list<PendingRead>::iterator read,
-                               const StoreReadResult& result) {
+void ResyncSource::finish_read(std::list<PendingRead>::iterator read, const RepairedRead& result) {
   const BlockSet blocks = read->blocks;
   reading_bytes_ -= read->size;
   reads_.erase(read);
@@ -199,7 +198,7 @@ void ResyncSource::finish_read(std::list<PendingRead>::iterator read,
   if (!blocks.mask.is_empty()) {
     send_blocks({.blocks = blocks,
                  .contents = contents,
-                 .lost = result.corrupt & blocks.mask,
+                 .lost = result.missing & blocks.mask,
                  .source_lsn = core_.store.get_committed_state().position.lsn},
                 sent_.copied_bytes);
   }

@@ -61,7 +61,7 @@ class ResyncSource {
   Lsn get_base_lsn(ExtentIndex extent) const;
   ExtentIndex find_first_unsent_extent() const;
   void start_read(const BlockSet& blocks);
-  void finish_read(std::list<PendingRead>::iterator read, const StoreReadResult& result);
+  void finish_read(std::list<PendingRead>::iterator read, const RepairedRead& result);
   void forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn);
   void send_blocks(CopyBlocks message, uint64_t& byte_count);
 

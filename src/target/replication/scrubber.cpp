@@ -71,8 +71,7 @@ Task<BlockMask> Scrubber::repair_blocks(BlockSet blocks) {
   BlockMask lost;
   for (int attempt = 0; attempt < max_repair_attempt_count && !blocks.mask.is_empty(); ++attempt) {
     lost |= co_await await_callback<BlockMask>([&](auto done) {
-      repairer_.read_blocks(blocks,
-                            [done](const StoreReadResult& result) { done(result.corrupt); });
+      repairer_.read_blocks(blocks, [done](const RepairedRead& result) { done(result.missing); });
     });
     co_await await_callback([&](auto done) { core_.store.wait_until_durable(std::move(done)); });
     blocks.mask = co_await find_corrupt_blocks({blocks.extent, blocks.mask - lost});

@@ -44,6 +44,21 @@ void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_c
   }
 }
 
+std::optional<ErrorCode> read_block(TestCluster& cluster, BlockIndex block) {
+  const auto status = std::make_shared<std::optional<Status>>();
+  const ShardOracle& oracle = cluster.get_oracle(data_shard);
+  const BlockSet blocks = BlockSet::make_single(block);
+  get_service(cluster).get_log().read(blocks, [&oracle, blocks, status](const auto& contents) {
+    *status = contents.map([&](const BlockData& data) {
+      oracle.check_read(blocks, data, oracle.get_committed_lsn(), oracle.get_committed_lsn());
+    });
+  });
+  if (!cluster.wait_until([&] { return status->has_value(); }, 10s)) {
+    return ErrorCode::timeout;
+  }
+  return **status ? std::nullopt : std::optional((*status)->error().code);
+}
+
 void exclude_target_0(TestCluster& cluster) {
   cluster.run_for(1s);  // The change floor follows at the next tick.
   cluster.kill_target(0);

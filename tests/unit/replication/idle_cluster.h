@@ -17,6 +17,8 @@ void wait_for_last_commit(TestCluster& cluster, size_t shard = data_shard);
 // Returns once the blocks are committed.
 void write_blocks(TestCluster& cluster, BlockIndex first_block, uint64_t block_count,
                   size_t shard = data_shard);
+// Compares the block with the oracle, or returns the error of the read.
+std::optional<ErrorCode> read_block(TestCluster& cluster, BlockIndex block);
 void exclude_target_0(TestCluster& cluster);
 
 }  // namespace fencevol

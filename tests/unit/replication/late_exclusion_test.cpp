@@ -77,8 +77,14 @@ class LateExclusion : public testing::TestWithParam<size_t> {
 };
 
 TEST_P(LateExclusion, CommitThatAnOldCopyLacksIsRecoveredFromTheExcludedPeer) {
-  ASSERT_TRUE(append_record());
+  const Lsn committed_lsn = get_oracle().get_committed_lsn();
+  get_oracle().service->write_blocks({0});
+  // The power fails at the commit, so no commit mark is durable. The next test covers that case.
+  ASSERT_TRUE(cluster_.get_simulator().run_until(
+      [&] { return get_oracle().get_committed_lsn() > committed_lsn; }));
+  const DiskSnapshot peer_disk = cluster_.get_disk(1).take_snapshot();
   ASSERT_NO_FATAL_FAILURE(cut_power_and_commit_exclusion());
+  cluster_.get_disk(1).restore_snapshot(peer_disk);
   cluster_.start_target(1);
   cluster_.verify_replicas();
 }

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/checksum.h"
 #include "target/replication/log_history.h"
 
 namespace fencevol {
@@ -11,6 +12,9 @@ namespace fencevol {
 Bytes ShardOracle::make_block(uint64_t value) {
   Bytes block(block_size, static_cast<uint8_t>(value % 251 + 1));
   std::memcpy(block.data(), &value, sizeof(value));
+  // As in a page of ext4. All such blocks have the same CRC32C.
+  const uint32_t checksum = compute_crc32c(ByteView(block).first(block_size - sizeof(uint32_t)));
+  std::memcpy(&block[block_size - sizeof(checksum)], &checksum, sizeof(checksum));
   return block;
 }
 
@@ -163,7 +167,8 @@ void OracleService::read_extent(ExtentIndex extent) {
     if (contents) {
       oracle_.check_read(blocks, *contents, first_lsn, log_.get_committed_position().lsn);
     } else {
-      EXPECT_EQ(contents.error().code, ErrorCode::corruption);
+      const ErrorCode code = contents.error().code;
+      EXPECT_TRUE(code == ErrorCode::corruption || code == ErrorCode::unavailable);
       ++oracle_.failed_read_count;
     }
   });
