@@ -111,10 +111,17 @@ BlockMask LockMaster::get_direct_blocks(ExtentIndex extent) const {
 
 void LockMaster::for_each_blocker(BlockerVisitor visit) const {
   for (const auto& [extent, queue] : queues_) {
+    if (queue.recalls.empty()) {
+      continue;
+    }
+    std::map<HostId, BlockMask> requested_blocks;
+    for (const Waiter& waiter : queue.waiters) {
+      requested_blocks[waiter.host] |= waiter.request.blocks.mask;
+    }
     for (const PendingRecall& recall : queue.recalls) {
-      for (const Waiter& waiter : queue.waiters) {
-        if (recall.rights.get_readable().intersects(waiter.request.blocks.mask)) {
-          visit(waiter.host, recall.host);
+      for (const auto& [host, blocks] : requested_blocks) {
+        if (recall.rights.get_readable().intersects(blocks)) {
+          visit(host, recall.host);
         }
       }
     }
@@ -133,7 +140,11 @@ void LockMaster::enqueue_waiter(Waiter waiter) {
     return;
   }
   waiter.start_time = loop_.get_time();
-  queues_[extent].waiters.push_back(std::move(waiter));
+  Queue& destination = queues_[extent];
+  if (waiter.request.mode == LockMode::shared) {
+    destination.shared_blocks |= waiter.request.blocks.mask;
+  }
+  destination.waiters.push_back(std::move(waiter));
   // Deferred, so that a burst of requests for a contended extent scans its queue once.
   retry_extent(extent);
 }
@@ -151,11 +162,7 @@ void LockMaster::record_contention(const Waiter& waiter, const Queue* queue) {
   contended &= request.blocks.mask;
   // Readers that arrive during one callback are one conflict, not one each.
   if (queue != nullptr && request.mode == LockMode::shared) {
-    for (const Waiter& other : queue->waiters) {
-      if (other.request.mode == LockMode::shared) {
-        contended -= other.request.blocks.mask;
-      }
-    }
+    contended -= queue->shared_blocks;
   }
   if (!contended.is_empty()) {
     contention_.record_conflict({request.blocks.extent, contended});
@@ -169,6 +176,7 @@ void LockMaster::process_queue(ExtentIndex extent) {
     return;
   }
   Queue& queue = found->second;
+  queue.shared_blocks = {};
   LockRights awaited;  // What the waiters that stay in the queue reserve against later ones.
   for (auto next = queue.waiters.begin(); next != queue.waiters.end();) {
     const auto waiter = next++;
@@ -178,7 +186,11 @@ void LockMaster::process_queue(ExtentIndex extent) {
       queue.waiters.erase(waiter);
       continue;
     }
+    if (request.mode == LockMode::shared) {
+      queue.shared_blocks |= request.blocks.mask;
+    }
     if (is_first) {
+      waiter->recall_time = std::min(waiter->recall_time, loop_.get_time());
       recall_conflicting_rights(*waiter, queue);
     } else if (request.mode == LockMode::shared && !queue.recalls.empty()) {
       slow_holder_timer_->start_unless_pending(slow_holder_timeout);
@@ -269,9 +281,12 @@ void LockMaster::recall_conflicting_rights(const Waiter& waiter, Queue& queue) {
   });
 }
 
+// The callbacks to hosts that have passed the waiter do not count. Otherwise slow readers would let
+// each other pass without end.
 bool LockMaster::is_blocked_by_slow_holder(const Waiter& waiter, const Queue& queue) const {
   return std::ranges::any_of(queue.recalls, [&](const PendingRecall& recall) {
-    return recall.rights.get_readable().intersects(waiter.request.blocks.mask) &&
+    return recall.send_time <= waiter.recall_time &&
+           recall.rights.get_readable().intersects(waiter.request.blocks.mask) &&
            loop_.get_time() - recall.send_time >= slow_holder_timeout;
   });
 }

@@ -76,8 +76,9 @@ class LockMaster {
   struct Waiter {
     HostId host{};
     LockRequest request;
-    Function<bool()> execute;  // Set for a direct operation.
-    TimePoint start_time;      // Set when the waiter is queued.
+    Function<bool()> execute;                  // Set for a direct operation.
+    TimePoint start_time;                      // Set when the waiter is queued.
+    TimePoint recall_time = TimePoint::max();  // When it first called holders back.
   };
 
   struct PendingRecall {
@@ -89,6 +90,7 @@ class LockMaster {
   struct Queue {
     std::list<Waiter> waiters;
     std::vector<PendingRecall> recalls;  // Ascending by host.
+    BlockMask shared_blocks;             // Of the shared waiters, as of the last scan or arrival.
   };
 
   void enqueue_waiter(Waiter waiter);

@@ -95,6 +95,37 @@ TEST_F(LockMasterTest, LetsReadersPassAWaiterThatAnUnresponsiveHolderBlocks) {
   EXPECT_FALSE(sender.has_message(host_b));
 }
 
+TEST_F(LockMasterTest, SlowReadersDoNotLetEachOtherPassAWaiter) {
+  acquire_lock(host_a, first_block, LockMode::shared);
+  request_lock(host_b, first_block, LockMode::exclusive);
+  request_lock(host_c, first_block, LockMode::shared);
+  simulator.run_for(50ms);
+  ASSERT_TRUE(sender.take_message<LockGrant>(host_c));
+  master.retry_extent(extent);
+  simulator.run_for(50ms);
+  answer_recall(host_a);
+  request_lock(host_a, first_block, LockMode::shared);
+  simulator.run_for(50ms);
+  EXPECT_FALSE(sender.has_message(host_a));
+  answer_recall(host_c);
+  EXPECT_TRUE(sender.take_message<LockGrant>(host_b));
+}
+
+// Work that is quadratic in the queue's length does not end within the suite's timeout.
+TEST_F(LockMasterTest, ServesAMillionQueuedReadsOfOneBlock) {
+  constexpr uint64_t read_count = 1'000'000;
+  acquire_lock(host_a, first_block, LockMode::exclusive);
+  uint64_t served_count = 0;
+  for (uint64_t index = 0; index < read_count; ++index) {
+    master.request_direct(host_b, {extent, first_block}, LockMode::shared,
+                          [&served_count] { return ++served_count > 0; });
+  }
+  simulator.run_for(1ms);
+  EXPECT_EQ(served_count, 0);
+  answer_recall(host_a);
+  EXPECT_EQ(served_count, read_count);
+}
+
 TEST_F(LockMasterTest, KeepsTheLocksOfADisconnectedHostUntilItIsDropped) {
   acquire_lock(host_a, first_block, LockMode::exclusive);
   master.cancel_requests(host_a);
