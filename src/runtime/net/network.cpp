@@ -19,48 +19,12 @@ tl::unexpected<Error> make_missing_key_error(const std::string& address) {
   return make_error(ErrorCode::unauthenticated, "cannot use {} without a cluster key", address);
 }
 
-// Unauthenticated connections, oldest first, each with a timeout.
-template <class Connection>
-class PendingConnections {
- public:
-  struct Entry;
-  using Position = typename std::list<Entry>::iterator;
-
-  struct Entry {
-    std::optional<ReactorTimer> timeout;
-    std::optional<Connection> connection;
-  };
-
-  PendingConnections(Reactor& reactor, const RuntimeOptions& options)
-      : reactor_(reactor), options_(options) {}
-
-  Position add_entry() {
-    if (entries_.size() >= options_.max_pending_handshakes) {
-      entries_.pop_front();
-    }
-    const auto position = entries_.emplace(entries_.end());
-    position->timeout.emplace(reactor_, [this, position] { remove_entry(position); });
-    position->timeout->start(options_.handshake_timeout);
-    return position;
-  }
-
-  void remove_entry(Position position) { entries_.erase(position); }
-
- private:
-  Reactor& reactor_;
-  const RuntimeOptions& options_;
-  std::list<Entry> entries_;
-};
-
 }  // namespace
 
 // Runs on the main loop.
 class Network::Port {
  public:
-  Port(Network& network, std::string address)
-      : network_(network),
-        address_(std::move(address)),
-        pending_(network.main_reactor_, network.options_) {}
+  Port(Network& network, std::string address) : network_(network), address_(std::move(address)) {}
 
   void start_accepting(FileDescriptor socket) {
     acceptor_.emplace(network_.main_reactor_, std::move(socket), address_,
@@ -69,31 +33,36 @@ class Network::Port {
 
  private:
   struct PreambleReader {
-    PreambleReader(FileDescriptor peer, Ring& ring, Operation::Handler on_readable)
-        : socket(std::move(peer)), poll(ring, std::move(on_readable)) {}
-
     FileDescriptor socket;
-    Operation poll;
+    std::optional<Operation> poll;
+    std::optional<ReactorTimer> timeout;
     std::array<uint8_t, preamble_size> bytes{};
     size_t size = 0;
   };
-  using Position = PendingConnections<PreambleReader>::Position;
+  using Position = std::list<PreambleReader>::iterator;
 
   void add_connection(FileDescriptor socket) {
-    const auto position = pending_.add_entry();
-    position->connection.emplace(std::move(socket), network_.main_reactor_.get_ring(),
-                                 [this, position](int, ByteView) { read_preamble(position); });
+    if (pending_.size() >= network_.options_.max_pending_handshakes) {
+      pending_.pop_front();
+    }
+    const auto position = pending_.emplace(pending_.end());
+    position->socket = std::move(socket);
+    position->poll.emplace(network_.main_reactor_.get_ring(),
+                           [this, position](int, ByteView) { read_preamble(position); });
+    position->timeout.emplace(network_.main_reactor_,
+                              [this, position] { pending_.erase(position); });
+    position->timeout->start(network_.options_.handshake_timeout);
     read_preamble(position);
   }
 
   void read_preamble(Position position) {
-    PreambleReader& reader = *position->connection;
+    PreambleReader& reader = *position;
     const ssize_t size = ::recv(reader.socket.get(), reader.bytes.data() + reader.size,
                                 preamble_size - reader.size, 0);
     const bool is_open = size > 0 || (size < 0 && errno == EAGAIN);
     reader.size += std::max<ssize_t>(size, 0);
     if (is_open && reader.size < preamble_size) {
-      reader.poll.start_poll(reader.socket.get(), POLLIN);
+      reader.poll->start_poll(reader.socket.get(), POLLIN);
       return;
     }
     if (is_open) {
@@ -106,12 +75,12 @@ class Network::Port {
                                ": not a fencevol node of this protocol version");
       }
     }
-    pending_.remove_entry(position);
+    pending_.erase(position);
   }
 
   Network& network_;
   const std::string address_;
-  PendingConnections<PreambleReader> pending_;
+  std::list<PreambleReader> pending_;  // Oldest first.
   std::optional<Acceptor> acceptor_;
 };
 
@@ -123,34 +92,43 @@ class Network::ChannelListener final : public Listener {
         reactor_(reactor),
         key_(std::move(key)),
         endpoints_{endpoint, {key_.first, key_.second}},
-        on_accept_(std::make_shared<AcceptHandler>(std::move(on_accept))),
-        pending_(reactor, network.options_) {}
+        on_accept_(std::make_shared<AcceptHandler>(std::move(on_accept))) {}
 
   ~ChannelListener() override {
     const std::scoped_lock lock(network_.mutex_);
     network_.listeners_.erase(key_);
+    for (const auto& [id, handshake] : pending_) {
+      network_.handshakes_.erase(id);
+    }
   }
 
   Reactor& get_reactor() const { return reactor_; }
 
   void start_handshake(FileDescriptor socket) {
-    const auto position = pending_.add_entry();
-    Handshake& handshake = position->connection.emplace();
-    handshake.on_failure = [this, position](const Error& error) {
+    const uint64_t id = network_.add_handshake(reactor_, key_);
+    Handshake& handshake = pending_[id];
+    handshake.timeout.emplace(reactor_, [this, id] { remove_handshake(id); });
+    handshake.timeout->start(network_.options_.handshake_timeout);
+    handshake.on_failure = [this, id](const Error& error) {
       if (error.code == ErrorCode::unauthenticated) {
         network_.log_rejection(error.message);
       }
-      pending_.remove_entry(position);
+      remove_handshake(id);
     };
     handshake.stream = std::make_unique<SocketStream>(reactor_, get_peer_address(socket.get()));
     handshake.stream->set_handler(handshake);
-    handshake.stream->accept_remote(
-        std::move(socket), *network_.tls_, endpoints_, [this, position] {
-          std::unique_ptr<Stream> stream = std::move(position->connection->stream);
-          pending_.remove_entry(position);
-          const auto on_accept = on_accept_;
-          (*on_accept)(std::move(stream));
-        });
+    handshake.stream->accept_remote(std::move(socket), *network_.tls_, endpoints_, [this, id] {
+      std::unique_ptr<Stream> stream = std::move(pending_.at(id).stream);
+      remove_handshake(id);
+      const auto on_accept = on_accept_;
+      (*on_accept)(std::move(stream));
+    });
+  }
+
+  void remove_handshake(uint64_t id) {
+    pending_.erase(id);
+    const std::scoped_lock lock(network_.mutex_);
+    network_.handshakes_.erase(id);
   }
 
  private:
@@ -160,6 +138,7 @@ class Network::ChannelListener final : public Listener {
 
     std::unique_ptr<SocketStream> stream;
     Callback<const Error&> on_failure;
+    std::optional<ReactorTimer> timeout;
   };
 
   Network& network_;
@@ -167,7 +146,7 @@ class Network::ChannelListener final : public Listener {
   const ChannelKey key_;
   const std::vector<Endpoint> endpoints_;  // With the advertised and with the bound address.
   const std::shared_ptr<AcceptHandler> on_accept_;  // Outlives a call that destroys the listener.
-  PendingConnections<Handshake> pending_;
+  std::map<uint64_t, Handshake> pending_;
 };
 
 Network::Network(Reactor& main_reactor, RuntimeOptions options, std::unique_ptr<TlsContext> tls)
@@ -239,23 +218,50 @@ Status Network::bind_port(const std::string& address) {
 
 void Network::route_connection(Reactor& current_reactor, const ChannelKey& key,
                                FileDescriptor socket) {
+  run_with_listener(current_reactor, key,
+                    [socket = std::move(socket)](ChannelListener* listener) mutable {
+                      if (listener == nullptr) {
+                        const PreambleReply reply = PreambleReply::no_listener;
+                        ::send(socket.get(), &reply, sizeof(reply), MSG_NOSIGNAL);
+                      } else {
+                        listener->start_handshake(std::move(socket));
+                      }
+                    });
+}
+
+void Network::run_with_listener(Reactor& current_reactor, const ChannelKey& key,
+                                Callback<ChannelListener*> action) {
   std::unique_lock lock(mutex_);
   const auto found = listeners_.find(key);
   ChannelListener* listener = found == listeners_.end() ? nullptr : found->second;
-  Reactor* reactor = listener != nullptr ? &listener->get_reactor() : nullptr;
+  Reactor* reactor = listener != nullptr ? &listener->get_reactor() : &current_reactor;
   lock.unlock();
 
-  if (listener == nullptr) {
-    const PreambleReply reply = PreambleReply::no_listener;
-    ::send(socket.get(), &reply, sizeof(reply), MSG_NOSIGNAL);
-  } else if (reactor == &current_reactor) {
-    listener->start_handshake(std::move(socket));
+  if (reactor == &current_reactor) {
+    action(listener);
   } else {
     // The listener may be gone when its thread runs the callback, so it is looked up again.
-    reactor->post([this, reactor, key, socket = std::move(socket)]() mutable {
-      route_connection(*reactor, key, std::move(socket));
+    reactor->post([this, reactor, key, action = std::move(action)]() mutable {
+      run_with_listener(*reactor, key, std::move(action));
     });
   }
+}
+
+uint64_t Network::add_handshake(Reactor& current_reactor, const ChannelKey& key) {
+  std::unique_lock lock(mutex_);
+  const uint64_t id = ++last_handshake_id_;
+  handshakes_[id] = key;
+  if (handshakes_.size() > options_.max_pending_handshakes) {
+    const auto oldest = handshakes_.extract(handshakes_.begin());
+    lock.unlock();
+    run_with_listener(current_reactor, oldest.mapped(),
+                      [id = oldest.key()](ChannelListener* listener) {
+                        if (listener != nullptr) {
+                          listener->remove_handshake(id);
+                        }
+                      });
+  }
+  return id;
 }
 
 void Network::log_rejection(const std::string& message) {

@@ -32,6 +32,12 @@ class Network {
   Status bind_port(const std::string& address);
   // Passes `socket` to the listener of `key`, moving to its thread if necessary, or refuses it.
   void route_connection(Reactor& current_reactor, const ChannelKey& key, FileDescriptor socket);
+  // Calls `action` on the thread of the listener of `key`, or with null if there is none.
+  void run_with_listener(Reactor& current_reactor, const ChannelKey& key,
+                         Callback<ChannelListener*> action);
+  // Counts a handshake against the limit of the process, and returns its id. At the limit it
+  // closes the oldest handshake of any channel.
+  uint64_t add_handshake(Reactor& current_reactor, const ChannelKey& key);
   void log_rejection(const std::string& message);
 
   Reactor& main_reactor_;
@@ -42,6 +48,8 @@ class Network {
   std::map<std::string, SocketAddress> resolved_addresses_;
   std::map<std::string, std::unique_ptr<Port>> ports_;
   std::map<ChannelKey, ChannelListener*> listeners_;
+  std::map<uint64_t, ChannelKey> handshakes_;  // By id, which is the order of arrival.
+  uint64_t last_handshake_id_ = 0;
   TimePoint next_rejection_log_time_;
 };
 

@@ -127,6 +127,19 @@ TEST_F(NetworkTest, PendingHandshakesAreBoundedAndHarmNoValidClient) {
   wait_until([this] { return server.stream != nullptr; });
 }
 
+TEST_F(NetworkTest, AllChannelsShareTheLimitOfPendingHandshakes) {
+  restart_runtime({.handshake_timeout = 1h, .max_pending_handshakes = 2});
+  std::vector<std::unique_ptr<Listener>> listeners;
+  std::vector<FileDescriptor> sockets;
+  for (uint32_t channel = 1; channel <= 5; ++channel) {
+    listeners.push_back(listen(channel));
+    sockets.push_back(connect_raw(encode(Preamble{.channel = channel})));
+  }
+  wait_until([&] { return std::ranges::count_if(sockets, is_closed) == 3; });
+  client.attach_stream(loop->connect({port.address, 1}));
+  wait_until([this] { return server.stream != nullptr; });
+}
+
 TEST_F(NetworkTest, AddressesCanBeOverridden) {
   restart_runtime(
       {.listen_address = port.address, .address_overrides = {{"peer:1", port.address}}});
