@@ -87,10 +87,14 @@ TargetStatus describe_target(const Monitor& monitor, const Evidence& evidence, T
 // While the only in-sync target and its peer both run, an operator can force either one, so the
 // reason shows which log is newer.
 ShardStatus describe_shard(const View& view, const Evidence& evidence, ShardId shard) {
-  if (is_shard_serving(view, evidence, shard) && !find_view_wait_reason(view, evidence)) {
-    return {.is_serving = true};
-  }
   const ShardEntry& entry = view.get_shard(shard);
+  if (is_shard_serving(view, evidence, shard) && !find_view_wait_reason(view, evidence)) {
+    if (evidence.get_target(entry.primary).has_lease()) {
+      return {.is_serving = true};
+    }
+    return {.waiting_reason =
+                fmt::format("primary {} has no lease", view.get_target(entry.primary).name)};
+  }
   // The other reasons would follow from this one, and their remedies can lose data.
   for (const TargetId target : entry.in_sync) {
     const StoreReport* store = evidence.get_target(target).find_store_report();

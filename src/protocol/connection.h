@@ -10,7 +10,7 @@
 
 namespace fencevol {
 
-inline constexpr uint16_t wire_version = 3;
+inline constexpr uint16_t wire_version = 4;
 inline constexpr uint32_t max_frame_size = 32 * mebibyte;
 
 // Splits a stream into frames. A handler may destroy the connection during any call.

@@ -25,7 +25,8 @@ struct Hello {
   LogPosition committed_position;
 };
 
-// The host answers with its ReclaimLocks and one ReclaimDone, resends, then sends new work (I10).
+// The host answers with its ReclaimLocks, its ReclaimAdvisoryLocks and one ReclaimDone, resends,
+// then sends new work (I10).
 struct Welcome {
   LogPosition committed_position;
 };
@@ -106,9 +107,12 @@ struct ProbeAnswer {
   uint64_t id = 0;
 };
 
+struct ReclaimAdvisoryLocks {
+  std::vector<AdvisoryRequest> locks;
+};
+
 struct ReclaimDone {
-  uint64_t credit = 0;  // Unused, and used by dirty or uncommitted blocks.
-  std::vector<AdvisoryRequest> advisory_locks;
+  uint64_t credit = 0;                      // Unused, and used by dirty or uncommitted blocks.
   std::vector<BlockIndex> admitted_blocks;  // By MetadataSpaceReply, and perhaps not committed.
   std::vector<BlockSet> direct_writes;  // Of the unanswered direct writes and atomic operations.
 };
@@ -211,7 +215,8 @@ struct DirectReply {
 using HostMessageBody =
     std::variant<Hello, Ping, ReclaimLocks, ReclaimDone, LockRequest, LockRelease, ReadRequest,
                  WriteRequest, ZeroRequest, CreditRequest, CreditReturn, DirectRequest,
-                 AdvisoryRequest, AdvisoryRelease, Probe, ProbeAnswer, MetadataSpaceRequest>;
+                 AdvisoryRequest, AdvisoryRelease, Probe, ProbeAnswer, MetadataSpaceRequest,
+                 ReclaimAdvisoryLocks>;
 
 // I4: every request carries both epochs.
 struct HostMessage {

@@ -229,8 +229,8 @@ void ShardClient::on_session_start() {
       (loader_.has_pending_reads() || pipeline_.has_uncommitted_writes());
   has_reply_ = false;
   locks_.send_reclaim();
+  advisory_locks_.send_reclaim();
   session_.send_message(ReclaimDone{credit_.get_total(),
-                                    advisory_locks_.list_granted_locks(),
                                     {admitted_blocks_.begin(), admitted_blocks_.end()},
                                     direct_.list_unanswered_writes()});
   pipeline_.resend_writes();

@@ -9,6 +9,8 @@ namespace {
 // meet that condition only where nearly everything is cached already.
 constexpr uint32_t min_sequential_block_count = 8;
 constexpr uint32_t read_ahead_factor = 8;
+// Per shard. No client's memory limit covers a read-ahead, so this bounds its size on the primary.
+constexpr size_t max_read_ahead_count = 8;
 
 }  // namespace
 
@@ -58,7 +60,9 @@ BlockMask ShardReader::pin_read_ahead(const ReadOperation& read) {
   while (run_length < first && cached.test(first - run_length - 1)) {
     ++run_length;
   }
-  if (!read.may_read_ahead || run_length < min_sequential_block_count) {
+  if (!read.may_read_ahead || run_length < min_sequential_block_count ||
+      read_ahead_extents_.size() >= max_read_ahead_count ||
+      read_ahead_extents_.contains(read.blocks.extent)) {
     return {};
   }
   const uint32_t limit = std::min(end + run_length * read_ahead_factor, blocks_per_extent);
@@ -69,6 +73,7 @@ BlockMask ShardReader::pin_read_ahead(const ReadOperation& read) {
     return {};
   }
   increment_counter<"volume.read_ahead">();
+  read_ahead_extents_.insert(ahead.extent);
   return ahead.mask;
 }
 
@@ -88,6 +93,7 @@ void ShardReader::read_pinned(ReadOperation read, const CarriedRead& carried) {
           store_fetched_blocks(read, fetched, *contents);
         }
         if (!ahead.mask.is_empty()) {
+          read_ahead_extents_.erase(ahead.extent);
           locks_.unpin(ahead, LockMode::shared);
           if (!contents) {  // A corrupt block that the client has not asked for is not its error.
             increment_counter<"volume.read_ahead_failed">();

@@ -1,6 +1,8 @@
 // Coherent reads of one shard's data: from the cache, from the primary, or in direct mode.
 #pragma once
 
+#include <set>
+
 #include "host/cache/block_loader.h"
 #include "host/locks/lock_client.h"
 #include "host/session/direct_client.h"
@@ -37,6 +39,7 @@ class ShardReader {
   LockClient& locks_;
   BlockLoader& loader_;
   DirectClient& direct_;
+  std::set<ExtentIndex> read_ahead_extents_;  // Those with a read-ahead in flight.
 };
 
 }  // namespace fencevol

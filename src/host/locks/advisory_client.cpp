@@ -39,13 +39,18 @@ void AdvisoryClient::handle_probe_answer(const ProbeAnswer& answer) {
   }
 }
 
-std::vector<AdvisoryRequest> AdvisoryClient::list_granted_locks() const {
+void AdvisoryClient::send_reclaim() {
+  constexpr size_t batch_size = 1024;
   std::vector<AdvisoryRequest> locks;
-  locks.reserve(granted_.size());
   for (const auto& [id, request] : granted_) {
     locks.push_back(request);
+    if (locks.size() == batch_size) {
+      sender_.send_message(ReclaimAdvisoryLocks{std::exchange(locks, {})});
+    }
   }
-  return locks;
+  if (!locks.empty()) {
+    sender_.send_message(ReclaimAdvisoryLocks{std::move(locks)});
+  }
 }
 
 bool AdvisoryClient::has_pending_requests() const {

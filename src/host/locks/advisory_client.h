@@ -20,7 +20,7 @@ class AdvisoryClient {
   void handle_reply(const AdvisoryReply& reply);
   void handle_probe_answer(const ProbeAnswer& answer);
 
-  std::vector<AdvisoryRequest> list_granted_locks() const;
+  void send_reclaim();
   void resend_requests();
   // Ignores application locks: their waits are unbounded, and no callback depends on them.
   bool has_pending_requests() const;

@@ -3,12 +3,9 @@
 #include <algorithm>
 
 namespace fencevol {
-namespace {
 
-// Conflicts with every lock.
-constexpr AdvisoryLock whole_resource{.mode = LockMode::exclusive};
-
-}  // namespace
+AdvisoryMaster::AdvisoryMaster(EventLoop& loop, HostSender& sender)
+    : sender_(sender), serve_timer_(loop.create_timer([this] { serve_waiters(); })) {}
 
 void AdvisoryMaster::set_suspended(bool is_suspended) {
   if (std::exchange(is_suspended_, is_suspended) && !is_suspended) {
@@ -28,7 +25,10 @@ void AdvisoryMaster::request_lock(HostId host, const AdvisoryRequest& request) {
 }
 
 void AdvisoryMaster::release_lock(HostId host, uint64_t id) {
-  remove_locks(host, true, id, id);
+  if (const auto found = numbers_.find({host, id}); found != numbers_.end()) {
+    remove_lock(found->second);
+    serve_timer_->start_unless_pending(0ns);
+  }
 }
 
 void AdvisoryMaster::start_probe(HostId host, const Probe& probe) {
@@ -46,26 +46,31 @@ void AdvisoryMaster::record_probe_answer(HostId host, uint64_t id) {
 
 void AdvisoryMaster::cancel_requests(HostId host) {
   std::erase_if(probes_, [host](const auto& entry) { return entry.second.host == host; });
-  remove_locks(host, false);
+  remove_locks(host, [](Entry& entry) {
+    entry.needs_reclaim = true;
+    return !entry.is_granted;
+  });
 }
 
 void AdvisoryMaster::reclaim_locks(HostId host, const std::vector<AdvisoryRequest>& locks) {
-  // Suspended in between, so that no waiter takes a lock that the host still holds.
-  const bool was_suspended = std::exchange(is_suspended_, true);
-  remove_locks(host, true);
   for (const AdvisoryRequest& request : locks) {
-    insert_entry({host, request, true});
+    if (!insert_entry({host, request, true})) {
+      entries_.at(numbers_.at({host, request.id})).needs_reclaim = false;
+    }
   }
+}
+
+void AdvisoryMaster::finish_reclaim(HostId host) {
+  remove_locks(host, [](const Entry& entry) { return entry.needs_reclaim; });
   for (const auto& [id, pending] : probes_) {
     if (pending.awaited_hosts.contains(host)) {
       sender_.send_message(host, Probe{id, pending.probe.resource});
     }
   }
-  set_suspended(was_suspended);
 }
 
 void AdvisoryMaster::drop_host(HostId host) {
-  remove_locks(host, true);
+  remove_locks(host, [](const Entry&) { return true; });
   for (auto& [id, pending] : probes_) {
     pending.awaited_hosts.erase(host);
   }
@@ -78,26 +83,20 @@ void AdvisoryMaster::for_each_blocker(BlockerVisitor visit) const {
       visit(pending.host, holder);
     }
   }
-  // Many waiters usually ask for the same range, so its holders are looked up once.
-  std::map<std::tuple<AdvisoryResource, uint64_t, uint64_t, LockMode>, std::set<HostId>> holders;
-  for (const auto& element : resources_) {
-    const Resource& resource = element.second;
-    resource.waiting.for_each_conflict(whole_resource, [&](uint64_t number) {
-      const Entry& waiter = entries_.at(number);
-      const AdvisoryLock& lock = waiter.request.lock;
-      const auto [found, is_new] =
-          holders.try_emplace({lock.resource, lock.begin, lock.end, lock.mode});
-      std::set<HostId>& hosts = found->second;
-      if (is_new) {
-        resource.granted.for_each_conflict(
-            lock, [&](uint64_t holder) { hosts.insert(entries_.at(holder).host); });
-      }
-      for (const HostId host : hosts) {
-        if (host != waiter.host) {
-          visit(waiter.host, host);
+  for (const auto& [key, resource] : resources_) {
+    if (!resource.blockers) {
+      resource.blockers.emplace();
+      for (const auto& [waiter, waiting] : resource.waiting) {
+        for (const auto& [holder, granted] : resource.granted) {
+          if (waiter != holder && waiting.has_conflict_with(granted)) {
+            resource.blockers->emplace_back(waiter, holder);
+          }
         }
       }
-    });
+    }
+    for (const auto& [waiter, holder] : *resource.blockers) {
+      visit(waiter, holder);
+    }
   }
 }
 
@@ -110,24 +109,35 @@ void AdvisoryMaster::report_application_locks(ShardLockReport& report) const {
   }
 }
 
-void AdvisoryMaster::remove_locks(HostId host, bool includes_granted, uint64_t first_id,
-                                  uint64_t last_id) {
-  std::vector<AdvisoryLock> removed_locks;
-  for (auto next = numbers_.lower_bound({host, first_id});
-       next != numbers_.end() && next->first <= LockKey{host, last_id};) {
-    const uint64_t number = (next++)->second;
-    if (const Entry& entry = entries_.at(number); includes_granted || !entry.is_granted) {
-      removed_locks.push_back(entry.request.lock);
-      erase_entry(number);
+void AdvisoryMaster::remove_locks(HostId host, Function<bool(Entry&)> is_removed) {
+  for (auto next = numbers_.lower_bound({host, 0});
+       next != numbers_.end() && next->first.first == host;) {
+    if (const uint64_t number = (next++)->second; is_removed(entries_.at(number))) {
+      remove_lock(number);
     }
   }
-  std::set<uint64_t> waiters;
-  for (const AdvisoryLock& lock : removed_locks) {
-    if (const auto found = resources_.find(lock.resource); found != resources_.end()) {
-      found->second.waiting.for_each_conflict(lock,
-                                              [&](uint64_t number) { waiters.insert(number); });
+  serve_waiters();
+}
+
+void AdvisoryMaster::remove_lock(uint64_t number) {
+  const AdvisoryLock& lock = entries_.at(number).request.lock;
+  AdvisoryLock& range = removed_ranges_.try_emplace(lock.resource, lock).first->second;
+  range.begin = std::min(range.begin, lock.begin);
+  range.end = std::max(range.end, lock.end);
+  range.mode = std::max(range.mode, lock.mode);
+  erase_entry(number);
+}
+
+void AdvisoryMaster::serve_waiters() {
+  std::vector<uint64_t> waiters;
+  for (const auto& [key, range] : std::exchange(removed_ranges_, {})) {
+    if (const auto found = resources_.find(key); found != resources_.end()) {
+      for (const auto& [host, waiting] : found->second.waiting) {
+        waiting.for_each_conflict(range, [&](uint64_t number) { waiters.push_back(number); });
+      }
     }
   }
+  std::ranges::sort(waiters);
   for (const uint64_t number : waiters) {
     process_waiter(number);
   }
@@ -139,18 +149,33 @@ std::optional<uint64_t> AdvisoryMaster::insert_entry(const Entry& entry) {
     return std::nullopt;
   }
   entries_[number] = entry;
-  Resource& resource = resources_[entry.request.lock.resource];
-  (entry.is_granted ? resource.granted : resource.waiting).insert_lock(entry.request.lock, number);
+  add_to_index(number, entry);
   return number;
 }
 
 void AdvisoryMaster::erase_entry(uint64_t number) {
   const Entry entry = entries_.extract(number).mapped();
   numbers_.erase({entry.host, entry.request.id});
+  remove_from_index(number, entry);
+}
+
+void AdvisoryMaster::add_to_index(uint64_t number, const Entry& entry) {
+  auto& [granted, waiting, blockers] = resources_[entry.request.lock.resource];
+  (entry.is_granted ? granted : waiting)[entry.host].insert_lock(entry.request.lock, number);
+  blockers.reset();
+}
+
+void AdvisoryMaster::remove_from_index(uint64_t number, const Entry& entry) {
   const auto found = resources_.find(entry.request.lock.resource);
-  auto& [granted, waiting] = found->second;
-  (entry.is_granted ? granted : waiting).erase_lock(entry.request.lock, number);
-  if (granted.is_empty() && waiting.is_empty()) {
+  auto& [granted, waiting, blockers] = found->second;
+  HostIndexes& indexes = entry.is_granted ? granted : waiting;
+  ConflictIndex& index = indexes.at(entry.host);
+  index.erase_lock(entry.request.lock, number);
+  if (index.is_empty()) {
+    indexes.erase(entry.host);
+  }
+  blockers.reset();
+  if (granted.empty() && waiting.empty()) {
     resources_.erase(found);
   }
 }
@@ -161,19 +186,23 @@ void AdvisoryMaster::process_waiter(uint64_t number) {
   }
   Entry& entry = entries_.at(number);
   const AdvisoryLock& lock = entry.request.lock;
-  auto& [granted, waiting] = resources_.at(lock.resource);
-  const bool is_free = !granted.has_conflict(lock, [](uint64_t) {
-    return true;
-  }) && !waiting.has_conflict(lock, [number](uint64_t other) { return other < number; });
+  const auto has_conflict = [&lock](const HostIndexes& indexes, uint64_t end_number) {
+    return std::ranges::any_of(indexes, [&](const auto& element) {
+      return element.second.has_conflict(lock, end_number);
+    });
+  };
+  const Resource& resource = resources_.at(lock.resource);
+  const bool is_free =
+      !has_conflict(resource.granted, UINT64_MAX) && !has_conflict(resource.waiting, number);
   if (!is_free && entry.request.wait) {
     return;
   }
   ++served_count_;
   sender_.send_message(entry.host, AdvisoryReply{entry.request.id, is_free});
   if (is_free) {
-    waiting.erase_lock(lock, number);
-    granted.insert_lock(lock, number);
+    remove_from_index(number, entry);
     entry.is_granted = true;
+    add_to_index(number, entry);
   } else {
     erase_entry(number);
   }
@@ -190,12 +219,11 @@ void AdvisoryMaster::process_probe(uint64_t id) {
   }
   const auto resource = resources_.find(key);
   if (!std::exchange(pending.is_started, true) && resource != resources_.end()) {
-    resource->second.granted.for_each_conflict(whole_resource, [&](uint64_t number) {
-      const HostId holder = entries_.at(number).host;
+    for (const auto& [holder, granted] : resource->second.granted) {
       if (holder != pending.host && pending.awaited_hosts.insert(holder).second) {
         sender_.send_message(holder, Probe{id, pending.probe.resource});
       }
-    });
+    }
   }
   if (pending.awaited_hosts.empty()) {
     ++served_count_;

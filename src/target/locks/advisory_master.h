@@ -12,17 +12,20 @@ namespace fencevol {
 // The session and reclaim methods mean what they do in LockMaster. The master starts suspended.
 class AdvisoryMaster {
  public:
-  explicit AdvisoryMaster(HostSender& sender) : sender_(sender) {}
+  AdvisoryMaster(EventLoop& loop, HostSender& sender);
 
   void set_suspended(bool is_suspended);
 
   void request_lock(HostId host, const AdvisoryRequest& request);
+  // The waiters are served at the loop's next batching point, so a burst scans them once.
   void release_lock(HostId host, uint64_t id);
   void start_probe(HostId host, const Probe& probe);
   void record_probe_answer(HostId host, uint64_t id);
 
   void cancel_requests(HostId host);
   void reclaim_locks(HostId host, const std::vector<AdvisoryRequest>& locks);
+  // Releases the locks of the host's earlier sessions that it has not reclaimed.
+  void finish_reclaim(HostId host);
   void drop_host(HostId host);
 
   void for_each_blocker(BlockerVisitor visit) const;
@@ -38,11 +41,16 @@ class AdvisoryMaster {
     HostId host{};
     AdvisoryRequest request;
     bool is_granted = false;
+    bool needs_reclaim = false;  // Granted in a session that has ended.
   };
 
+  using HostIndexes = std::map<HostId, ConflictIndex>;  // Has no empty index.
+
   struct Resource {
-    ConflictIndex granted;
-    ConflictIndex waiting;
+    HostIndexes granted;
+    HostIndexes waiting;
+    // The pairs of a waiting host and a holder that blocks it. Every change resets it.
+    mutable std::optional<std::vector<std::pair<HostId, HostId>>> blockers;
   };
 
   struct PendingProbe {
@@ -52,12 +60,16 @@ class AdvisoryMaster {
     std::set<HostId> awaited_hosts;
   };
 
-  // Removes the host's waiting locks, and its granted ones too if `includes_granted` is set.
-  void remove_locks(HostId host, bool includes_granted, uint64_t first_id = 0,
-                    uint64_t last_id = UINT64_MAX);
+  // Removes the host's locks that `is_removed` selects, and serves the waiters.
+  void remove_locks(HostId host, Function<bool(Entry&)> is_removed);
+  // Erases the entry, and leaves the waiters behind it to serve_waiters().
+  void remove_lock(uint64_t number);
+  void serve_waiters();
   // Returns the entry's number, or nothing if the host already has a lock with that id.
   std::optional<uint64_t> insert_entry(const Entry& entry);
   void erase_entry(uint64_t number);
+  void add_to_index(uint64_t number, const Entry& entry);
+  void remove_from_index(uint64_t number, const Entry& entry);
   // Grants the waiter unless a holder or an earlier waiter conflicts; otherwise refuses a try-lock.
   void process_waiter(uint64_t number);
   void process_probe(uint64_t id);
@@ -72,6 +84,9 @@ class AdvisoryMaster {
   uint64_t next_number_ = 0;
   std::map<uint64_t, PendingProbe> probes_;
   uint64_t next_probe_id_ = 1;
+  // For each resource, a lock that covers those removed since the last serve_waiters().
+  std::map<AdvisoryResource, AdvisoryLock> removed_ranges_;
+  std::unique_ptr<Timer> serve_timer_;
 };
 
 }  // namespace fencevol

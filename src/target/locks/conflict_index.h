@@ -30,27 +30,24 @@ class ConflictIndex {
 
   bool is_empty() const { return groups_.empty(); }
 
-  // Calls `matches` with the number of each conflicting lock, until it returns true.
-  template <class Predicate>
-  bool has_conflict(const AdvisoryLock& lock, Predicate matches) const {
-    for (const auto& [key, group] : groups_) {
-      const auto [mode, max_length] = key;
-      if (mode == LockMode::shared && lock.mode == LockMode::shared) {
-        continue;
-      }
-      for (auto next = group.lower_bound({lock.begin - std::min(lock.begin, max_length), 0});
-           next != group.end() && next->first.first < lock.end; ++next) {
-        if (next->second > lock.begin && matches(next->first.second)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  // Considers only the locks whose number is below `end_number`.
+  bool has_conflict(const AdvisoryLock& lock, uint64_t end_number = UINT64_MAX) const {
+    return find_conflict(lock, end_number, [](uint64_t) { return true; });
+  }
+
+  // Whether a lock of this index conflicts with one of `other`.
+  bool has_conflict_with(const ConflictIndex& other) const {
+    return std::ranges::any_of(groups_, [&other](const auto& group) {
+      return std::ranges::any_of(group.second, [&](const auto& lock) {
+        return other.has_conflict(
+            {.begin = lock.first.first, .end = lock.second, .mode = group.first.first});
+      });
+    });
   }
 
   template <class Visitor>
   void for_each_conflict(const AdvisoryLock& lock, Visitor visit) const {
-    has_conflict(lock, [&visit](uint64_t number) {
+    find_conflict(lock, UINT64_MAX, [&visit](uint64_t number) {
       visit(number);
       return false;
     });
@@ -62,6 +59,27 @@ class ConflictIndex {
 
   static GroupKey get_group_key(const AdvisoryLock& lock) {
     return {lock.mode, UINT64_MAX >> std::countl_zero((lock.end - lock.begin) | 1)};
+  }
+
+  // Calls `matches` with each conflicting lock's number below `end_number`, until it returns true.
+  template <class Predicate>
+  bool find_conflict(const AdvisoryLock& lock, uint64_t end_number, Predicate matches) const {
+    for (const auto& [key, group] : groups_) {
+      const auto [mode, max_length] = key;
+      if (mode == LockMode::shared && lock.mode == LockMode::shared) {
+        continue;
+      }
+      auto next = group.lower_bound({lock.begin - std::min(lock.begin, max_length), 0});
+      while (next != group.end() && next->first.first < lock.end) {
+        const auto [begin, number] = next->first;
+        if (number >= end_number) {
+          next = group.upper_bound({begin, UINT64_MAX});
+        } else if ((next++)->second > lock.begin && matches(number)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   std::map<GroupKey, Group> groups_;

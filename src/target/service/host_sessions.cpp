@@ -28,6 +28,7 @@ void HostSessions::resume_input() {
     peer.has_new_message = true;
     peer.connection->get_stream().resume_input();
   }
+  start_accepting();
 }
 
 void HostSessions::check_connections(Duration timeout) {
@@ -60,7 +61,15 @@ void HostSessions::accept_stream(std::unique_ptr<Stream> stream) {
         }
       },
       [this, id](const Error&) { close_peer(id); });
-  peer.connection->set_input_gate([this] { return delegate_.is_accepting_messages(); });
+  peer.connection->set_input_gate([this] {
+    const bool is_open = delegate_.is_accepting_messages();
+    if (!is_open) {
+      // A paused stream does not report its close, and hosts keep reconnecting. Until
+      // resume_input(), new streams stay with the listener, which frees the closed ones.
+      listener_.set_accept_handler(nullptr);
+    }
+    return is_open;
+  });
   // On a slow link, one write can take longer than fence_timeout.
   peer.connection->set_partial_frame_handler([this, &peer] {
     if (peer.host) {

@@ -35,7 +35,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         locks_(context.loop, sessions_, *this,
                {.widens_grants = is_data_shard(),
                 .uses_direct_mode = is_data_shard() && context.node.settings.target.direct_mode}),
-        advisory_locks_(sessions_),
+        advisory_locks_(context.loop, sessions_),
         space_(context.loop, log, sessions_),
         metadata_space_(log, locks_, sessions_),
         cached_io_(log, locks_, is_data_shard() ? &space_ : nullptr, sessions_),
@@ -285,6 +285,10 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
               sessions_.send_message(host, Pong{});
             },
             [&](ReclaimLocks& reclaim) { status = reclaim_locks(host, reclaim); },
+            [&](const ReclaimAdvisoryLocks& reclaim) {
+              record_reclaim(host);
+              advisory_locks_.reclaim_locks(host, reclaim.locks);
+            },
             [&](const ReclaimDone& reclaim) { finish_reclaim(host, reclaim); },
             [&](const LockRequest& request) { status = request_lock(host, request); },
             [&](const LockRelease& release) { locks_.release_lock(host, release.lock); },
@@ -308,10 +312,14 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return status;
   }
 
-  Status reclaim_locks(HostId host, ReclaimLocks& reclaim) {
+  void record_reclaim(HostId host) {
     if (!stalls_.is_stalled(host)) {
       blockers_.record_reclaim(host, context_.loop.get_time());
     }
+  }
+
+  Status reclaim_locks(HostId host, ReclaimLocks& reclaim) {
+    record_reclaim(host);
     for (RegionLock& lock : reclaim.locks) {
       const RegionIndex region = lock.region;
       if (region >= max_region_count || !lock.rights.is_valid() ||
@@ -331,7 +339,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     direct_.reclaim_writes(reclaim.direct_writes);
     locks_.finish_reclaim(host);
     metadata_space_.reclaim_blocks(host, reclaim.admitted_blocks);
-    advisory_locks_.reclaim_locks(host, reclaim.advisory_locks);
+    advisory_locks_.finish_reclaim(host);
     end_wait_for_reclaim(host);
     update_suspension();
     // A reclaim releases the locks that it omits.

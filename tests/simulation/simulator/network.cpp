@@ -118,6 +118,11 @@ Result<std::unique_ptr<Listener>> SimulatedNetwork::listen_local(SimulatedLoop& 
   return add_listener(loop, {make_local_address(loop, path), 0}, std::move(on_accept));
 }
 
+size_t SimulatedNetwork::count_accepted_streams() const {
+  return std::ranges::count_if(
+      connections_, [](const auto& connection) { return connection->server.has_stream(); });
+}
+
 void SimulatedNetwork::close_sockets(const SimulatedProcess& process) {
   std::erase_if(listeners_,
                 [&](const auto& entry) { return &entry.second->loop.get_process() == &process; });

@@ -68,6 +68,9 @@ class SimulatedNetwork {
   void reset_connections(const SimulatedMachine& first, const SimulatedMachine& second,
                          double probability = 1);
 
+  // Counts the accepted streams that their owners have not destroyed.
+  size_t count_accepted_streams() const;
+
   // `observer` sees each batch when its sender hands it to the operating system.
   void set_output_observer(Callback<const OutputBatch&> observer) {
     output_observer_ = std::move(observer);

@@ -18,6 +18,7 @@ class Socket {
                                      SimulatedNetwork::ListenerKey key);
   SimulatedMachine& get_machine() const { return machine_; }
   bool is_finished() const;
+  bool has_stream() const { return has_stream_; }
 
   void close_if_owned_by(const SimulatedProcess& process);
   // Drops a suffix of the segments in flight and follows them with a reset.

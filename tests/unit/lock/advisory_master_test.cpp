@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "recording_sender.h"
+#include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 namespace {
@@ -21,8 +22,16 @@ class AdvisoryMasterTest : public testing::Test {
     return reply ? std::optional(reply->is_granted) : std::nullopt;
   }
 
+  std::set<std::pair<HostId, HostId>> list_blockers() const {
+    std::set<std::pair<HostId, HostId>> blockers;
+    master.for_each_blocker(
+        [&](HostId waiter, HostId holder) { blockers.emplace(waiter, holder); });
+    return blockers;
+  }
+
+  Simulator simulator;
   RecordingSender sender;
-  AdvisoryMaster master{sender};
+  AdvisoryMaster master{simulator.start_process("target").get_context().loop, sender};
   uint64_t id = 0;
 };
 
@@ -38,6 +47,7 @@ TEST_F(AdvisoryMasterTest, DoesNotLetReadersStarveAWriter) {
   EXPECT_EQ(request_lock(host_b, 0, 10, LockMode::exclusive), std::nullopt);
   EXPECT_EQ(request_lock(host_c, 0, 10, LockMode::shared), std::nullopt);
   master.release_lock(host_a, 1);
+  simulator.run_for(1ms);
   EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_b));
   EXPECT_FALSE(sender.has_message(host_c));
 }
@@ -47,9 +57,49 @@ TEST_F(AdvisoryMasterTest, KeepsAReclaimedLockAndDropsAFencedHostsLock) {
   EXPECT_EQ(request_lock(host_b, 0, 10, LockMode::exclusive), std::nullopt);
   master.cancel_requests(host_a);
   master.reclaim_locks(host_a, {{1, {resource, 0, 10, LockMode::exclusive}}});
+  master.finish_reclaim(host_a);
   EXPECT_FALSE(sender.has_message(host_b));
   master.drop_host(host_a);
   EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_b));
+}
+
+TEST_F(AdvisoryMasterTest, ReleasesOnlyTheLocksThatNoBatchOfAReclaimNames) {
+  for (uint64_t begin = 0; begin < 3; ++begin) {
+    EXPECT_EQ(request_lock(host_a, begin, begin + 1, LockMode::exclusive), true);
+  }
+  EXPECT_EQ(request_lock(host_b, 0, 2, LockMode::exclusive), std::nullopt);
+  EXPECT_EQ(request_lock(host_c, 2, 3, LockMode::exclusive), std::nullopt);
+  EXPECT_EQ(list_blockers(), (std::set{std::pair(host_b, host_a), std::pair(host_c, host_a)}));
+  master.cancel_requests(host_a);
+  master.reclaim_locks(host_a, {{1, {resource, 0, 1, LockMode::exclusive}}});
+  master.reclaim_locks(host_a, {{2, {resource, 1, 2, LockMode::exclusive}}});
+  EXPECT_FALSE(sender.has_message(host_c));
+  master.finish_reclaim(host_a);
+  EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_c));
+  EXPECT_FALSE(sender.has_message(host_b));
+  EXPECT_EQ(list_blockers(), std::set{std::pair(host_b, host_a)});
+}
+
+// Work that is quadratic in the number of locks does not end within the suite's timeout.
+TEST_F(AdvisoryMasterTest, ReportsAndCancelsManyWaitersOfManyHolders) {
+  constexpr uint64_t lock_count = 200'000;
+  for (uint64_t index = 0; index < lock_count; ++index) {
+    ASSERT_EQ(request_lock(host_a, 0, lock_count, LockMode::shared), true);
+  }
+  for (const HostId host : {host_c, host_b}) {
+    for (uint64_t index = 0; index < lock_count; ++index) {
+      const uint64_t begin = host == host_c ? index : 0;
+      ASSERT_EQ(request_lock(host, begin, begin + 1, LockMode::exclusive), std::nullopt);
+    }
+  }
+  EXPECT_EQ(list_blockers(), (std::set{std::pair(host_b, host_a), std::pair(host_c, host_a)}));
+  for (uint64_t index = 1; index < lock_count; ++index) {
+    master.release_lock(host_b, 2 * lock_count + index);
+  }
+  master.cancel_requests(host_c);
+  master.drop_host(host_a);
+  EXPECT_EQ(sender.take_message<AdvisoryReply>(host_b).value().id, 3 * lock_count);
+  EXPECT_TRUE(list_blockers().empty());
 }
 
 TEST_F(AdvisoryMasterTest, AnswersAProbeOnceEveryOtherHolderHasAnsweredOrIsDropped) {

@@ -39,6 +39,21 @@ TEST_F(MonitorAdminTest, StatusDescribesEveryNode) {
   EXPECT_TRUE(status.shards[1].waiting_reason.starts_with("primary target-1 is down"));
 }
 
+TEST_F(MonitorAdminTest, StatusShowsNoShardAsServingWhoseTargetHasNoLease) {
+  for (const NodeConfig& monitor : config.monitors) {
+    for (const NodeConfig& target : config.targets) {
+      simulator.get_network().cut_link(get_machine(monitor.name), get_machine(target.name));
+    }
+  }
+  simulator.run_for(5s);
+  simulator.get_network().heal_all_links();
+  EXPECT_TRUE(wait_until([this] {
+    const ClusterStatus status = fetch_status();
+    EXPECT_TRUE(status.targets[0].has_lease || !status.shards[0].is_serving);
+    return status.shards[0].is_serving;
+  }));
+}
+
 TEST_F(MonitorAdminTest, StatusWithoutQuorumNamesWhatAMonitorWaitsFor) {
   get_machine("monitor-2").cut_power();
   get_machine("monitor-0").cut_power();

@@ -1,0 +1,81 @@
+// The connections, reads and messages that hosts cause on a primary have bounds.
+#include "shard_fixture.h"
+
+namespace fencevol {
+namespace {
+
+class SwitchedLease final : public Lease {
+ public:
+  TimePoint promise_expiry() const override { return TimePoint::max(); }
+  bool is_held(TimePoint) const override { return is_granted; }
+  Duration get_held_duration(TimePoint) const override { return is_granted ? 1h : 0h; }
+
+  bool is_granted = true;
+};
+
+using Resources = ShardFixture;
+
+TEST_F(Resources, APrimaryWithoutALeaseKeepsNoAbandonedConnection) {
+  const auto switched_lease = std::make_shared<SwitchedLease>();
+  lease = switched_lease;
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  const size_t session_count = simulator.get_network().count_accepted_streams();
+  switched_lease->is_granted = false;
+  simulator.run_for(10min);
+  // For each session: its old stream, one that is paused, and the current attempt.
+  EXPECT_LE(simulator.get_network().count_accepted_streams(), 3 * session_count);
+  switched_lease->is_granted = true;
+  EXPECT_EQ(read_bytes(1, 0, block_size), Bytes(block_size, 1));
+}
+
+TEST_F(Resources, ConcurrentMissesStartFewReadAheads) {
+  constexpr uint32_t extent_count = 32;
+  constexpr uint32_t cached_size = 28 * block_size;
+  start_cluster();
+  for (BlockIndex block = 0; block < extent_count * blocks_per_extent; ++block) {
+    get_data_log().get_blocks()[block] = Bytes(block_size, 1);
+  }
+  for (ExtentIndex index = 0; index < extent_count; ++index) {
+    read_bytes(0, 0, cached_size, {data_shard, index});
+  }
+  const Link& link =
+      simulator.get_network().get_link(target->get_machine(), simulator.get_machine("host-0"));
+  const uint64_t initial_bytes = link.sent_bytes;
+  uint32_t pending_count = 0;
+  for (uint32_t index = 0; index < 16 * extent_count; ++index, ++pending_count) {
+    Bytes& output = buffers.emplace_back(block_size);
+    hosts[0].volume->read({data_shard, index / 16}, cached_size, output,
+                          [&pending_count, &output](const Status& status) {
+                            EXPECT_TRUE(status && output == Bytes(block_size, 1));
+                            --pending_count;
+                          });
+  }
+  EXPECT_TRUE(simulator.run_until([&] { return pending_count == 0; }));
+  // The reads need 2 MiB, and 8 read-aheads at most 8 MiB.
+  EXPECT_LE(link.sent_bytes - initial_bytes, 10 * mebibyte);
+}
+
+TEST_F(Resources, AHostReclaimsMoreAdvisoryLocksThanFitIntoOneMessage) {
+  constexpr uint64_t lock_count = 1'000'000;
+  constexpr AdvisoryResource resource{AdvisoryNamespace::application, 1};
+  start_cluster();
+  uint64_t granted_count = 0;
+  for (uint64_t index = 0; index < lock_count; ++index) {
+    hosts[0].volume->acquire_advisory_lock(
+        {resource, index, index + 1, LockMode::exclusive}, true,
+        [&granted_count](bool is_granted) { granted_count += is_granted ? 1 : 0; });
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return granted_count == lock_count; }));
+  restart_primary(metadata_shard, true);
+  for (const uint64_t index : {uint64_t{0}, lock_count - 1, lock_count}) {
+    const bool is_granted = wait_for_result(start_operation<bool>([&](auto done) {
+      hosts[1].volume->acquire_advisory_lock({resource, index, index + 1, LockMode::exclusive},
+                                             false, done);
+    }));
+    EXPECT_EQ(is_granted, index == lock_count);
+  }
+}
+
+}  // namespace
+}  // namespace fencevol
