@@ -215,8 +215,8 @@ BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
 
 bool GroupShard::repair_block(BlockIndex block, ByteView data) {
   const auto stored = contents_.get_index().find_block(block);
-  if (!stored || stored->location == no_location || data.size() != block_size ||
-      compute_crc32c(data) != stored->checksum) {
+  if (!stored || data.size() != block_size ||
+      (stored->location != no_location && compute_crc32c(data) != stored->checksum)) {
     return false;
   }
   increment_counter<"store.block_repaired">();

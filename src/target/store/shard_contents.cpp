@@ -36,8 +36,14 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
       },
       [&](const ClearEntry& /*entry*/) { perform_operation(ClearShard{}); },
       [&](const RepairEntry& entry) {
-        relocate_block({entry.block, 0, {entry.corrupt_location, blocks.front().checksum}},
-                       blocks.front().location);
+        if (entry.corrupt_location != no_location) {
+          relocate_block({entry.block, 0, {entry.corrupt_location, blocks.front().checksum}},
+                         blocks.front().location);
+        } else if (is_in_index({.block = entry.block})) {
+          // A lost block has no checksum, so it is mapped anew.
+          const Lsn lsn = index_.get_extent(entry.block / blocks_per_extent).get_max_lsn();
+          perform_operation(MapBlock{entry.block, blocks.front(), lsn});
+        }
       }};
   std::visit(visitor, body);
 }

@@ -97,6 +97,24 @@ TEST_F(BlockVersion, BlockThatIsCorruptOnBothTargetsIsCorruption) {
   EXPECT_EQ(read_block(cluster_, block), ErrorCode::corruption);
 }
 
+TEST_F(BlockVersion, BlockThatAResyncGaveUpIsRepairedFromACopyThatTurnsUp) {
+  exclude_target_0(cluster_);
+  write_blocks(cluster_, block, 1);
+  const std::vector<uint64_t> offsets = cluster_.find_block_copies(1, data_shard, block);
+  cluster_.corrupt_block(1, data_shard, block);
+  cluster_.start_target(0);
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+  for (const uint64_t offset : offsets) {
+    cluster_.flip_bit(1, offset);
+  }
+  const ScrubReport report =
+      cluster_.get_simulator().run_task(cluster_.get_replicas(0).scrub_replicas())->at(data_shard);
+  EXPECT_EQ(report.repaired_block_count, 1U);
+  cluster_.get_machine(0).cut_power();
+  cluster_.start_target(0);
+  cluster_.verify_replicas();
+}
+
 TEST(BlockVersionUnderLoad, PrimaryWithoutReadsServesOnlyCurrentVersions) {
   TestCluster cluster({.workload = {.interval = 1ms}});
   cluster.get_machine(1).get_disk().set_conditions({.read_failure_probability = 1});

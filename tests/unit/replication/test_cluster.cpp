@@ -101,11 +101,15 @@ std::vector<uint64_t> TestCluster::find_block_copies(size_t target, size_t shard
   return offsets;
 }
 
+void TestCluster::flip_bit(size_t target, uint64_t offset) {
+  get_store_file(target).flip_bit(offset + 100, 3);
+}
+
 void TestCluster::corrupt_block(size_t target, size_t shard, BlockIndex block) {
   const std::vector<uint64_t> offsets = find_block_copies(target, shard, block);
   EXPECT_FALSE(offsets.empty()) << "block " << block << " is not on the disk";
   for (const uint64_t offset : offsets) {
-    get_store_file(target).flip_bit(offset + 100, 3);
+    flip_bit(target, offset);
   }
 }
 

@@ -41,6 +41,8 @@ class TestCluster {
   void force_primary(size_t target);
   // Returns the file offsets of the intact copies of the block's committed version.
   std::vector<uint64_t> find_block_copies(size_t target, size_t shard, BlockIndex block);
+  // Flips a bit in the page at `offset` of the store. A second call restores it.
+  void flip_bit(size_t target, uint64_t offset);
   // Flips a bit in each of those copies.
   void corrupt_block(size_t target, size_t shard, BlockIndex block);
 
