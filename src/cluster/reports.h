@@ -127,6 +127,8 @@ struct StoreReport {
   StoreState state{};
   std::string problem;      // For `status`. Empty if the store is open, or is being opened.
   std::string mount_point;  // Of an open store.
+  // The failed reads of blocks of an open store, until none has failed for some seconds.
+  uint64_t recent_read_error_count = 0;
 };
 
 struct HostShardReport {

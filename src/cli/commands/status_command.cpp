@@ -136,6 +136,10 @@ std::vector<std::string> list_warnings(const ClusterConfig& cluster, const Clust
           fmt::format("the store of {} is {}% full; at 100%, writes of new blocks fail with ENOSPC",
                       target.name, percentage));
     }
+    if (const uint64_t count = target.store.recent_read_error_count; count > 0) {
+      warnings.push_back(fmt::format("reads of the store of {} fail ({} recently); check its disk",
+                                     target.name, count));
+    }
   }
   if (status.has_quorum && status.view.cluster_id != cluster.cluster_id) {
     warnings.push_back(fmt::format("cluster_id is {}, not {} as in the configuration file",

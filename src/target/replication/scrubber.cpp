@@ -21,6 +21,27 @@ constexpr int max_repair_attempt_count = 8;
 Scrubber::Scrubber(ReplicaCore& core, BlockRepairer& repairer)
     : core_(core), repairer_(repairer), log_activity_(idle_time) {
   tasks_.spawn(run_background_passes());
+  tasks_.spawn(repair_reported_blocks());
+  core_.store.set_damage_handler([this](BlockIndex block) {
+    reported_blocks_[block / blocks_per_extent].set(block % blocks_per_extent);
+    has_reported_blocks_.notify_all();
+  });
+}
+
+Task<> Scrubber::repair_reported_blocks() {
+  while (true) {
+    if (reported_blocks_.empty()) {
+      co_await has_reported_blocks_.wait();
+    }
+    co_await sleep_for(core_.context.loop, core_.is_self_in_sync() ? 1us : idle_time);
+    if (core_.is_self_in_sync()) {
+      increment_counter<"replication.reported_damage_read">();
+      const auto node = reported_blocks_.extract(reported_blocks_.begin());
+      co_await await_callback([&](auto done) {
+        repairer_.read_blocks({node.key(), node.mapped()}, [done](const auto&) { done(); });
+      });
+    }
+  }
 }
 
 Task<ScrubReport> Scrubber::scrub_now() {

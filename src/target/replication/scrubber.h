@@ -10,6 +10,7 @@ namespace fencevol {
 class Scrubber {
  public:
   Scrubber(ReplicaCore& core, BlockRepairer& repairer);
+  ~Scrubber() { core_.store.set_damage_handler(nullptr); }
 
   Task<ScrubReport> scrub_now();
 
@@ -17,6 +18,7 @@ class Scrubber {
   enum class Pace : uint8_t { background, immediate };
 
   Task<> run_background_passes();
+  Task<> repair_reported_blocks();
   Task<ScrubReport> run_pass(Pace pace);
   Task<BlockMask> find_corrupt_blocks(BlockSet blocks);
   // Returns the blocks that remain corrupt.
@@ -26,6 +28,8 @@ class Scrubber {
   ReplicaCore& core_;
   BlockRepairer& repairer_;
   IdleDetector log_activity_;
+  std::map<ExtentIndex, BlockMask> reported_blocks_;  // Damaged, as the store has found.
+  Condition has_reported_blocks_;
   TaskScope tasks_;
 };
 

@@ -4,12 +4,19 @@
 #include "base/log.h"
 
 namespace fencevol {
+namespace {
+
+// Longer than the longest delay between two attempts of compaction to read a block.
+constexpr Duration read_error_report_time = 15s;
+
+}  // namespace
 
 StoreWatcher::StoreWatcher(const NodeContext& context, TargetMember& member, Store& store)
     : context_(context),
       member_(member),
       store_(store),
       report_{.state = StoreState::open, .mount_point = store.get_mount_point()},
+      unreadable_block_count_(store.get_statistics().unreadable_block_count),
       timer_(context.loop.create_timer([this] { on_timer(); })) {
   member_.set_store_report(report_);
   member_.subscribe(context_.loop, [this](ViewPointer view) { view_ = std::move(view); });
@@ -47,8 +54,23 @@ Status StoreWatcher::check_may_stop() {
   return add_error_context("it has the only current copy of a shard", status);
 }
 
+void StoreWatcher::update_read_error_count() {
+  const TimePoint now = context_.loop.get_time();
+  const uint64_t count = store_.get_statistics().unreadable_block_count;
+  if (count > unreadable_block_count_) {
+    if (report_.recent_read_error_count == 0) {
+      log_warning("reads of store {} fail", context_.node.store_path);
+    }
+    report_.recent_read_error_count += count - std::exchange(unreadable_block_count_, count);
+    last_read_error_time_ = now;
+  } else if (now - last_read_error_time_ >= read_error_report_time) {
+    report_.recent_read_error_count = 0;
+  }
+}
+
 void StoreWatcher::on_timer() {
   timer_->start(context_.node.settings.heartbeat_interval);
+  update_read_error_count();
   const Status status = check_store();
   if (!status && view_ && !view_->is_in_any_sync_set(member_.get_target_id())) {
     increment_counter<"replication.exit_after_store_loss">();

@@ -20,12 +20,15 @@ class StoreWatcher {
 
  private:
   void on_timer();
+  void update_read_error_count();
 
   NodeContext context_;
   TargetMember& member_;
   Store& store_;
   StoreReport report_;
-  ViewPointer view_;  // Null until the monitors answer.
+  ViewPointer view_;                 // Null until the monitors answer.
+  uint64_t unreadable_block_count_;  // At the last check.
+  TimePoint last_read_error_time_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -22,23 +22,33 @@ BlockMover::BlockMover(GroupContext& context, GroupContents& contents,
       read_buffer_(context.allocate_buffer(CompactionPacer::max_io_block_count)),
       write_buffer_(context.allocate_buffer(CompactionPacer::max_io_block_count)) {}
 
-Task<bool> BlockMover::move_blocks(std::span<const LiveBlock> blocks) {
+Task<MoveOutcome> BlockMover::move_blocks(std::span<const LiveBlock> blocks,
+                                          bool moves_corrupt_blocks) {
   // I18: a victim is started only with room for all its blocks, so each segment that compaction
   // takes from the reserve returns at least one.
   if (!destinations_.reserve_blocks(blocks.size())) {
-    co_return false;
+    co_return MoveOutcome::no_space;
   }
+  moves_corrupt_blocks_ = moves_corrupt_blocks;
+  has_skipped_block_ = false;
   while (!blocks.empty()) {
     blocks = blocks.subspan(co_await copy_blocks(blocks));
   }
-  co_return true;
+  co_return has_skipped_block_ ? MoveOutcome::damaged : MoveOutcome::moved;
 }
 
 Task<size_t> BlockMover::copy_blocks(std::span<const LiveBlock> blocks) {
-  const auto [segment, plan] = destinations_.get_next_blocks(
-      std::min<size_t>(blocks.size(), pacer_.get_write_block_count()), pacer_.get_request_count());
-  blocks = blocks.first(plan.get_block_count());
-  co_await gather_blocks(blocks);
+  const uint32_t request_count = pacer_.get_request_count();
+  const size_t max_count = std::min<size_t>(blocks.size(), pacer_.get_write_block_count());
+  const size_t prefix_length =
+      destinations_.get_next_blocks(max_count, request_count).plan.get_block_count();
+  const std::vector<LiveBlock> gathered_blocks =
+      co_await gather_blocks(blocks.first(prefix_length));
+  if (gathered_blocks.empty()) {
+    co_return prefix_length;
+  }
+  blocks = gathered_blocks;
+  const auto [segment, plan] = destinations_.get_next_blocks(blocks.size(), request_count);
   const TimePoint start_time = context_.loop.get_time();
   co_await context_.file->write_ranges(plan, write_buffer_.get_bytes(), WriteMode::unsynced);
   co_await pacer_.pause_after_io(start_time);
@@ -64,10 +74,10 @@ Task<size_t> BlockMover::copy_blocks(std::span<const LiveBlock> blocks) {
     co_await context_.summaries.write_summary(*context_.file, segment);
   }
   context_.segments.unpin_segment(segment);
-  co_return blocks.size();
+  co_return prefix_length;
 }
 
-Task<> BlockMover::gather_blocks(std::span<const LiveBlock> blocks) {
+Task<std::vector<LiveBlock>> BlockMover::gather_blocks(std::span<const LiveBlock> blocks) {
   std::vector<uint32_t> uncached_indexes;
   for (uint32_t index = 0; index < blocks.size(); ++index) {
     const StoredBlock stored = blocks[index].reference.stored;
@@ -81,13 +91,29 @@ Task<> BlockMover::gather_blocks(std::span<const LiveBlock> blocks) {
       co_await pacer_.finish_slice();
     }
   }
+  std::vector<bool> is_skipped(blocks.size());
   for (std::span<const uint32_t> indexes = uncached_indexes; !indexes.empty();) {
-    indexes = indexes.subspan(co_await read_blocks(blocks, indexes));
+    indexes = indexes.subspan(co_await read_blocks(blocks, indexes, is_skipped));
   }
+  std::vector<LiveBlock> gathered_blocks;
+  gathered_blocks.reserve(blocks.size());
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (is_skipped[index]) {
+      has_skipped_block_ = true;
+      continue;
+    }
+    if (gathered_blocks.size() != index) {
+      copy_bytes(get_blocks(write_buffer_, index, 1),
+                 get_blocks(write_buffer_, gathered_blocks.size(), 1).data());
+    }
+    gathered_blocks.push_back(blocks[index]);
+  }
+  co_return gathered_blocks;
 }
 
 Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
-                                     std::span<const uint32_t> indexes) {
+                                     std::span<const uint32_t> indexes,
+                                     std::vector<bool>& is_skipped) {
   TransferPlan plan;
   std::vector<uint32_t> buffer_indexes;
   const uint32_t max_count = pacer_.get_read_block_count();
@@ -106,10 +132,18 @@ Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
 
   for (size_t index = 0; index < buffer_indexes.size(); ++index) {
     const ByteView data = get_blocks(read_buffer_, buffer_indexes[index], 1);
-    // A damaged block keeps its checksum, so it remains corrupt until it is repaired.
-    if (compute_crc32c(data) != blocks[indexes[index]].reference.stored.checksum) {
-      increment_counter<"store.corrupt_block_compacted">();
+    const auto& [shard, reference] = blocks[indexes[index]];
+    const bool is_unreadable = result.is_unreadable(buffer_indexes[index]);
+    if (is_unreadable || compute_crc32c(data) != reference.stored.checksum) {
       ++context_.statistics.corrupt_block_count;
+      shard->report_damage(reference.block);
+      if (is_unreadable || !moves_corrupt_blocks_) {
+        increment_counter<"store.damaged_block_skipped">();
+        is_skipped[indexes[index]] = true;
+      } else {
+        // It keeps its checksum, so it remains corrupt until it is repaired.
+        increment_counter<"store.corrupt_block_compacted">();
+      }
     }
     copy_bytes(data, get_blocks(write_buffer_, indexes[index], 1).data());
     if ((index + 1) % copy_slice_count == 0) {

@@ -9,22 +9,31 @@
 
 namespace fencevol {
 
+enum class MoveOutcome : uint8_t {
+  moved,
+  no_space,  // Nothing was done.
+  damaged,   // Some blocks remain, because they could not be read or verified.
+};
+
 class BlockMover {
  public:
   BlockMover(GroupContext& context, GroupContents& contents, DestinationQueue& destinations,
              CompactionPacer& pacer);
 
-  // `blocks` are of one pinned segment, by location. Returns false, and does nothing, if there is
-  // no space for them.
-  Task<bool> move_blocks(std::span<const LiveBlock> blocks);
+  // `blocks` are of one pinned segment, by location. Reports each damaged one to its shard. An
+  // unreadable block is never moved; one that differs from its checksum only if
+  // `moves_corrupt_blocks`.
+  Task<MoveOutcome> move_blocks(std::span<const LiveBlock> blocks, bool moves_corrupt_blocks);
 
  private:
   // Copies a prefix of `blocks` to one segment, and returns its length.
   Task<size_t> copy_blocks(std::span<const LiveBlock> blocks);
-  // Fills the write buffer.
-  Task<> gather_blocks(std::span<const LiveBlock> blocks);
+  // Fills the write buffer with the `blocks` that may be moved, and returns those.
+  Task<std::vector<LiveBlock>> gather_blocks(std::span<const LiveBlock> blocks);
   // Reads the `blocks` at a prefix of `indexes` into the write buffer, and returns its length.
-  Task<size_t> read_blocks(std::span<const LiveBlock> blocks, std::span<const uint32_t> indexes);
+  // Sets `is_skipped` for each block that must remain.
+  Task<size_t> read_blocks(std::span<const LiveBlock> blocks, std::span<const uint32_t> indexes,
+                           std::vector<bool>& is_skipped);
 
   GroupContext& context_;
   GroupContents& contents_;
@@ -32,6 +41,9 @@ class BlockMover {
   CompactionPacer& pacer_;
   AlignedBuffer read_buffer_;
   AlignedBuffer write_buffer_;
+  // Of the current call of move_blocks().
+  bool moves_corrupt_blocks_ = false;
+  bool has_skipped_block_ = false;
 };
 
 }  // namespace fencevol

@@ -8,6 +8,11 @@ namespace {
 constexpr uint32_t max_candidate_count = 32;
 // Bounds how often a group that is short of space examines all segments.
 constexpr Duration garbage_check_interval = 2ms;
+// The delay before a segment with damaged blocks is evacuated again doubles with each failure.
+constexpr Duration min_retry_delay = 100ms;
+constexpr uint32_t max_retry_doubling_count = 7;
+// A block that still differs from its checksum after this many attempts was not merely misread.
+constexpr uint32_t corruption_failure_count = 5;
 
 uint32_t get_pass_segment_count(const StoreLayout& layout) {
   return std::min(2 + layout.segment_count / 512, 16U);
@@ -22,7 +27,8 @@ Compactor::Compactor(GroupContext& context, GroupContents& contents, CheckpointW
       finder_(context, contents, pacer_),
       destinations_(context),
       mover_(context, contents, destinations_, pacer_),
-      garbage_timer_(context.loop.create_timer([this] { on_pool_change(); })) {}
+      garbage_timer_(context.loop.create_timer([this] { on_pool_change(); })),
+      retry_timer_(context.loop.create_timer([this] { on_pool_change(); })) {}
 
 void Compactor::on_pool_change() {
   is_change_pending_ = true;
@@ -38,6 +44,9 @@ void Compactor::on_references_dropped() {
 
 Task<> Compactor::wait_for_change() {
   if (!is_change_pending_) {
+    if (context_.loop.get_time() < last_retry_time_ + min_retry_delay) {
+      retry_timer_->start_unless_pending(min_retry_delay);
+    }
     co_await has_changed_.wait();
   }
   is_change_pending_ = false;
@@ -53,7 +62,8 @@ Task<> Compactor::run_passes() {
     }
     increment_counter<"store.compaction_pass">();
     for (const RankedSegment& victim : victims) {
-      while (!co_await evacuate_segment(victim.segment) && reclaim_segments(false) > 0) {
+      while (co_await evacuate_segment(victim.segment) == MoveOutcome::no_space &&
+             reclaim_segments(false) > 0) {
         increment_counter<"store.compaction_waits_for_space">();
         checkpoints_.request_checkpoint();
         co_await wait_for_change();
@@ -69,7 +79,8 @@ Task<> Compactor::expire_young_segments() {
              context_.pool.is_space_short() ? old_live_count_ : 0)) {
     const SegmentIndex segment = expiry->segment.index;
     context_.segments.pin_segment(segment);
-    if (expiry->is_worth_evacuating && co_await evacuate_segment(expiry->segment)) {
+    if (expiry->is_worth_evacuating &&
+        co_await evacuate_segment(expiry->segment) == MoveOutcome::moved) {
       increment_counter<"store.young_segment_evacuated">();
     } else if (context_.segments.get_reference_count(segment) > 0) {
       increment_counter<"store.young_segment_promoted">();
@@ -106,7 +117,9 @@ Task<std::vector<RankedSegment>> Compactor::choose_victims() {
                                      get_pass_segment_count(context_.layout),
                                      destinations_.count_reservable_blocks());
     // I18: the queued destinations may hold all the garbage.
-    is_change_pending_ |= victims.empty() && destinations_.cancel_dead_runs();
+    if (victims.empty() && (destinations_.cancel_dead_runs() || co_await make_room_for_victim())) {
+      is_change_pending_ = true;
+    }
   }
   const double score = victims.empty() ? 0 : victims.front().score;
   if (score < context_.pool.publish_victim_score(context_.group, score) / 2) {
@@ -115,18 +128,68 @@ Task<std::vector<RankedSegment>> Compactor::choose_victims() {
   co_return victims;
 }
 
-Task<bool> Compactor::evacuate_segment(ClosedSegment victim) {
+Task<MoveOutcome> Compactor::evacuate_segment(ClosedSegment victim) {
   if (!context_.segments.is_current(victim) ||
       context_.segments.get_reference_count(victim.index) == 0) {
-    co_return true;
+    co_return MoveOutcome::moved;
   }
   // From here on the victim must not be reused, even if all its blocks die.
   context_.segments.pin_segment(victim.index);
   co_await replenish_dead_runs();
   const std::vector<LiveBlock> blocks = co_await finder_.find_live_blocks(victim.index);
-  const bool is_moved = co_await mover_.move_blocks(blocks);
+  const MoveOutcome outcome = co_await mover_.move_blocks(
+      blocks, context_.segments.get_failures(victim.index).count >= corruption_failure_count);
+  if (outcome == MoveOutcome::damaged) {
+    defer_segment(victim.index);
+  }
   context_.segments.unpin_segment(victim.index);
-  co_return is_moved;
+  co_return outcome;
+}
+
+void Compactor::defer_segment(SegmentIndex segment) {
+  const uint32_t doubling_count =
+      std::min(context_.segments.get_failures(segment).count, max_retry_doubling_count);
+  const TimePoint retry_time = context_.loop.get_time() + min_retry_delay * (1 << doubling_count);
+  context_.segments.record_failure(segment, retry_time);
+  context_.segments.promote_segment(segment);
+  last_retry_time_ = std::max(last_retry_time_, retry_time);
+}
+
+// I18: a victim that keeps a damaged block has used the reserve, and returns only its dead runs.
+Task<bool> Compactor::make_room_for_victim() {
+  if (reclaim_segments(false) > 0 || context_.pool.can_allocate_segment(SegmentUse::compaction)) {
+    co_return false;
+  }
+  const std::vector<RankedSegment> candidates =
+      co_await rank_segments(context_, pacer_, RankingPurpose::filling, 1);
+  if (candidates.empty()) {
+    co_return false;
+  }
+  const ClosedSegment candidate = candidates.front().segment;
+  const uint32_t size = context_.layout.count_blocks_before_summary(0);
+  const uint32_t dead_count =
+      size - std::min(size, context_.segments.get_reference_count(candidate.index));
+  const std::vector<RankedSegment> victims =
+      co_await rank_segments(context_, pacer_, RankingPurpose::evacuation, 2,
+                             destinations_.count_writable_blocks() + dead_count);
+  const auto is_candidate = [&](const RankedSegment& victim) {
+    return victim.segment.index == candidate.index;
+  };
+  if (std::ranges::all_of(victims, is_candidate) || !context_.segments.is_current(candidate)) {
+    co_return false;
+  }
+  std::vector<Location> dead_locations = co_await finder_.find_dead_blocks(candidate.index);
+  if (dead_locations.empty()) {
+    garbage_timer_->start_unless_pending(min_retry_delay);
+    co_return false;
+  }
+  increment_counter<"store.dead_runs_replace_reserve">();
+  destinations_.add_dead_runs(candidate.index, std::move(dead_locations));
+  checkpoints_.request_checkpoint();
+  while (destinations_.count_queued_blocks() > destinations_.count_writable_blocks()) {
+    co_await sleep_for(context_.loop, garbage_check_interval);
+  }
+  co_return true;
 }
 
 // The blocks that remain when the queue is replenished last until the next checkpoint is durable.

@@ -28,8 +28,10 @@ class Compactor {
   uint32_t reclaim_segments(bool is_pass_running);
   // Returns none if the group should not compact now.
   Task<std::vector<RankedSegment>> choose_victims();
-  // Returns false, and does nothing, if there is no space for the blocks.
-  Task<bool> evacuate_segment(ClosedSegment victim);
+  Task<MoveOutcome> evacuate_segment(ClosedSegment victim);
+  void defer_segment(SegmentIndex segment);
+  // Returns false unless the dead runs of one segment have made room for another victim.
+  Task<bool> make_room_for_victim();
   Task<> replenish_dead_runs();
 
   GroupContext& context_;
@@ -39,9 +41,11 @@ class Compactor {
   DestinationQueue destinations_;
   BlockMover mover_;
   uint32_t old_live_count_ = 0;  // Of the best candidate for filling, at the last ranking.
+  TimePoint last_retry_time_;    // Of any deferred segment.
   bool is_change_pending_ = false;
   Condition has_changed_;
   std::unique_ptr<Timer> garbage_timer_;
+  std::unique_ptr<Timer> retry_timer_;
   TaskScope tasks_;
 };
 

@@ -36,6 +36,9 @@ class GroupShard final : public ShardStore {
   void drop_cached_blocks(const BlockSet& blocks) override;
   BlockMask get_mapped_blocks(ExtentIndex extent) const override;
   bool repair_block(BlockIndex block, ByteView data) override;
+  void set_damage_handler(Callback<BlockIndex> on_damage) override {
+    contents_.set_damage_handler(std::move(on_damage));
+  }
   uint64_t get_digest() const override { return contents_.get_index().get_digest(); }
 
   uint64_t get_live_block_count() const override;

@@ -64,7 +64,8 @@ class GroupedStore final : public Store {
     StoreStatistics statistics{.segment_size = uint64_t{layout.segment_block_count} * block_size,
                                .segment_count = layout.segment_count - layout.get_first_segment(),
                                .free_segment_count = shared_.pool.get_free_count(),
-                               .capacity_block_count = layout.get_capacity_block_count()};
+                               .capacity_block_count = layout.get_capacity_block_count(),
+                               .unreadable_block_count = file_->get_unreadable_block_count()};
     for (const auto& group : groups_) {
       group->add_statistics(statistics);
     }

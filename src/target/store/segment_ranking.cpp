@@ -35,13 +35,15 @@ Task<std::vector<RankedSegment>> rank_segments(const GroupContext& context, Comp
   const uint32_t size = context.layout.segment_block_count;
   max_live_count = std::min(max_live_count, size - std::max(1U, size / 32));
   const SegmentTable& table = context.segments;
+  const TimePoint now = context.loop.get_time();
   std::vector<RankedSegment> heap;
   for (SegmentIndex index = 0; index < context.layout.segment_count; ++index) {
     const uint32_t live_count = table.get_reference_count(index);
     if (live_count > 0 && live_count <= max_live_count &&
         table.get_state(index) == SegmentState::closed &&
-        (purpose == RankingPurpose::evacuation ||
-         table.get_generation(index) == SegmentGeneration::old)) {
+        (purpose == RankingPurpose::evacuation
+             ? table.get_failures(index).retry_time <= now
+             : table.get_generation(index) == SegmentGeneration::old)) {
       const ClosedSegment segment = table.identify_segment(index);
       keep_best(heap, max_count, {compute_score(context, segment), segment});
     }

@@ -15,6 +15,7 @@ void SegmentTable::unpin_segment(SegmentIndex segment) {
 void SegmentTable::open_segment(SegmentIndex segment, SegmentGeneration generation) {
   segments_[segment].state = SegmentState::open;
   segments_[segment].generation = generation;
+  segments_[segment].failures = {};
 }
 
 void SegmentTable::close_segment(SegmentIndex segment, uint64_t clock) {

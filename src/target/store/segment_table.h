@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "target/store/log_cache.h"
 #include "target/store/store_layout.h"
 
@@ -22,6 +23,12 @@ enum class SegmentState : uint8_t {
 struct ClosedSegment {
   SegmentIndex index = 0;
   uint64_t close_clock = 0;
+};
+
+// Compaction has left blocks in a segment, because it could not read or verify them.
+struct EvacuationFailures {
+  uint32_t count = 0;
+  TimePoint retry_time;  // The segment is no victim until then.
 };
 
 class SegmentTable {
@@ -89,6 +96,13 @@ class SegmentTable {
     segments_[segment].generation = SegmentGeneration::old;
   }
 
+  const EvacuationFailures& get_failures(SegmentIndex segment) const {
+    return segments_[segment].failures;
+  }
+  void record_failure(SegmentIndex segment, TimePoint retry_time) {
+    segments_[segment].failures = {get_failures(segment).count + 1, retry_time};
+  }
+
   // The closed segments without a reference or a pin.
   uint32_t count_reclaimable_segments();
   // Returns those, which are releasing from now on.
@@ -99,6 +113,7 @@ class SegmentTable {
  private:
   struct Segment {
     uint64_t close_clock = 0;
+    EvacuationFailures failures;
     uint32_t pin_count = 0;
     SegmentState state = SegmentState::unowned;
     SegmentGeneration generation = SegmentGeneration::old;

@@ -48,6 +48,13 @@ class ShardContents {
   bool is_live(const BlockReference& reference) const;
   void relocate_block(const BlockReference& reference, Location location);
 
+  void set_damage_handler(Callback<BlockIndex> on_damage) { on_damage_ = std::move(on_damage); }
+  void report_damage(BlockIndex block) {
+    if (on_damage_) {
+      on_damage_(block);
+    }
+  }
+
   // Checkpoints.
   ShardSummary make_summary() const;
   // Does not call `on_operation`.
@@ -77,6 +84,7 @@ class ShardContents {
   const ShardId shard_;
   SegmentTable& segments_;
   OperationHandler on_operation_;
+  Callback<BlockIndex> on_damage_;
   ShardIndex index_;
   DeferredChanges deferred_changes_;  // Empty except while a checkpoint is loaded.
   ShardState state_;

@@ -134,6 +134,7 @@ void ShardGroup::add_statistics(StoreStatistics& total) const {
   total.max_log_write_time =
       std::max(total.max_log_write_time, Duration(own.max_log_write_ticks.load()));
   total.corrupt_block_count += own.corrupt_block_count;
+  total.unreadable_block_count += context_.file->get_unreadable_block_count();
 }
 
 GroupShard& ShardGroup::find_shard(ShardId shard) {

@@ -69,6 +69,9 @@ class ShardStore {
   // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
   // that of the block's committed version. Reads return the new copy once it is durable.
   virtual bool repair_block(BlockIndex block, ByteView data) = 0;
+  // Sets the function that is called with each block that the store's own reads find unreadable or
+  // corrupt. It must not call the store.
+  virtual void set_damage_handler(Callback<BlockIndex> on_damage) = 0;
   // An order-independent hash of the index and checksum of every committed block.
   virtual uint64_t get_digest() const = 0;
 

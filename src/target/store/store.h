@@ -44,7 +44,8 @@ struct StoreStatistics {
   uint64_t log_write_count = 0;
   Duration total_log_write_time{};
   Duration max_log_write_time{};
-  uint64_t corrupt_block_count = 0;  // Checksum mismatches that reads and compaction found.
+  uint64_t corrupt_block_count = 0;     // Checksum mismatches that reads and compaction found.
+  uint64_t unreadable_block_count = 0;  // Reads of a block that failed with an I/O error.
 };
 
 // Destroy it only when its loops run no more callbacks, or all run on the calling thread.

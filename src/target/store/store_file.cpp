@@ -87,7 +87,7 @@ Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_cou
 
 tl::unexpected<Error> StoreFile::make_read_error() const {
   return make_error(ErrorCode::io_error, "cannot read {} blocks of store {}; {}",
-                    unreadable_block_count_, context_.node.store_path, last_read_error_);
+                    get_unreadable_block_count(), context_.node.store_path, last_read_error_);
 }
 
 void StoreFile::write(Location location, ByteView data, WriteMode mode, Callback<> done) {

@@ -1,6 +1,7 @@
 // Block I/O on a store, with the store's policy for I/O errors.
 #pragma once
 
+#include <atomic>
 #include <set>
 #include <vector>
 
@@ -60,6 +61,7 @@ class StoreFile {
   void read(const TransferPlan& plan, AlignedBuffer buffer, Callback<TransferResult> done);
   Task<AlignedBuffer> read_blocks(Location location, uint32_t block_count);
   // Recovery must not conclude from an unreadable block that something is absent or corrupt.
+  // Thread-safe.
   uint64_t get_unreadable_block_count() const { return unreadable_block_count_; }
   tl::unexpected<Error> make_read_error() const;
 
@@ -83,7 +85,7 @@ class StoreFile {
 
   NodeContext context_;
   std::unique_ptr<File> file_;
-  uint64_t unreadable_block_count_ = 0;
+  std::atomic<uint64_t> unreadable_block_count_ = 0;
   std::string last_read_error_;
   TimePoint last_write_time_;
 };

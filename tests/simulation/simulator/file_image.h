@@ -37,6 +37,7 @@ class FileImage {
   void flip_bit(uint64_t offset, unsigned bit_index);
   // Reads of the page at `offset` fail until it is written, as on a disk with a bad sector.
   void make_unreadable(uint64_t offset) { unreadable_offsets_.insert(offset); }
+  void make_all_readable() { unreadable_offsets_.clear(); }
   bool is_readable(uint64_t offset, size_t size) const {
     return unreadable_offsets_.lower_bound(offset) ==
            unreadable_offsets_.lower_bound(offset + size);

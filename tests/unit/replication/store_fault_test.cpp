@@ -47,5 +47,41 @@ TEST_P(StoreFault, OnlyCopyStartsAfterARebootWithAllUnusedSpaceUnreadable) {
 
 INSTANTIATE_TEST_SUITE_P(, StoreFault, testing::Range<uint64_t>(1, 5));
 
+TEST(StoreReadError, FailingReadsAreReportedUntilTheyEnd) {
+  TestCluster cluster({.workload = {.is_writing = false}});
+  const auto get_error_count = [&] {
+    const Evidence evidence = cluster.wait_for_idle_leader().collect_current_evidence();
+    return evidence.get_target(TargetId{1}).find_store_report()->recent_read_error_count;
+  };
+  EXPECT_EQ(get_error_count(), 0U);
+  cluster.get_machine(1).get_disk().set_conditions({.read_failure_probability = 1});
+  cluster.run_for(3s);
+  EXPECT_GT(get_error_count(), 0U);
+  cluster.get_machine(1).get_disk().set_conditions({});
+  cluster.run_for(20s);
+  EXPECT_EQ(get_error_count(), 0U);
+}
+
+// Nothing but compaction reads the backup's store.
+TEST(StoreReadError, BlockThatCompactionFindsCorruptIsRepaired) {
+  TestCluster cluster({.store_size = min_store_size, .workload = {.extent_count = 1}});
+  cluster.run_for(3s);
+  cluster.set_writing(false);
+  cluster.run_for(1s);
+  const size_t backup = 1 - to_integer(cluster.get_entry(1).primary);
+  cluster.kill_target(backup);  // Empties its cache.
+  cluster.start_target(backup);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  const ShardOracle& oracle = cluster.get_oracle(1);
+  for (BlockIndex block = 0; block < oracle.options.blocks_per_extent; ++block) {
+    if (oracle.get_value(block, oracle.get_committed_lsn()) != 0) {
+      cluster.corrupt_block(backup, 1, block);
+    }
+  }
+  cluster.get_oracle(2).options = {.interval = 1ms, .blocks_per_extent = 64, .desired_quota = 256};
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return cluster.collect_statistics(backup).at(1).repaired_block_count > 0; }));
+}
+
 }  // namespace
 }  // namespace fencevol

@@ -29,7 +29,7 @@ class CompactorTest : public testing::Test {
     const std::vector<SegmentIndex> segments = allocate_free_segments(SegmentUse::log);
     victim_ = segments.at(0);
     destination_ = segments.at(1);
-    fill_victim();
+    fill_segment(victim_, 0);
     // The copy of the victim ends this segment, whose earlier blocks are all garbage.
     compactor_->get_destinations().resume_segment(layout_.get_summary_location(destination_) -
                                                   victim_block_count);
@@ -46,13 +46,13 @@ class CompactorTest : public testing::Test {
     return segments;
   }
 
-  void fill_victim() {
+  void fill_segment(SegmentIndex segment, ExtentIndex extent) {
     std::vector<Version> versions(victim_block_count);
     std::iota(versions.begin(), versions.end(), 0);
     const Bytes data = make_block_data(versions);
     const AlignedBuffer buffer(data.size());
     std::ranges::copy(data, buffer.get_bytes().begin());
-    const Location start = layout_.get_start(victim_);
+    const Location start = layout_.get_start(segment);
     simulator_.run_task(context_->file->write_blocks(start, buffer.get_bytes()));
     std::vector<StoredBlock> blocks(victim_block_count);
     for (uint32_t index = 0; index < victim_block_count; ++index) {
@@ -60,8 +60,8 @@ class CompactorTest : public testing::Test {
     }
     const BlockMask mask = BlockMask::make_full();
     contents_.front().apply_entry(
-        InstallEntry{.blocks = {0, mask}, .mapped = mask, .source_lsn = 1}, std::move(blocks));
-    context_->segments.close_segment(victim_, shared_.pool.get_clock());
+        InstallEntry{.blocks = {extent, mask}, .mapped = mask, .source_lsn = 1}, std::move(blocks));
+    context_->segments.close_segment(segment, shared_.pool.get_clock());
   }
 
   // Starts the compactor, and returns once it has issued its read of the victim.
@@ -122,6 +122,21 @@ TEST_F(CompactorTest, DestinationIsNotFreedBetweenTwoSlicesOfTheRelocation) {
 
   EXPECT_EQ(std::ranges::count(run_first_checkpoint(), destination_), 0);
   EXPECT_TRUE(simulator_.run_until([&] { return get_segment_of(last_block) != victim_; }));
+}
+
+// I18: the first victim uses up the destination, and is never freed.
+TEST_F(CompactorTest, DeadRunsOfAnUnreadableVictimMakeRoomForTheNextOne) {
+  const SegmentIndex next_victim = allocate_free_segments(SegmentUse::compaction).at(0);
+  harness_.get_file().make_unreadable(uint64_t{layout_.get_start(victim_)} * block_size);
+  compactor_->start();
+  ASSERT_TRUE(
+      simulator_.run_until([&] { return context_->segments.get_failures(victim_).count > 0; }));
+  fill_segment(next_victim, 1);
+  simulator_.run_task(checkpoints_->start());
+  compactor_->on_pool_change();
+  EXPECT_TRUE(simulator_.run_until(
+      [&] { return context_->segments.get_reference_count(next_victim) == 0; }, 60s));
+  EXPECT_EQ(get_segment_of(0), victim_);
 }
 
 // I17: the checkpoint in progress still refers to the discarded blocks.
