@@ -5,9 +5,11 @@ import re
 import shutil
 from pathlib import Path
 
+import pytest
+
 from clients import run_qemu_io
 
-FIXTURE_PATH = Path(__file__).parent / "fixtures" / "0.1.0.tar.xz"
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 
 
 def verify_disks(host):
@@ -15,13 +17,14 @@ def verify_disks(host):
     run_qemu_io(host, "second", "read -P 3 0 3M", "read -P 0 3M 61M")
 
 
-def test_cluster_of_the_first_release_keeps_its_data(unstarted_cluster):
+@pytest.mark.parametrize("release, policy", [("0.1.0", "shared"), ("3321fdc", "single-writer")])
+def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release, policy):
     cluster = unstarted_cluster
     cluster.start_cluster(store_size="32M")
     cluster.cut_power(cluster.nodes)
     for node in cluster.nodes:
         shutil.rmtree(node.directory / "data")
-    shutil.unpack_archive(FIXTURE_PATH, cluster.directory)
+    shutil.unpack_archive(FIXTURE_DIRECTORY / f"{release}.tar.xz", cluster.directory)
     lines = iter((cluster.directory / "identities").read_text().splitlines())
     config = cluster.config_path.read_text()
     config = re.sub(r"^(cluster_id|address).*", lambda _: next(lines), config, flags=re.MULTILINE)
@@ -31,7 +34,7 @@ def test_cluster_of_the_first_release_keeps_its_data(unstarted_cluster):
     verify_disks(cluster.hosts[0])
     disks = json.loads(cluster.run_cli("disk", "list", "--json"))
     assert sorted(disk["name"] for disk in disks) == ["first", "second"]
-    assert json.loads(cluster.run_cli("disk", "info", "first", "--json"))["policy"] == "shared"
+    assert json.loads(cluster.run_cli("disk", "info", "first", "--json"))["policy"] == policy
     run_qemu_io(cluster.hosts[1], cluster.create_disk(), "write -P 4 0 4k", "read -P 0 4k 4M")
     cluster.wait_for_health("redundant")
     cluster.run_cli("check")
