@@ -52,6 +52,10 @@ bool DirtyBudget::is_under_pressure() {
 bool DirtyBudget::has_space(uint64_t block_count, bool is_heavy_writer) {
   uint64_t limit = limit_;
   if (is_heavy_writer) {
+    // The rest of the budget can be too small for a light writer, which would wait for ever.
+    if (!waiters_[0].empty()) {
+      return false;
+    }
     limit = is_cache_contended_() ? limit_ / 4 : limit_ - limit_ / 8;
   }
   return used_ == 0 || used_ + block_count <= limit;

@@ -29,9 +29,9 @@ using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_exte
 
 }  // namespace
 
-void SendWindow::add_write(uint64_t sequence, uint64_t block_count) {
+void SendWindow::add_write(uint64_t sequence, uint64_t block_count, uint64_t committed_sequence) {
+  block_count_ = count_blocks(committed_sequence) + block_count;
   writes_.emplace_back(sequence, block_count);
-  block_count_ += block_count;
 }
 
 uint64_t SendWindow::count_blocks(uint64_t committed_sequence) {
@@ -230,9 +230,13 @@ void WritePipeline::write_back_in_background() {
   }
   const TimePoint due_time =
       budget_.is_under_pressure() ? TimePoint::max() : loop_.get_time() - options_.dirty_timeout;
+  const uint64_t previous_sequence = sent_sequence_;
   send_prefix(dirty_blocks_, &background_window_, [this, due_time](const CachedBlock& block) {
     return block.dirty_time <= due_time || block.dirty_serial <= expired_serial_;
   });
+  if (sent_sequence_ != previous_sequence) {
+    flush_turn_count_ = 0;
+  }
 }
 
 void WritePipeline::expire_dirty_blocks() {
@@ -319,7 +323,7 @@ void WritePipeline::send_blocks(std::span<CachedBlock* const> blocks, SendWindow
     }
   }
   if (window != nullptr) {
-    window->add_write(write.sequence, write.blocks.size());
+    window->add_write(write.sequence, write.blocks.size(), committed_sequence_);
   }
   start_write(std::move(write));
 }
@@ -355,13 +359,18 @@ void WritePipeline::mark_clean(CachedBlock& block, uint64_t sequence) {
 }
 
 // While the groups share one window, the first can take all of it, so they are first in turn.
+// The write-back has its turn after theirs.
 void WritePipeline::advance_flushing_groups() {
+  if (!flushing_groups_.empty() && flush_turn_count_ >= flushing_groups_.size()) {
+    write_back_in_background();
+  }
   const uint64_t previous_sequence = sent_sequence_;
   for (GroupWrites* group : flushing_groups_) {
     advance_flushes(*group);
   }
   if (sent_sequence_ != previous_sequence) {
     std::ranges::rotate(flushing_groups_, flushing_groups_.begin() + 1);
+    ++flush_turn_count_;
   }
   std::erase_if(flushing_groups_, [](const GroupWrites* group) { return group->flushes_.empty(); });
 }

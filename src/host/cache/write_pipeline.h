@@ -26,7 +26,8 @@ class WritePipeline;
 // The blocks that one sender has in flight.
 class SendWindow {
  public:
-  void add_write(uint64_t sequence, uint64_t block_count);
+  // Both forget the writes up to `committed_sequence`.
+  void add_write(uint64_t sequence, uint64_t block_count, uint64_t committed_sequence);
   uint64_t count_blocks(uint64_t committed_sequence);
 
  private:
@@ -155,6 +156,7 @@ class WritePipeline {
   uint64_t uncommitted_block_count_ = 0;
   uint64_t uncommitted_recalled_count_ = 0;    // The part of it that recalls have sent.
   std::vector<GroupWrites*> flushing_groups_;  // Those whose window holds a flush back.
+  uint64_t flush_turn_count_ = 0;  // Their turns since the write-back last sent a block.
   std::multimap<uint64_t, CommitWaiter> commit_waiters_;
 };
 

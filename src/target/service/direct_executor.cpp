@@ -91,7 +91,8 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
   }
   const BlockSet blocks{request.extent, request.range.get_blocks()};
   const bool is_read = std::holds_alternative<DirectRead>(request.operation);
-  auto operation = std::make_shared<Operation>(Operation{id, address, std::move(request)});
+  auto operation = std::make_shared<Operation>(
+      Operation{id, address, std::move(request), space_.get_refusal_count()});
   locks_.request_direct(host.host, blocks, is_read ? LockMode::shared : LockMode::exclusive,
                         [this, is_read, blocks, operation = std::move(operation)] {
                           if (is_read && overlaps_withheld_write(blocks)) {
@@ -247,7 +248,8 @@ bool DirectExecutor::execute_write(const OperationPointer& operation) {
     apply_write(*operation);
     return true;
   }
-  if (operation->is_store_full) {
+  if (operation->is_store_full ||
+      space_.has_failed_since(operation->refusal_count, new_block_count)) {
     increment_counter<"shard.no_space">();
     send_reply(operation->address,
                make_error(ErrorCode::no_space, "the store has no space for {} more blocks",

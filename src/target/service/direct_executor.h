@@ -66,6 +66,7 @@ class DirectExecutor {
     RequestId id;
     ReplyAddress address;
     DirectRequest request;
+    uint64_t refusal_count = 0;  // SpaceAccount::get_refusal_count() at its arrival.
     // The committed contents of partly written blocks that have no image. They stay current,
     // because the operation keeps its position in the lock queue.
     std::map<uint32_t, ImagePointer> loaded_images;

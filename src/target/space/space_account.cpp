@@ -72,7 +72,12 @@ void SpaceAccount::wait_for_space(HostId host, uint64_t block_count, Callback<bo
   add_waiter({host, block_count, WaiterKind::write, std::move(done)});
 }
 
+bool SpaceAccount::has_failed_since(uint64_t start_count, uint64_t block_count) const {
+  return failed_start_count_ >= start_count && failed_block_count_ <= block_count;
+}
+
 void SpaceAccount::add_waiter(Waiter waiter) {
+  waiter.start_count = refusal_count_;
   awaited_blocks_ += waiter.block_count;
   waiters_.push_back(std::move(waiter));
   waiter_timer_->start(0ns);
@@ -108,9 +113,7 @@ void SpaceAccount::rebalance_quota() {
     }
   }
   if (std::exchange(is_quota_refused_, false)) {
-    for (Waiter& waiter : waiters_) {
-      ++waiter.refusal_count;
-    }
+    ++refusal_count_;
   }
   has_served_waiter_ = false;
   serve_waiters();
@@ -148,7 +151,7 @@ void SpaceAccount::update_quota() {
 
 SpaceAccount::Waiters::iterator SpaceAccount::find_servable_waiter() {
   if (waiters_.empty() || get_free_blocks() >= waiters_.front().block_count ||
-      waiters_.front().refusal_count >= max_refusal_count) {
+      refusal_count_ - waiters_.front().start_count >= max_refusal_count) {
     return waiters_.begin();
   }
   // A host's writes wait for its credit request, but overwrites can be written through without it.
@@ -162,7 +165,12 @@ void SpaceAccount::serve_waiters() {
     Waiter waiter = std::move(*next);
     waiters_.erase(next);
     has_served_waiter_ = true;
-    waiter.done(get_free_blocks() >= waiter.block_count);
+    const bool is_free = get_free_blocks() >= waiter.block_count;
+    if (!is_free && waiter.kind == WaiterKind::write) {
+      failed_start_count_ = waiter.start_count;
+      failed_block_count_ = waiter.block_count;
+    }
+    waiter.done(is_free);
     awaited_blocks_ -= waiter.block_count;
   }
   update_quota();

@@ -33,6 +33,11 @@ class SpaceAccount {
   // Calls `done`, never inside the call: with true once `block_count` is free, and with false if
   // the store is full.
   void wait_for_space(HostId host, uint64_t block_count, Callback<bool> done);
+  // Counts the calls of rebalance_quota() that followed a refused quota.
+  uint64_t get_refusal_count() const { return refusal_count_; }
+  // Whether a write of at most `block_count` has failed, with all its refusals after the
+  // get_refusal_count() of `start_count`. A write that has waited behind it needs none of its own.
+  bool has_failed_since(uint64_t start_count, uint64_t block_count) const;
   // Blocks of either kind have committed.
   void commit_blocks(uint64_t block_count);
   // Grants up to `block_count` from the free space, and returns how much.
@@ -50,7 +55,7 @@ class SpaceAccount {
     uint64_t block_count = 0;
     WaiterKind kind{};
     Callback<bool> done;
-    uint32_t refusal_count = 0;  // The calls of rebalance_quota() that followed a refused quota.
+    uint64_t start_count = 0;  // refusal_count_ when it began to wait.
   };
   using Waiters = std::deque<Waiter>;
 
@@ -74,6 +79,10 @@ class SpaceAccount {
   // A served waiter allocates later, so the quota is not lowered before the next rebalance_quota().
   bool has_served_waiter_ = false;
   bool is_quota_refused_ = false;  // Since the last rebalance_quota().
+  uint64_t refusal_count_ = 0;
+  // Of the last write that failed.
+  uint64_t failed_start_count_ = 0;
+  uint64_t failed_block_count_ = UINT64_MAX;
   std::unique_ptr<Timer> waiter_timer_;
   std::unique_ptr<Timer> retry_timer_;
 };

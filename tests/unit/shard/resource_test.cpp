@@ -1,4 +1,6 @@
 // The connections, reads and messages that hosts cause on a primary have bounds.
+#include <malloc.h>
+
 #include "shard_fixture.h"
 
 namespace fencevol {
@@ -54,6 +56,24 @@ TEST_F(Resources, ConcurrentMissesStartFewReadAheads) {
   EXPECT_TRUE(simulator.run_until([&] { return pending_count == 0; }));
   // The reads need 2 MiB, and 8 read-aheads at most 8 MiB.
   EXPECT_LE(link.sent_bytes - initial_bytes, 10 * mebibyte);
+}
+
+TEST_F(Resources, SavedWritesLeaveNoMemoryBehind) {
+#if __has_feature(address_sanitizer)
+  GTEST_SKIP() << "mallinfo2() does not count the allocations of AddressSanitizer";
+#endif
+  start_cluster();
+  const auto save_writes = [this] {
+    for (int index = 0; index < 50'000; ++index) {
+      ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+      wait_for_result(start_flush(0));
+      buffers.clear();
+    }
+  };
+  save_writes();
+  const size_t initial_size = mallinfo2().uordblks;
+  save_writes();
+  EXPECT_LT(mallinfo2().uordblks, initial_size + 256 * kibibyte);
 }
 
 TEST_F(Resources, AHostReclaimsMoreAdvisoryLocksThanFitIntoOneMessage) {
