@@ -15,6 +15,7 @@ class AbsentReplica {
   AbsentReplica(const NodeContext& context, ShardId shard, TargetMember& member, bool is_blank,
                 Callback<> on_replaceable);
 
+  ShardId get_shard() const { return shard_; }
   Status start_listening();
   // A running primary has shown a view in which this target is not in sync, so the damaged store
   // is not the only copy, and an empty one will not count as current.

@@ -9,6 +9,11 @@ namespace fencevol {
 DiskProof::DiskProof(const ShardStore& store, PositionMarker marker)
     : store_(store), marker_(std::move(marker)) {
   const std::optional<MarkedPosition> marked = marker_.read_position();
+  if (store_.get_log_end() == LogEnd::salvaged) {
+    increment_counter<"replication.stale_by_salvage">();
+    state_ = DiskState::stale;
+    return;
+  }
   if (!marked) {
     return;
   }

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration min_retry_delay = 500ms;
 // Failing recoveries of a large store take at most this fraction of the time.
 constexpr int retry_delay_factor = 10;
+// An end of the log that cannot be read is tried for this long before a peer's log replaces it.
+constexpr Duration min_retry_time = 5s;
+constexpr Duration probe_timeout = 1s;
 
 // Each attempt claims the device exclusively, which would disturb the owner of another device.
 bool is_fatal(ErrorCode code) {
@@ -57,6 +60,7 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
     OpenResult store = co_await open_existing_store(accepts_data_loss);
     bool is_final = store || is_fatal(store.error().code);
     if (!is_final) {
+      first_failure_time_ = first_failure_time_.value_or(start_time);
       report_failure(store.error());
       if (is_replaceable()) {
         store = co_await replace_store(store.error());
@@ -120,31 +124,70 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
   }
   std::vector<EventLoop*> loops(group_loops_.begin(),
                                 group_loops_.begin() + parameters_.get_group_count());
-  const DurablePositionQuery query_positions = [this](Callback<DurablePositions> done) {
+  const DurablePositionQuery query_positions = [this](Callback<KnownPositions> done) {
     tasks_.spawn(find_durable_positions(), std::move(done));
   };
   co_return co_await open_store(context_, member_.get_target_id(), std::move(loops),
                                 {query_positions, accepts_data_loss});
 }
 
-// A marker is written before its position is acknowledged, so no committed floor is higher. A
-// committed record has been durable on every target that is in sync (I12). A target that is not in
-// sync needs none of its last records, because the resync copies them again.
-Task<DurablePositions> StoreOpener::find_durable_positions() {
-  DurablePositions positions(get_shard_count());
-  for (uint32_t shard = 0; shard < positions.size(); ++shard) {
-    const Result<PositionMarker> marker = PositionMarker::open_marker(context_, ShardId{shard});
+// A marker is written before its position is acknowledged, but another machine may have used the
+// disk since. A committed record has been durable on every target that is in sync (I12), and the
+// floor covers every commit of a target that is the only one (I22).
+Task<KnownPositions> StoreOpener::find_durable_positions() {
+  if (!view_) {
+    log_info("the end of the log is torn or damaged; waiting for the monitors' view");
+    co_await has_view_.wait();
+  }
+  const ViewPointer view = view_;
+  const TargetId self = member_.get_target_id();
+  KnownPositions known{DurablePositions(get_shard_count())};
+  for (uint32_t index = 0; index < std::min(get_shard_count(), view->shards.size()); ++index) {
+    const ShardId shard{index};
+    const ShardEntry& entry = view->get_shard(shard);
+    const Result<PositionMarker> marker = PositionMarker::open_marker(context_, shard);
     const auto marked = marker ? marker->read_position() : std::nullopt;
-    if (!marked && !view_) {
-      log_info("the end of the log is torn or damaged; waiting for the monitors' view");
-      co_await has_view_.wait();
+    const bool is_sole_copy =
+        entry.in_sync == std::vector{self} && entry.unconfirmed_exclusions.empty();
+    const bool is_covered = !entry.is_replica(self) || co_await is_covered_by_peer(shard);
+    if (!is_covered) {
+      known.positions[index] =
+          std::max(marked ? marked->position : LogPosition{},
+                   entry.is_in_sync(self) ? entry.committed_floor : LogPosition{});
     }
-    if (!view_ || (shard < view_->shards.size() &&
-                   view_->shards[shard].is_in_sync(member_.get_target_id()))) {
-      positions[shard] = marked ? marked->position : view_->shards[shard].committed_floor;
+    if (is_covered || is_sole_copy ||
+        (marked && marked->generation == view->get_target(self).generation)) {
+      known.exact_shards.insert(shard);
     }
   }
-  co_return positions;
+  co_return known;
+}
+
+Task<bool> StoreOpener::is_covered_by_peer(ShardId shard) {
+  if (!first_failure_time_ || context_.loop.get_time() - *first_failure_time_ < min_retry_time) {
+    co_return false;
+  }
+  if (std::ranges::any_of(absent_replicas_, [&](const auto& replica) {
+        return replica->get_shard() == shard && replica->is_replaceable();
+      })) {
+    co_return true;
+  }
+  // After a power cut, an in-sync peer has no proof either, and waits for this target.
+  const ViewPointer view = view_;
+  const ShardEntry& entry = view->get_shard(shard);
+  const Sender sender{member_.get_target_id(), member_.get_incarnation(), *view};
+  for (const TargetId peer : entry.in_sync) {
+    if (peer == sender.target) {
+      continue;
+    }
+    const Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
+        context_.loop, get_peer_endpoint(*view, shard, peer), PeerProbe{sender}, probe_timeout);
+    if (status && status->revision == entry.revision && status->position.lsn != 0 &&
+        (status->disk == DiskState::unproven || status->disk == DiskState::proven)) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 // A missing file is a lost store only in an empty data directory.
@@ -167,6 +210,9 @@ void StoreOpener::report_failure(const Error& cause) {
   } else if (cause.code == ErrorCode::unavailable) {
     report_fault(Fault::unavailable, cause.message,
                  "check store_path, and erase the store if another target serves every shard");
+  } else if (cause.code == ErrorCode::stale) {
+    report_fault(Fault::unavailable, cause.message,
+                 "it is opened once that batch is intact, or another target has the log");
   } else if (cause.code != ErrorCode::not_found) {
     report_fault(Fault::unavailable, cause.message, "correct that, and the target opens it");
   } else if (const Status status = check_may_create_file();

@@ -37,7 +37,9 @@ class StoreOpener {
 
   Task<OpenResult> open_existing_store(bool accepts_data_loss);
   Task<Status> load_parameters(bool accepts_data_loss);
-  Task<DurablePositions> find_durable_positions();
+  Task<KnownPositions> find_durable_positions();
+  // Whether another target has shown that it holds every committed record of `shard`.
+  Task<bool> is_covered_by_peer(ShardId shard);
   Task<OpenResult> replace_store(Error cause);
   Status check_may_create_file() const;
   void report_failure(const Error& cause);
@@ -53,6 +55,7 @@ class StoreOpener {
   StoreParameters parameters_;
   std::vector<EventLoop*> group_loops_;
 
+  std::optional<TimePoint> first_failure_time_;
   Fault fault_ = Fault::unavailable;
   std::string problem_;
   std::vector<std::unique_ptr<AbsentReplica>> absent_replicas_;

@@ -60,10 +60,18 @@ struct ShardSummary {
   std::vector<TailRecord> tail;
 };
 
+// Follows each ShardSummary, from format version 3 on.
+struct ShardFlags {
+  LogEnd log_end{};
+  // The blocks from this extent on may have a CRC32C, as format versions 1 and 2 wrote it.
+  std::optional<ExtentIndex> first_unconverted_extent = 0;
+};
+
 struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
-               ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks, ShardState>
+               ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks, ShardState,
+               ShardFlags>
       body;
 };
 

@@ -39,10 +39,16 @@ Task<Result<CheckpointRoot>> load_root(GroupContext& context) {
     co_return make_error(ErrorCode::corruption, "no checkpoint root of group {} is intact",
                          context.group);
   }
-  // An older copy refers to segments that are about to be reused.
-  for (uint32_t copy = 0; copy < root_copy_count; ++copy) {
-    if (!copies[copy] || copies[copy]->generation != newest->generation) {
-      increment_counter<"store.root_copy_rewritten">();
+  // An older copy refers to segments that are about to be reused. One that reads as the newest may
+  // be only in a cache, after a failed write.
+  for (const bool writes_newest : {false, true}) {
+    for (uint32_t copy = 0; copy < root_copy_count; ++copy) {
+      if (writes_newest != (copies[copy] && copies[copy]->generation == newest->generation)) {
+        continue;
+      }
+      if (!writes_newest) {
+        increment_counter<"store.root_copy_rewritten">();
+      }
       const Status status = co_await context.file->try_write_blocks(
           layout.get_root_location(context.group, copy), encode_checksummed(*newest));
       if (!status) {

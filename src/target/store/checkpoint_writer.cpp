@@ -205,9 +205,9 @@ bool CheckpointWriter::should_drop_tombstone(const ShardContents& shard,
 
 void CheckpointWriter::begin_checkpoint() {
   for (const ShardContents& shard : contents_) {
-    sweep_.due_bytes +=
-        get_sweep_ratio() *
-        static_cast<int64_t>(append_operation({shard.get_shard(), shard.make_summary()}));
+    size_t size = append_operation({shard.get_shard(), shard.make_summary()});
+    size += append_operation({shard.get_shard(), shard.get_flags()});
+    sweep_.due_bytes += get_sweep_ratio() * static_cast<int64_t>(size);
   }
   Chunk& chunk = seal_chunk();
   sweep_.due_bytes += get_sweep_ratio() * 2 * block_size;  // For the padding and the parity.

@@ -20,6 +20,7 @@ class GroupShard final : public ShardStore {
   const ShardState& get_committed_state() const override;
   const ShardState& get_appended_state() const override { return appended_state_; }
   Lsn get_durable_lsn() const override { return durable_lsn_; }
+  LogEnd get_log_end() const override { return contents_.get_flags().log_end; }
   Duration get_write_stall() const override;
   std::optional<Duration> get_space_stall() const override;
   uint64_t get_log_sequence() const override { return log_.get_cursor().sequence; }

@@ -29,6 +29,13 @@ std::optional<BatchHeader> decode_batch_header(ByteView block, StoreNonce nonce)
   return fields->first;
 }
 
+bool has_damaged_batch_header(ByteView block, StoreNonce nonce) {
+  constexpr int max_flipped_bit_count = 8;
+  const StoreNonce stored = *decode<StoreNonce>(block.first(sizeof(StoreNonce)));
+  return std::popcount(to_integer(stored) ^ to_integer(nonce)) <= max_flipped_bit_count &&
+         !decode_batch_header(block, stored);
+}
+
 Location BatchPlacement::get_location(const StoreLayout& layout, uint32_t block_index) const {
   const uint32_t first_count = layout.count_remaining_blocks(start);
   if (block_index < first_count) {

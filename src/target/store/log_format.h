@@ -91,6 +91,9 @@ inline constexpr size_t batch_header_size = 40;
 void encode_batch_header(const BatchHeader& header, MutableByteView block);
 // Returns the header at the start of `block` if it is intact and belongs to the store.
 std::optional<BatchHeader> decode_batch_header(ByteView block, StoreNonce nonce);
+// Whether `block` starts with a header of the store in which some bits differ. A torn write leaves
+// none, because a header lies within one sector.
+bool has_damaged_batch_header(ByteView block, StoreNonce nonce);
 
 // Where the next batch is: at `location` if it fits there, or else at the start of a segment.
 struct LogCursor {

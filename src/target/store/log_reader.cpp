@@ -50,6 +50,8 @@ bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
       position = state->position;
     } else if (const auto* old_state = std::get_if<ShardStateVersion2>(&entry.body)) {
       position = old_state->state.position;
+    } else if (const auto* publication = std::get_if<StagedPublication>(&entry.body)) {
+      position = publication->state.position;
     }
     if (position.lsn != 0) {
       last_positions[entry.shard] = position;
@@ -59,6 +61,16 @@ bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
   return has_durable_entry && std::ranges::all_of(last_positions, [&](const auto& last) {
            return get_durable_position(positions, last.first) <= last.second;
          });
+}
+
+bool has_known_records(const ShardContents& shard, const KnownPositions& known) {
+  const LogPosition last = shard.get_tail().empty() ? shard.get_committed_state().position
+                                                    : shard.get_tail().back().header.position;
+  return last >= get_durable_position(known.positions, shard.get_shard());
+}
+
+bool is_complete(const ShardContents& shard, const KnownPositions& known) {
+  return known.exact_shards.contains(shard.get_shard()) && has_known_records(shard, known);
 }
 
 class LogReader {
@@ -79,9 +91,15 @@ class LogReader {
           batch->placement.get_next_location(layout_, batch->header.get_block_count())};
       std::optional<StoredBatch> next_batch = co_await read_batch(next_cursor);
       // Damaged data of a complete batch is found, block by block, when it is read.
-      if (!next_batch && !co_await has_batch_from(next_cursor) && co_await is_torn(*batch)) {
-        increment_counter<"store.torn_batch">();
-        break;
+      if (!next_batch && !co_await has_batch_from(next_cursor)) {
+        const Result<bool> is_intact = co_await rewrite_intact_data(*batch);
+        if (!is_intact) {
+          co_return forward_error(is_intact);
+        }
+        if (!*is_intact && !co_await is_known_durable(*batch)) {
+          increment_counter<"store.torn_batch">();
+          break;
+        }
       }
       if (const Status status = apply_batch(std::move(*batch)); !status) {
         co_return forward_error(status);
@@ -89,51 +107,96 @@ class LogReader {
       batch = std::move(next_batch);
       cursor = next_cursor;
     }
-    const Status status = options_.accepts_data_loss ? Status() : co_await check_log_end(cursor);
-    co_return status.map([&] { return cursor.sequence; });
+    const Status status = co_await check_log_end(cursor, batch.has_value());
+    if (!status && !options_.accepts_data_loss) {
+      co_return forward_error(status);
+    }
+    if (!status) {
+      co_await mark_incomplete_shards(LogEnd::salvaged);
+    }
+    co_return cursor.sequence;
   }
 
  private:
-  Task<Status> check_log_end(LogCursor cursor) {
-    const bool has_later_batch = co_await has_batch_after(cursor);
-    if (has_later_batch && log_segments_.read_status) {
+  // The start checkpoint makes this end permanent, so no acknowledged record may follow it.
+  Task<Status> check_log_end(LogCursor cursor, bool has_torn_data) {
+    const auto make_damage_error = [&](ErrorCode code, std::string_view reason) {
+      return unreadable_locations_.empty()
+                 ? make_error(code, "batch {} of the log of group {} is damaged, but {}",
+                              cursor.sequence, context_.group, reason)
+                 : context_.file->make_read_error();
+    };
+    if (co_await has_batch_after(cursor)) {
       // I17: only the last batch can be torn.
       increment_counter<"store.corrupt_log">();
-      co_return make_error(ErrorCode::corruption,
-                           "batch {} of the log of group {} is damaged, but a later batch exists",
-                           cursor.sequence, context_.group);
+      co_return log_segments_.read_status.and_then(
+          [&] { return Status(make_damage_error(ErrorCode::corruption, "a later batch exists")); });
     }
-    if (!has_later_batch && !log_segments_.read_status && co_await has_all_durable_records()) {
+    const bool is_started = co_await has_batch_from(cursor);
+    Status doubt;
+    if (co_await has_damaged_header(cursor) || (is_started && !unreadable_locations_.empty()) ||
+        unreadable_locations_.contains(cursor.location)) {
+      doubt = make_damage_error(ErrorCode::stale, "may have been acknowledged");
+    } else if (std::ranges::any_of(log_segments_.unreadable_segments, [&](SegmentIndex segment) {
+                 return context_.segments.get_state(segment) == SegmentState::unowned;
+               })) {
+      doubt = log_segments_.read_status;
+    }
+    if (doubt && (!is_started || has_torn_data)) {
+      co_return {};
+    }
+    const KnownPositions known = co_await query_positions();
+    for (const ShardContents& shard : contents_) {
+      if (!doubt && !is_complete(shard, known)) {
+        increment_counter<"store.log_end_unknown">();
+        co_return doubt;
+      }
+      if (!has_known_records(shard, known)) {
+        co_return make_damage_error(ErrorCode::stale, "has been durable");
+      }
+    }
+    if (!doubt) {
       increment_counter<"store.unreadable_block_ignored">();
-      co_return Status{};
     }
-    co_return log_segments_.read_status;
+    co_return {};
   }
 
-  Task<DurablePositions> query_positions() {
-    co_return co_await await_callback<DurablePositions>(
-        [this](auto done) { options_.query_positions(std::move(done)); });
+  Task<bool> has_damaged_header(LogCursor cursor) {
+    for (const Location start : get_possible_starts(cursor)) {
+      if (has_damaged_batch_header(co_await read_to_segment_end(start), context_.nonce)) {
+        co_return true;
+      }
+    }
+    co_return false;
   }
 
-  Task<bool> has_all_durable_records() {
-    const DurablePositions positions = co_await query_positions();
-    co_return std::ranges::all_of(contents_, [&](const ShardContents& shard) {
-      const LogPosition last = shard.get_tail().empty() ? shard.get_committed_state().position
-                                                        : shard.get_tail().back().header.position;
-      return last >= get_durable_position(positions, shard.get_shard());
-    });
+  Task<KnownPositions> query_positions() {
+    if (!known_positions_) {
+      known_positions_ = co_await await_callback<KnownPositions>(
+          [this](auto done) { options_.query_positions(std::move(done)); });
+    }
+    co_return *known_positions_;
+  }
+
+  Task<> mark_incomplete_shards(LogEnd log_end) {
+    const KnownPositions known = co_await query_positions();
+    for (ShardContents& shard : contents_) {
+      if (!is_complete(shard, known)) {
+        shard.raise_log_end(log_end);
+      }
+    }
   }
 
   // Returns the blocks from `location` to the end of its segment, valid until the next call.
   Task<ByteView> read_to_segment_end(Location location) {
     const SegmentIndex segment = layout_.get_segment(location);
     if (segment != buffered_segment_) {
-      const uint64_t unreadable_count = context_.file->get_unreadable_block_count();
-      buffer_ = co_await context_.file->read_blocks(layout_.get_start(segment),
-                                                    layout_.segment_block_count);
+      TransferResult result = co_await context_.file->try_read_blocks(layout_.get_start(segment),
+                                                                      layout_.segment_block_count);
+      buffer_ = std::move(result.buffer);
       buffered_segment_ = segment;
-      if (context_.file->get_unreadable_block_count() > unreadable_count) {
-        log_segments_.read_status = context_.file->make_read_error();
+      for (const size_t index : result.unreadable_indexes) {
+        unreadable_locations_.insert(layout_.get_start(segment) + index);
       }
     }
     co_return get_blocks(buffer_, location - layout_.get_start(segment),
@@ -226,30 +289,41 @@ class LogReader {
     co_return decode_metadata(std::move(batch), bytes);
   }
 
-  // I17: no entry counts as durable before its whole batch is, so one such entry proves the batch.
-  Task<bool> is_torn(const StoredBatch& batch) {
-    if (co_await has_intact_data(batch)) {
-      co_return false;
-    }
-    const DurablePositions positions = co_await query_positions();
-    const bool was_durable = is_last_batch_known_durable(batch.metadata.entries, positions);
+  Task<bool> is_known_durable(const StoredBatch& batch) {
+    const KnownPositions known = co_await query_positions();
+    const bool was_durable = is_last_batch_known_durable(batch.metadata.entries, known.positions);
     if (was_durable) {
       increment_counter<"store.damaged_last_batch_kept">();
     }
-    co_return !was_durable;
+    co_return was_durable;
   }
 
-  Task<bool> has_intact_data(const StoredBatch& batch) {
+  // The write of the last batch may have failed, and a cache can keep its data readable without
+  // ever writing it. Returns whether all data blocks are intact.
+  Task<Result<bool>> rewrite_intact_data(const StoredBatch& batch) {
+    TransferPlan plan;
+    const AlignedBuffer data(size_t{batch.header.data_block_count} * block_size);
     for (const auto& blocks :
          batch.placement.locate_blocks(layout_, batch.header, batch.metadata)) {
       for (const StoredBlock& block : blocks) {
-        const ByteView bytes = co_await read_to_segment_end(block.location);
-        if (compute_crc32c(bytes.first(block_size)) != block.checksum) {
-          co_return false;
+        const ByteView bytes = (co_await read_to_segment_end(block.location)).first(block_size);
+        if (compute_crc32c(bytes) == block.checksum) {
+          copy_bytes(bytes, get_blocks(data, plan.add_block(block.location), 1).data());
         }
       }
     }
-    co_return true;
+    uint32_t index = 0;
+    for (const auto [location, block_count] : plan.get_ranges()) {
+      AlignedBuffer range(size_t{block_count} * block_size);
+      copy_bytes(get_blocks(data, index, block_count), range.get_bytes().data());
+      index += block_count;
+      if (const Status status =
+              co_await context_.file->try_write_blocks(location, std::move(range));
+          !status) {
+        co_return forward_error(status);
+      }
+    }
+    co_return plan.get_block_count() == batch.header.data_block_count;
   }
 
   // Whether any header shows that the batch at `cursor`, or a later one, was started.
@@ -312,7 +386,9 @@ class LogReader {
   GroupContext& context_;
   const StoreLayout& layout_;
   GroupContents& contents_;
-  LogSegments log_segments_;  // Its read_status also covers the reads of the replay.
+  LogSegments log_segments_;
+  std::set<Location> unreadable_locations_;  // In any read of the replay.
+  std::optional<KnownPositions> known_positions_;
   const StoreRecoveryOptions options_;
   AlignedBuffer buffer_;
   std::optional<SegmentIndex> buffered_segment_;
@@ -337,9 +413,12 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
     TransferResult result = co_await await_callback<TransferResult>(
         [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
     buffer = std::move(result.buffer);
-    if (!result.unreadable_indexes.empty()) {
-      for (LogSegments& group : groups) {
-        group.read_status = file.make_read_error();
+    for (uint32_t index = 0; index < block_count; index += header_copy_count) {
+      if (result.is_unreadable(index) && result.is_unreadable(index + 1)) {
+        for (LogSegments& group : groups) {
+          group.unreadable_segments.push_back(first + index / header_copy_count);
+          group.read_status = file.make_read_error();
+        }
       }
     }
     for (uint32_t index = 0; index < block_count; ++index) {

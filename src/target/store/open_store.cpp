@@ -123,7 +123,7 @@ class GroupedStore final : public Store {
 
   // Returns the form of the query that is called, and answers, on the loop of `group`.
   DurablePositionQuery make_group_query(uint32_t group) {
-    return [this, group](Callback<DurablePositions> done) {
+    return [this, group](Callback<KnownPositions> done) {
       if (!options_.query_positions) {
         done({});
         return;

@@ -14,6 +14,7 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
         }
         // A checkpoint can reflect a truncation before the log does; the gap marks its records.
         if (header.position.lsn == get_last_lsn() + 1) {
+          flags_.log_end = LogEnd::complete;
           add_tail_record({std::move(header), std::move(blocks)});
         }
       },
@@ -24,6 +25,7 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
       [&](const StagedPublication& publication) { publish_staged_blocks(publication); },
       [&](const InstallEntry& entry) { install_blocks(entry, blocks); },
       [&](ShardState& state) {
+        flags_.log_end = LogEnd::complete;
         truncate(0);
         // A resync does not carry the discards of blocks that this replica never had.
         oldest_tracked_lsn_ = std::max(oldest_tracked_lsn_, state.position.lsn);
@@ -224,6 +226,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
       [&](const ShardState& state) { state_ = state; },
       [&](const ShardStateVersion1& state) { state_ = state.convert_to_state(); },
       [&](const ShardStateVersion2& state) { state_ = state.convert_to_state(); },
+      [&](const ShardFlags& flags) { flags_ = flags; },
       [&](const ShardSummary& summary) {
         change_floor_ = summary.change_floor;
         oldest_tracked_lsn_ = summary.oldest_tracked_lsn;

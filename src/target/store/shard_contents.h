@@ -38,6 +38,9 @@ class ShardContents {
   Lsn get_change_floor() const { return change_floor_; }
   Lsn get_oldest_tracked_lsn() const { return oldest_tracked_lsn_; }
 
+  const ShardFlags& get_flags() const { return flags_; }
+
+  void raise_log_end(LogEnd log_end) { flags_.log_end = std::max(flags_.log_end, log_end); }
   void set_change_floor(Lsn lsn) { change_floor_ = lsn; }
   // Applies an entry of a durable batch, whose data is in `blocks`.
   void apply_entry(LogEntryBody body, std::vector<StoredBlock> blocks);
@@ -88,6 +91,7 @@ class ShardContents {
   ShardIndex index_;
   DeferredChanges deferred_changes_;  // Empty except while a checkpoint is loaded.
   ShardState state_;
+  ShardFlags flags_;
   std::deque<TailRecord> tail_;
   uint64_t tail_block_count_ = 0;
   Lsn change_floor_ = 0;

@@ -32,6 +32,12 @@ struct ChangedExtents {
   std::optional<ExtentIndex> next;   // Where to continue, unless the listing is complete.
 };
 
+// What a recovery has dropped from the end of a shard's log. Ascending by severity.
+enum class LogEnd : uint8_t {
+  complete,  // Nothing that can have been acknowledged.
+  salvaged,  // Batches that it could not read or restore, by the operator's order.
+};
+
 class ShardStore {
  public:
   virtual ~ShardStore() = default;
@@ -39,6 +45,8 @@ class ShardStore {
   virtual const ShardState& get_committed_state() const = 0;
   virtual const ShardState& get_appended_state() const = 0;  // Includes the tail.
   virtual Lsn get_durable_lsn() const = 0;
+  // Survives restarts. LogEnd::complete again once a later record or state is durable.
+  virtual LogEnd get_log_end() const = 0;
   // For how long appended data has waited while the disk completed no write. Waiting for a
   // compaction that progresses is overload, not a stall.
   virtual Duration get_write_stall() const = 0;

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "runtime/loop/task.h"
@@ -69,13 +70,21 @@ class Store {
 // For each shard, indexed by ShardId, the highest position that is known to have been durable in
 // the store. A shard beyond the end has none.
 using DurablePositions = std::vector<LogPosition>;
-using DurablePositionQuery = std::function<void(Callback<DurablePositions> done)>;
+
+struct KnownPositions {
+  DurablePositions positions;
+  // The shards that need no record after their position: the target has acknowledged none, or
+  // another target has them all.
+  std::set<ShardId> exact_shards;
+};
+
+using DurablePositionQuery = std::function<void(Callback<KnownPositions> done)>;
 
 struct StoreRecoveryOptions {
   // A damaged or unreadable end of a log looks like a torn or an absent batch. Only then is this
   // called, on context.loop, to tell them apart (I17). Without it no position is known.
   DurablePositionQuery query_positions;
-  // Ends a log before a batch that cannot be recovered, instead of failing.
+  // Ends a log before a batch that cannot be recovered, instead of failing. See LogEnd::salvaged.
   bool accepts_data_loss = false;
 };
 
@@ -104,7 +113,8 @@ Task<Status> restore_superblock(NodeContext context, StoreParameters parameters)
 // Recovers each group on its loop; `group_loops` has get_group_count() elements, and may include
 // context.loop. Fails like read_store_parameters() and File::reserve_space(), and with
 // ErrorCode::corruption if durable records or the checkpoint are damaged beyond repair; that is
-// ErrorCode::io_error if a block is unreadable. After a failure the loops can be used for another
+// ErrorCode::io_error if a block is unreadable. Fails with ErrorCode::stale if the last batch of a
+// log is damaged and may have been acknowledged. After a failure the loops can be used for another
 // attempt. The task is cancelled only under the condition for destroying a Store.
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
                                                 std::vector<EventLoop*> group_loops,

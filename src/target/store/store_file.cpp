@@ -77,12 +77,15 @@ void StoreFile::read_range(Location location, MutableByteView output,
   file_->read(uint64_t{location} * block_size, output, std::move(on_read));
 }
 
-Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_count) {
-  TransferResult result = co_await await_callback<TransferResult>([&](auto done) {
+Task<TransferResult> StoreFile::try_read_blocks(Location location, uint32_t block_count) {
+  co_return co_await await_callback<TransferResult>([&](auto done) {
     read(TransferPlan({location, block_count}), AlignedBuffer(size_t{block_count} * block_size),
          std::move(done));
   });
-  co_return std::move(result.buffer);
+}
+
+Task<AlignedBuffer> StoreFile::read_blocks(Location location, uint32_t block_count) {
+  co_return (co_await try_read_blocks(location, block_count)).buffer;
 }
 
 tl::unexpected<Error> StoreFile::make_read_error() const {

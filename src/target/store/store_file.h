@@ -59,6 +59,8 @@ class StoreFile {
 
   // Fills `buffer` by the nonempty `plan` and passes it to `done`.
   void read(const TransferPlan& plan, AlignedBuffer buffer, Callback<TransferResult> done);
+  Task<TransferResult> try_read_blocks(Location location, uint32_t block_count);
+  // For a caller to which an unreadable block is like any other damaged one.
   Task<AlignedBuffer> read_blocks(Location location, uint32_t block_count);
   // Recovery must not conclude from an unreadable block that something is absent or corrupt.
   // Thread-safe.

@@ -52,15 +52,23 @@ Task<Result<Superblock>> read_superblock(StoreFile& file) {
 
 Task<Status> repair_superblock(StoreFile& file, Superblock superblock) {
   const AlignedBuffer expected = encode_superblock(superblock);
-  Status status;
-  for (Location copy = 0; status && copy < superblock_copy_count; ++copy) {
+  std::vector<Location> copies;  // The intact ones come last.
+  for (Location copy = 0; copy < superblock_copy_count; ++copy) {
     const AlignedBuffer stored = co_await file.read_blocks(copy, 1);
     if (!std::ranges::equal(stored.get_bytes(), expected.get_bytes())) {
       increment_counter<"store.superblock_copy_rewritten">();
-      status = co_await file.try_write_blocks(copy, encode_superblock(superblock));
+      copies.insert(copies.begin(), copy);
+    } else {
+      copies.push_back(copy);
     }
   }
-  co_return status;
+  for (const Location copy : copies) {
+    if (Status status = co_await file.try_write_blocks(copy, encode_superblock(superblock));
+        !status) {
+      co_return status;
+    }
+  }
+  co_return {};
 }
 
 }  // namespace fencevol

@@ -30,8 +30,9 @@ AlignedBuffer encode_superblock(const Superblock& superblock);
 // to a read error, and with ErrorCode::invalid_argument for an unsupported format version.
 Task<Result<Superblock>> read_superblock(StoreFile& file);
 
-// Rewrites each copy that differs from `superblock`, which read_superblock() has returned: one that
-// is damaged or of an older version, or that an interrupted growth has left with another size.
+// Writes `superblock`, which read_superblock() has returned, to both copies. One may be damaged or
+// of an older version, or have another size after an interrupted growth. One that reads as equal
+// may be only in a cache, after a failed write.
 Task<Status> repair_superblock(StoreFile& file, Superblock superblock);
 
 }  // namespace fencevol

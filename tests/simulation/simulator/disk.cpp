@@ -170,7 +170,9 @@ class SimulatedFile final : public File {
     operation.status =
         make_error(ErrorCode::io_error, "simulated I/O error at offset {}", request.offset);
     std::ranges::fill(request.buffer, 0xEE);
-    if (request.kind == Kind::write) {
+    if (request.kind == Kind::write && disk_.conditions_.caches_failed_writes) {
+      image_->write_to_cache_only(request.offset, request.data);
+    } else if (request.kind == Kind::write) {
       const size_t page_count = get_random().draw_between(0, request.data.size() / file_alignment);
       image_->write_pages(request.offset, request.data.first(page_count * file_alignment),
                           WriteMode::unsynced);

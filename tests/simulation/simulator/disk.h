@@ -20,6 +20,7 @@ struct DiskConditions {
   double read_failure_probability = 0;
   double write_failure_probability = 0;  // A failed write may still have changed some pages.
   double sync_failure_probability = 0;
+  bool caches_failed_writes = false;  // See FileImage::write_to_cache_only().
 };
 
 struct DiskStatistics {

@@ -23,6 +23,9 @@ void FileImage::write_pages(uint64_t offset, ByteView data, WriteMode mode) {
   for (size_t position = 0; position < data.size(); position += file_alignment) {
     const uint64_t page_index = (offset + position) / file_alignment;
     Page page = make_page(data.subspan(position, file_alignment));
+    if (const auto hidden = pages_below_cache_.extract(page_index)) {
+      store_page(page_index, hidden.mapped());
+    }
     if (mode == WriteMode::durable) {
       unsynced_versions_.erase(page_index);
     } else if (Page previous = find_page(page_index); previous != page) {
@@ -33,6 +36,14 @@ void FileImage::write_pages(uint64_t offset, ByteView data, WriteMode mode) {
       versions.push_back({write_count_, page});
     }
     store_page(page_index, std::move(page));
+  }
+}
+
+void FileImage::write_to_cache_only(uint64_t offset, ByteView data) {
+  for (size_t position = 0; position < data.size(); position += file_alignment) {
+    const uint64_t page_index = (offset + position) / file_alignment;
+    pages_below_cache_.emplace(page_index, find_page(page_index));
+    store_page(page_index, make_page(data.subspan(position, file_alignment)));
   }
 }
 
@@ -68,6 +79,9 @@ void FileImage::lose_unsynced_writes(PowerLossMode mode, Random& random) {
   using enum PowerLossMode;
   if (mode == any) {
     mode = random.draw_one_of({drop_all, keep_all, tear_pages, tear_sectors});
+  }
+  for (auto& [page_index, page] : std::exchange(pages_below_cache_, {})) {
+    store_page(page_index, std::move(page));
   }
   for (auto& [page_index, versions] : std::exchange(unsynced_versions_, {})) {
     if (mode == drop_all) {

@@ -34,6 +34,8 @@ class FileImage {
   void read_bytes(uint64_t offset, MutableByteView buffer) const;
   // `offset` and the size of `data` are multiples of file_alignment.
   void write_pages(uint64_t offset, ByteView data, WriteMode mode);
+  // A failed write, as Linux's page cache keeps it: readable until a power loss, and never synced.
+  void write_to_cache_only(uint64_t offset, ByteView data);
   void flip_bit(uint64_t offset, unsigned bit_index);
   // Reads of the page at `offset` fail until it is written, as on a disk with a bad sector.
   void make_unreadable(uint64_t offset) { unreadable_offsets_.insert(offset); }
@@ -70,6 +72,7 @@ class FileImage {
   uint64_t written_end_ = 0;
   boost::unordered_flat_map<uint64_t, Page> pages_;
   std::set<uint64_t> unreadable_offsets_;
+  std::map<uint64_t, Page> pages_below_cache_;  // What write_to_cache_only() hides.
   // For each page with unsynced writes: its durable version, then the later ones.
   std::map<uint64_t, std::vector<Version>> unsynced_versions_;
 };

@@ -168,7 +168,7 @@ TEST_P(DamageTest, EachBlockCostsAtMostItsOwnData) {
   }
 }
 
-// No later batch has its parity. The lower position makes the target wait for `force` (I16).
+// No later batch has its parity. The target waits for its peer or for `force` (I17).
 TEST_P(DamageTest, HeaderOfTheLastBatchCostsOnlyThatBatch) {
   ASSERT_TRUE(open());
   const Bytes state = encode(get_shard(1).get_appended_state());
@@ -177,11 +177,10 @@ TEST_P(DamageTest, HeaderOfTheLastBatchCostsOnlyThatBatch) {
   crash_target();
   states_[1] = state;
   damage_block(find_batch_header(version));
-  if (GetParam() == Damage::unreadable) {
-    ASSERT_FALSE(open());
-    accepts_data_loss = true;
-  }
+  ASSERT_FALSE(open());
+  accepts_data_loss = true;
   open_and_expect_contents();
+  EXPECT_EQ(get_shard(1).get_log_end(), LogEnd::salvaged);
 }
 
 TEST_P(DamageTest, SalvageEndsTheLogBeforeTwoDamagedBatches) {

@@ -138,6 +138,21 @@ class GrowthTest : public testing::Test, public StoreHarness {
   }
 };
 
+TEST_F(GrowthTest, SuperblockOfAFailedWriteIsWrittenAgainBeforeTheSpaceIsUsed) {
+  extend_file(new_size);
+  const FileImage old_file = get_file();
+  ASSERT_TRUE(run_growth(new_size));
+  Bytes grown(block_size);
+  get_file().read_bytes(0, grown);
+  get_file() = old_file;
+  get_file().write_to_cache_only(0, grown);
+  ASSERT_TRUE(open());
+  ASSERT_TRUE(has_grown());
+  cut_power();
+  expect_extents_after_open(2);
+  EXPECT_TRUE(has_grown());
+}
+
 TEST_F(GrowthTest, GrownStoreHoldsMoreThanItsOldSize) {
   ASSERT_EQ(run_growth(new_size), new_size);
   expect_extents_after_open(2);

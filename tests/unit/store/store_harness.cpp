@@ -65,9 +65,14 @@ void StoreHarness::begin_open() {
   std::vector<EventLoop*> loops(parameters.get_group_count());
   std::ranges::generate(loops, [this] { return &process->create_loop("group"); });
   target_ = &process->create_object<Target>();
-  const auto query_positions = [this](Callback<DurablePositions> done) {
+  const auto query_positions = [this](Callback<KnownPositions> done) {
     ++position_query_count;
-    done(durable_positions);
+    KnownPositions known{durable_positions};
+    for (uint32_t shard = 0; are_positions_exact && shard < parameters.shard_groups.size();
+         ++shard) {
+      known.exact_shards.insert(ShardId{shard});
+    }
+    done(std::move(known));
   };
   target_->tasks.spawn(open_store(process->get_context(), parameters.target, loops,
                                   {query_positions, accepts_data_loss}),

@@ -56,6 +56,7 @@ class StoreHarness {
   Simulator simulator;
   StoreParameters parameters;
   DurablePositions durable_positions;  // The answer to the query of open_store().
+  bool are_positions_exact = true;
   uint32_t position_query_count = 0;
   bool accepts_data_loss = false;
   SimulatedProcess* process = nullptr;

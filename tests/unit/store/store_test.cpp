@@ -296,8 +296,10 @@ TEST_F(StoreTest, UnreadableBlocksAreCorrupt) {
 TEST_F(StoreTest, ReadErrorsDoNotShortenTheLog) {
   write_block(1, 7);
   write_block(2, 8);
-  for (int attempt = 0; attempt < 300; ++attempt) {
-    durable_positions = {{}, get_data_shard().get_appended_state().position};
+  for (int attempt = 0; attempt < 600; ++attempt) {
+    are_positions_exact = attempt < 300;
+    durable_positions = {
+        {}, are_positions_exact ? get_data_shard().get_appended_state().position : LogPosition{}};
     get_disk().set_conditions({.read_failure_probability = 0.01 * (attempt % 30)});
     if (const Status status = open()) {
       ASSERT_EQ(get_data_shard().get_durable_lsn(), 2 + attempt);
@@ -316,6 +318,19 @@ TEST_F(StoreTest, FailedWriteEndsTheProcess) {
   append_record(data_shard, StartEpoch{});
   ASSERT_TRUE(simulator.run_until([&] { return !process->is_alive(); }));
   EXPECT_EQ(process->get_exit_error()->code, ErrorCode::io_error);
+}
+
+TEST_F(StoreTest, BatchOfAFailedWriteIsWrittenAgainBeforeItIsDurable) {
+  get_disk().set_conditions({.write_failure_probability = 1, .caches_failed_writes = true});
+  append_record(data_shard, WriteBlocks{{1}}, std::array<Version, 1>{7});
+  ASSERT_TRUE(simulator.run_until([&] { return !process->is_alive(); }));
+  get_disk().set_conditions({});
+  ASSERT_TRUE(open());
+  ASSERT_EQ(get_data_shard().get_durable_lsn(), 1);
+  cut_power();
+  ASSERT_TRUE(open());
+  get_data_shard().commit(1);
+  EXPECT_EQ(read_extent(data_shard, 0).versions, (VersionMap{{1, 7}}));
 }
 
 TEST_F(StoreTest, StalledDiskIsReported) {

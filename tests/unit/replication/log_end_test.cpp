@@ -1,0 +1,181 @@
+// Starts at which the end of a target's log cannot be read, or is misread (I17).
+#include <gtest/gtest.h>
+
+#include "target/store/log_format.h"
+#include "test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+// The oracles fail a test if a primary lacks a committed record.
+class LogEndFault : public testing::TestWithParam<uint64_t> {
+ protected:
+  // The store is large enough that no checkpoint follows the last records.
+  LogEndFault() : cluster_({.seed = GetParam(), .store_size = 256 * mebibyte}) {}
+
+  FileImage& get_file(size_t target) {
+    SimulatedDisk& disk = cluster_.get_machine(target).get_disk();
+    return disk.get_file(disk.list_files().front());
+  }
+
+  // Commits records that the monitors' floor of two copies does not cover yet.
+  void commit_last_records() {
+    const LogPosition floor = cluster_.get_entry(1).committed_floor;
+    ASSERT_TRUE(
+        cluster_.wait_until([&] { return cluster_.get_entry(1).committed_floor != floor; }));
+    old_files_ = {get_file(0), get_file(1)};
+    cluster_.run_for(100ms);
+  }
+
+  // Returns the offsets of the pages that were written since commit_last_records() began to wait.
+  std::vector<uint64_t> list_last_pages(size_t target) {
+    std::vector<uint64_t> offsets = get_file(target).list_nonzero_pages();
+    Bytes old_page(block_size);
+    Bytes page(block_size);
+    std::erase_if(offsets, [&](uint64_t offset) {
+      old_files_.at(target).read_bytes(offset, old_page);
+      get_file(target).read_bytes(offset, page);
+      return page == old_page;
+    });
+    EXPECT_FALSE(offsets.empty());
+    return offsets;
+  }
+
+  std::vector<uint64_t> list_last_headers(size_t target) {
+    std::vector<uint64_t> offsets = list_last_pages(target);
+    Bytes page(block_size);
+    std::erase_if(offsets, [&](uint64_t offset) {
+      get_file(target).read_bytes(offset, page);
+      return !decode_batch_header(page,
+                                  *decode<StoreNonce>(ByteView(page).first(sizeof(StoreNonce))));
+    });
+    return offsets;
+  }
+
+  void make_log_end_unreadable(size_t target) {
+    for (const uint64_t offset : list_last_pages(target)) {
+      get_file(target).make_unreadable(offset);
+    }
+  }
+
+  void start_with_read_errors(const std::vector<size_t>& targets) {
+    for (const size_t target : targets) {
+      make_log_end_unreadable(target);
+      cluster_.start_target(target);
+    }
+    cluster_.run_for(2s);
+    for (const size_t target : targets) {
+      get_file(target).make_all_readable();
+    }
+  }
+
+  void cut_power() {
+    cluster_.get_machine(0).cut_power(PowerLossMode::drop_all);
+    cluster_.get_machine(1).cut_power(PowerLossMode::drop_all);
+  }
+
+  void exclude_target(size_t target) {
+    cluster_.kill_target(target);
+    ASSERT_TRUE(cluster_.wait_for_commits());
+  }
+
+  TestCluster cluster_;
+  std::vector<FileImage> old_files_;
+};
+
+TEST_P(LogEndFault, ReadErrorsOnBothTargetsAfterAPowerCut) {
+  commit_last_records();
+  cut_power();
+  start_with_read_errors({0, 1});
+  cluster_.verify_replicas();
+}
+
+TEST_P(LogEndFault, PermanentReadErrorsOnOneTargetAfterAPowerCut) {
+  commit_last_records();
+  cut_power();
+  make_log_end_unreadable(0);
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  ASSERT_TRUE(cluster_.wait_until_healthy()) << cluster_.describe_state();
+  cluster_.verify_blocks();
+}
+
+TEST_P(LogEndFault, ExcludedTargetKeepsItsAcknowledgedRecords) {
+  commit_last_records();
+  const Lsn committed_lsn = cluster_.get_oracle(1).get_committed_lsn();
+  exclude_target(0);
+  cluster_.kill_target(1);
+  start_with_read_errors({0});
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_replicas(0).get_store_statistics().has_value(); }));
+  cluster_.run_for(1s);
+  EXPECT_GE(cluster_.collect_statistics(0).at(1).report.last_position.lsn, committed_lsn);
+}
+
+TEST_P(LogEndFault, MisreadHeadersOfTheOnlyCopy) {
+  exclude_target(1);
+  commit_last_records();
+  cluster_.kill_target(0);
+  const std::vector<uint64_t> offsets = list_last_headers(0);
+  for (const uint64_t offset : offsets) {
+    get_file(0).flip_bit(offset + GetParam() * 4, 0);
+  }
+  cluster_.start_target(0);
+  cluster_.run_for(1s);
+  for (const uint64_t offset : offsets) {
+    get_file(0).flip_bit(offset + GetParam() * 4, 0);
+  }
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
+TEST_P(LogEndFault, OutdatedMarkersOfTheOnlyCopy) {
+  exclude_target(1);
+  auto& regions = cluster_.get_machine(0).get_volatile_regions();
+  std::map<std::string, std::shared_ptr<Bytes>> old_regions;
+  for (const auto& [path, bytes] : regions) {
+    old_regions[path] = std::make_shared<Bytes>(*bytes);
+  }
+  commit_last_records();
+  cluster_.kill_target(0);
+  regions = old_regions;
+  start_with_read_errors({0});
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
+// I23
+TEST_P(LogEndFault, SalvagedLogServesOnlyAfterAnOverride) {
+  commit_last_records();
+  cut_power();
+  cluster_.get_machine(1).get_disk().erase_files();
+  const std::vector<uint64_t> offsets = list_last_headers(0);
+  for (const uint64_t offset : std::span(offsets).first(offsets.size() - 1)) {
+    get_file(0).write_pages(offset, Bytes(block_size), WriteMode::durable);
+  }
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.run_for(2s);
+  ASSERT_FALSE(cluster_.get_replicas(0).get_store_statistics());
+  ASSERT_TRUE(cluster_.get_simulator().run_task(cluster_.get_replicas(0).salvage_store()));
+  for (int start = 0; start < 2; ++start) {
+    ASSERT_FALSE(cluster_.wait_for_commits(20s));
+    cluster_.get_machine(0).cut_power();
+    cluster_.start_target(0);
+  }
+  cluster_.run_for(2s);
+  for (size_t shard = 0; shard < cluster_.get_shard_count(); ++shard) {
+    cluster_.get_oracle(shard).allow_data_loss();
+  }
+  cluster_.force_primary(0);
+  cluster_.verify_replicas();
+  cut_power();
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(, LogEndFault, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace fencevol
