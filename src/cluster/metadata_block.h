@@ -14,6 +14,8 @@ enum class BlockState : uint8_t {
   intact,
   incomplete,  // It may lack changes that only a lost journal block held.
   lost,        // It had no intact copy. The payload is zeros.
+  // It cannot be read now, but a copy may exist. Never stored, and never in a host's cache.
+  unavailable,
 };
 
 // Names the host epoch whose journal may hold changes that the block lacks; all zeros if none does.
@@ -77,10 +79,14 @@ inline void set_block_state(MutableByteView block, BlockState state) {
   block[offsetof(MetadataBlockHeader, state)] = to_integer(state);
 }
 
+inline bool is_content_missing(BlockState state) {
+  return state == BlockState::lost || state == BlockState::unavailable;
+}
+
 // Also valid for a journal block, whose magic occupies the offset of the state.
 inline bool is_block_damaged(ByteView block) {
   const BlockState state = get_block_state(block);
-  return state == BlockState::incomplete || state == BlockState::lost;
+  return state == BlockState::incomplete || is_content_missing(state);
 }
 
 // One record of the shard's log carries fewer deltas than this.

@@ -64,6 +64,7 @@ struct FencingReport {
   std::vector<HostIdentity> diverged_hosts;
   // For a shard in View::unverified_shards: its log has every commit that any host has seen.
   bool is_log_verified = false;
+  std::string waiting_reason;  // For `status`: why the replay of a `fencing` host does not finish.
   bool operator==(const FencingReport&) const = default;
 };
 

@@ -17,6 +17,9 @@ void ShardState::apply_record(const RecordHeader& header) {
   if (const auto* fence = std::get_if<FenceHost>(&header.body)) {
     HostRecord& host = hosts[fence->host];
     host.fenced_epoch = std::max(host.fenced_epoch, fence->epoch);
+  } else if (const auto* replay = std::get_if<FinishReplay>(&header.body)) {
+    HostRecord& host = hosts[replay->host];
+    host.replayed_epoch = std::max(host.replayed_epoch, replay->epoch);
   } else if (const auto* new_quota = std::get_if<ShardQuota>(&header.body)) {
     quota = *new_quota;
   }
@@ -37,6 +40,11 @@ void ShardState::apply_record(const RecordHeader& header) {
 bool ShardState::is_fenced(HostId host, HostEpoch epoch) const {
   const auto found = hosts.find(host);
   return found != hosts.end() && epoch <= found->second.fenced_epoch;
+}
+
+bool ShardState::is_replayed(HostId host, HostEpoch epoch) const {
+  const auto found = hosts.find(host);
+  return found != hosts.end() && epoch <= found->second.replayed_epoch;
 }
 
 bool ShardState::contains(const LogPosition& other) const {

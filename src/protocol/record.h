@@ -64,7 +64,15 @@ struct ShardQuota {
   uint64_t reserved_count = 0;
 };
 
-using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch, ShardQuota>;
+// On the metadata shard: the journals of `epoch`, and of every earlier epoch of `host`, have been
+// replayed, and are never replayed again.
+struct FinishReplay {
+  HostId host{};
+  HostEpoch epoch{};
+};
+
+using RecordBody =
+    std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch, ShardQuota, FinishReplay>;
 
 struct RecordHeader {
   LogPosition position;
@@ -81,6 +89,7 @@ struct HostRecord {
   HostEpoch fenced_epoch{};  // The highest fenced epoch. Host epochs start at 1.
   HostEpoch slot_epoch{};    // The epoch that `slots` belongs to.
   std::vector<SlotState> slots;
+  HostEpoch replayed_epoch{};  // The highest of a FinishReplay record.
 };
 
 // The result of applying a prefix of a shard's log, except for the blocks.
@@ -89,6 +98,7 @@ struct ShardState {
   void apply_record(const RecordHeader& header);
 
   bool is_fenced(HostId host, HostEpoch epoch) const;
+  bool is_replayed(HostId host, HostEpoch epoch) const;
 
   // Whether the log includes the record at `other`. Every log includes the empty position.
   bool contains(const LogPosition& other) const;

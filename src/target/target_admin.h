@@ -83,14 +83,24 @@ struct FindDamagedBlocksRequest {
   using Response = std::vector<DamagedBlock>;
 };
 
+struct AbandonBlocksResponse {
+  bool is_fence_waiting = false;  // Repeat the request until it is false.
+};
+// To the primary of the metadata shard: `blocks`, and the blocks for which a fence waits, count as
+// lost if they are still unavailable. A later primary knows nothing of it.
+struct AbandonBlocksRequest {
+  using Response = AbandonBlocksResponse;
+  std::vector<BlockIndex> blocks;
+};
+
 using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
                  LockReportRequest, CheckJournalRequest, SalvageStoreRequest,
-                 FindDamagedBlocksRequest>;
+                 FindDamagedBlocksRequest, AbandonBlocksRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,
-                 SalvageStoreResponse, FindDamagedBlocksRequest::Response>;
+                 SalvageStoreResponse, FindDamagedBlocksRequest::Response, AbandonBlocksResponse>;
 
 // Sends `request` to the target at `address` (HOST:PORT) and returns its answer.
 template <class Request>

@@ -52,6 +52,12 @@ Answer answer_request(ReplicaSet& replicas, FindDamagedBlocksRequest /*request*/
   co_return co_await find_damaged_blocks(storage, std::move(*blocks));
 }
 
+Answer answer_request(ReplicaSet& replicas, AbandonBlocksRequest request) {
+  const Result<bool> result = co_await replicas.abandon_metadata_blocks(std::move(request.blocks));
+  co_return result.map(
+      [](bool is_fence_waiting) { return AbandonBlocksResponse{is_fence_waiting}; });
+}
+
 Answer answer_request(ReplicaSet& replicas, TargetStatisticsRequest /*request*/) {
   co_return co_await collect_target_statistics(replicas);
 }

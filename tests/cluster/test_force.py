@@ -1,8 +1,10 @@
 """What clients see after `force` has made an outdated target the only copy (I23)."""
 
+import contextlib
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
@@ -146,10 +148,15 @@ def test_unreadable_stamps_never_turn_saved_data_into_zeros(cluster, is_selected
         store_damage.corrupt_blocks(cluster.targets[1:], store_damage.match_catalog_page(disk))
     replace_current_target(cluster)
 
-    read = run_command("qemu-io", "-f", "raw", "-c", "read 0 4k", host.get_uri(disk), check=False)
-    assert read.returncode != 0
-    cluster.targets[0].start_process()
-    cluster.wait_for_health("redundant")
+    # Until target-0 has answered, the damaged blocks may have copies, and the read may wait.
+    read_command = ["qemu-io", "-f", "raw", "-c", "read 0 4k", host.get_uri(disk)]
+    with subprocess.Popen(read_command) as early_read:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            early_read.wait(3)
+        cluster.targets[0].start_process()
+        cluster.wait_for_health("redundant")
+        assert early_read.wait(60) > 0
+    assert run_command(*read_command, check=False).returncode != 0
     assert f"offset 0, length {MIB}\n" in cluster.run_cli("check", "--repair")
     with QemuClient(host, disk, reconnect_delay=0) as client:
         assert not client.run_request("read 0 4k")

@@ -212,6 +212,40 @@ def test_repair_of_a_single_copy_holds_after_its_peer_returns(cluster):
     delete_all_disks(cluster)
 
 
+def test_repair_waits_for_a_target_that_fails_as_it_starts(cluster):
+    corrupt_blocks(cluster.targets[:1], IS_VICTIM_MAP)
+    cluster.targets[1].kill_process()
+    assert "--allow-degraded" in cluster.run_failing_cli("check", "--repair")
+    cluster.targets[1].start_process()
+    cluster.wait_for_health("redundant")
+    assert repair_metadata(cluster) == []
+    run_qemu_io(cluster.hosts[0], "victim", f"read -P 1 {DATA_OFFSET} 64k")
+
+
+@pytest.mark.parametrize("is_peer_lost", [False, True])
+def test_fence_waits_for_a_journal_block_that_the_peer_may_have(cluster, is_peer_lost):
+    save_first_writes(cluster, range(4))
+    cluster.hosts[1].kill_process()
+    cluster.create_disk()  # This commit follows every journal write that host-1 had in flight.
+    cluster.targets[1].stop_process()
+    cluster.wait_for_exclusion(cluster.targets[1])
+    corrupt_blocks(cluster.targets[:1], match_journal_blocks(cluster))
+    cluster.run_failing_cli("host", "fence", "host-1", "--timeout", "1s")
+    wait_until(lambda: "--allow-degraded" in cluster.run_cli("status"), "the fence waits")
+    assert "--allow-degraded" in cluster.run_failing_cli("check", "--repair")
+    if is_peer_lost:
+        assert run_check(cluster, "--repair", "--allow-degraded")["damaged_blocks"] == []
+    cluster.targets[1].start_process()
+    cluster.wait_for_health("redundant")
+    cluster.run_cli("host", "fence", "host-1")
+    assert (repair_metadata(cluster) != []) == is_peer_lost
+    with open_disk(cluster.hosts[0], "victim") as handle:
+        if is_peer_lost:
+            assert_read_fails(handle, 3 * MIB)
+        else:
+            assert handle.pread(4 * KIB, 3 * MIB) == b"\5" * 4 * KIB
+
+
 def test_obsolete_journal_block_costs_nothing(cluster):
     # The mappings fill more than half of host-1's ring of 64 blocks, which starts a checkpoint.
     filler = cluster.create_disk(3000 * MIB)

@@ -48,6 +48,18 @@ Task<Comparisons> compare_replicas(AdminContext context, size_t shard_count, Dur
   co_return comparisons;
 }
 
+// Returns the name and the description of a state other than BlockState::intact.
+std::pair<const char*, const char*> describe_block_state(BlockState state) {
+  switch (state) {
+    case BlockState::incomplete:
+      return {"incomplete", "may lack changes of a lost journal block"};
+    case BlockState::unavailable:
+      return {"unavailable", "cannot be read, but a target may have an intact copy"};
+    default:
+      return {"lost", "has no intact copy"};
+  }
+}
+
 Task<Json> check_blocks(AdminContext context, const View& view, Duration timeout,
                         std::vector<std::string>& problems) {
   Json output = Json::array();
@@ -57,13 +69,9 @@ Task<Json> check_blocks(AdminContext context, const View& view, Duration timeout
     co_return output;
   }
   for (const auto& [block, state] : *blocks) {
-    const bool is_lost = state == BlockState::lost;
-    problems.push_back(
-        describe_metadata_block(block) +
-        (is_lost ? " has no intact copy" : " may lack changes of a lost journal block"));
-    output.push_back({{"block", block},
-                      {"kind", get_block_kind_name(block)},
-                      {"state", is_lost ? "lost" : "incomplete"}});
+    const auto [name, description] = describe_block_state(state);
+    problems.push_back(fmt::format("{} {}", describe_metadata_block(block), description));
+    output.push_back({{"block", block}, {"kind", get_block_kind_name(block)}, {"state", name}});
   }
   co_return output;
 }
@@ -88,7 +96,7 @@ Task<Json> check_journals(AdminContext context, const View& view, Duration timeo
     const CheckJournalRequest request{{HostId{index}, host.epoch}};
     auto response = co_await call_metadata_primary(context, view, request, timeout);
     if (response && response->is_truncated && host.state == HostState::active) {
-      response = make_error(ErrorCode::corruption, "a block that it needs has no intact copy");
+      response = make_error(ErrorCode::corruption, "a block that it needs cannot be read");
     }
     if (response) {
       ++valid_count;
@@ -155,6 +163,10 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
   }
   if (!status->has_quorum) {
     co_return make_error(ErrorCode::unavailable, "the monitors have no quorum");
+  }
+  // The hosts' part of the check would wait for such a fence.
+  if (const Status fences = check_no_fence_waits(*status); !fences && !options.allows_degraded) {
+    co_return fences;
   }
   std::vector<std::string> problems;
   RepairReport repair;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/config_loader.h"
+#include "cli/commands/metadata_repair_command.h"
 #include "cli/commands/store_salvage.h"
 #include "cli/output.h"
 #include "monitor/monitor_admin.h"
@@ -15,7 +16,7 @@ namespace {
 constexpr Duration outcome_timeout = 30s;
 constexpr Duration poll_interval = 20ms;
 
-// No fence completes while a shard has no primary or too few copies.
+// No fence completes while a shard has no primary or too few copies, or while it waits for a block.
 bool is_outcome_final(const ClusterStatus& status, const std::vector<ShardId>& forced_shards) {
   const View& view = status.view;
   if (!status.has_quorum || std::ranges::any_of(forced_shards, [&](ShardId shard) {
@@ -32,7 +33,8 @@ bool is_outcome_final(const ClusterStatus& status, const std::vector<ShardId>& f
       return true;
     }
   }
-  return std::ranges::count(view.hosts, HostState::fencing, &HostEntry::state) == 0;
+  return std::ranges::count(view.hosts, HostState::fencing, &HostEntry::state) == 0 ||
+         !check_no_fence_waits(status);
 }
 
 Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
@@ -51,6 +53,9 @@ Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
       fmt::print(
           "saved writes may be lost, so every client is stale; restart the VMs, and check their "
           "file systems\n");
+    }
+    if (const Status fences = check_no_fence_waits(*status); !fences) {
+      print_note(fences.error().message);
     }
     co_return;
   }

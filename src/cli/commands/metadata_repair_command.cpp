@@ -1,6 +1,7 @@
 #include "cli/commands/metadata_repair_command.h"
 
 #include "cluster/journal_format.h"
+#include "host/disk/block_kind.h"
 
 namespace fencevol {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 // A repair can cause the fence of a dead host, whose replay then marks further blocks.
 constexpr int max_repair_attempt_count = 3;
 constexpr Duration rewrite_timeout = 1min;
+constexpr Duration fence_poll_interval = 100ms;
+constexpr Duration idle_poll_interval = 1s;
 
 RepairMetadataRequest make_repair_request(const std::vector<DamagedBlock>& blocks) {
   RepairMetadataRequest request;
@@ -49,18 +52,50 @@ Task<Status> rewrite_cached_blocks(AdminContext context, const View& view, Durat
   co_return co_await run_concurrently(std::move(calls));
 }
 
-Status check_no_copy_is_absent(const View& view, const std::vector<DamagedBlock>& blocks) {
-  const ShardEntry& shard = view.get_shard(metadata_shard);
-  const auto absent = std::ranges::find_if_not(
-      shard.replicas, [&shard](TargetId target) { return shard.is_in_sync(target); });
-  if (absent == shard.replicas.end() ||
-      std::ranges::count(blocks, BlockState::lost, &DamagedBlock::state) == 0) {
+// Returns when no fence waits for an unavailable block.
+Task<Status> abandon_blocks(AdminContext context, const View& view, std::vector<BlockIndex> blocks,
+                            Duration timeout) {
+  const AbandonBlocksRequest request{std::move(blocks)};
+  const TimePoint deadline = context.loop.get_time() + timeout;
+  while (context.loop.get_time() < deadline) {
+    const auto response = co_await call_metadata_primary(context, view, request, timeout);
+    if (!response || !response->is_fence_waiting) {
+      co_return response ? Status{} : forward_error(response);
+    }
+    co_await sleep_for(context.loop, fence_poll_interval);
+  }
+  co_return make_error(ErrorCode::timeout, "a fence still waits after {} ms", timeout / 1ms);
+}
+
+// A repair can itself cause the fence of a dead host.
+Task<> keep_ending_fence_waits(AdminContext context, const View& view, Duration timeout) {
+  while (true) {
+    co_await sleep_for(context.loop, idle_poll_interval);
+    static_cast<void>(co_await abandon_blocks(context, view, {}, timeout));
+  }
+}
+
+std::vector<BlockIndex> list_unavailable_blocks(const std::vector<DamagedBlock>& blocks) {
+  std::vector<BlockIndex> unavailable_blocks;
+  for (const auto& [block, state] : blocks) {
+    if (state == BlockState::unavailable) {
+      unavailable_blocks.push_back(block);
+    }
+  }
+  return unavailable_blocks;
+}
+
+// The primary gives no host the image of an unavailable block, so this only explains the refusal.
+Status check_blocks_are_available(const std::vector<DamagedBlock>& blocks) {
+  const std::vector<BlockIndex> unavailable_blocks = list_unavailable_blocks(blocks);
+  if (unavailable_blocks.empty()) {
     return {};
   }
   return make_error(ErrorCode::unavailable,
-                    "{} is not in sync, and may have intact copies of the lost blocks; start it, "
-                    "or add --allow-degraded to give them up",
-                    view.targets[to_integer(*absent)].name);
+                    "{} blocks, such as {}, cannot be read, but may have intact copies on a target "
+                    "that is not in sync or whose reads fail; start or repair it, or add "
+                    "--allow-degraded to give them up",
+                    unavailable_blocks.size(), describe_metadata_block(unavailable_blocks.front()));
 }
 
 Task<Status> attempt_repair(AdminContext context, const View& view, const CheckOptions& options,
@@ -72,7 +107,11 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
   if (!blocks) {
     co_return forward_error(blocks);
   }
-  if (Status status = check_no_copy_is_absent(view, *blocks); !status && !options.allows_degraded) {
+  Status status = check_blocks_are_available(*blocks);
+  if (!status && options.allows_degraded) {
+    status = co_await abandon_blocks(context, view, list_unavailable_blocks(*blocks), timeout);
+  }
+  if (!status) {
     co_return status;
   }
   const Result<const NodeConfig*> host = co_await find_ready_host(context);
@@ -81,11 +120,23 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
   }
   RepairMetadataRequest request = make_repair_request(*blocks);
   request.options.zeroed_disks = options.zeroed_disks;
+  request.options.allows_degraded = options.allows_degraded;
   co_return co_await send_repair_request(context.loop, (*host)->name, (*host)->address, request,
                                          timeout, report);
 }
 
 }  // namespace
+
+Status check_no_fence_waits(const ClusterStatus& status) {
+  for (const TargetStatus& target : status.targets) {
+    for (const ShardReport& shard : target.shards) {
+      if (target.state != TargetState::down && !shard.fencing.waiting_reason.empty()) {
+        return make_error(ErrorCode::unavailable, "{}", shard.fencing.waiting_reason);
+      }
+    }
+  }
+  return {};
+}
 
 Task<Result<std::vector<DamagedBlock>>> fetch_damaged_blocks(AdminContext context, const View& view,
                                                              Duration timeout) {
@@ -104,6 +155,14 @@ Task<Result<std::vector<DamagedBlock>>> fetch_damaged_blocks(AdminContext contex
 
 Task<Status> repair_metadata(AdminContext context, const View& view, const CheckOptions& options,
                              Duration timeout, RepairReport& report) {
+  TaskScope background;
+  if (options.allows_degraded) {
+    // No host has a copy of a block that a fenced host has locked, so this can come first.
+    if (const Status status = co_await abandon_blocks(context, view, {}, timeout); !status) {
+      co_return status;
+    }
+    background.spawn(keep_ending_fence_waits(context, view, timeout));
+  }
   for (int attempt = 1;; ++attempt) {
     const Status status = co_await attempt_repair(context, view, options, timeout, report);
     if (attempt == max_repair_attempt_count ||

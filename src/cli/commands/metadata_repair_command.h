@@ -3,6 +3,7 @@
 
 #include "cli/admin_client.h"
 #include "cli/commands/check_commands.h"
+#include "monitor/monitor_admin.h"
 
 namespace fencevol {
 
@@ -17,12 +18,17 @@ Task<Result<typename Request::Response>> call_metadata_primary(AdminContext cont
   for (size_t attempt = 0;; ++attempt) {
     const std::string& address = targets[(primary + attempt) % targets.size()].address;
     auto response = co_await call_target(context.loop, address, request, timeout);
-    if (response || response.error().code != ErrorCode::unavailable || attempt == max_retry_count) {
+    if (response || attempt == max_retry_count ||
+        (response.error().code != ErrorCode::unavailable &&
+         response.error().code != ErrorCode::stale)) {
       co_return response;
     }
     co_await sleep_for(context.loop, attempt * 100ms);
   }
 }
+
+// Fails, with the remedy, while the replay of a fence waits for an unavailable block.
+Status check_no_fence_waits(const ClusterStatus& status);
 
 // Omits the journals of hosts that are not active: they are obsolete, and rewritten at a start.
 Task<Result<std::vector<DamagedBlock>>> fetch_damaged_blocks(AdminContext context, const View& view,

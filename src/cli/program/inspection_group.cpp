@@ -53,7 +53,7 @@ class InspectionGroup final : public CommandGroup {
         ->needs(repair);
     check
         .add_flag("--allow-degraded", check_options_.allows_degraded,
-                  "Repair although a target that is not in sync may have intact copies")
+                  "Give up unreadable blocks although a target may have intact copies")
         ->needs(repair);
     line_.add_json_flag(check);
     line_.add_timeout_option(check, 1h);

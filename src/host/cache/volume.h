@@ -2,7 +2,8 @@
 //
 // Callbacks may run inside the call that they were passed to, and may call the volume. They never
 // run inside the destructor of a BlockPin or a WriteGroup. Buffers stay valid until the callback.
-// Operations wait through every outage; they fail only with ErrorCode::no_space or corruption.
+// Operations wait through every outage; they fail only with ErrorCode::no_space, or as
+// PrimaryLog::read() does.
 #pragma once
 
 #include <memory>

@@ -14,6 +14,7 @@ struct MetadataRegion {
 constexpr auto regions = std::to_array<MetadataRegion>({
     {superblock_index, BlockKind::superblock, "superblock"},
     {slot_pool_region_begin, BlockKind::slot_pool, "slot pool"},
+    {recovery_record_index, BlockKind::recovery_record, "recovery record"},
     {client_region_begin, BlockKind::clients, "clients of a host"},
     {journal_region_begin, BlockKind::journal, "journal"},
     {reservation_region_begin, BlockKind::reservation_batch, "reservation batch"},

@@ -8,6 +8,7 @@ namespace fencevol {
 enum class BlockKind : uint8_t {
   superblock,
   slot_pool,
+  recovery_record,
   clients,
   journal,
   reservation_batch,

@@ -136,6 +136,9 @@ Task<Result<Pinned<SlotPool>>> Catalog::pin_pool_with_free_slot() {
   const uint32_t host = to_integer(store_.get_volume().get_identity().host);
   for (uint32_t step = 0; step < slot_pool_count; ++step) {
     auto pool = co_await pin_slot_pool((host + step) % slot_pool_count);
+    if (is_unavailable(pool) && step + 1 < slot_pool_count) {
+      continue;
+    }
     if (pool && pool->value.first_free_slot != 0) {
       const auto header = co_await store_.pin_intact_block(
           get_header_block(pool->value.first_free_slot), LockMode::exclusive);

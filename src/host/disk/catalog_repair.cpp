@@ -30,6 +30,22 @@ DiskHeader make_rebuilt_header(uint64_t disk_id, DiskPolicy policy, uint64_t ver
 
 }  // namespace
 
+Task<Result<BlockPin>> CatalogRepair::pin_block(BlockIndex block, LockMode mode) {
+  if (damaged_blocks_.erase(block) != 0) {
+    Result<BlockPin> pin = co_await store_.freeze_damaged_block(block);
+    if (pin && is_block_damaged(pin->get_bytes())) {
+      frozen_versions_[block] = get_block_version(pin->get_bytes());
+    }
+    co_return pin;
+  }
+  Result<BlockPin> pin = co_await store_.pin_block(block, mode);
+  if (pin && is_block_damaged(pin->get_bytes()) &&
+      frozen_versions_[block] != get_block_version(pin->get_bytes())) {
+    co_return make_new_damage_error(block);
+  }
+  co_return pin;
+}
+
 Task<Result<std::vector<CatalogRepair::UsedSlot>>> CatalogRepair::read_pool_slots(uint32_t pool) {
   std::vector<UsedSlot> slots;
   while (slots.size() < slots_per_pool) {
@@ -47,7 +63,7 @@ Task<Result<std::vector<CatalogRepair::UsedSlot>>> CatalogRepair::read_pool_slot
 }
 
 Task<Result<std::optional<CatalogRepair::UsedSlot>>> CatalogRepair::read_slot(uint32_t slot) {
-  const Result<BlockPin> pin = co_await store_.pin_block(get_header_block(slot), LockMode::shared);
+  const Result<BlockPin> pin = co_await pin_block(get_header_block(slot), LockMode::shared);
   if (!pin) {
     co_return forward_error(pin);
   }
@@ -96,7 +112,7 @@ Task<Status> CatalogRepair::find_missing_entries() {
 
 Task<Status> CatalogRepair::scan_bucket(uint32_t bucket) {
   for (BlockIndex block = get_first_catalog_block(bucket);; block += catalog_bucket_count) {
-    const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
+    const Result<BlockPin> pin = co_await pin_block(block, LockMode::shared);
     if (!pin) {
       co_return forward_error(pin);
     }
@@ -150,7 +166,7 @@ Task<Result<uint64_t>> CatalogRepair::measure_map_size(uint32_t slot) {
 }
 
 Task<Status> CatalogRepair::measure_map_block(BlockIndex block, uint64_t& size) {
-  const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
+  const Result<BlockPin> pin = co_await pin_block(block, LockMode::shared);
   if (pin &&
       (is_block_damaged(pin->get_bytes()) || decode_payload<MapEntries>(*pin) != MapEntries{})) {
     size = std::max(size, get_map_position(block).first_extent * extent_size + map_block_span);
@@ -160,13 +176,13 @@ Task<Status> CatalogRepair::measure_map_block(BlockIndex block, uint64_t& size) 
 
 // The entries return with the page, so that no interruption leaves their names free.
 Task<Status> CatalogRepair::rebuild_page(BlockIndex block) {
-  Result<BlockPin> pin = co_await store_.pin_block(block + catalog_bucket_count, LockMode::shared);
+  Result<BlockPin> pin = co_await pin_block(block + catalog_bucket_count, LockMode::shared);
   if (!pin) {
     co_return forward_error(pin);
   }
   const bool has_next_page = get_block_version(pin->get_bytes()) != 0;
   pin->unpin();
-  pin = co_await store_.pin_block(block, LockMode::exclusive);
+  pin = co_await pin_block(block, LockMode::exclusive);
   if (!pin || !is_block_damaged(pin->get_bytes())) {
     co_return pin ? Status{} : forward_error(pin);
   }
@@ -187,9 +203,21 @@ Task<Status> CatalogRepair::insert_missing_entry(CatalogEntry entry) {
   const bool is_name_lost = entry.name.empty();
   for (uint64_t number = entry.id;; entry.name = fmt::format("recovered-{}", number++)) {
     const Result<CatalogEntry> owner = co_await catalog_.find_entry(entry.name);
+    if (!owner && owner.error().code != ErrorCode::not_found) {
+      co_return forward_error(owner);
+    }
     if (!owner && !entry.name.empty()) {
       break;
     }
+  }
+  // The slot of a lost header may be on the free list. repair_slot_pools() rebuilds the pool.
+  if (is_name_lost) {
+    auto pool = co_await store_.pin_value<SlotPool>(
+        slot_pool_region_begin + get_slot_pool(get_disk_slot(entry.id)), LockMode::exclusive);
+    if (!pool) {
+      co_return forward_error(pool);
+    }
+    store_.replace_value(pool->pin, SlotPool::make_substitute(0));
   }
   report_.actions.push_back(fmt::format("returned disk {} to the catalog as '{}' with {} bytes{}",
                                         entry.id, entry.name, entry.size,
@@ -213,7 +241,7 @@ Task<Status> CatalogRepair::repair_header(const CatalogEntry& entry) {
   if (!used || (*used && (*used)->state == BlockState::intact && (*used)->entry_copy == entry)) {
     co_return used ? Status{} : forward_error(used);
   }
-  Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::exclusive);
+  Result<BlockPin> pin = co_await pin_block(block, LockMode::exclusive);
   if (!pin) {
     co_return forward_error(pin);
   }
@@ -223,6 +251,7 @@ Task<Status> CatalogRepair::repair_header(const CatalogEntry& entry) {
     header =
         make_rebuilt_header(entry.id, has_policy ? header.writer.policy : DiskPolicy::single_writer,
                             get_block_version(pin->get_bytes()) + 1);
+    rebuilt_disk_ids_.push_back(entry.id);
     report_.actions.push_back(fmt::format(
         "rebuilt the header of disk '{}'{}", entry.name,
         has_policy ? "" : "; its policy is now single-writer, and its clients must be restarted"));
@@ -259,8 +288,7 @@ Task<Status> CatalogRepair::repair_slot_pool(uint32_t index) {
         (used.state != BlockState::intact && listed_slots_.contains(used.slot))) {
       continue;
     }
-    Result<BlockPin> pin =
-        co_await store_.pin_block(get_header_block(used.slot), LockMode::exclusive);
+    Result<BlockPin> pin = co_await pin_block(get_header_block(used.slot), LockMode::exclusive);
     if (!pin) {
       co_return forward_error(pin);
     }

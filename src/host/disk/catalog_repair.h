@@ -11,14 +11,21 @@ namespace fencevol {
 
 class CatalogRepair {
  public:
-  CatalogRepair(MetadataStore& store, Catalog& catalog, RepairReport& report)
-      : store_(store), catalog_(catalog), report_(report) {}
+  // It fails with ErrorCode::busy if it meets a damaged block that is not among `damaged_blocks`.
+  CatalogRepair(MetadataStore& store, Catalog& catalog, std::span<const BlockIndex> damaged_blocks,
+                RepairReport& report)
+      : store_(store),
+        catalog_(catalog),
+        damaged_blocks_(damaged_blocks.begin(), damaged_blocks.end()),
+        report_(report) {}
 
   // Afterwards, every page is intact and every disk is in the catalog.
   Task<Status> repair_pages();
   // These two require repair_pages(), in this order.
   Task<Status> repair_headers();
   Task<Status> repair_slot_pools();
+  // The disks whose headers repair_headers() has rebuilt, also if it has failed.
+  const std::vector<uint64_t>& get_rebuilt_disk_ids() const { return rebuilt_disk_ids_; }
 
  private:
   // A slot that has belonged to a disk.
@@ -29,6 +36,8 @@ class CatalogRepair {
     CatalogEntry entry_copy;
   };
 
+  // Every read of one block during the repair finds it damaged, or none does, until it is replaced.
+  Task<Result<BlockPin>> pin_block(BlockIndex block, LockMode mode);
   Task<Result<std::vector<UsedSlot>>> read_pool_slots(uint32_t pool);
   Task<Result<std::optional<UsedSlot>>> read_slot(uint32_t slot);
 
@@ -47,7 +56,10 @@ class CatalogRepair {
 
   MetadataStore& store_;
   Catalog& catalog_;
+  std::set<BlockIndex> damaged_blocks_;  // Those that are not frozen yet.
+  std::map<BlockIndex, uint64_t> frozen_versions_;
   RepairReport& report_;
+  std::vector<uint64_t> rebuilt_disk_ids_;
   std::set<uint32_t> listed_slots_;
   std::vector<BlockIndex> damaged_pages_;
   std::map<uint32_t, CatalogEntry> missing_entries_;  // By slot. A name that is lost is empty.

@@ -64,15 +64,21 @@ Task<Status> DiskIo::write(DiskWriteState& disk, uint64_t offset, ByteView data)
 }
 
 Task<Status> DiskIo::write_part(DiskWriteState& disk, uint64_t offset, ByteView data) {
-  Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(disk, offset / extent_size);
-  if (!extent) {
-    co_return forward_error(extent);
+  while (true) {
+    Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(disk, offset / extent_size);
+    if (!extent) {
+      co_return forward_error(extent);
+    }
+    Task<Status> task = write_bytes(disk, *extent->address, offset % extent_size, data);
+    if (!extent->has_lost_blocks) {
+      co_return co_await task;
+    }
+    const Status status =
+        co_await overwrite_lost_range(disk, *extent, offset, data.size(), std::move(task));
+    if (!is_overwrite_undone(status)) {
+      co_return status;
+    }
   }
-  Task<Status> task = write_bytes(disk, *extent->address, offset % extent_size, data);
-  if (extent->has_lost_blocks) {
-    task = overwrite_lost_range(disk, *extent, offset, data.size(), std::move(task));
-  }
-  co_return co_await task;
 }
 
 Task<Status> DiskIo::write_bytes(DiskWriteState& disk, ExtentAddress extent, uint32_t offset,
@@ -98,8 +104,9 @@ Task<Status> DiskIo::overwrite_lost_range(DiskWriteState& disk, PinnedExtent& ex
                                           Task<Status> modification) {
   const ByteRange range{static_cast<uint32_t>(offset % extent_size), length};
   const BlockMask partial = range.get_partial_blocks();
-  Status status;
-  if (!disk.is_truncating) {
+  // A hole of a damaged map block may be mapped in the copy that record_overwrite() reads.
+  Status status = MetadataStore::check_is_intact(extent.pin);
+  if (status && !disk.is_truncating) {
     status = co_await check_not_lost(extent, disk.disk_id, offset, partial);
   }
   if (status) {
@@ -151,7 +158,8 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
   if (extent->has_lost_blocks) {
     task = overwrite_lost_range(disk, *extent, offset, length, std::move(task));
   }
-  co_return co_await task;
+  const Status status = co_await task;
+  co_return is_overwrite_undone(status) ? Status{} : status;  // That also leaves zeros.
 }
 
 Task<Status> DiskIo::zero_bytes(DiskWriteState& disk, std::optional<ExtentAddress> extent,
@@ -182,7 +190,16 @@ Task<Status> DiskIo::write_zeros(DiskWriteState& disk, ExtentAddress extent, uin
   if (begin == end) {
     co_return {};
   }
-  co_return co_await write_bytes(disk, extent, begin, ByteView(zero_block).first(end - begin));
+  const ByteView zeros = ByteView(zero_block).first(end - begin);
+  const Status status = co_await write_bytes(disk, extent, begin, zeros);
+  if (status || status.error().code != ErrorCode::no_space) {
+    co_return status;
+  }
+  // I18: a full store refuses a block that holds no data, which needs no write.
+  Bytes current(zeros.size());
+  const Status read_status = co_await await_callback<Status>(
+      [&](auto done) { volume_.read(extent, begin, current, std::move(done)); });
+  co_return read_status&& std::ranges::equal(current, zeros) ? Status{} : status;
 }
 
 Task<Result<uint64_t>> DiskIo::execute_atomic(DiskWriteState& disk, uint64_t offset,

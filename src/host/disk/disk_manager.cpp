@@ -103,6 +103,10 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) override {
+    if (options.is_cache_only && !open_status_) {
+      done(RepairReport{});  // It caches nothing yet, and its start may wait for this repair.
+      return;
+    }
     start_request(repair_.run_repair(std::move(options)), std::move(done));
   }
 
@@ -167,7 +171,7 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   Task<> run_background_work() {
-    const Status status = co_await store_.open();
+    const Status status = co_await store_.open(is_shutting_down_);
     if (status) {
       allocator_.start();
     } else {
@@ -332,7 +336,7 @@ class DiskManagerImpl final : public DiskManager {
   ClientSummaryStore summaries_{store_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
-                         foreign_data_, summaries_, maintenance_};
+                         foreign_data_, summaries_, maintenance_,  writers_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
 
   std::optional<Status> open_status_;

@@ -152,6 +152,8 @@ struct RepairOptions {
   // Only rewrites the blocks of which this host has an intact copy, and those of its journal.
   bool is_cache_only = false;
   std::vector<std::string> zeroed_disks;  // The lost data of these disks becomes zeros.
+  // A data shard's copy of a stamp block counts as lost if it is unavailable.
+  bool allows_degraded = false;
 };
 
 struct RepairReport {

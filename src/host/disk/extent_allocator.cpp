@@ -196,12 +196,19 @@ void ExtentAllocator::adapt_batch_size(Pool& pool) {
 }
 
 Task<Status> ExtentAllocator::refill_batch(Pool& pool, Batch& batch, uint32_t size) {
-  if (Status status = co_await reservations_.return_batch({identity_.host, batch.index}); !status) {
+  const Status status = co_await reservations_.return_batch({identity_.host, batch.index});
+  if (!status && (batch.count != 0 || !is_unavailable(status))) {
     co_return status;
   }
   batch.count = 0;
-  const Result<BatchFill> fill =
-      co_await reservations_.fill_batch(batch.index, pool.group, pool.is_shard_full, size);
+  Result<BatchFill> fill = BatchFill{pool.group, 0};
+  if (status) {
+    fill = co_await reservations_.fill_batch(batch.index, pool.group, pool.is_shard_full, size);
+  }
+  // The other shards serve meanwhile, and this one is tried again like a full one.
+  if (is_unavailable(fill)) {
+    fill = BatchFill{pool.group, 0};
+  }
   if (!fill) {
     co_return forward_error(fill);
   }

@@ -37,12 +37,9 @@ class ExtentRepair {
   bool has_dropped_mappings() const { return has_dropped_mappings_; }
 
  private:
-  // No host changes a damaged map block. The write also ends the use of any cached, intact copy.
   Task<Status> freeze_map_block(BlockIndex block) {
-    Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::exclusive);
+    Result<BlockPin> pin = co_await store_.freeze_damaged_block(block);
     if (pin && is_block_damaged(pin->get_bytes())) {
-      store_.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()),
-                                         get_block_state(pin->get_bytes()));
       map_versions_[block] = get_block_version(pin->get_bytes());
     }
     co_return pin ? Status{} : forward_error(pin);
@@ -55,10 +52,10 @@ class ExtentRepair {
       co_return forward_error(findings);
     }
     findings_ = std::move(*findings);
-    for (const BlockIndex block : findings_.damaged_map_blocks) {
+    // A substitute shows neither the owner of an extent, nor that an extent has none.
+    for (const BlockIndex block : findings_.damaged_blocks) {
       if (!map_versions_.contains(block)) {
-        co_return make_error(ErrorCode::busy,
-                             "map block {} was damaged during the repair; run it again", block);
+        co_return make_new_damage_error(block);
       }
     }
     co_return {};
@@ -116,8 +113,14 @@ class ExtentRepair {
 
   void erase_refuted_suspects(GroupBitmap& bitmap, ExtentList& extents) {
     std::erase_if(extents, [&](VolumeExtent extent) {
-      return !bitmap.is_marked(geometry_.get_bit(extent)) ||
-             find_suspicion(extent, ExtentProblem::leaked) == nullptr;
+      if (find_suspicion(extent, ExtentProblem::leaked) == nullptr) {
+        return true;
+      }
+      const bool is_marked = bitmap.is_marked(geometry_.get_bit(extent));
+      if (!is_marked && extent < store_.get_geometry().extent_count) {
+        unmarked_suspects_.push_back(extent);
+      }
+      return !is_marked;
     });
   }
 
@@ -159,7 +162,11 @@ class ExtentRepair {
   }
 
   Task<Status> find_unmapped_data() {
-    const ExtentList extents = map_versions_.empty() ? ExtentList() : list_leaks_in_volume();
+    if (map_versions_.empty()) {
+      co_return {};
+    }
+    ExtentList extents = list_leaks_in_volume();
+    extents.insert(extents.end(), unmarked_suspects_.begin(), unmarked_suspects_.end());
     co_return co_await for_each_index(extents.size(), extent_read_concurrency, [&](uint64_t index) {
       return inspect_extent(extents[index]);
     });
@@ -173,6 +180,7 @@ class ExtentRepair {
     const Status status = co_await await_callback<Status>([&](auto done) {
       store_.get_volume().read(geometry_.get_address(extent), 0, data, std::move(done));
     });
+    // An unreadable block is data too.
     has_unmapped_data_ |= !status || data != zero_extent_;
     co_return {};
   }
@@ -196,9 +204,13 @@ class ExtentRepair {
     const MapPosition position = get_map_position(pin.get_block());
     const uint64_t size = findings_.slot_sizes[position.slot];
     // The flags of an earlier loss are gone with a lost block, and have left no unmapped data.
-    const bool are_holes_lost =
-        has_unmapped_data_ || (get_block_state(pin.get_bytes()) == BlockState::lost &&
-                               co_await has_recorded_loss(store_, position));
+    Result<bool> are_holes_lost = has_unmapped_data_;
+    if (!has_unmapped_data_ && get_block_state(pin.get_bytes()) == BlockState::lost) {
+      are_holes_lost = co_await has_recorded_loss(store_, position);
+    }
+    if (!are_holes_lost) {
+      co_return forward_error(are_holes_lost);
+    }
     MapEntries entries{};
     for (uint32_t index = 0; index < entries.size(); ++index) {
       const uint64_t disk_extent = position.first_extent + index;
@@ -206,7 +218,7 @@ class ExtentRepair {
         break;
       }
       entries[index] = get_stored_map_entry(pin.get_bytes(), index);
-      if (entries[index] == 0 ? are_holes_lost : is_mapped_twice(entries[index])) {
+      if (entries[index] == 0 ? *are_holes_lost : is_mapped_twice(entries[index])) {
         has_dropped_mappings_ |= std::exchange(entries[index], lost_entry_flag) != 0;
         Status status = co_await reset_overwrite_mask(store_, position.slot, disk_extent, size);
         if (!status) {
@@ -216,7 +228,9 @@ class ExtentRepair {
     }
     const bool has_lost_data = std::ranges::any_of(entries, is_entry_lost);
     if (has_lost_data) {
-      co_await record_loss(store_, position);
+      if (Status status = co_await record_loss(store_, position); !status) {
+        co_return status;
+      }
     }
     store_.replace_value(pin, entries);
     report_.actions.push_back(fmt::format("restored {} {} lost data",
@@ -255,6 +269,8 @@ class ExtentRepair {
   std::map<BlockIndex, uint64_t> map_versions_;  // Of the damaged map blocks.
   MetadataFindings findings_;                    // Of the last scan.
   std::map<GroupIndex, ExtentList> leaks_;
+  // Both scans suspect them. The loss of their bitmap, too, may have cleared their marks.
+  ExtentList unmarked_suspects_;
   bool has_unmapped_data_ = false;
   bool has_dropped_mappings_ = false;
 };

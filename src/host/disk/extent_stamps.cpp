@@ -21,7 +21,12 @@ std::vector<StampBlock> list_stamp_blocks(const ReservationBatch& batch) {
 Task<Result<BlockPin>> ExtentStamps::pin_block(StampBlock block, LockMode mode) {
   Result<BlockPin> pin = co_await store_.pin_block(get_stamp_block(block), mode);
   if (pin && mode == LockMode::exclusive && is_block_damaged(pin->get_bytes())) {
-    const Bytes copy = (co_await read_data_copy(block)).value_or(Bytes(block_size));
+    const Result<Bytes> result = co_await read_data_copy(block);
+    if (is_unavailable(result)) {
+      store_.schedule_lock_release(get_stamp_block(block));
+      co_return forward_error(result);
+    }
+    const Bytes copy = result.value_or(Bytes(block_size));
     store_.get_journal().replace_block(*pin, ByteView(copy).first(metadata_payload_size));
   }
   store_.schedule_lock_release(get_stamp_block(block));
@@ -90,7 +95,19 @@ Task<Status> ExtentStamps::write_data_copy(StampBlock block) {
 }
 
 Task<Result<Bytes>> ExtentStamps::read_data_copy(StampBlock block) {
-  return access_data_copy(block, DirectRead{});
+  Task<Result<Bytes>> access = access_data_copy(block, DirectRead{});
+  Result<Bytes> result = co_await access;
+  if (is_unavailable(result) && degraded_repair_count_ != 0) {
+    result.error().code = ErrorCode::corruption;
+  }
+  co_return result;
+}
+
+Task<Status> ExtentStamps::run_degraded_repair(Task<Status> repair) {
+  ++degraded_repair_count_;
+  const Status status = co_await repair;
+  --degraded_repair_count_;
+  co_return status;
 }
 
 Task<Result<Bytes>> ExtentStamps::access_data_copy(StampBlock block, DirectOperation operation) {

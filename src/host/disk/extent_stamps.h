@@ -29,6 +29,8 @@ class ExtentStamps {
   // Completes when the data shard has committed the metadata's stamps.
   Task<Status> write_data_copy(StampBlock block);
   Task<Result<Bytes>> read_data_copy(StampBlock block);
+  // On an operator's order: until `repair` ends, a data copy that is unavailable counts as lost.
+  Task<Status> run_degraded_repair(Task<Status> repair);
 
  private:
   Task<Status> add_block_pin(StampBlock block, BlockPins& pins);
@@ -36,6 +38,7 @@ class ExtentStamps {
 
   MetadataStore& store_;
   JournalPosition last_reservation_position_ = 0;
+  uint32_t degraded_repair_count_ = 0;
 };
 
 }  // namespace fencevol

@@ -12,8 +12,13 @@ using MappingVisitor = Function<Task<Status>(const CatalogEntry&, const std::vec
 // Covers the map block that starts at `first_extent` of the disk.
 Task<Status> visit_map_block(MetadataStore& store, const CatalogEntry& disk, uint64_t first_extent,
                              const std::set<VolumeExtent>& extents, MappingVisitor& visit) {
-  Result<BlockPin> pin =
-      co_await store.pin_block(get_map_block(disk.id, first_extent), LockMode::shared);
+  const BlockIndex block = get_map_block(disk.id, first_extent);
+  Result<BlockPin> pin = co_await store.pin_block(block, LockMode::shared);
+  // A copy that became readable later would still map the extents.
+  if (pin && get_block_state(pin->get_bytes()) == BlockState::lost) {
+    pin->unpin();
+    pin = co_await store.freeze_damaged_block(block);
+  }
   if (!pin) {
     co_return forward_error(pin);
   }
@@ -45,14 +50,6 @@ Task<Status> for_each_mapping(MetadataStore& store, Catalog& catalog,
   });
 }
 
-Task<Status> free_mappings(ExtentMap& map, uint64_t disk_id,
-                           const std::vector<uint64_t>& disk_extents) {
-  DiskWriteState disk{.disk_id = disk_id};
-  co_return co_await for_each_index(disk_extents.size(), 1, [&](uint64_t index) {
-    return map.free_extents(disk, disk_extents[index], disk_extents[index] + 1);
-  });
-}
-
 Task<Status> mark_mappings_lost(MetadataStore& store, const CatalogEntry& disk,
                                 const std::vector<uint64_t>& disk_extents) {
   const BlockIndex block = get_map_block(disk.id, disk_extents.front());
@@ -68,9 +65,24 @@ Task<Status> mark_mappings_lost(MetadataStore& store, const CatalogEntry& disk,
     }
     encode_into(&entries[get_map_entry_offset(index)], lost_entry_flag);
   }
-  co_await record_loss(store, get_map_position(block));
+  if (Status status = co_await record_loss(store, get_map_position(block)); !status) {
+    co_return status;
+  }
   store.get_journal().replace_block(*pin, entries, get_block_state(pin->get_bytes()));
   co_return {};
+}
+
+// No transaction changes a damaged map block.
+Task<Status> free_mappings(MetadataStore& store, ExtentMap& map, const CatalogEntry& disk,
+                           const std::vector<uint64_t>& disk_extents) {
+  DiskWriteState state{.disk_id = disk.id};
+  const Status status = co_await for_each_index(disk_extents.size(), 1, [&](uint64_t index) {
+    return map.free_extents(state, disk_extents[index], disk_extents[index] + 1);
+  });
+  if (status || status.error().code != ErrorCode::corruption) {
+    co_return status;
+  }
+  co_return co_await mark_mappings_lost(store, disk, disk_extents);
 }
 
 }  // namespace
@@ -78,8 +90,8 @@ Task<Status> mark_mappings_lost(MetadataStore& store, const CatalogEntry& disk,
 Task<Status> unmap_extents(MetadataStore& store, Catalog& catalog, ExtentMap& map,
                            std::set<VolumeExtent> extents) {
   return for_each_mapping(store, catalog, std::move(extents),
-                          [&map](const CatalogEntry& disk, const std::vector<uint64_t>& indexes) {
-                            return free_mappings(map, disk.id, indexes);
+                          [&](const CatalogEntry& disk, const std::vector<uint64_t>& indexes) {
+                            return free_mappings(store, map, disk, indexes);
                           });
 }
 

@@ -8,7 +8,8 @@
 
 namespace fencevol {
 
-// Scans the map of every disk, and frees each of `extents` that is mapped. No disk may be open.
+// Scans the map of every disk, and frees each of `extents` that is mapped. In a damaged map
+// block, the mapping becomes lost data. No disk may be open.
 Task<Status> unmap_extents(MetadataStore& store, Catalog& catalog, ExtentMap& map,
                            std::set<VolumeExtent> extents);
 

@@ -24,18 +24,33 @@ void add_problem(std::vector<std::string>& problems, const std::vector<VolumeExt
 // Every host epoch lies within one volume epoch.
 Task<Status> ForeignData::recover_volume() {
   const uint64_t volume_epoch = store_.get_volume().get_view().volume_epoch;
-  while (recovered_volume_epoch_ != volume_epoch) {
-    const auto superblock = co_await store_.read_value<VolumeSuperblock>(superblock_index);
-    if (!superblock) {
-      co_return forward_error(superblock);
-    }
-    if (superblock->recovered_volume_epoch == volume_epoch) {
-      recovered_volume_epoch_ = volume_epoch;
-    } else if (const Status status = co_await run_recovery(volume_epoch); !status) {
-      co_return add_error_context("cannot recover the volume after an override", status);
-    }
+  if (recovered_volume_epoch_ == volume_epoch) {
+    co_return {};
   }
-  co_return {};
+  const Result<uint32_t> record_count = co_await count_recovery_records(volume_epoch);
+  Status status = record_count ? Status{} : forward_error(record_count);
+  if (record_count == 0U) {
+    status = co_await run_recovery(volume_epoch);
+  } else if (record_count == 1U) {
+    // The other record is restored if that is possible now, and otherwise by a later host epoch.
+    static_cast<void>(co_await record_recovery(volume_epoch));
+  }
+  if (status) {
+    recovered_volume_epoch_ = volume_epoch;
+  }
+  co_return add_error_context("cannot recover the volume after an override", status);
+}
+
+Task<Result<uint32_t>> ForeignData::count_recovery_records(uint64_t volume_epoch) {
+  const auto superblock = co_await store_.read_value<VolumeSuperblock>(superblock_index);
+  const auto record = co_await store_.scan_value<RecoveryRecord>(recovery_record_index);
+  const uint32_t count =
+      (superblock && superblock->recovered_volume_epoch == volume_epoch ? 1 : 0) +
+      (record && record->recovered_volume_epoch == volume_epoch ? 1 : 0);
+  if (count != 0 || (superblock && record)) {
+    co_return count;
+  }
+  co_return superblock ? forward_error(record) : forward_error(superblock);
 }
 
 Task<Status> ForeignData::run_recovery(uint64_t volume_epoch) {
@@ -46,26 +61,45 @@ Task<Status> ForeignData::run_recovery(uint64_t volume_epoch) {
   }
   AdvisoryLockGuard lock;
   co_await lock.acquire(store_.get_volume(), recovery_resource, LockMode::exclusive, true);
-  if (const auto superblock = co_await store_.read_value<VolumeSuperblock>(superblock_index);
-      !superblock || superblock->recovered_volume_epoch == volume_epoch) {
-    co_return superblock ? Status{} : forward_error(superblock);
+  if (const Result<uint32_t> count = co_await count_recovery_records(volume_epoch); count != 0U) {
+    co_return count ? Status{} : forward_error(count);
   }
   if (Status status = co_await discard_foreign_data(); !status) {
     co_return status;
   }
+  co_return co_await record_recovery(volume_epoch);
+}
+
+Task<Status> ForeignData::record_recovery(uint64_t volume_epoch) {
   Transaction transaction = co_await store_.get_journal().start_transaction(
-      get_transaction_size(1, sizeof(VolumeSuperblock)));
+      get_transaction_size(2, sizeof(VolumeSuperblock) + sizeof(RecoveryRecord)));
   auto superblock =
       co_await store_.pin_value<VolumeSuperblock>(superblock_index, LockMode::exclusive);
   if (!superblock) {
     co_return forward_error(superblock);
   }
+  auto record =
+      co_await store_.pin_value<RecoveryRecord>(recovery_record_index, LockMode::exclusive);
+  if (!record) {
+    co_return forward_error(record);
+  }
   superblock->value.recovered_volume_epoch = volume_epoch;
   transaction.write_value(superblock->pin, superblock->value);
+  transaction.write_value(record->pin, RecoveryRecord{volume_epoch});
   const JournalPosition position = transaction.finish();
-  // The pin keeps every open waiting, so no disk is in use if a crash repeats the recovery.
+  // The pins keep every open waiting, so no disk is in use if a crash repeats the recovery.
   co_await store_.get_journal().commit(position);
+  store_.schedule_lock_release(recovery_record_index);
   co_return {};
+}
+
+Task<Status> ForeignData::restore_recovery_records() {
+  const uint64_t volume_epoch = recovered_volume_epoch_;
+  const Result<uint32_t> count = co_await count_recovery_records(volume_epoch);
+  if (count == 2U) {
+    co_return {};
+  }
+  co_return co_await record_recovery(volume_epoch);
 }
 
 // I23: an extent's stamps become equal only after its foreign data is gone.
@@ -156,9 +190,17 @@ Task<Status> ForeignData::resolve_problems(RepairReport& report) {
     report.actions.push_back(
         fmt::format("rewrote the stamps of {} extents", scan.mismatched_extents.size()));
   }
-  co_return co_await for_each_index(
-      scan.mismatched_blocks.size(), scan_concurrency,
-      [&](uint64_t index) { return stamps_.write_data_copy(scan.mismatched_blocks[index].block); });
+  // I18: a reservation whose stamps a full store has refused is never used.
+  std::set<VolumeExtent> unstamped_extents;
+  const Status status =
+      co_await for_each_index(scan.mismatched_blocks.size(), scan_concurrency, [&](uint64_t index) {
+        return restore_stamps(scan.mismatched_blocks[index], unstamped_extents);
+      });
+  const auto is_unstamped = [&](VolumeExtent extent) { return unstamped_extents.contains(extent); };
+  if (status && std::ranges::any_of(scan.mismatched_extents, is_unstamped)) {
+    co_return make_error(ErrorCode::no_space, "the store has no space for a block of stamps");
+  }
+  co_return status;
 }
 
 Task<Status> ForeignData::scan_volume(Scan& scan) {
@@ -199,6 +241,11 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
   const ByteView expected = get_block_payload(pin->get_bytes());
   // An unreadable copy proves nothing about the owner of the data.
   const Result<Bytes> actual = co_await stamps_.read_data_copy(block);
+  if (is_unavailable(actual)) {
+    co_return make_error(ErrorCode::unavailable,
+                         "{}; `fencevol check --repair --allow-degraded` gives these stamps up",
+                         actual.error().message);
+  }
   const bool is_unreadable = !actual || is_block_damaged(pin->get_bytes());
   std::vector<VolumeExtent> foreign_extents;
   MismatchedBlock mismatched{block};

@@ -16,6 +16,8 @@ class ForeignData {
   // Discards all foreign data, unless a host has done so in this volume epoch. It must succeed
   // before a disk is opened. After a crash or a failure, the next call starts again.
   Task<Status> recover_volume();
+  // For a repair of a recovered volume: writes both records of the recovery, if one lacks it.
+  Task<Status> restore_recovery_records();
   // Describes the foreign data, which a recovered volume does not have.
   Task<Result<std::vector<std::string>>> list_problems();
   // For a repair of a recovered volume: rewrites the data shards' copies of the stamps, and
@@ -44,7 +46,10 @@ class ForeignData {
     GroupBitmap occupied;  // The extents that have a block in the data shard.
   };
 
+  // Fails if a record is unavailable and no other has `volume_epoch`.
+  Task<Result<uint32_t>> count_recovery_records(uint64_t volume_epoch);
   Task<Status> run_recovery(uint64_t volume_epoch);
+  Task<Status> record_recovery(uint64_t volume_epoch);
   Task<Status> discard_foreign_data();
   Task<Status> discard_unverifiable_data(const std::vector<VolumeExtent>& extents);
   Task<Status> restore_stamps(const MismatchedBlock& mismatched,

@@ -47,6 +47,13 @@ struct VolumeSuperblock {
   uint64_t recovered_volume_epoch = 0;  // The last View::volume_epoch without foreign data (I23).
 };
 
+// A second copy of VolumeSuperblock::recovered_volume_epoch: a repeated recovery can destroy data.
+struct RecoveryRecord {
+  static RecoveryRecord make_substitute(uint64_t /*version*/) { return {}; }
+
+  uint64_t recovered_volume_epoch = 0;
+};
+
 // The slots are interleaved over this many pools, so that hosts create disks without sharing a
 // block. It is prime, so the successive slots of a pool cycle through the home shards.
 inline constexpr uint32_t slot_pool_count = 67;
@@ -236,6 +243,7 @@ struct OverwriteMasks {
 
 inline constexpr BlockIndex superblock_index = 0;
 inline constexpr BlockIndex slot_pool_region_begin = 1;
+inline constexpr BlockIndex recovery_record_index = BlockIndex{1} << 19;
 inline constexpr BlockIndex reservation_region_begin = BlockIndex{1} << 25;
 inline constexpr BlockIndex catalog_region_begin = BlockIndex{1} << 26;
 inline constexpr BlockIndex header_region_begin = BlockIndex{1} << 27;

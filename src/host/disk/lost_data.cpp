@@ -16,15 +16,15 @@ Task<Result<BlockMask>> read_lost_blocks(MetadataStore& store, const BlockPin& m
 
 Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t disk_id,
                                                uint64_t disk_extent, BlockMask blocks) {
-  Transaction transaction =
-      co_await store.get_journal().start_transaction(get_transaction_size(1, sizeof(BlockMask)));
+  Transaction transaction = co_await store.get_journal().start_transaction(
+      get_transaction_size(2, sizeof(MapEntry) + sizeof(BlockMask)));
   Result<BlockPin> map_pin =
       co_await store.pin_intact_block(get_map_block(disk_id, disk_extent), LockMode::exclusive);
   if (!map_pin) {
     co_return forward_error(map_pin);
   }
   const MapEntry entry = get_map_entry(map_pin->get_bytes(), disk_extent);
-  if (!is_entry_lost(entry)) {
+  if (entry == 0) {
     co_return transaction.finish();
   }
   auto masks = co_await store.pin_value<OverwriteMasks>(get_mask_block(disk_id, disk_extent),
@@ -33,12 +33,21 @@ Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t di
     co_return forward_error(masks);
   }
   const size_t index = disk_extent % masks_per_block;
+  if (!is_entry_lost(entry)) {
+    if (!masks->value.masks[index].contains(blocks)) {
+      co_return make_error(ErrorCode::busy, "the lost data of disk {} was zeroed", disk_id);
+    }
+    co_return transaction.finish();
+  }
   blocks |= masks->value.masks[index];
-  if (blocks == BlockMask::make_full()) {
+  const bool is_restored = blocks == BlockMask::make_full();
+  if (is_restored) {
     transaction.write_value(*map_pin, get_mapping(entry), get_map_entry_offset(disk_extent));
   } else if (const Status status = co_await store.ensure_block_space(masks->pin); !status) {
     co_return forward_error(status);
-  } else {
+  }
+  // I18: the last overwrite needs no new block.
+  if (!is_restored || get_block_version(masks->pin.get_bytes()) != 0) {
     transaction.write_value(masks->pin, blocks, index * sizeof(BlockMask));
   }
   co_return transaction.finish();
@@ -62,26 +71,47 @@ Task<Status> reset_overwrite_mask(MetadataStore& store, uint64_t disk_id, uint64
   co_return {};
 }
 
-Task<> record_loss(MetadataStore& store, MapPosition position) {
+Task<Status> record_loss(MetadataStore& store, MapPosition position) {
   auto masks = co_await store.pin_value<OverwriteMasks>(
       get_mask_block(position.slot, position.first_extent), LockMode::exclusive);
   if (masks && co_await store.ensure_block_space(masks->pin)) {
     store.replace_value(masks->pin, masks->value);
   }
+  co_return masks ? Status{} : forward_error(masks);
 }
 
-Task<bool> has_recorded_loss(MetadataStore& store, MapPosition position) {
+Task<Result<bool>> has_recorded_loss(MetadataStore& store, MapPosition position) {
   const Result<BlockPin> pin = co_await store.pin_block(
       get_mask_block(position.slot, position.first_extent), LockMode::shared);
-  co_return !pin || get_block_version(pin->get_bytes()) != 0;
+  co_return pin.map(
+      [](const BlockPin& mask_pin) { return get_block_version(mask_pin.get_bytes()) != 0; });
 }
 
-Task<Status> clear_lost_flags(MetadataStore& store, uint64_t disk_id, uint64_t disk_size) {
+Task<Status> zero_lost_blocks(MetadataStore& store, uint64_t disk_id, uint64_t disk_size) {
   for (uint64_t offset = 0; offset < disk_size; offset += map_block_span) {
     auto map = co_await store.pin_value<MapEntries>(get_map_block(disk_id, offset / extent_size),
                                                     LockMode::exclusive);
     if (!map) {
       co_return forward_error(map);
+    }
+    // A mapped extent still has the overwrites that a lost mask block had recorded.
+    for (uint32_t index = 0; index < entries_per_map_block; ++index) {
+      const MapEntry entry = map->value[index];
+      if (!is_entry_lost(entry) || get_mapping(entry) == 0) {
+        continue;
+      }
+      const Result<BlockMask> lost =
+          co_await read_lost_blocks(store, map->pin, disk_id, offset / extent_size + index);
+      if (!lost) {
+        co_return forward_error(lost);
+      }
+      if (lost->is_empty()) {
+        continue;
+      }
+      const ExtentAddress address = store.get_geometry().get_address(get_mapping(entry) - 1);
+      if (const Status status = co_await store.zero_blocks(address, *lost); !status) {
+        co_return status;
+      }
     }
     if (std::ranges::any_of(map->value, is_entry_lost)) {
       std::ranges::transform(map->value, map->value.begin(), get_mapping);

@@ -15,6 +15,10 @@ Task<Result<BlockMask>> read_lost_blocks(MetadataStore& store, const BlockPin& m
 // Records that the new contents of `blocks` are committed. The caller holds no pin.
 Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t disk_id,
                                                uint64_t disk_extent, BlockMask blocks);
+// Whether record_overwrite() has failed because zero_lost_blocks() may have zeroed those contents.
+inline bool is_overwrite_undone(const Status& status) {
+  return !status && status.error().code == ErrorCode::busy;
+}
 
 // Makes all blocks of `disk_extent` below `disk_size` lost once its entry has lost_entry_flag. The
 // caller has pinned the map block exclusively.
@@ -23,10 +27,10 @@ Task<Status> reset_overwrite_mask(MetadataStore& store, uint64_t disk_id, uint64
 
 // These two keep, outside a map block, the fact that it has had a lost_entry_flag: its first mask
 // block is stored, if the store has space. The caller has pinned the map block exclusively.
-Task<> record_loss(MetadataStore& store, MapPosition position);
-Task<bool> has_recorded_loss(MetadataStore& store, MapPosition position);
+Task<Status> record_loss(MetadataStore& store, MapPosition position);
+Task<Result<bool>> has_recorded_loss(MetadataStore& store, MapPosition position);
 
-// Makes every lost block of the disk readable: as zeros, or as a write that has not completed.
-Task<Status> clear_lost_flags(MetadataStore& store, uint64_t disk_id, uint64_t disk_size);
+// Makes every lost block of the disk read as zeros.
+Task<Status> zero_lost_blocks(MetadataStore& store, uint64_t disk_id, uint64_t disk_size);
 
 }  // namespace fencevol

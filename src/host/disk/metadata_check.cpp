@@ -104,7 +104,7 @@ class MetadataScan {
       }
     }
     return {std::move(report_), list_suspicions(), std::move(slot_sizes_),
-            std::move(damaged_map_blocks_)};
+            std::move(damaged_blocks_)};
   }
 
  private:
@@ -137,7 +137,10 @@ class MetadataScan {
     const auto bitmap = co_await store_.pin_bitmap(index, LockMode::shared);
     co_return bitmap.map([&](const Pinned<GroupBitmap>& pinned) {
       group.*member = pinned.value;
-      group.is_bitmap_damaged |= is_block_damaged(pinned.pin.get_bytes());
+      if (is_block_damaged(pinned.pin.get_bytes())) {
+        group.is_bitmap_damaged = true;
+        damaged_blocks_.push_back(pinned.pin.get_block());
+      }
     });
   }
 
@@ -151,7 +154,8 @@ class MetadataScan {
             (group.*member).set(bit);
           }
           report_.reserved_extent_count += batch.count;
-        });
+        },
+        &damaged_blocks_);
   }
 
   // The page's pin keeps its disks from being removed while their headers are read.
@@ -199,7 +203,7 @@ class MetadataScan {
       co_return forward_error(pin);
     }
     if (is_block_damaged(pin->get_bytes())) {
-      damaged_map_blocks_.push_back(block);
+      damaged_blocks_.push_back(block);
     }
     const MapPosition position = get_map_position(block);
     for (uint32_t index = 0; index < entries_per_map_block; ++index) {
@@ -255,7 +259,7 @@ class MetadataScan {
   std::map<uint32_t, uint64_t> slot_sizes_;
   std::map<uint32_t, CatalogEntry> entries_;                // By slot.
   std::map<uint32_t, std::vector<DiskRange>> lost_ranges_;  // By slot.
-  std::vector<BlockIndex> damaged_map_blocks_;
+  std::vector<BlockIndex> damaged_blocks_;
   DiskCheckReport report_;
 };
 

@@ -18,8 +18,8 @@ struct ExtentSuspicion {
 struct MetadataFindings {
   DiskCheckReport report;  // Without the suspicions.
   std::map<VolumeExtent, ExtentSuspicion> suspicions;
-  std::map<uint32_t, uint64_t> slot_sizes;     // For each disk's slot, where its mappings end.
-  std::vector<BlockIndex> damaged_map_blocks;  // Within `slot_sizes`.
+  std::map<uint32_t, uint64_t> slot_sizes;  // For each disk's slot, where its mappings end.
+  std::vector<BlockIndex> damaged_blocks;   // Bitmaps, batches, and maps within `slot_sizes`.
 };
 
 Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog& catalog,

@@ -27,6 +27,8 @@ Task<Status> MetadataRepair::reset_block(BlockIndex block) {
   switch (get_block_kind(block)) {
     case BlockKind::superblock:
       return store_substitute<VolumeSuperblock>(store_, block);
+    case BlockKind::recovery_record:
+      return store_substitute<RecoveryRecord>(store_, block);
     case BlockKind::clients:
       return block % 2 == get_client_summary_block({}) % 2
                  ? store_substitute<ClientSummaryBlock>(store_, block)
@@ -50,7 +52,11 @@ Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options) {
       return rewrite_cached_block(options.damaged_blocks[index], report);
     });
   } else {
-    status = co_await rebuild_metadata(options.damaged_blocks, report);
+    Task<Status> rebuild = rebuild_metadata(options.damaged_blocks, report);
+    if (options.allows_degraded) {
+      rebuild = stamps_.run_degraded_repair(std::move(rebuild));
+    }
+    status = co_await rebuild;
   }
   if (status && !options.zeroed_disks.empty()) {
     status = co_await zero_lost_data(options.zeroed_disks, report);
@@ -93,7 +99,7 @@ Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& dam
                                               RepairReport& report) {
   AdvisoryLockGuard lock;
   co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
-  CatalogRepair catalog_repair(store_, catalog_, report);
+  CatalogRepair catalog_repair(store_, catalog_, damaged_blocks, report);
   std::vector<BlockIndex> map_blocks;
   Status status = co_await catalog_repair.repair_pages();
   // The recovery can need the whole catalog.
@@ -104,6 +110,9 @@ Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& dam
     status = co_await for_each_index(damaged_blocks.size(), 1, [&](uint64_t index) {
       return prepare_block(damaged_blocks[index], map_blocks, report);
     });
+  }
+  if (status) {
+    status = co_await foreign_data_.restore_recovery_records();
   }
   if (status) {
     status = co_await mark_all_unwritten_maps(map_blocks);
@@ -121,6 +130,10 @@ Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& dam
     status = co_await catalog_repair.repair_slot_pools();
   }
   lock.release();
+  // I6: a rebuilt header supersedes every client, whose host may still have the old one.
+  for (const uint64_t disk_id : catalog_repair.get_rebuilt_disk_ids()) {
+    co_await writers_.announce_change(disk_id);
+  }
   if (!status) {
     co_return status;
   }
@@ -203,7 +216,7 @@ Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& name
     if (!entry) {
       co_return forward_error(entry);
     }
-    if (Status status = co_await clear_lost_flags(store_, entry->id, entry->size); !status) {
+    if (Status status = co_await zero_lost_blocks(store_, entry->id, entry->size); !status) {
       co_return status;
     }
     report.actions.push_back(fmt::format("zeroed the lost data of disk '{}'", lost.disk_name));

@@ -5,6 +5,7 @@
 
 #include "host/disk/disk_maintenance.h"
 #include "host/disk/foreign_data.h"
+#include "host/disk/writer_gate.h"
 
 namespace fencevol {
 
@@ -12,14 +13,15 @@ class MetadataRepair {
  public:
   MetadataRepair(MetadataStore& store, Catalog& catalog, Reservations& reservations,
                  ExtentStamps& stamps, ForeignData& foreign_data, ClientSummaryStore& summaries,
-                 DiskMaintenance& maintenance)
+                 DiskMaintenance& maintenance, WriterTable& writers)
       : store_(store),
         catalog_(catalog),
         reservations_(reservations),
         stamps_(stamps),
         foreign_data_(foreign_data),
         summaries_(summaries),
-        maintenance_(maintenance) {}
+        maintenance_(maintenance),
+        writers_(writers) {}
 
   // As DiskManager::repair_metadata().
   Task<Result<RepairReport>> run_repair(RepairOptions options);
@@ -43,6 +45,7 @@ class MetadataRepair {
   ForeignData& foreign_data_;
   ClientSummaryStore& summaries_;
   DiskMaintenance& maintenance_;
+  WriterTable& writers_;
 };
 
 }  // namespace fencevol

@@ -1,11 +1,14 @@
 #include "host/disk/metadata_store.h"
 
+#include "base/log.h"
+
 namespace fencevol {
 namespace {
 
 constexpr uint64_t superblock_magic = 0x4b5349444c4f5646;  // "FVOLDISK"
 constexpr uint32_t metadata_format_version = 1;
 constexpr uint64_t known_required_features = 0;
+constexpr Duration superblock_retry_interval = 200ms;
 
 }  // namespace
 
@@ -32,7 +35,7 @@ VolumeGeometry MetadataStore::get_geometry() const {
           static_cast<uint32_t>(std::min(view.volume_size / extent_size, max_volume_extent_count))};
 }
 
-Task<Status> MetadataStore::open() {
+Task<Status> MetadataStore::open(const bool& is_cancelled) {
   const uint32_t shard_count = get_geometry().shard_count;
   if (shard_count == 0 || shard_count > max_data_shard_count) {
     co_return make_error(ErrorCode::invalid_argument, "data shard count is {}, expected 1 to {}",
@@ -41,7 +44,15 @@ Task<Status> MetadataStore::open() {
   if (Status status = co_await journal_.open(); !status) {
     co_return status;
   }
-  co_return co_await open_superblock();
+  Result<Status> status = co_await open_superblock();
+  if (is_unavailable(status)) {
+    log_warning("waiting for the volume's superblock: {}", status.error().message);
+  }
+  while (is_unavailable(status) && !is_cancelled) {
+    co_await sleep_for(context_.loop, superblock_retry_interval);
+    status = co_await open_superblock();
+  }
+  co_return status ? *status : forward_error(status);
 }
 
 VolumeSuperblock MetadataStore::make_superblock() const {
@@ -53,7 +64,7 @@ VolumeSuperblock MetadataStore::make_superblock() const {
           .host_count = std::min<uint32_t>(view.hosts.size(), max_host_count)};
 }
 
-Task<Status> MetadataStore::open_superblock() {
+Task<Result<Status>> MetadataStore::open_superblock() {
   for (const LockMode mode : {LockMode::shared, LockMode::exclusive}) {
     Transaction transaction =
         co_await journal_.start_transaction(get_transaction_size(1, sizeof(VolumeSuperblock)));
@@ -71,7 +82,7 @@ Task<Status> MetadataStore::open_superblock() {
     }
     const Status status = validate_superblock(superblock);
     if (!status || (is_stored && to_integer(volume_.get_identity().host) < superblock.host_count)) {
-      co_return status;
+      co_return Result<Status>(tl::in_place, status);
     }
     if (mode == LockMode::exclusive) {
       superblock.host_count = make_superblock().host_count;
@@ -79,7 +90,7 @@ Task<Status> MetadataStore::open_superblock() {
       transaction.finish();
     }
   }
-  co_return {};
+  co_return Result<Status>(tl::in_place);
 }
 
 Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) const {
@@ -119,6 +130,15 @@ Task<Result<BlockPin>> MetadataStore::pin_intact_block(BlockIndex block, LockMod
   Result<BlockPin> pin = co_await pin_block(block, mode);
   if (const Status status = pin.and_then(check_is_intact); !status) {
     co_return forward_error(status);
+  }
+  co_return pin;
+}
+
+Task<Result<BlockPin>> MetadataStore::freeze_damaged_block(BlockIndex block) {
+  Result<BlockPin> pin = co_await pin_block(block, LockMode::exclusive);
+  if (pin && is_block_damaged(pin->get_bytes())) {
+    journal_.replace_block(*pin, get_block_payload(pin->get_bytes()),
+                           get_block_state(pin->get_bytes()));
   }
   co_return pin;
 }

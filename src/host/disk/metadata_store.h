@@ -1,8 +1,8 @@
 // Typed access to the blocks of the metadata shard.
 //
 // I11: a task takes advisory locks, then journal space, then pins in this order: superblock,
-// slot pool, catalog page, header, map, overwrite masks, reservation batch, bitmaps ascending,
-// stamps; then data locks.
+// recovery record, slot pool, catalog page, header, map, overwrite masks, reservation batch,
+// bitmaps ascending, stamps; then data locks.
 #pragma once
 
 #include "host/disk/block_kind.h"
@@ -19,6 +19,19 @@ struct Pinned {
   BlockPin pin;
   Value value;
 };
+
+// Whether a block could not be read although a copy may exist. That says nothing about its content.
+template <class Value>
+bool is_unavailable(const Result<Value>& result) {
+  return !result && result.error().code == ErrorCode::unavailable;
+}
+
+// For a repair that meets a damaged block which the hosts were not asked to restore from their
+// caches.
+inline tl::unexpected<Error> make_new_damage_error(BlockIndex block) {
+  return make_error(ErrorCode::busy, "{} was damaged during the repair; run it again",
+                    describe_metadata_block(block));
+}
 
 // An advisory lock that is released, or whose request is cancelled, at destruction.
 class AdvisoryLockGuard {
@@ -49,7 +62,8 @@ class MetadataStore {
         transient_locks_(context.loop, volume) {}
 
   // Opens the journal, verifies or initializes the superblock, and registers this host in it.
-  Task<Status> open();
+  // Waits while the superblock is unavailable, unless `is_cancelled` becomes true.
+  Task<Status> open(const bool& is_cancelled);
 
   const NodeContext& get_context() const { return context_; }
   Volume& get_volume() const { return volume_; }
@@ -57,9 +71,12 @@ class MetadataStore {
   const Journal& get_journal() const { return journal_; }
   VolumeGeometry get_geometry() const;
 
-  // The block may be damaged; see is_block_damaged().
+  // The block may be damaged; see is_block_damaged(). Every read can fail; see is_unavailable().
   Task<Result<BlockPin>> pin_block(BlockIndex block, LockMode mode);
   Task<Result<BlockPin>> pin_intact_block(BlockIndex block, LockMode mode);
+  // Pins `block` exclusively and, if it is damaged, stores it in that state. No host then changes
+  // it or uses another copy of it, cached or stored, until a repair replaces it.
+  Task<Result<BlockPin>> freeze_damaged_block(BlockIndex block);
   // Fails with ErrorCode::corruption, and names the remedy, if the block is damaged.
   static Status check_is_intact(const BlockPin& pin);
 
@@ -161,7 +178,8 @@ class MetadataStore {
   }
 
   VolumeSuperblock make_superblock() const;
-  Task<Status> open_superblock();
+  // Returns the error of the read, or else the result of validate_superblock().
+  Task<Result<Status>> open_superblock();
   Status validate_superblock(const VolumeSuperblock& superblock) const;
 
   NodeContext context_;

@@ -27,13 +27,16 @@ Task<> RecoveryCleanup::run_cleanup() {
   for (const auto [host, epoch] : fenced_hosts) {
     if (const Status status = co_await reservations_.return_host_batches(host, epoch); !status) {
       log_error("cannot return the reservations of host {}: {}", host, status.error().message);
+      if (is_unavailable(status)) {
+        cleaned_epochs_.erase(host);
+      }
     }
   }
   if (epoch_sum == cleaned_epoch_sum_) {
     co_return;
   }
   const Status status = co_await maintenance_.finish_interrupted_cleanups();
-  if (!status && status.error().code == ErrorCode::busy) {
+  if (is_unavailable(status) || (!status && status.error().code == ErrorCode::busy)) {
     co_return;
   }
   cleaned_epoch_sum_ = epoch_sum;

@@ -97,6 +97,9 @@ Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex
       group = **found;
     }
     auto bitmap = co_await store_.pin_bitmap(group, LockMode::exclusive);
+    if (is_unavailable(bitmap)) {
+      continue;
+    }
     if (!bitmap) {
       co_return forward_error(bitmap);
     }
@@ -136,7 +139,7 @@ Task<Status> Reservations::add_group_if_free(GroupIndex group, std::vector<Group
   if (bitmap && find_free_bit(bitmap->value, 0, store_.get_geometry().get_group_size(group))) {
     groups.push_back(group);
   }
-  co_return bitmap ? Status{} : forward_error(bitmap);
+  co_return bitmap || is_unavailable(bitmap) ? Status{} : forward_error(bitmap);
 }
 
 Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupIndex group,
@@ -148,6 +151,10 @@ Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupInde
       get_batch_block(identity.host, batch_index), LockMode::exclusive);
   if (!pinned) {
     co_return forward_error(pinned);
+  }
+  if (pinned->value.count != 0) {
+    co_return make_error(ErrorCode::unavailable, "batch {} was unreadable when it was returned",
+                         batch_index);
   }
   if (const Status status = co_await store_.ensure_block_space(pinned->pin); !status) {
     co_return forward_error(status);
@@ -164,8 +171,7 @@ Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupInde
     co_return forward_error(status);
   }
   ReservationBatch& batch = pinned->value;
-  FENCEVOL_CHECK(batch.count == 0 && size > 0 && size <= max_batch_size, "count {}, size {}",
-                 batch.count, size);
+  FENCEVOL_CHECK(size > 0 && size <= max_batch_size, "size {}", size);
   batch.epoch = identity.epoch;
   batch.group = (*found)->group;
   const VolumeGeometry geometry = store_.get_geometry();
@@ -244,7 +250,8 @@ Task<Status> Reservations::return_host_batches(HostId host, HostEpoch epoch_limi
   });
 }
 
-Task<Status> Reservations::for_each_batch(BatchVisitor visit) {
+Task<Status> Reservations::for_each_batch(BatchVisitor visit,
+                                          std::vector<BlockIndex>* damaged_blocks) {
   // The view may not show the newest hosts yet.
   const auto superblock = co_await store_.read_value<VolumeSuperblock>(superblock_index);
   if (!superblock) {
@@ -253,20 +260,24 @@ Task<Status> Reservations::for_each_batch(BatchVisitor visit) {
   const uint32_t batch_count = get_batches_per_host();
   co_return co_await for_each_index(
       uint64_t{superblock->host_count} * batch_count, scan_concurrency, [&](uint64_t index) {
-        return visit_batch(
-            {static_cast<HostId>(index / batch_count), static_cast<uint32_t>(index % batch_count)},
-            visit);
+        const BatchAddress address{static_cast<HostId>(index / batch_count),
+                                   static_cast<uint32_t>(index % batch_count)};
+        return store_.run_with_transient_lock<void>(get_batch_block(address.host, address.index),
+                                                    visit_batch(address, visit, damaged_blocks));
       });
 }
 
-Task<Status> Reservations::visit_batch(BatchAddress address, BatchVisitor& visit) {
-  const auto batch =
-      co_await store_.scan_value<ReservationBatch>(get_batch_block(address.host, address.index));
+Task<Status> Reservations::visit_batch(BatchAddress address, BatchVisitor& visit,
+                                       std::vector<BlockIndex>* damaged_blocks) {
+  const BlockIndex block = get_batch_block(address.host, address.index);
+  const auto batch = co_await store_.pin_value<ReservationBatch>(block, LockMode::shared);
   if (!batch) {
     co_return forward_error(batch);
   }
-  if (batch->count != 0) {
-    visit(address, *batch);
+  if (batch->value.count != 0) {
+    visit(address, batch->value);
+  } else if (damaged_blocks != nullptr && is_block_damaged(batch->pin.get_bytes())) {
+    damaged_blocks->push_back(block);
   }
   co_return {};
 }

@@ -42,7 +42,9 @@ class Reservations {
   Task<Status> return_host_batches(HostId host, HostEpoch epoch_limit = HostEpoch{UINT64_MAX});
 
   // Calls `visit` for each nonempty batch of every host.
-  Task<Status> for_each_batch(BatchVisitor visit);
+  // A damaged batch counts as empty, and is appended to `damaged_blocks`.
+  Task<Status> for_each_batch(BatchVisitor visit,
+                              std::vector<BlockIndex>* damaged_blocks = nullptr);
   Task<Result<FreeSpaceScan>> scan_free_space();
 
   uint32_t get_batches_per_host() const {
@@ -66,7 +68,8 @@ class Reservations {
   Task<Result<std::optional<GroupIndex>>> find_free_group(GroupIndex start);
   Task<Status> add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups);
   Task<Status> zero_batch(ReservationBatch batch);
-  Task<Status> visit_batch(BatchAddress address, BatchVisitor& visit);
+  Task<Status> visit_batch(BatchAddress address, BatchVisitor& visit,
+                           std::vector<BlockIndex>* damaged_blocks);
   // Returns the sum of the versions of all bitmap blocks.
   Task<Result<uint64_t>> scan_bitmaps(FreeSpaceScan& scan);
   Task<Status> scan_bitmap(GroupIndex group, FreeSpaceScan& scan, uint64_t& version_sum);

@@ -9,14 +9,19 @@ namespace {
 
 constexpr size_t extent_concurrency = 16;
 
+bool is_block_error(const Error& error) {
+  return error.code == ErrorCode::corruption || error.code == ErrorCode::unavailable;
+}
+
 Task<Status> read_available_block(MetadataReader& reader, BlockIndex block,
                                   MutableByteView output) {
   const BlockSet blocks = BlockSet::make_single(block);
   const Result<Bytes> data = co_await reader.read_blocks(blocks);
   if (data) {
     std::ranges::copy(*data, output.begin());
-  } else if (data.error().code == ErrorCode::corruption) {
-    set_block_state(output, BlockState::lost);
+  } else if (is_block_error(data.error())) {
+    const bool is_lost = data.error().code == ErrorCode::corruption;
+    set_block_state(output, is_lost ? BlockState::lost : BlockState::unavailable);
   } else {
     co_return forward_error(data);
   }
@@ -38,7 +43,7 @@ Task<Status> scan_extent(MetadataReader& reader, BlockSet blocks,
 
 Task<Result<Bytes>> read_available_blocks(MetadataReader& reader, BlockSet blocks) {
   if (Result<Bytes> data = co_await reader.read_blocks(blocks);
-      data || data.error().code != ErrorCode::corruption) {
+      data || !is_block_error(data.error())) {
     co_return data;
   }
   Bytes data(size_t{blocks.mask.count_blocks()} * block_size);

@@ -13,11 +13,12 @@ class MetadataReader {
   virtual ~MetadataReader() = default;
 
   // Returns the blocks, ascending and packed. A block that was never written is all zeros. Fails
-  // with ErrorCode::corruption if one of them has no intact copy.
+  // as PrimaryLog::read() does, or with another code if the shard cannot be read at all.
   virtual Task<Result<Bytes>> read_blocks(BlockSet blocks) = 0;
 };
 
-// As MetadataReader::read_blocks(), but an unreadable block is empty and in BlockState::lost.
+// As MetadataReader::read_blocks(), but an unreadable block is empty, and in BlockState::lost or
+// unavailable.
 Task<Result<Bytes>> read_available_blocks(MetadataReader& reader, BlockSet blocks);
 
 // Calls `visit` with the index and the contents of each of `blocks`, in any order.

@@ -1,6 +1,5 @@
 #include "target/fencing/host_fencer.h"
 
-#include "base/check.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "protocol/byte_range.h"
@@ -9,18 +8,25 @@
 namespace fencevol {
 namespace {
 
+constexpr Duration replay_retry_interval = 500ms;
+
 // Collects the replay's writes. The fenced host still holds the lock of every block that needs
 // one, so the blocks cannot change before the writes are appended.
 class CollectingStorage final : public ReplayStorage {
  public:
-  explicit CollectingStorage(PrimaryLog& log) : log_(log) {}
+  CollectingStorage(PrimaryLog& log, bool abandons_unavailable_blocks)
+      : log_(log), abandons_unavailable_blocks_(abandons_unavailable_blocks) {}
 
   Task<Result<Bytes>> read_blocks(BlockSet blocks) override {
-    co_return co_await await_callback<Result<Bytes>>([&](auto done) {
+    Result<Bytes> result = co_await await_callback<Result<Bytes>>([&](auto done) {
       log_.read(blocks, [mask = blocks.mask, done](const Result<BlockData>& contents) {
         done(contents.map([&](const BlockData& data) { return expand_blocks(data, mask); }));
       });
     });
+    if (!result && abandons_unavailable_blocks_) {
+      result.error().code = ErrorCode::corruption;
+    }
+    co_return result;
   }
 
   void write_block(BlockIndex block, ByteView data) override {
@@ -31,8 +37,22 @@ class CollectingStorage final : public ReplayStorage {
 
  private:
   PrimaryLog& log_;
+  bool abandons_unavailable_blocks_;
   std::map<BlockIndex, Bytes> writes_;
 };
+
+Status check_marks_are_final(const std::map<BlockIndex, Bytes>& marks,
+                             const ReplaySummary& summary) {
+  if (summary.is_journal_unavailable && !marks.empty()) {
+    return make_error(ErrorCode::unavailable, "a block of its journal cannot be read");
+  }
+  for (const auto& [block, data] : marks) {
+    if (get_block_state(data) == BlockState::unavailable) {
+      return make_error(ErrorCode::unavailable, "metadata block {} cannot be read", block);
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -68,6 +88,40 @@ std::vector<HostIdentity> HostFencer::list_fenced_hosts() const {
   return hosts;
 }
 
+std::string HostFencer::get_waiting_reason() const {
+  for (const auto& [host, fence] : fences_) {
+    if (!fence.is_complete && !fence.waiting_reason.empty()) {
+      return fence.waiting_reason;
+    }
+  }
+  return {};
+}
+
+bool HostFencer::abandon_unavailable_blocks() {
+  for (auto& [host, fence] : fences_) {
+    fence.abandons_unavailable_blocks = !fence.waiting_reason.empty();
+  }
+  return !get_waiting_reason().empty();
+}
+
+void HostFencer::record_earlier_replays(const View& view) {
+  if (shard_ != metadata_shard || is_paused_) {
+    return;
+  }
+  std::vector<FinishReplay> records;
+  for (const auto& [host, record] : log_.get_state().hosts) {
+    // A rollback leaves each host `fencing` until this log has its replay.
+    if (const HostEntry* entry = view.find_host(host);
+        entry != nullptr && entry->state != HostState::fencing &&
+        entry->epoch > record.fenced_epoch && record.fenced_epoch > record.replayed_epoch) {
+      records.push_back({host, record.fenced_epoch});
+    }
+  }
+  for (const FinishReplay& record : records) {
+    log_.append({}, record, {});
+  }
+}
+
 void HostFencer::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   changed_.notify_all();
@@ -83,62 +137,92 @@ Task<> HostFencer::fence_host(HostIdentity host, std::string host_name) {
     log_.append({}, FenceHost{host.host, host.epoch}, {});
   }
   co_await commit_log();
-  // I23: after an override, the log can end within an earlier epoch of the host.
-  if (const HostEpoch epoch = log_.get_state().hosts.at(host.host).slot_epoch;
-      epoch != HostEpoch{}) {
-    host.epoch = epoch;
-  }
-  if (shard_ == metadata_shard) {
+  if (shard_ == metadata_shard && !log_.get_state().is_replayed(host.host, host.epoch)) {
     co_await replay_host_journal(host, std::move(host_name));
+    co_await wait_until_unpaused();
+    log_.append({}, FinishReplay{host.host, host.epoch}, {});
+    co_await commit_log();
   }
   fences_.at(host.host).is_complete = true;
   on_fenced_();
 }
 
 Task<> HostFencer::replay_host_journal(HostIdentity host, std::string host_name) {
-  CollectingStorage storage(log_);
-  const Result<ReplaySummary> result = co_await replay_journal(storage, host);
-  if (!result) {
-    log_error("cannot replay the journal of {}: {}", host_name, result.error().message);
+  // I23: after an override, the log can end within an earlier epoch of the host.
+  if (const HostEpoch epoch = log_.get_state().hosts.at(host.host).slot_epoch;
+      epoch != HostEpoch{}) {
+    host.epoch = epoch;
   }
-  const ReplaySummary summary = result.value_or(ReplaySummary{.is_truncated = true});
-  co_await wait_until_unpaused();
-  append_writes(storage.get_writes());
-  co_await commit_log();
+  ReplaySummary total;
+  Result<size_t> marked_count = 0;
+  // I19: a repair may have reused the versions of the deltas that an earlier replay has missed.
+  while (!log_.get_state().is_replayed(host.host, host.epoch)) {
+    marked_count = co_await attempt_replay(host, total);
+    if (marked_count) {
+      break;
+    }
+    increment_counter<"shard.replay_waited">();
+    const std::string reason = fmt::format(
+        "the fence of {} waits, because {}; start the other target, or give the block up with "
+        "`fencevol check --repair --allow-degraded`",
+        host_name, marked_count.error().message);
+    if (std::exchange(fences_.at(host.host).waiting_reason, reason).empty()) {
+      context_.events.record_event("replay_waiting", host_name, reason);
+    }
+    co_await sleep_for(context_.loop, replay_retry_interval);
+  }
   context_.events.record_event(
       "replay", host_name,
       fmt::format("epoch {}: {} transactions, {} blocks written", host.epoch,
-                  summary.transaction_count, summary.written_block_count));
-  if (!summary.is_truncated && summary.lost_blocks.empty()) {
-    co_return;
-  }
-  if (const size_t block_count = co_await mark_damaged_blocks(host, summary); block_count != 0) {
+                  total.transaction_count, total.written_block_count));
+  if (*marked_count != 0) {
     context_.events.record_event(
         "corruption", std::move(host_name),
         fmt::format("epoch {}: {} metadata blocks may lack changes of its journal; run `fencevol "
                     "check --repair`",
-                    host.epoch, block_count));
+                    host.epoch, *marked_count));
   }
 }
 
 // A block that the fenced host has released has all of its changes. Another host's lock or write
 // proves that, and such a write must not be overwritten.
-Task<size_t> HostFencer::mark_damaged_blocks(HostIdentity host, const ReplaySummary& summary) {
-  const std::set<BlockIndex>& written_blocks = concurrent_writes_[host.host];
+Task<Result<size_t>> HostFencer::attempt_replay(HostIdentity host, ReplaySummary& total) {
+  std::set<BlockIndex>& written_blocks = concurrent_writes_[host.host] = {};
   co_await commit_log();
-  CollectingStorage storage(log_);
-  Result<std::map<BlockIndex, Bytes>> marked = co_await make_damage_marks(
-      storage, log_.list_mapped_blocks(), host, summary, log_.get_state().position.lsn);
-  // PrimaryLog::read() fails only for a block without an intact copy, which the scan tolerates.
-  FENCEVOL_CHECK(marked, "{}", marked.error().message);
+  CollectingStorage storage(log_, fences_.at(host.host).abandons_unavailable_blocks);
+  const Result<ReplaySummary> result = co_await replay_journal(storage, host);
+  if (!result) {
+    log_error("cannot replay the journal of host {}: {}", host.host, result.error().message);
+  }
+  const ReplaySummary summary = result.value_or(ReplaySummary{.is_truncated = true});
+  total.transaction_count += summary.transaction_count;
+  total.written_block_count += summary.written_block_count;
   co_await wait_until_unpaused();
-  std::erase_if(*marked, [&](const auto& block) {
+  append_writes(storage.get_writes());
+  std::erase_if(written_blocks,
+                [&storage](BlockIndex block) { return storage.get_writes().contains(block); });
+  co_await commit_log();
+
+  std::vector<BlockSet> stored_blocks;
+  if (summary.is_truncated) {
+    stored_blocks = log_.list_mapped_blocks();
+  }
+  Result<std::map<BlockIndex, Bytes>> marks = co_await make_damage_marks(
+      storage, std::move(stored_blocks), host, summary, log_.get_state().position.lsn);
+  if (!marks) {
+    co_return forward_error(marks);
+  }
+  co_await wait_until_unpaused();
+  std::erase_if(*marks, [&](const auto& block) {
     return written_blocks.contains(block.first) || !may_hold_lock_(host.host, block.first);
   });
   concurrent_writes_.erase(host.host);
-  append_writes(*marked);
+  if (const Status status = check_marks_are_final(*marks, summary); !status) {
+    co_return forward_error(status);
+  }
+  append_writes(*marks);
   co_await commit_log();
-  co_return marked->size();
+  co_return marks->size();
 }
 
 void HostFencer::on_host_write(std::span<const BlockIndex> blocks) {

@@ -25,6 +25,14 @@ class HostFencer {
   // The view shows that the epoch has ended.
   void forget_host(HostId host);
   std::vector<HostIdentity> list_fenced_hosts() const;
+  // Empty unless a replay waits for a block that is unavailable.
+  std::string get_waiting_reason() const;
+  // On an operator's order: each replay that waits takes its unavailable blocks as lost. Returns
+  // whether one still waits.
+  bool abandon_unavailable_blocks();
+  // Appends FinishReplay for the fences that a release without that record has completed. Requires
+  // that the log is verified.
+  void record_earlier_replays(const View& view);
 
   void set_paused(bool is_paused);
   void on_commit() { changed_.notify_all(); }
@@ -34,13 +42,16 @@ class HostFencer {
   struct Fence {
     HostEpoch epoch{};
     bool is_complete = false;
+    std::string waiting_reason;
+    bool abandons_unavailable_blocks = false;
     TaskScope task;
   };
 
   Task<> fence_host(HostIdentity host, std::string host_name);
   Task<> replay_host_journal(HostIdentity host, std::string host_name);
-  // Returns the number of blocks that it has marked.
-  Task<size_t> mark_damaged_blocks(HostIdentity host, const ReplaySummary& summary);
+  // Returns the number of blocks that it has marked as damaged, and adds its counts to `total`. A
+  // failure leaves a prefix of the journal applied, and nothing marked.
+  Task<Result<size_t>> attempt_replay(HostIdentity host, ReplaySummary& total);
   void append_writes(const std::map<BlockIndex, Bytes>& blocks);
   Task<> wait_until_unpaused();
   Task<> commit_log();
@@ -51,7 +62,7 @@ class HostFencer {
   Callback<> before_append_;
   Callback<> on_fenced_;
   LockPredicate may_hold_lock_;
-  // For each running mark_damaged_blocks(), the blocks that were written since its start.
+  // For each running attempt_replay(), the blocks that were written since its start.
   std::map<HostId, std::set<BlockIndex>> concurrent_writes_;
   bool is_paused_ = false;
   Condition changed_;

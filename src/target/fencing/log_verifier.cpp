@@ -44,8 +44,9 @@ void LogVerifier::fill_report(const View& view, FencingReport& report) const {
     const HostId host{index};
     if (entry.state != HostState::active) {
       const HostEpoch last_epoch{to_integer(entry.epoch) - 1};
-      report.is_log_verified &=
-          entry.state == HostState::fenced && state.is_fenced(host, last_epoch);
+      report.is_log_verified &= entry.state == HostState::fenced &&
+                                state.is_fenced(host, last_epoch) &&
+                                (shard_ != metadata_shard || state.is_replayed(host, last_epoch));
       continue;
     }
     const auto found = comparisons_.find(host);

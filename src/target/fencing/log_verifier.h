@@ -2,8 +2,9 @@
 //
 // An active host states in its Hello the newest position that it was told. That covers its earlier
 // epochs too, because each Welcome carries a position. A fenced host's writes all precede its fence
-// record. A log that contains these positions and records for every host has lost nothing that was
-// acknowledged, so its override is an ordinary failover.
+// record, and the writes of its replay precede FinishReplay. A log that contains these positions
+// and records for every host has lost nothing that was acknowledged, so its override is an ordinary
+// failover.
 #pragma once
 
 #include <map>

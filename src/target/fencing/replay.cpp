@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -83,21 +84,25 @@ struct RingContents {
 
   std::map<uint64_t, Block> blocks;  // By sequence.
   std::set<uint32_t> unreadable_slots;
+  bool has_unavailable_slot = false;  // Among `unreadable_slots`.
   uint32_t highest_slot = 0;
   JournalPosition replay_position = 0;  // The newest in `blocks`.
 };
 
 struct JournalStream {
   Bytes data;
-  bool is_truncated = false;  // As ReplaySummary::is_truncated.
+  // As in ReplaySummary.
+  bool is_truncated = false;
+  bool is_journal_unavailable = false;
 };
 
 Result<RingContents> parse_ring(BlockImages& ring, HostIdentity host) {
   RingContents contents;
   for (uint32_t slot = 0; slot < max_ring_block_count; ++slot) {
     const ByteView block = ring.get_block(get_ring_begin(host.host) + slot);
-    if (get_block_state(block) == BlockState::lost) {
+    if (const BlockState state = get_block_state(block); is_content_missing(state)) {
       contents.unreadable_slots.insert(slot);
+      contents.has_unavailable_slot |= state == BlockState::unavailable;
       continue;
     }
     const auto parsed = parse_journal_block(block);
@@ -124,6 +129,8 @@ JournalStream assemble_stream(const RingContents& ring) {
     const auto block = ring.blocks.find(sequence);
     if (block == ring.blocks.end()) {
       stream.is_truncated = ring.may_be_unreadable(sequence);
+      // Any newer block can have a replay position beyond the unreadable one.
+      stream.is_journal_unavailable = stream.is_truncated && ring.has_unavailable_slot;
       return stream;
     }
     const ByteView payload = block->second.payload;
@@ -167,8 +174,8 @@ Result<ReplaySummary> apply_records(const std::vector<Record>& records, BlockIma
     bool is_applied = false;
     for (const BlockDelta& delta : record) {
       const MutableByteView block = images.get_block(delta.block);
-      if (get_block_state(block) == BlockState::lost) {
-        summary.lost_blocks.insert(delta.block);
+      if (const BlockState state = get_block_state(block); is_content_missing(state)) {
+        summary.skipped_blocks[delta.block] = state;
         continue;
       }
       const uint64_t version = get_block_version(block);
@@ -229,6 +236,7 @@ Task<Result<ReplaySummary>> replay_journal(ReplayStorage& storage, HostIdentity 
   Result<ReplaySummary> summary = apply_records(*records, images, storage);
   if (summary) {
     summary->is_truncated = stream->is_truncated;
+    summary->is_journal_unavailable = stream->is_journal_unavailable;
   }
   co_return summary;
 }

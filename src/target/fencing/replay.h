@@ -1,7 +1,7 @@
 // Replay of a fenced host's journal, on the primary of the metadata shard (I19, I20).
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "target/fencing/block_scan.h"
 
@@ -18,7 +18,10 @@ struct ReplaySummary {
   uint64_t written_block_count = 0;
   // The replay ended at an unreadable journal block, which may have held committed transactions.
   bool is_truncated = false;
-  std::set<BlockIndex> lost_blocks;  // Unreadable blocks that the replayed transactions change.
+  // With `is_truncated`: that journal block may have a copy, so a later replay may get further.
+  bool is_journal_unavailable = false;
+  // The lost or unavailable blocks that the replayed transactions change.
+  std::map<BlockIndex, BlockState> skipped_blocks;
 };
 
 // Requires that the host's fence record is committed. Idempotent, also after an interruption.

@@ -20,9 +20,7 @@ bool is_well_formed(const FetchedBlocks& copies, const BlockMask& requested) {
 }  // namespace
 
 Status RepairedRead::get_status(ShardId shard, ExtentIndex extent) const {
-  // The readers of the metadata shard do not handle ErrorCode::unavailable yet.
-  if (const BlockMask unavailable = unreadable | unproven;
-      !unavailable.is_empty() && shard != metadata_shard) {
+  if (const BlockMask unavailable = unreadable | unproven; !unavailable.is_empty()) {
     return make_error(ErrorCode::unavailable,
                       "{} blocks in extent {} of shard {} have no readable copy now: a target has "
                       "read errors or is not in sync",

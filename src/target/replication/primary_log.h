@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "base/callback.h"
 #include "base/error.h"
@@ -76,6 +77,8 @@ class ShardService {
   // For an operator. The report's rates cover the time since the start of the sample.
   virtual void start_lock_sample() = 0;
   virtual ShardLockReport finish_lock_sample() = 0;
+  // As AbandonBlocksRequest. Returns whether a fence still waits.
+  virtual bool abandon_unavailable_blocks(std::span<const BlockIndex> blocks) = 0;
 };
 
 using ShardServiceFactory =

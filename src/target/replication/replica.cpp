@@ -340,7 +340,8 @@ Result<std::vector<BlockSet>> Replica::list_blocks_as_primary() const {
 
 void Replica::read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done) {
   if (const Status status = check_is_serving(); !status) {
-    done(forward_error(status));
+    // ErrorCode::unavailable would describe the blocks.
+    done(make_error(ErrorCode::stale, "{}", status.error().message));
     return;
   }
   repairer_.read_blocks(blocks, [shard = core_.shard, blocks,

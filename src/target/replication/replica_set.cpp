@@ -209,6 +209,19 @@ Task<Result<Bytes>> ReplicaSet::read_metadata_blocks(BlockSet blocks) {
   co_return results ? std::move(results->at(to_integer(metadata_shard))) : forward_error(results);
 }
 
+Task<Result<bool>> ReplicaSet::abandon_metadata_blocks(std::vector<BlockIndex> blocks) {
+  const auto abandon_blocks = [blocks = std::move(blocks)](Replica& replica, auto done) {
+    ShardService* service = replica.get_service();
+    if (service == nullptr || replica.get_shard() != metadata_shard) {
+      done(make_error(ErrorCode::unavailable, "the target does not serve the metadata shard"));
+    } else {
+      done(service->abandon_unavailable_blocks(blocks));
+    }
+  };
+  auto results = co_await call_replicas<Result<bool>>(abandon_blocks);
+  co_return results ? std::move(results->at(to_integer(metadata_shard))) : forward_error(results);
+}
+
 std::optional<StoreStatistics> ReplicaSet::get_store_statistics() const {
   return store_ ? std::optional(store_->get_statistics()) : std::nullopt;
 }

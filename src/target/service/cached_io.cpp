@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "cluster/journal_format.h"
 #include "cluster/metadata_block.h"
 
 namespace fencevol {
@@ -25,12 +26,28 @@ Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
     return {};
   }
   // A host can pin the image of a lost metadata block, and so replace it.
-  log_.read(request.blocks, [this, send_reply,
-                             mask = request.blocks.mask](const Result<BlockData>& contents) {
-    const Bytes image = contents ? Bytes() : make_lost_block(log_.get_state().position.lsn);
-    send_reply(contents.value_or(BlockData{mask, image}));
-  });
+  log_.read(request.blocks,
+            [this, send_reply, blocks = request.blocks](const Result<BlockData>& contents) {
+              blocks.mask.for_each_block([&](uint32_t offset) {
+                const BlockIndex block = blocks.get_block(offset);
+                if (contents) {
+                  abandoned_blocks_.erase(block);
+                }
+                if (contents || !is_block_lost(block, contents.error())) {
+                  send_reply(contents);
+                  return;
+                }
+                const Bytes image = make_lost_block(log_.get_state().position.lsn);
+                send_reply(BlockData{blocks.mask, image});
+              });
+            });
   return {};
+}
+
+// A host reads only those blocks of its ring that an earlier, ended epoch has written.
+bool CachedIo::is_block_lost(BlockIndex block, const Error& read_error) const {
+  return read_error.code == ErrorCode::corruption || is_journal_block(block) ||
+         abandoned_blocks_.contains(block);
 }
 
 Status CachedIo::handle_write(HostIdentity host, WriteRequest& request) {
@@ -39,6 +56,9 @@ Status CachedIo::handle_write(HostIdentity host, WriteRequest& request) {
       request.data.size() != block_count * block_size) {
     return make_error(ErrorCode::protocol_violation, "host {} writes {} bytes to {} blocks",
                       host.host, request.data.size(), block_count);
+  }
+  for (size_t index = 0; index < block_count && !abandoned_blocks_.empty(); ++index) {
+    abandoned_blocks_.erase(request.blocks[index]);
   }
   return append_record(host, request.sequence, WriteBlocks{std::move(request.blocks)},
                        request.data);

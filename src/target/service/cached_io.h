@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "target/locks/lock_master.h"
 #include "target/space/space_account.h"
@@ -18,6 +19,12 @@ class CachedIo {
   Status handle_write(HostIdentity host, WriteRequest& request);
   Status handle_zero(HostIdentity host, const ZeroRequest& request);
 
+  // On an operator's order: each of `blocks` counts as lost, until it is written or becomes
+  // readable.
+  void abandon_unavailable_blocks(std::span<const BlockIndex> blocks) {
+    abandoned_blocks_.insert(blocks.begin(), blocks.end());
+  }
+
   bool has_pending_read(HostId host) const;
   // No reply to an earlier request of `host` is sent afterwards.
   void cancel_requests(HostId host) { ++session_numbers_[host]; }
@@ -33,6 +40,7 @@ class CachedIo {
     uint64_t block_count = 0;
   };
 
+  bool is_block_lost(BlockIndex block, const Error& read_error) const;
   Status append_record(HostIdentity host, uint64_t sequence, RecordBody body, ByteView data);
   bool is_covered_by_locks(HostId host, const RecordBody& body) const;
 
@@ -43,6 +51,7 @@ class CachedIo {
   boost::unordered_flat_map<HostId, uint64_t> session_numbers_;
   boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
   std::deque<PendingWrite> pending_writes_;
+  std::set<BlockIndex> abandoned_blocks_;
 };
 
 }  // namespace fencevol

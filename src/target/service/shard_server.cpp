@@ -106,6 +106,11 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     report_timer_->start(0ns);
   }
 
+  bool abandon_unavailable_blocks(std::span<const BlockIndex> blocks) override {
+    cached_io_.abandon_unavailable_blocks(blocks);
+    return fencer_.abandon_unavailable_blocks();
+  }
+
   void set_paused(bool is_paused) override {
     is_paused_ = is_paused;
     direct_.set_paused(is_paused);
@@ -134,13 +139,19 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     const auto holds_lock = [&](const auto& other) {
       return locks_.holds_lock(other.first, blocks, LockMode::shared);
     };
+    const bool are_locks_unknown =
+        unreclaimed_hosts_.contains(host) ||
+        std::ranges::count(unreplayed_hosts_, host, &HostIdentity::host) != 0;
     return locks_.holds_lock(host, blocks, LockMode::exclusive) ||
-           (unreclaimed_hosts_.contains(host) && std::ranges::none_of(host_epochs_, holds_lock));
+           (are_locks_unknown && std::ranges::none_of(host_epochs_, holds_lock));
   }
 
   void start_serving() {
     sessions_.start_accepting();
     on_view(view_);
+    if (!view_->is_unverified(shard_)) {
+      fencer_.record_earlier_replays(*view_);
+    }
     last_tick_time_ = context_.loop.get_time();
     run_tick();
   }
@@ -426,6 +437,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     const BlockerTracker::Blockers blockers = blockers_.classify_hosts(std::move(awaited), now);
     FencingReport report{fencer_.list_fenced_hosts(), get_identities(blockers.awaited),
                          get_identities(blockers.unresponsive)};
+    report.waiting_reason = fencer_.get_waiting_reason();
     verifier_.fill_report(*view_, report);
     log_.set_fencing_report(std::move(report));
   }

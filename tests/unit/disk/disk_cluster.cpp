@@ -53,16 +53,26 @@ void DiskCluster::crash_host(size_t host) {
 }
 
 void DiskCluster::fence_host(size_t host) {
+  start_fence(host);
+  finish_fence(host);
+}
+
+void DiskCluster::start_fence(size_t host) {
   crash_host(host);
-  HostEntry& entry = view.hosts[host];
-  entry.state = HostState::fencing;
+  view.hosts[host].state = HostState::fencing;
   publish_view();
-  const HostIdentity identity{static_cast<HostId>(host), entry.epoch};
-  ASSERT_TRUE(simulator.run_until([&] {
-    return std::ranges::all_of(logs, [&](const auto& log) {
-      return std::ranges::count(log->report.fenced_hosts, identity) != 0;
-    });
-  }));
+}
+
+bool DiskCluster::is_fence_reported(size_t host) const {
+  const HostIdentity identity{static_cast<HostId>(host), view.hosts[host].epoch};
+  return std::ranges::all_of(logs, [&](const auto& log) {
+    return std::ranges::count(log->report.fenced_hosts, identity) != 0;
+  });
+}
+
+void DiskCluster::finish_fence(size_t host) {
+  ASSERT_TRUE(simulator.run_until([&] { return is_fence_reported(host); }));
+  HostEntry& entry = view.hosts[host];
   entry.state = HostState::fenced;
   entry.epoch = get_next(entry.epoch);
   publish_view();

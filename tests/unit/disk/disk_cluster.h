@@ -42,6 +42,10 @@ class DiskCluster {
   void crash_host(size_t host);
   // Crashes the host, and completes its fencing with the journal replay.
   void fence_host(size_t host);
+  // The two halves of fence_host().
+  void start_fence(size_t host);
+  void finish_fence(size_t host);
+  bool is_fence_reported(size_t host) const;
   void stop_host(size_t host);
   void restart_primary(ShardId shard, bool keeps_tail);
   void publish_view();

@@ -158,6 +158,38 @@ TEST_F(ReusedExtents, ExtentsWhoseStampsDoNotFitAreFreed) {
   expect_no_problem();
 }
 
+TEST_F(ReusedExtents, AnIncompleteMapDoesNotBlockTheRecoveryOfAFullStore) {
+  cluster.restart_hosts();
+  MemoryLog::Snapshot metadata = cluster.logs[0]->take_snapshot();
+  const BlockIndex map = get_map_block(cluster.list_disks(0).front().id, 0);
+  set_block_state(metadata.blocks.at(map), BlockState::incomplete);
+  cluster.logs[1]->capacity = 0;
+  cluster.roll_back({metadata, blank[1]});
+  const DiskCheckReport report = cluster.check_metadata(0);
+  EXPECT_EQ(report.mapped_extent_count, 0U);
+  EXPECT_EQ(report.lost_data.size(), 1U);
+}
+
+TEST(FullStoreTest, ARepairNeedsNoSpaceForTheStampsOfEmptyExtents) {
+  MixedShards cluster;
+  cluster.logs[1]->capacity = 0;
+  DiskHandle& disk = cluster.create_and_open_disk(0, "disk", disk_size);
+  EXPECT_EQ(get_error_code(cluster.write_extents(disk, 0, 1, 1)), ErrorCode::no_space);
+  EXPECT_TRUE(cluster.run_operation<Result<RepairReport>>(
+      [&](auto done) { cluster.get_manager(1).repair_metadata({}, done); }));
+}
+
+TEST(FullStoreTest, APartialBlockWithoutDataIsTrimmed) {
+  MixedShards cluster;
+  cluster.logs[1]->capacity = 2;  // The stamps, and one block.
+  DiskHandle& disk = cluster.create_and_open_disk(0, "disk", disk_size);
+  EXPECT_TRUE(cluster.write_extents(disk, 0, 1, 1));
+  cluster.flush_disk(disk);
+  EXPECT_EQ(get_error_code(cluster.write_bytes(disk, block_size, {1})), ErrorCode::no_space);
+  EXPECT_TRUE(cluster.zero_range(disk, 512, 3 * block_size, true));
+  EXPECT_EQ(cluster.read_bytes(disk, 511, 2), (Bytes{1, 0}));
+}
+
 // Each rollback takes every shard from a random instant of any earlier history.
 class RandomRollbacks {
  public:

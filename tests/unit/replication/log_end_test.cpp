@@ -18,13 +18,24 @@ class LogEndFault : public testing::TestWithParam<uint64_t> {
     return disk.get_file(disk.list_files().front());
   }
 
-  // Commits records that the monitors' floor of two copies does not cover yet.
+  // Commits records that neither the monitors' floor of two copies, nor a checkpoint of target 0,
+  // covers yet.
   void commit_last_records() {
-    const LogPosition floor = cluster_.get_entry(1).committed_floor;
-    ASSERT_TRUE(
-        cluster_.wait_until([&] { return cluster_.get_entry(1).committed_floor != floor; }));
-    old_files_ = {get_file(0), get_file(1)};
-    cluster_.run_for(100ms);
+    const auto get_checkpoint_progress = [this] {
+      const StoreStatistics statistics = cluster_.get_replicas(0).get_store_statistics().value();
+      return std::pair(statistics.checkpoint_count, statistics.checkpoint_bytes);
+    };
+    while (true) {
+      const LogPosition floor = cluster_.get_entry(1).committed_floor;
+      ASSERT_TRUE(
+          cluster_.wait_until([&] { return cluster_.get_entry(1).committed_floor != floor; }));
+      old_files_ = {get_file(0), get_file(1)};
+      const auto progress = get_checkpoint_progress();
+      cluster_.run_for(100ms);
+      if (get_checkpoint_progress() == progress) {
+        return;
+      }
+    }
   }
 
   // Returns the offsets of the pages that were written since commit_last_records() began to wait.

@@ -78,6 +78,7 @@ class OracleService final : public ShardService {
   void set_paused(bool is_paused) override { is_paused_ = is_paused; }
   void start_lock_sample() override {}
   ShardLockReport finish_lock_sample() override { return {}; }
+  bool abandon_unavailable_blocks(std::span<const BlockIndex> /*blocks*/) override { return false; }
 
  private:
   void run_operation();

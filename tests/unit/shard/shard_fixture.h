@@ -54,9 +54,20 @@ class MemoryLog final : public PrimaryLog {
       return;
     }
     bool is_corrupt = blocks.mask.intersects(corrupt_blocks);
+    bool is_unavailable = false;
     blocks.mask.for_each_block([&](uint32_t offset) {
-      is_corrupt |= unreadable_blocks.contains(blocks.get_block(offset));
+      const BlockIndex block = blocks.get_block(offset);
+      is_corrupt |= unreadable_blocks.contains(block);
+      is_unavailable |= unavailable_blocks.contains(block);
+      if (on_block_read) {
+        on_block_read(block);
+      }
     });
+    if (is_unavailable) {
+      done(
+          make_error(ErrorCode::unavailable, "a block of extent {} is unavailable", blocks.extent));
+      return;
+    }
     if (is_corrupt) {
       done(make_error(ErrorCode::corruption, "a block of extent {} is corrupt", blocks.extent));
       return;
@@ -174,9 +185,11 @@ class MemoryLog final : public PrimaryLog {
   bool is_quota_frozen = false;
   bool refuses_writes = false;
   uint64_t read_count = 0;
-  bool are_reads_stalled = false;          // Such a read never completes.
-  BlockMask corrupt_blocks;                // Of every extent.
-  std::set<BlockIndex> unreadable_blocks;  // Each until its next write commits.
+  bool are_reads_stalled = false;           // Such a read never completes.
+  BlockMask corrupt_blocks;                 // Of every extent.
+  std::set<BlockIndex> unreadable_blocks;   // Each until its next write commits.
+  std::set<BlockIndex> unavailable_blocks;  // The same, but a copy may exist.
+  Callback<BlockIndex> on_block_read;       // Runs after the read's result is decided.
 
  private:
   void commit_tail() {
@@ -192,6 +205,7 @@ class MemoryLog final : public PrimaryLog {
         const ByteView block = data.subspan(index * block_size, block_size);
         blocks_[write->blocks[index]].assign(block.begin(), block.end());
         unreadable_blocks.erase(write->blocks[index]);
+        unavailable_blocks.erase(write->blocks[index]);
       }
     } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
       zero->blocks.mask.for_each_block(

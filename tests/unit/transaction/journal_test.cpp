@@ -194,7 +194,8 @@ TEST_F(JournalTest, ReplaySkipsAndReportsAnUnreadableMetadataBlock) {
   commit_transactions(3, 0);
   StorageCopy storage(*logs[0]);
   storage.unreadable_blocks = {1};
-  EXPECT_EQ(replay(storage).value().lost_blocks, storage.unreadable_blocks);
+  EXPECT_EQ(replay(storage).value().skipped_blocks,
+            (std::map<BlockIndex, BlockState>{{1, BlockState::lost}}));
   EXPECT_EQ(storage.get_counter(1), 0);
   EXPECT_EQ(storage.get_counter(2), 3);
 }

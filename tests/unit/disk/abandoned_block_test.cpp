@@ -1,0 +1,62 @@
+// `check --repair --allow-degraded`: the operator gives up blocks that stay unavailable.
+#include "unit/disk/repair_fixture.h"
+
+namespace fencevol {
+namespace {
+
+using Ranges = std::vector<DiskRange>;
+
+class AbandonedBlockTest : public testing::Test, public RepairFixture {};
+
+TEST_F(AbandonedBlockTest, AFenceThatWaitsCompletes) {
+  EXPECT_TRUE(write_extents(open_disk(1, "victim"), 10, 14, 7));
+  flush_disk(*hosts[1]->handles.back());
+  logs[0]->unavailable_blocks.insert(get_map_block(victim_id, 0));
+  EXPECT_FALSE(logs[0]->service->abandon_unavailable_blocks({}));
+  start_fence(1);
+  simulator.run_for(2s);
+  EXPECT_NE(logs[0]->report.waiting_reason.find("--allow-degraded"), std::string::npos);
+  EXPECT_TRUE(logs[0]->service->abandon_unavailable_blocks({}));
+  finish_fence(1);
+  EXPECT_EQ(logs[0]->report.waiting_reason, "");
+  EXPECT_EQ(repair_and_check(), (Ranges{{0, map_block_span}}));
+}
+
+TEST_F(AbandonedBlockTest, TheOrderEndsOnceTheBlockIsReadable) {
+  const std::vector<BlockIndex> blocks{get_map_block(victim_id, 0)};
+  logs[0]->service->abandon_unavailable_blocks(blocks);
+  EXPECT_EQ(read_value(open_disk(2, "victim"), 0), victim_value);
+  restart_hosts();
+  logs[0]->unavailable_blocks.insert(blocks.front());
+  EXPECT_EQ(get_error_code(run_repair(0, {blocks})), ErrorCode::unavailable);
+  logs[0]->service->abandon_unavailable_blocks(blocks);
+  EXPECT_TRUE(run_repair(0, {blocks}));
+  EXPECT_EQ(repair_and_check(), (Ranges{{0, map_block_span}}));
+}
+
+TEST_F(AbandonedBlockTest, ADegradedRepairRewritesAnUnavailableCopyOfStamps) {
+  for (GroupIndex group = 0; group < 4; ++group) {
+    const ExtentAddress address = VolumeGeometry{4, 0}.get_stamp_extent(group);
+    if (MemoryLog& log = *logs[to_integer(address.shard)]; log.count_data_blocks() != 0) {
+      log.unavailable_blocks.insert(address.extent * blocks_per_extent);
+    }
+  }
+  EXPECT_EQ(get_error_code(run_repair(0, {})), ErrorCode::unavailable);
+  EXPECT_TRUE(run_repair(0, {.allows_degraded = true}));
+  EXPECT_EQ(repair_and_check(), Ranges());
+}
+
+// The log of an earlier release has fence records without FinishReplay.
+TEST_F(AbandonedBlockTest, APrimaryRecordsTheReplaysOfAnEarlierRelease) {
+  simulator.run_for(100ms);
+  MemoryLog::Snapshot snapshot = logs[0]->take_snapshot();
+  snapshot.state.hosts.at(HostId{1}).replayed_epoch = {};
+  logs[0]->restore_snapshot(snapshot);
+  restart_primary(metadata_shard, false);
+  simulator.run_for(100ms);
+  EXPECT_TRUE(logs[0]->get_state().is_replayed(HostId{1}, HostEpoch{1}));
+  EXPECT_FALSE(logs[0]->get_state().is_replayed(HostId{1}, HostEpoch{2}));
+}
+
+}  // namespace
+}  // namespace fencevol
