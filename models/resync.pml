@@ -5,7 +5,8 @@
 // Each of the two blocks stands for an extent. A read returns the version at its start and
 // completes at any later time. The session may break once; the joiner then keeps whatever it has
 // installed. The source may drop its uncommitted record, as a restart does. The cursor may be
-// rewound once; the blocks that it had passed are then compared with the LSN of the rewind.
+// rewound once; the blocks that it had passed are then compared with the LSN of the rewind. The
+// source may send its cursor once; the next session continues from it if the joiner has received it.
 //
 // variant: NO_FORWARDING         records that commit behind the cursor are not sent
 // variant: KEEP_SUPERSEDED_READ  a read is sent although a newer version was forwarded
@@ -13,12 +14,14 @@
 // variant: FORWARD_UNCOMMITTED   records are forwarded when they are appended
 // variant: ADVANCE_BASE_EARLY    an interrupted resync continues from the LSN at which it began
 // variant: REWIND_SKIPS_DISCARDS a full copy leaves out discards even after a rewind
+// variant: CURSOR_BEFORE_DATA    a saved cursor overtakes the blocks that were sent before it
 // variant: REWIND_PAST_READS     a rewind counts a block as passed although its read is dropped
 
 #define BLOCK_COUNT 2
 #define MAX_RECORDS 3
 #define DISCARDED 0
 #define INITIAL 100
+#define FIRST_UNSENT (is_reading[0] -> 0 : (is_reading[1] -> 1 : cursor))
 
 byte source[BLOCK_COUNT] = INITIAL;
 byte changed_lsn[BLOCK_COUNT];
@@ -41,8 +44,12 @@ bool was_rewound;
 byte passed_end;
 byte rewind_lsn;
 byte start_lsn;
+bool was_cursor_sent;
+bool has_cursor;  // On the joiner.
+byte saved_end;
+byte saved_lsn;
 
-chan link = [MAX_RECORDS + 2 * BLOCK_COUNT] of { byte, byte };
+chan link = [MAX_RECORDS + 2 * BLOCK_COUNT + 1] of { byte, byte };
 byte block;
 byte value;
 
@@ -87,7 +94,7 @@ inline advance_cursor() {
 #ifdef REWIND_SKIPS_DISCARDS
   :: else -> is_reading[cursor] = source[cursor] != DISCARDED
 #else
-  :: else -> is_reading[cursor] = source[cursor] != DISCARDED || was_rewound
+  :: else -> is_reading[cursor] = source[cursor] != DISCARDED || was_rewound || has_cursor
 #endif
   fi;
 #ifdef SKIP_DISCARDS
@@ -106,7 +113,7 @@ inline begin_session() {
   is_copying = true;
   start_lsn = committed_lsn;
   if
-  :: is_full_copy -> joiner[0] = DISCARDED; joiner[1] = DISCARDED
+  :: is_full_copy && !has_cursor -> joiner[0] = DISCARDED; joiner[1] = DISCARDED
   :: else
   fi
 }
@@ -117,17 +124,39 @@ inline rewind_cursor() {
 #ifdef REWIND_PAST_READS
   passed_end = cursor;
 #else
-  passed_end = (is_reading[0] -> 0 : (is_reading[1] -> 1 : cursor));
+  passed_end = FIRST_UNSENT;
 #endif
   cursor = 0;
   is_reading[0] = false;
   is_reading[1] = false
 }
 
+// A message with a block index from BLOCK_COUNT on is a cursor.
+inline save_cursor() {
+  was_cursor_sent = true;
+#ifdef CURSOR_BEFORE_DATA
+  has_cursor = true;
+  saved_end = FIRST_UNSENT;
+  saved_lsn = committed_lsn
+#else
+  link ! BLOCK_COUNT + FIRST_UNSENT, committed_lsn
+#endif
+}
+
+inline apply_message() {
+  if
+  :: block < BLOCK_COUNT -> joiner[block] = value
+  :: else -> has_cursor = true; saved_end = block - BLOCK_COUNT; saved_lsn = value
+  fi;
+  block = 0;
+  value = 0
+}
+
 inline break_session() {
   was_interrupted = true;
   is_copying = false;
-  passed_end = 0;
+  passed_end = saved_end;
+  rewind_lsn = saved_lsn;
   cursor = 0;
   is_reading[0] = false;
   is_reading[1] = false;
@@ -153,7 +182,8 @@ init {
   :: atomic { is_copying && cursor < BLOCK_COUNT -> advance_cursor() }
   :: atomic { is_reading[0] -> finish_read(0) }
   :: atomic { is_reading[1] -> finish_read(1) }
-  :: atomic { link ? block, value -> joiner[block] = value; block = 0; value = 0 }
+  :: atomic { link ? block, value -> apply_message() }
+  :: atomic { is_copying && !was_interrupted && !was_cursor_sent -> save_cursor() }
   :: atomic { is_copying && !was_rewound -> rewind_cursor() }
   :: atomic { is_copying && !was_interrupted -> break_session() }
   :: atomic {

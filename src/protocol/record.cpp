@@ -10,6 +10,7 @@ void ShardState::apply_record(const RecordHeader& header) {
   FENCEVOL_CHECK(header.position.lsn == position.lsn + 1 && header.position.epoch >= position.epoch,
                  "record {}/{} follows {}/{}", header.position.epoch, header.position.lsn,
                  position.epoch, position.lsn);
+  resync_cursor.reset();
   if (header.position.epoch != position.epoch) {
     epoch_starts.push_back(header.position);
   }

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <map>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -92,6 +93,16 @@ struct HostRecord {
   HostEpoch replayed_epoch{};  // The highest of a FinishReplay record.
 };
 
+// How far a resync has copied a shard (I15). The LSNs belong to the log that ends at `position`.
+struct ResyncCursor {
+  LogPosition position;
+  // The joiner has the blocks up to this LSN, or, by the end of a range of extents, a later one.
+  Lsn base_lsn = 0;
+  std::map<ExtentIndex, Lsn> passed_ranges;
+  Lsn discard_lsn = 0;  // It has the discards of all extents up to this LSN.
+  Lsn stamp_lsn = 0;    // It has the stamp blocks up to this LSN.
+};
+
 // The result of applying a prefix of a shard's log, except for the blocks.
 struct ShardState {
   // `header.position.lsn` is position.lsn + 1.
@@ -106,8 +117,9 @@ struct ShardState {
   // Returns the state of the request's slot if the request has taken effect, otherwise null.
   const SlotState* find_duplicate(const RequestId& id) const;
 
-  LogPosition position;                   // Of the last record.
-  std::vector<LogPosition> epoch_starts;  // Of the first record of each shard epoch, ascending.
+  LogPosition position;                       // Of the last record.
+  std::vector<LogPosition> epoch_starts;      // Of the first record of each shard epoch, ascending.
+  std::optional<ResyncCursor> resync_cursor;  // Of an unfinished resync. A record drops it.
   std::map<HostId, HostRecord> hosts;
   ShardQuota quota;
 };

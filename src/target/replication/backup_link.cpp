@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "target/replication/copy_verifier.h"
 #include "target/replication/log_history.h"
 #include "target/replication/peer_channel.h"
 
@@ -45,7 +46,7 @@ Lsn BackupLink::get_commit_limit() const {
   if (is_required_) {
     return acknowledged_lsn_;
   }
-  return resync_ && resync_->is_backlog_full() ? 0 : UINT64_MAX;
+  return resync_ && resync_->is_blocking_commits() ? 0 : UINT64_MAX;
 }
 
 // The peer's disk has completed no write for the timeout, or commits wait for the peer and for
@@ -105,13 +106,28 @@ std::optional<ShardChange> BackupLink::get_change() const {
   if (core_.view->is_out_of_service(peer_)) {
     return core_.make_exclusion(peer_, ExclusionReason::peer_drained);
   }
-  if (!is_in_sync(core_.get_entry(), peer_) && acknowledged_lsn_ >= get_committed_lsn()) {
+  if (!is_in_sync(core_.get_entry(), peer_) &&
+      acknowledged_lsn_ >= std::max(get_committed_lsn(), join_lsn_)) {
     return ShardChange{.kind = ShardChangeKind::add_peer,
                        .revision = core_.get_entry().revision,
                        .peer = peer_,
                        .peer_incarnation = peer_incarnation_};
   }
   return std::nullopt;
+}
+
+std::string BackupLink::describe_wait() const {
+  const std::string& name = core_.get_target_name(peer_);
+  if (verification_ == Verification::running) {
+    return fmt::format("verifying its own copy before {} is copied in full", name);
+  }
+  if (state_ == State::copying && resync_->get_unreadable_extent()) {
+    return fmt::format(
+        "the resync of {} waits until extent {} is readable or overwritten; keep this target's "
+        "disk",
+        name, *resync_->get_unreadable_extent());
+  }
+  return {};
 }
 
 void BackupLink::open_connection() {
@@ -143,8 +159,15 @@ void BackupLink::close_connection(const Error& error) {
   }
   if (resync_) {
     increment_counter<"replication.resync_interrupted">();
-    resync_delay_ = std::clamp(2 * resync_delay_, min_resync_delay, max_resync_delay);
+    const bool has_progressed =
+        error.code != ErrorCode::no_space && acknowledged_progress_.copied_bytes != 0;
+    resync_delay_ = has_progressed
+                        ? min_resync_delay
+                        : std::clamp(2 * resync_delay_, min_resync_delay, max_resync_delay);
     next_resync_time_ = core_.get_time() + resync_delay_;
+  }
+  if (verification_ == Verification::complete) {
+    verification_ = Verification::none;
   }
   state_ = State::disconnected;
   connection_.reset();
@@ -166,12 +189,15 @@ void BackupLink::on_reply(const PeerReply& reply) {
   last_contact_ = core_.get_time();
   const auto* acknowledgement = std::get_if<Acknowledgement>(&reply);
   const auto* status = std::get_if<ReplicaStatus>(&reply);
+  const auto* list = std::get_if<BlockList>(&reply);
   const auto* digest = std::get_if<ReplicaDigest>(&reply);
   if (acknowledgement && state_ != State::greeting &&
       acknowledgement->durable_lsn <= core_.store.get_appended_state().position.lsn) {
     on_acknowledgement(*acknowledgement);
   } else if (status && state_ == State::greeting) {
     on_status(*status);
+  } else if (list && state_ == State::copying) {
+    resync_->on_block_list(*list);
   } else if (digest && !digest_handlers_.empty()) {
     Callback<Result<ReplicaDigest>> handler = std::move(digest_handlers_.front());
     digest_handlers_.pop_front();
@@ -219,37 +245,68 @@ void BackupLink::on_status(const ReplicaStatus& status) {
   start_streaming(status.position.lsn);
 }
 
+// An override may have discarded records whose blocks an earlier resync copied to the peer.
+bool BackupLink::can_continue(const ResyncCursor& cursor) const {
+  return contains_position(core_.store.get_committed_state(), cursor.position) &&
+         cursor.position.epoch >= core_.get_entry().override_epoch;
+}
+
 void BackupLink::begin_resync(const ReplicaStatus& status) {
+  if (const auto& cursor = status.resync_cursor; cursor && can_continue(*cursor)) {
+    core_.record_event(
+        "resync", peer_,
+        fmt::format("from LSN {} to {}; it continues the copy of {}", cursor->base_lsn,
+                    get_committed_lsn(), format_position(cursor->position)));
+    start_copy(ContinueResync{}, *cursor);
+    return;
+  }
   const Lsn common_lsn =
       find_common_lsn(core_.store.get_committed_state(), status.epoch_starts, status.position);
   Lsn base_lsn = std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));
-  // An override may have discarded records whose blocks an earlier resync copied to the peer.
-  if (base_lsn < status.committed_lsn || base_lsn < core_.store.get_oldest_tracked_lsn() ||
+  if (base_lsn < status.committed_lsn || status.resync_cursor || status.needs_full_copy ||
       status.position.epoch < core_.get_entry().override_epoch) {
+    // The metadata shard keeps its old blocks during the copy.
+    if (common_lsn != 0 && core_.shard != metadata_shard &&
+        verification_ != Verification::complete) {
+      close_connection({ErrorCode::unavailable, "the resync cannot start yet"});
+      tasks_.spawn(verify_own_copy(common_lsn));
+      return;
+    }
     increment_counter<"replication.resync_base_unusable">();
     base_lsn = 0;
   }
   core_.record_event("resync", peer_,
                      fmt::format("from LSN {} to {}; its log ends at {}", base_lsn,
                                  get_committed_lsn(), format_position(status.position)));
+  // I15: a joiner that begins empty lacks no discard.
+  start_copy(BeginResync{base_lsn}, {.base_lsn = base_lsn,
+                                     .discard_lsn = base_lsn != 0 ? base_lsn : get_committed_lsn(),
+                                     .stamp_lsn = base_lsn});
+}
+
+// The peer may have the only intact copy of a block.
+Task<> BackupLink::verify_own_copy(Lsn common_lsn) {
+  increment_counter<"replication.verified_before_full_copy">();
+  verification_ = Verification::running;
+  co_await verify_common_blocks(core_, repairer_, common_lsn);
+  verification_ = Verification::complete;
+}
+
+void BackupLink::start_copy(const PeerRequest& order, ResyncCursor cursor) {
   state_ = State::copying;
+  verification_ = Verification::none;
   acknowledged_lsn_ = 0;
   acknowledged_progress_ = {};
   last_progress_ = last_contact_;
-  connection_->send(BeginResync{base_lsn});
+  connection_->send(order);
   resync_ = std::make_unique<ResyncSource>(
-      core_, repairer_, base_lsn,
+      core_, repairer_, std::move(cursor),
       [this](const PeerRequest& request) { connection_->send(request); });
   send_keepalive();
 }
 
 void BackupLink::finish_copy_if_complete() {
   if (state_ != State::copying || !resync_->is_complete()) {
-    return;
-  }
-  if (resync_->has_lost_base()) {
-    increment_counter<"replication.resync_base_lost">();
-    close_connection({ErrorCode::stale, "discards after the resync base are no longer tracked"});
     return;
   }
   connection_->send(InstallState{core_.store.get_committed_state()});
@@ -303,6 +360,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
       resync_.reset();
       resync_delay_ = {};
       is_required_ = true;
+      join_lsn_ = core_.store.get_durable_lsn();
     }
   }
   on_acknowledgement_();
@@ -381,17 +439,19 @@ void BackupLink::on_tick() {
     increment_counter<"replication.link_silent">();
     close_connection({ErrorCode::timeout, "no message within target_timeout"});
   } else if (resync_ && core_.timeouts.has_elapsed(last_progress_)) {
-    increment_counter<"replication.resync_stalled">();
     if (state_ == State::copying) {
       resync_->rewind_cursor();
-      core_.schedule_update();
     } else {
       close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
     }
   }
+  if (state_ == State::copying) {
+    resync_->on_tick();
+    core_.schedule_update();
+  }
   if (state_ != State::disconnected) {
     send_keepalive();
-  } else if (is_required_ || now >= next_resync_time_) {
+  } else if (is_required_ || (now >= next_resync_time_ && verification_ != Verification::running)) {
     open_connection();
   }
 }

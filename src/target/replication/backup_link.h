@@ -42,6 +42,9 @@ class BackupLink {
   // The request to the monitors that the state of the link calls for.
   std::optional<ShardChange> get_change() const;
 
+  // Why the peer's resync waits for this target. Usually empty.
+  std::string describe_wait() const;
+
   // ShardStore::get_quota_limit() of the peer, at its last acknowledgement.
   uint64_t get_quota_limit() const { return quota_limit_; }
 
@@ -57,6 +60,7 @@ class BackupLink {
 
  private:
   enum class State : uint8_t { disconnected, greeting, copying, streaming };
+  enum class Verification : uint8_t { none, running, complete };
 
   void end_backoff_if_a_replica_joined();
   void open_connection();
@@ -68,6 +72,9 @@ class BackupLink {
   void on_acknowledgement(const Acknowledgement& acknowledgement);
   bool can_resume(const ReplicaStatus& status) const;
   void begin_resync(const ReplicaStatus& status);
+  bool can_continue(const ResyncCursor& cursor) const;
+  Task<> verify_own_copy(Lsn common_lsn);
+  void start_copy(const PeerRequest& order, ResyncCursor cursor);
   void start_streaming(Lsn peer_lsn);
   void send_keepalive();
   bool is_peer_stalled() const;
@@ -90,6 +97,9 @@ class BackupLink {
   Incarnation peer_incarnation_{};
   uint64_t peer_generation_ = 0;  // When the connection was opened.
   Lsn acknowledged_lsn_ = 0;
+  // I22: covers every floor that was requested before commits waited for the joiner. The monitors
+  // promote no target below the floor.
+  Lsn join_lsn_ = 0;
   CopyProgress acknowledged_progress_;
   uint64_t quota_limit_ = 0;
   Duration peer_disk_stall_{};
@@ -105,7 +115,9 @@ class BackupLink {
   TimePoint stable_since_;
   size_t in_sync_count_ = 0;  // Of all shards, at the last tick.
   TimePoint next_resync_time_;
-  Duration resync_delay_{};  // Doubles with each interrupted resync.
+  Duration resync_delay_{};  // Doubles with each resync that ends without progress.
+  Verification verification_ = Verification::none;  // Of this copy, before the peer drops its own.
+  TaskScope tasks_;
 };
 
 }  // namespace fencevol

@@ -9,6 +9,9 @@
 namespace fencevol {
 namespace {
 
+// The calls of ShardStore::scan_changed_extents() for one BlockList.
+constexpr int scans_per_list = 16;
+
 bool is_well_formed(const AppendRecord& record) {
   const auto has_valid_slot = [](const AppliedRequest& request) {
     return request.id.slot < request_slot_count;
@@ -70,6 +73,8 @@ void BackupSession::apply_request(const PeerRequest& request) {
   const auto* record = std::get_if<AppendRecord>(&request);
   const auto* resync = std::get_if<BeginResync>(&request);
   const auto* copy = std::get_if<CopyBlocks>(&request);
+  const auto* save = std::get_if<SaveCursor>(&request);
+  const auto* list = std::get_if<ListBlocks>(&request);
   const auto* install = std::get_if<InstallState>(&request);
   const auto* compare = std::get_if<CompareDigest>(&request);
   Status status;
@@ -79,6 +84,13 @@ void BackupSession::apply_request(const PeerRequest& request) {
     status = resume_streaming();
   } else if (resync && state_ == State::greeted) {
     status = begin_resync(resync->base_lsn);
+  } else if (std::holds_alternative<ContinueResync>(request) && state_ == State::greeted &&
+             core_.get_resync_cursor()) {
+    status = continue_resync();
+  } else if (save && state_ == State::copying) {
+    save_cursor(save->cursor);
+  } else if (list && state_ == State::copying) {
+    list_blocks(list->start);
   } else if (copy && state_ == State::copying) {
     status = copy_blocks(*copy);
   } else if (install && state_ == State::copying) {
@@ -109,12 +121,19 @@ Status BackupSession::resume_streaming() {
   return {};
 }
 
-// I14: a backup truncates only here, to the last record that it shares with the primary.
-Status BackupSession::begin_resync(Lsn base_lsn) {
-  // An in-sync target never truncates: the order may come from an old copy of the primary's disk.
+// An in-sync target never truncates: the order may come from an old copy of the primary's disk.
+Status BackupSession::check_is_out_of_sync() const {
   if (core_.is_self_in_sync()) {
     return make_error(ErrorCode::stale, "resync was ordered while in sync at revision {}",
                       core_.get_entry().revision);
+  }
+  return {};
+}
+
+// I14: a backup truncates only here, to the last record that it shares with the primary.
+Status BackupSession::begin_resync(Lsn base_lsn) {
+  if (Status status = check_is_out_of_sync(); !status) {
+    return status;
   }
   const Lsn committed_lsn = store_.get_committed_state().position.lsn;
   const Lsn last_lsn = store_.get_appended_state().position.lsn;
@@ -141,6 +160,7 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
         fmt::format("dropping {} records after LSN {}", last_lsn - kept_lsn, kept_lsn));
   }
   core_.is_truncating = true;
+  core_.staged_copy.reset();  // The truncation drops its blocks.
   is_suspended_ = true;
   store_.truncate(kept_lsn, [this, &core = core_, base_lsn, lifetime = lifetime_.get_observer()] {
     core.is_truncating = false;
@@ -152,7 +172,10 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
       increment_counter<"replication.replica_cleared">();
     }
     if (core.shard == metadata_shard) {
-      staged_copy_.emplace(store_, base_lsn == 0);
+      using enum StagedCopy::Mode;
+      const StagedCopy::Mode full_mode = core.must_stage_in_memory ? full_in_memory : full;
+      core.staged_copy.emplace(store_, base_lsn == 0 ? full_mode : incremental);
+      core.must_stage_in_memory = false;
     } else if (base_lsn == 0) {
       store_.clear();
     }
@@ -160,6 +183,59 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
     resume_requests();
   });
   return {};
+}
+
+// The log has no tail, because a record drops the cursor.
+Status BackupSession::continue_resync() {
+  if (Status status = check_is_out_of_sync(); !status) {
+    return status;
+  }
+  increment_counter<"replication.resync_continued">();
+  state_ = State::copying;
+  core_.proof.mark_unproven();
+  core_.change_watcher.on_resync_started();
+  core_.resync_start_time = core_.get_time();
+  core_.schedule_update();
+  is_suspended_ = true;
+  store_.wait_until_durable([this, lifetime = lifetime_.get_observer()] {
+    if (!lifetime.expired()) {
+      store_.reserve_joiner_quota(0);
+      resume_requests();
+    }
+  });
+  return {};
+}
+
+void BackupSession::save_cursor(const ResyncCursor& cursor) {
+  if (core_.staged_copy) {
+    core_.staged_copy->cursor = cursor;
+    return;
+  }
+  ShardState state = store_.get_committed_state();
+  state.resync_cursor = cursor;
+  store_.install_state(state);
+}
+
+void BackupSession::list_blocks(ExtentIndex start) {
+  store_.wait_until_durable([this, start, lifetime = lifetime_.get_observer()] {
+    if (lifetime.expired()) {
+      return;
+    }
+    BlockList list{.start = start, .next = start};
+    if (start == 0 && core_.staged_copy) {
+      list.blocks = core_.staged_copy->list_staged_blocks();
+    }
+    for (int scan = 0; scan < scans_per_list && list.next; ++scan) {
+      const ChangedExtents part = store_.scan_changed_extents(0, *list.next);
+      for (const ExtentIndex extent : part.extents) {
+        if (extent < first_staging_extent) {
+          list.blocks.push_back({extent, store_.get_mapped_blocks(extent)});
+        }
+      }
+      list.next = part.next;
+    }
+    server_.send_reply(connection_id_, std::move(list));
+  });
 }
 
 // I18: a joiner that cannot set the primary's quota aside stays out, and does not limit it.
@@ -184,14 +260,14 @@ Status BackupSession::reserve_copy_quota(const CopyBlocks& copy) {
   if (Status status = reserve_quota(copy.quota); !status) {
     return status;
   }
-  const uint64_t block_count = staged_copy_ ? staged_copy_->count_blocks_with(copy) : 0;
+  const uint64_t block_count = core_.staged_copy ? core_.staged_copy->count_blocks_with(copy) : 0;
   if (block_count > copy.quota && !reserve_quota(block_count)) {
-    // An empty shard is a prefix of the log too.
-    increment_counter<"replication.old_metadata_dropped">();
-    store_.clear();
+    increment_counter<"replication.metadata_staged_in_memory">();
+    core_.must_stage_in_memory = true;
+    core_.staged_copy.reset();
     return make_error(ErrorCode::busy,
-                      "the old and the new metadata need {} blocks, so the copy starts again "
-                      "without the old one",
+                      "the old and the new metadata need {} blocks, so the copy starts again in "
+                      "memory",
                       block_count);
   }
   later_copy_quota_ = std::max({later_copy_quota_, copy.quota, block_count});
@@ -233,8 +309,8 @@ Status BackupSession::copy_blocks(const CopyBlocks& copy) {
   if (Status status = reserve_copy_quota(copy); !status) {
     return status;
   }
-  if (staged_copy_) {
-    staged_copy_->stage_blocks(copy);
+  if (core_.staged_copy) {
+    core_.staged_copy->stage_blocks(copy);
   } else {
     store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
   }
@@ -273,12 +349,38 @@ Status BackupSession::install_state(const ShardState& state) {
     return status;
   }
   state_ = State::installing;
-  if (staged_copy_) {
-    staged_copy_->publish_blocks(state);
-    staged_copy_.reset();
+  if (core_.staged_copy && core_.staged_copy->is_in_memory()) {
+    replace_copy_from_memory(state);
+    return {};
+  }
+  if (core_.staged_copy) {
+    core_.staged_copy->publish_blocks(state);
+    core_.staged_copy.reset();
   } else {
     store_.install_state(state);
   }
+  stream_when_durable();
+  return {};
+}
+
+// It completes even if the session ends. An empty shard is a prefix of the log too.
+void BackupSession::replace_copy_from_memory(const ShardState& state) {
+  is_suspended_ = true;
+  core_.is_truncating = true;
+  store_.clear();
+  store_.wait_until_durable([this, &core = core_, state, lifetime = lifetime_.get_observer()] {
+    core.staged_copy->publish_blocks(state);
+    core.staged_copy.reset();
+    core.is_truncating = false;
+    core.schedule_update();
+    if (!lifetime.expired()) {
+      stream_when_durable();
+      resume_requests();
+    }
+  });
+}
+
+void BackupSession::stream_when_durable() {
   store_.wait_until_durable([this, lifetime = lifetime_.get_observer()] {
     if (!lifetime.expired()) {
       state_ = State::streaming;
@@ -287,7 +389,6 @@ Status BackupSession::install_state(const ShardState& state) {
       on_durable();
     }
   });
-  return {};
 }
 
 Status BackupSession::append_record(const AppendRecord& record) {

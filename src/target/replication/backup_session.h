@@ -5,7 +5,6 @@
 
 #include "target/replication/peer_channel.h"
 #include "target/replication/replica_core.h"
-#include "target/replication/staged_copy.h"
 
 namespace fencevol {
 
@@ -39,13 +38,19 @@ class BackupSession {
   void apply_request(const PeerRequest& request);
   Status resume_streaming();
   Status begin_resync(Lsn base_lsn);
+  Status continue_resync();
+  void save_cursor(const ResyncCursor& cursor);
+  void list_blocks(ExtentIndex start);
   Status copy_blocks(const CopyBlocks& copy);
   Status install_state(const ShardState& state);
+  void replace_copy_from_memory(const ShardState& state);
+  void stream_when_durable();
   Status append_record(const AppendRecord& record);
   Status compare_digest(Lsn committed_lsn);
   void on_keepalive(const Keepalive& keepalive);
 
   bool is_joiner() const { return !core_.view->is_fully_in_sync(core_.get_self()); }
+  Status check_is_out_of_sync() const;
   Status reserve_quota(uint64_t block_count);
   Status reserve_copy_quota(const CopyBlocks& copy);
   void drop_restamped_extents(const CopyBlocks& copy);
@@ -64,7 +69,6 @@ class BackupSession {
   Lsn commit_mark_ = 0;
   TimePoint acknowledgement_time_ = core_.get_time();
 
-  std::optional<StagedCopy> staged_copy_;  // Of the metadata shard.
   CopyProgress installed_progress_;
   CopyProgress durable_progress_;
   bool is_awaiting_durability_ = false;

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t max_active_repair_count = 8;
 // A read can fail, or return wrong bytes, only once.
 constexpr int max_attempt_count = 4;
+// Callers repeat the read of an unavailable block.
+constexpr Duration unavailable_event_interval = 10s;
 
 bool is_well_formed(const FetchedBlocks& copies, const BlockMask& requested) {
   return requested.contains(copies.mapped) &&
@@ -32,6 +34,13 @@ Status RepairedRead::get_status(ShardId shard, ExtentIndex extent) const {
                       missing.count_blocks(), extent, shard);
   }
   return {};
+}
+
+Task<BlockMask> find_corrupt_blocks(ShardStore& store, BlockSet blocks) {
+  co_return co_await await_callback<BlockMask>([&](auto done) {
+    store.drop_cached_blocks(blocks);
+    store.read(blocks, [done](const StoreReadResult& result) { done(result.corrupt); });
+  });
 }
 
 Task<> BlockRepairer::read_missing_blocks(std::shared_ptr<Recovered> recovered) {
@@ -83,14 +92,8 @@ Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const RepairedRe
   RepairedRead result{.missing = missing,
                       .unreadable = recovered->unreadable & missing,
                       .unproven = recovered->unproven & missing};
-  if (const Status status = result.get_status(core_.shard, blocks.extent); !status) {
-    const bool is_corrupt = status.error().code == ErrorCode::corruption;
-    increment_counter<"replication.repair_failed">();
-    core_.statistics.unrepaired_block_count += missing.count_blocks();
-    core_.record_event(
-        "corruption", core_.get_self(),
-        fmt::format("{} blocks of extent {} have no readable copy{}", missing.count_blocks(),
-                    blocks.extent, is_corrupt ? "" : " now"));
+  if (!missing.is_empty()) {
+    report_failure(blocks.extent, result);
   }
   Bytes data;
   for (const auto& [offset, contents] : recovered->blocks) {
@@ -99,6 +102,22 @@ Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const RepairedRe
   }
   result.blocks.data = data;
   done(result);
+}
+
+void BlockRepairer::report_failure(ExtentIndex extent, const RepairedRead& result) {
+  increment_counter<"replication.repair_failed">();
+  core_.statistics.unrepaired_block_count += result.missing.count_blocks();
+  const bool is_unavailable = !(result.unreadable | result.unproven).is_empty();
+  if (is_unavailable) {
+    if (core_.get_time() < next_unavailable_event_time_) {
+      return;
+    }
+    next_unavailable_event_time_ = core_.get_time() + unavailable_event_interval;
+  }
+  core_.record_event(
+      "corruption", core_.get_self(),
+      fmt::format("{} blocks of extent {} have no readable copy{}", result.missing.count_blocks(),
+                  extent, is_unavailable ? " now" : ""));
 }
 
 Task<bool> BlockRepairer::fetch_from_peer(TargetId peer, const VersionProof& proof,

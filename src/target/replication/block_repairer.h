@@ -21,6 +21,9 @@ struct RepairedRead {
   BlockMask unproven;
 };
 
+// Reads `blocks` from the disk, and returns those that are corrupt or unreadable.
+Task<BlockMask> find_corrupt_blocks(ShardStore& store, BlockSet blocks);
+
 // Any peer may provide a block, in sync or not, if the log positions prove that it has the same
 // version (block_versions.h). A checksum only detects decay.
 class BlockRepairer {
@@ -55,12 +58,14 @@ class BlockRepairer {
   Task<> read_missing_blocks(std::shared_ptr<Recovered> recovered);
   // Returns false if the answer of an in-sync peer is still outstanding.
   Task<bool> fetch_from_peer(TargetId peer, const VersionProof& proof, Recovered& recovered);
+  void report_failure(ExtentIndex extent, const RepairedRead& result);
   Task<> wait_for_commit(LogPosition position);
   void take_copies(TargetId peer, const FetchedBlocks& copies, const ProvenBlocks& proven,
                    Recovered& recovered);
 
   ReplicaCore& core_;
   size_t active_repair_count_ = 0;
+  TimePoint next_unavailable_event_time_;
   Condition repair_finished_;
   TaskScope tasks_;
 };

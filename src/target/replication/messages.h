@@ -50,6 +50,19 @@ struct BeginResync {
   Lsn base_lsn = 0;
 };
 
+// Instead of BeginResync. The copy continues from ReplicaStatus::resync_cursor.
+struct ContinueResync {};
+
+// Describes the receiver's copy after the preceding requests.
+struct SaveCursor {
+  ResyncCursor cursor;
+};
+
+// During a copy. Answered by BlockList, once the preceding requests are durable.
+struct ListBlocks {
+  ExtentIndex start = 0;
+};
+
 // Cumulative within a session. The joiner returns the last value that is durable.
 struct CopyProgress {
   uint64_t copied_bytes = 0;
@@ -98,6 +111,15 @@ struct ReplicaStatus {
   std::vector<LogPosition> epoch_starts;
   Lsn durable_lsn = 0;
   Lsn committed_lsn = 0;
+  std::optional<ResyncCursor> resync_cursor;
+  bool needs_full_copy = false;  // See StagedCopy.
+};
+
+// The mapped blocks of a bounded part of the index. The first part also has the staged blocks.
+struct BlockList {
+  ExtentIndex start = 0;
+  std::vector<BlockSet> blocks;
+  std::optional<ExtentIndex> next;  // Where to continue, unless the listing is complete.
 };
 
 // Cumulative.
@@ -132,7 +154,9 @@ struct ReplicaDigest {
 };
 
 using PeerRequest = std::variant<PeerHello, PeerProbe, FetchBlocks, ResumeStreaming, BeginResync,
-                                 CopyBlocks, InstallState, AppendRecord, Keepalive, CompareDigest>;
-using PeerReply = std::variant<ReplicaStatus, Acknowledgement, FetchedBlocks, ReplicaDigest>;
+                                 CopyBlocks, InstallState, AppendRecord, Keepalive, CompareDigest,
+                                 ContinueResync, SaveCursor, ListBlocks>;
+using PeerReply =
+    std::variant<ReplicaStatus, Acknowledgement, FetchedBlocks, ReplicaDigest, BlockList>;
 
 }  // namespace fencevol

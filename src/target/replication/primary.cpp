@@ -330,6 +330,11 @@ void Primary::fill_report(ShardReport& report) const {
     report.waiting_reason =
         "writes of new blocks beyond the quota wait until one target is in sync for every shard";
   }
+  for (const auto& link : links_) {
+    if (report.waiting_reason.empty()) {
+      report.waiting_reason = link->describe_wait();
+    }
+  }
 }
 
 }  // namespace fencevol

@@ -26,6 +26,7 @@ ReplicaDigest ReplicaCore::compute_digest() const {
 }
 
 void ReplicaCore::append_record(const RecordHeader& header, ByteView data) {
+  staged_copy.reset();  // The first record of a forced primary drops the staged blocks.
   store.append(header, data);
   change_watcher.on_record_appended(header);
   ++statistics.appended_record_count;
@@ -67,7 +68,9 @@ ReplicaStatus ReplicaCore::make_status() const {
           .position = state.position,
           .epoch_starts = state.epoch_starts,
           .durable_lsn = std::min(store.get_durable_lsn(), state.position.lsn),
-          .committed_lsn = store.get_committed_state().position.lsn};
+          .committed_lsn = store.get_committed_state().position.lsn,
+          .resync_cursor = get_resync_cursor(),
+          .needs_full_copy = must_stage_in_memory};
 }
 
 }  // namespace fencevol

@@ -6,6 +6,7 @@
 #include "target/replication/peer_timeouts.h"
 #include "target/replication/replica_reports.h"
 #include "target/replication/shard_set.h"
+#include "target/replication/staged_copy.h"
 
 namespace fencevol {
 
@@ -46,6 +47,9 @@ struct ReplicaCore {
   // The state of the proof, or `stale` if an in-sync log ends before the committed floor.
   DiskState get_disk_state() const;
   ReplicaStatus make_status() const;
+  const std::optional<ResyncCursor>& get_resync_cursor() const {
+    return staged_copy ? staged_copy->cursor : store.get_appended_state().resync_cursor;
+  }
 
   NodeContext context;
   ShardId shard;
@@ -58,9 +62,11 @@ struct ReplicaCore {
   ViewPointer view;  // Null until the first one is adopted.
   ReplicaStatistics statistics;
   ChangeWatcher change_watcher;
-  uint64_t resync_copied_bytes = 0;  // By this target as a joiner.
+  std::optional<StagedCopy> staged_copy;  // Of the metadata shard. It outlives a session.
+  bool must_stage_in_memory = false;      // The store had no room for the last one.
+  uint64_t resync_copied_bytes = 0;       // By this target as a joiner.
   TimePoint resync_start_time;
-  bool is_truncating = false;  // No role may start until ShardStore::truncate() completes.
+  bool is_truncating = false;  // No role may start until a truncation or a clear completes.
   bool is_stopping = false;
 };
 

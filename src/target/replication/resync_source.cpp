@@ -7,7 +7,6 @@
 namespace fencevol {
 namespace {
 
-constexpr uint64_t max_backlog = 64 * mebibyte;
 constexpr uint64_t message_overhead = 128;
 constexpr int max_steps_per_iteration = 256;
 // Unlike a zero delay, it lets the loop poll for I/O.
@@ -40,36 +39,43 @@ Bytes select_blocks(const BlockData& contents, const BlockMask& selection) {
 
 }  // namespace
 
-ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, Lsn base_lsn,
+ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, ResyncCursor cursor,
                            Callback<const PeerRequest&> send_request)
     : core_(core),
       repairer_(repairer),
-      base_lsn_(base_lsn),
       send_request_(std::move(send_request)),
-      oldest_discard_lsn_(base_lsn),
+      cursor_(std::move(cursor)),
+      limiter_(core),
       copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
-  // I15: a joiner that began empty has a discarded block only if a rewound pass has sent it one.
-  start_pass(base_lsn != 0 ? Pass::discards : Pass::stamps);
+  start_pass(cursor_.discard_lsn < get_committed_lsn() ? Pass::discards : Pass::stamps);
+  save_cursor();  // It replaces a cursor that this session does not continue.
   copy_timer_->start({});
+}
+
+bool ResyncSource::has_untracked_discards() const {
+  return cursor_.discard_lsn < core_.store.get_oldest_tracked_lsn();
 }
 
 void ResyncSource::start_pass(Pass pass) {
   pass_ = pass;
+  is_comparing_lists_ = pass == Pass::discards && has_untracked_discards();
   next_scan_start_ = pass == Pass::stamps ? first_stamp_extent : 0;
   scanned_extents_.clear();
+  unreadable_blocks_.clear();
+  unreadable_extent_.reset();
+}
+
+bool ResyncSource::is_pass_complete() const {
+  return !next_scan_start_ && scanned_extents_.empty() && unread_blocks_.mask.is_empty() &&
+         reads_.empty();
 }
 
 bool ResyncSource::is_complete() const {
-  return pass_ == Pass::data && !next_scan_start_ && scanned_extents_.empty() &&
-         unread_blocks_.mask.is_empty() && reads_.empty();
+  return pass_ == Pass::data && is_pass_complete() && unreadable_blocks_.empty();
 }
 
-bool ResyncSource::has_lost_base() const {
-  return oldest_discard_lsn_ != 0 && oldest_discard_lsn_ < core_.store.get_oldest_tracked_lsn();
-}
-
-bool ResyncSource::is_backlog_full() const {
-  return !is_suspended_ && sent_.forwarded_bytes > durable_.forwarded_bytes + max_backlog;
+bool ResyncSource::is_blocking_commits() const {
+  return !is_suspended_ && limiter_.is_blocking_commits(get_backlog());
 }
 
 uint64_t ResyncSource::get_remaining_bytes() const {
@@ -79,42 +85,80 @@ uint64_t ResyncSource::get_remaining_bytes() const {
 
 void ResyncSource::on_progress(CopyProgress durable) {
   durable_ = durable;
-  is_suspended_ = is_suspended_ && durable_ != sent_;
+  resume_if_due();
+}
+
+void ResyncSource::resume_if_due() {
+  is_suspended_ = is_suspended_ && (durable_ != sent_ || limiter_.is_waiting_for_turn());
   copy_timer_->start_unless_pending({});
 }
 
-void ResyncSource::rewind_cursor() {
-  const Lsn committed_lsn = core_.store.get_committed_state().position.lsn;
-  const ExtentIndex end = pass_ == Pass::data ? find_first_unsent_extent() : 0;
-  passed_ranges_.erase(passed_ranges_.begin(), passed_ranges_.upper_bound(end));
-  passed_ranges_[end] = committed_lsn;
-  if (oldest_discard_lsn_ == 0) {
-    oldest_discard_lsn_ = committed_lsn;
+void ResyncSource::on_tick() {
+  const uint64_t durable_bytes = durable_.copied_bytes + durable_.forwarded_bytes;
+  if (limiter_.record_sample(durable_bytes, get_backlog()) && !is_suspended_) {
+    limiter_.set_lagging(true);
+    rewind_cursor();
+  } else if (get_sent_bytes() != saved_bytes_ &&
+             core_.get_time() - save_time_ >= core_.timeouts.get_timeout() / 2) {
+    save_cursor();
   }
+  resume_if_due();
+}
+
+void ResyncSource::rewind_cursor() {
+  increment_counter<"replication.resync_stalled">();
+  cursor_ = make_cursor();
   start_pass(Pass::discards);
   unread_blocks_ = {};
   for (PendingRead& read : reads_) {
     read.blocks.mask = {};
   }
+  pacer_ = {};
   is_suspended_ = true;
+  save_cursor();
+}
+
+// Describes the joiner once it has applied everything that was sent.
+ResyncCursor ResyncSource::make_cursor() const {
+  ResyncCursor cursor = cursor_;
+  cursor.position = core_.store.get_committed_state().position;
+  if (pass_ != Pass::discards) {
+    cursor.discard_lsn = cursor.position.lsn;
+  }
+  if (pass_ == Pass::data) {
+    const ExtentIndex end = find_first_unsent_extent();
+    cursor.stamp_lsn = cursor.position.lsn;
+    cursor.passed_ranges.erase(cursor.passed_ranges.begin(), cursor.passed_ranges.upper_bound(end));
+    cursor.passed_ranges[end] = cursor.position.lsn;
+  }
+  return cursor;
+}
+
+void ResyncSource::save_cursor() {
+  save_time_ = core_.get_time();
+  saved_bytes_ = get_sent_bytes();
+  send_request_(SaveCursor{make_cursor()});
 }
 
 ExtentIndex ResyncSource::find_first_unsent_extent() const {
-  ExtentIndex first =
-      scanned_extents_.empty() ? next_scan_start_.value_or(max_extent_count) : scanned_extents_[0];
+  ExtentIndex first = scanned_extents_.empty() ? next_scan_start_.value_or(max_extent_count)
+                                               : scanned_extents_.front().extent;
   if (!unread_blocks_.mask.is_empty()) {
     first = std::min(first, unread_blocks_.extent);
   }
   for (const PendingRead& read : reads_) {
     first = std::min(first, read.blocks.extent);
   }
-  return first;
+  return unreadable_blocks_.empty() ? first : std::min(first, unreadable_blocks_.begin()->first);
 }
 
-// The joiner has, or has been sent, the changes of `extent` up to the returned LSN.
+// The joiner has, or has been sent, the blocks of `extent` up to the returned LSN.
 Lsn ResyncSource::get_base_lsn(ExtentIndex extent) const {
-  const auto range = passed_ranges_.upper_bound(extent);
-  return range == passed_ranges_.end() ? base_lsn_ : range->second;
+  if (is_stamp_extent(extent)) {
+    return cursor_.stamp_lsn;
+  }
+  const auto range = cursor_.passed_ranges.upper_bound(extent);
+  return range == cursor_.passed_ranges.end() ? cursor_.base_lsn : range->second;
 }
 
 bool ResyncSource::is_window_open(const CopyPacer::Limits& limits) const {
@@ -135,36 +179,79 @@ void ResyncSource::continue_copy() {
     } else if (!scanned_extents_.empty()) {
       take_scanned_extent();
     } else if (next_scan_start_) {
-      const ChangedExtents part = core_.store.scan_changed_extents(base_lsn_, *next_scan_start_);
-      scanned_extents_.assign(part.extents.begin(), part.extents.end());
-      next_scan_start_ = part.next;
+      scan_extents();
+      if (is_comparing_lists_) {
+        return;
+      }
       break;
-    } else if (pass_ == Pass::discards) {
-      start_pass(Pass::stamps);
-    } else if (pass_ == Pass::stamps && reads_.empty()) {
-      start_pass(Pass::data);
-    } else {
+    } else if (!is_pass_complete()) {
+      return;
+    } else if (is_complete()) {
       core_.schedule_update();
       return;
+    } else {
+      finish_pass();
     }
   }
   copy_timer_->start(yield_delay);
 }
 
+void ResyncSource::finish_pass() {
+  if (!unreadable_blocks_.empty()) {
+    for (const auto& [extent, mask] : std::exchange(unreadable_blocks_, {})) {
+      scanned_extents_.push_back({extent, mask});
+    }
+  } else if (pass_ == Pass::stamps) {
+    start_pass(Pass::data);
+  } else {
+    // The store may have dropped a tombstone ahead of the cursor.
+    start_pass(!is_comparing_lists_ && has_untracked_discards() ? Pass::discards : Pass::stamps);
+  }
+}
+
+void ResyncSource::scan_extents() {
+  if (is_comparing_lists_) {
+    if (!std::exchange(is_list_requested_, true)) {
+      increment_counter<"replication.resync_list_requested">();
+      send_request_(ListBlocks{*next_scan_start_});
+    }
+    return;
+  }
+  const ChangedExtents part = core_.store.scan_changed_extents(
+      pass_ == Pass::discards ? cursor_.discard_lsn : cursor_.base_lsn, *next_scan_start_);
+  for (const ExtentIndex extent : part.extents) {
+    scanned_extents_.push_back({extent, BlockMask::make_full()});
+  }
+  next_scan_start_ = part.next;
+}
+
+// No data is sent between the request and its answer, so the list lacks no block of the joiner.
+void ResyncSource::on_block_list(const BlockList& list) {
+  if (std::exchange(is_list_requested_, false) && list.start == next_scan_start_) {
+    scanned_extents_.assign(list.blocks.begin(), list.blocks.end());
+    next_scan_start_ = list.next;
+  }
+  copy_timer_->start_unless_pending({});
+}
+
 // Sends the extent's discards, or leaves its other changes in unread_blocks_.
 void ResyncSource::take_scanned_extent() {
-  const ExtentIndex extent = scanned_extents_.front();
+  auto [extent, mask] = scanned_extents_.front();
   scanned_extents_.pop_front();
   if (pass_ == Pass::data && is_stamp_extent(extent)) {
     return;
   }
-  const BlockMask changed = core_.store.get_changed_blocks(extent, get_base_lsn(extent));
   const BlockMask mapped = core_.store.get_mapped_blocks(extent);
   if (pass_ != Pass::discards) {
-    unread_blocks_ = {extent, changed & mapped};
-  } else if (!mapped.contains(changed)) {
-    send_blocks({.blocks = {extent, changed - mapped},
-                 .source_lsn = core_.store.get_committed_state().position.lsn},
+    unread_blocks_ = {extent,
+                      mask & mapped & core_.store.get_changed_blocks(extent, get_base_lsn(extent))};
+    return;
+  }
+  if (!is_comparing_lists_) {
+    mask = core_.store.get_changed_blocks(extent, cursor_.discard_lsn);
+  }
+  if (!mapped.contains(mask)) {
+    send_blocks({.blocks = {extent, mask - mapped}, .source_lsn = get_committed_lsn()},
                 sent_.copied_bytes);
   }
 }
@@ -183,11 +270,18 @@ void ResyncSource::start_read(const BlockSet& blocks) {
 }
 
 void ResyncSource::finish_read(std::list<PendingRead>::iterator read, const RepairedRead& result) {
-  const BlockSet blocks = read->blocks;
+  BlockSet blocks = read->blocks;
   reading_bytes_ -= read->size;
   reads_.erase(read);
   copy_timer_->start_unless_pending({});
 
+  if (const BlockMask unreadable = result.unreadable & blocks.mask; !unreadable.is_empty()) {
+    increment_counter<"replication.resync_read_deferred">();
+    unreadable_blocks_[blocks.extent] |= unreadable;
+    unreadable_extent_ = unreadable_blocks_.begin()->first;
+    blocks.mask -= unreadable;
+    limiter_.set_lagging(false);  // Neither commits nor other shards wait for this copy.
+  }
   BlockData contents = result.blocks;
   Bytes selected;
   if (!blocks.mask.contains(contents.mapped)) {
@@ -199,12 +293,15 @@ void ResyncSource::finish_read(std::list<PendingRead>::iterator read, const Repa
     send_blocks({.blocks = blocks,
                  .contents = contents,
                  .lost = result.missing & blocks.mask,
-                 .source_lsn = core_.store.get_committed_state().position.lsn},
+                 .source_lsn = get_committed_lsn()},
                 sent_.copied_bytes);
   }
 }
 
 void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
+  if (is_suspended_) {
+    return;
+  }
   pacer_.record_foreground_bytes(data.size(), core_.get_time());
   copy_timer_->start_unless_pending({});
   const Lsn lsn = header.position.lsn;
@@ -224,7 +321,7 @@ void ResyncSource::forward_blocks(const BlockSet& blocks, const BlockData& conte
       is_stamp_extent(blocks.extent)
           ? pass_ != Pass::discards
           : pass_ == Pass::data && blocks.extent < next_scan_start_.value_or(max_extent_count);
-  if (contents.mapped.is_empty() ? is_suspended_ : !is_before_cursor) {
+  if (!contents.mapped.is_empty() && !is_before_cursor) {
     return;
   }
   increment_counter<"replication.resync_forwarded">();

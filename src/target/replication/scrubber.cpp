@@ -79,13 +79,6 @@ Task<ScrubReport> Scrubber::run_pass(Pace pace) {
   co_return report;
 }
 
-Task<BlockMask> Scrubber::find_corrupt_blocks(BlockSet blocks) {
-  co_return co_await await_callback<BlockMask>([&](auto done) {
-    core_.store.drop_cached_blocks(blocks);
-    core_.store.read(blocks, [done](const StoreReadResult& result) { done(result.corrupt); });
-  });
-}
-
 // A repair has no effect if compaction moves the corrupt block before the repair is durable, so
 // each one is verified.
 Task<BlockMask> Scrubber::repair_blocks(BlockSet blocks) {
@@ -95,7 +88,7 @@ Task<BlockMask> Scrubber::repair_blocks(BlockSet blocks) {
       repairer_.read_blocks(blocks, [done](const RepairedRead& result) { done(result.missing); });
     });
     co_await await_callback([&](auto done) { core_.store.wait_until_durable(std::move(done)); });
-    blocks.mask = co_await find_corrupt_blocks({blocks.extent, blocks.mask - lost});
+    blocks.mask = co_await find_corrupt_blocks(core_.store, {blocks.extent, blocks.mask - lost});
   }
   co_return lost | blocks.mask;
 }
@@ -109,7 +102,7 @@ Task<Status> Scrubber::scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& 
     co_return {};
   }
   const TimePoint start_time = core_.get_time();
-  const BlockMask corrupt = co_await find_corrupt_blocks({extent, mapped});
+  const BlockMask corrupt = co_await find_corrupt_blocks(core_.store, {extent, mapped});
   const Duration read_time = core_.get_time() - start_time;
   if (core_.store.get_write_stall() > Duration::zero()) {
     log_activity_.record_activity(core_.get_time());

@@ -20,7 +20,6 @@ class Scrubber {
   Task<> run_background_passes();
   Task<> repair_reported_blocks();
   Task<ScrubReport> run_pass(Pace pace);
-  Task<BlockMask> find_corrupt_blocks(BlockSet blocks);
   // Returns the blocks that remain corrupt.
   Task<BlockMask> repair_blocks(BlockSet blocks);
   Task<Status> scrub_extent(ExtentIndex extent, Pace pace, ScrubReport& report);

@@ -9,14 +9,17 @@
 
 namespace fencevol {
 
-// Thread-safe. It contains every shard until that shard's replica says otherwise.
+// Thread-safe.
 class ShardSet {
  public:
-  explicit ShardSet(size_t shard_count) : is_cleared_(shard_count) {}
+  ShardSet(size_t shard_count, bool is_full) : is_cleared_(shard_count) {
+    std::ranges::fill(is_cleared_, !is_full);
+  }
 
   void set_membership(ShardId shard, bool is_member) {
     is_cleared_[to_integer(shard)] = !is_member;
   }
+  bool contains(ShardId shard) const { return !is_cleared_[to_integer(shard)]; }
   bool is_empty() const {
     return std::ranges::all_of(is_cleared_,
                                [](const auto& is_cleared) { return is_cleared.load(); });
@@ -27,11 +30,15 @@ class ShardSet {
 };
 
 struct ShardConditions {
-  explicit ShardConditions(size_t shard_count) : stale(shard_count) {}
+  explicit ShardConditions(size_t shard_count)
+      : stale(shard_count, true), lagging(shard_count, false) {}
 
   // In sync, but with an old copy on this disk. While there is one, the current disk may still be
   // put back. No other shard may then continue alone on the old disk, or neither would be complete.
+  // It contains every shard until that shard's replica says otherwise.
   ShardSet stale;
+  // The sources of resyncs that take turns (backlog_limiter.h).
+  ShardSet lagging;
 };
 
 }  // namespace fencevol

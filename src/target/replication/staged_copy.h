@@ -2,6 +2,9 @@
 //
 // Metadata blocks of different ages would contradict each other, so they are staged beside the old
 // copy, and replace it together with the state. An override thus always finds a prefix of the log.
+//
+// A store without room for both collects a full copy in memory, and drops the old one only once
+// that is complete.
 #pragma once
 
 #include <map>
@@ -13,26 +16,35 @@ namespace fencevol {
 
 class StagedCopy {
  public:
-  // `is_full_copy`: the old copy keeps no block.
-  StagedCopy(ShardStore& store, bool is_full_copy)
-      : store_(store),
-        is_full_copy_(is_full_copy),
-        old_block_count_(store.get_live_block_count()) {}
+  // The old copy keeps no block, except in the first mode.
+  enum class Mode : uint8_t { incremental, full, full_in_memory };
 
-  // Returns the blocks of both copies once `copy` is staged too.
+  StagedCopy(ShardStore& store, Mode mode)
+      : store_(store), mode_(mode), old_block_count_(store.get_live_block_count()) {}
+
+  bool is_in_memory() const { return mode_ == Mode::full_in_memory; }
+  // Returns the blocks that the store holds once `copy` is staged too.
   uint64_t count_blocks_with(const CopyBlocks& copy) const;
+  // Returns a superset of the staged blocks.
+  std::vector<BlockSet> list_staged_blocks() const;
   void stage_blocks(const CopyBlocks& copy);
+  // If is_in_memory(), the store must be empty.
   void publish_blocks(const ShardState& state);
+
+  // A restart drops the staged blocks, so their cursor is not stored.
+  std::optional<ResyncCursor> cursor;
 
  private:
   uint32_t count_new_blocks(const CopyBlocks& copy) const;
+  void keep_in_memory(const CopyBlocks& copy);
 
   ShardStore& store_;
-  const bool is_full_copy_;
-  const uint64_t old_block_count_;
+  Mode mode_;
+  uint64_t old_block_count_;
   uint64_t staged_block_count_ = 0;
   std::map<ExtentIndex, BlockMask> staged_blocks_;
   std::map<ExtentIndex, BlockMask> discarded_blocks_;  // Of the old copy.
+  std::map<BlockIndex, Bytes> memory_blocks_;          // Empty for a lost block.
 };
 
 }  // namespace fencevol

@@ -34,7 +34,9 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
   } else if (std::holds_alternative<ShardState>(body) ||
              std::holds_alternative<StagedPublication>(body)) {
     --pending_state_count_;
-    joiner_quota_.reset();
+    if (const auto* state = std::get_if<ShardState>(&body); !state || !state->resync_cursor) {
+      joiner_quota_.reset();
+    }
   } else if (std::holds_alternative<ClearEntry>(body)) {
     --pending_state_count_;
   }

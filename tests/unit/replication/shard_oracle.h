@@ -62,6 +62,7 @@ class OracleService final : public ShardService {
 
   const std::string& get_target_name() const { return context_.node.name; }
   PrimaryLog& get_log() { return log_; }
+  bool is_paused() const { return is_paused_; }
   size_t get_pending_read_count() const { return pending_read_count_; }
   // Before this service requested any.
   uint64_t get_initial_quota() const { return initial_quota_; }

@@ -78,15 +78,44 @@ TEST_F(MetadataResync, AnInterruptedFullCopyLeavesTheOldBlocks) {
   EXPECT_EQ(oracle.get_value(0, oracle.get_committed_lsn()), 1U);
 }
 
-TEST_F(MetadataResync, AFullStoreDropsTheOldCopy) {
+TEST_F(MetadataResync, AFullStoreKeepsTheOldCopyUntilItHasReceivedTheNewOne) {
   write_metadata(4 * blocks_per_extent);
   obtain_quota(cluster, data_shard, UINT32_MAX);
   exclude_target(1);
   write_metadata(4 * blocks_per_extent);
-  const uint64_t drop_count = get_counter("replication.old_metadata_dropped");
+  const uint64_t staged_count = get_counter("replication.metadata_staged_in_memory");
+  cluster.get_network()
+      .get_link(cluster.get_machine(0), cluster.get_machine(1))
+      .conditions.bytes_per_second = mebibyte;
   cluster.start_target(1);
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.collect_statistics(1).empty(); }));
+  ASSERT_TRUE(cluster.wait_until([&] {
+    const ShardReport report = cluster.collect_statistics(1)[0].report;
+    if (report.committed_position.lsn == 0 && report.revision != 0) {
+      EXPECT_GE(report.resync_copied_bytes, 4 * extent_size);
+    }
+    return cluster.get_entry(0).in_sync.size() == 2 || HasFailure();
+  }));
   cluster.verify_replicas();
-  EXPECT_EQ(get_counter("replication.old_metadata_dropped"), drop_count + 1);
+  EXPECT_EQ(get_counter("replication.metadata_staged_in_memory"), staged_count + 1);
+}
+
+TEST_F(MetadataResync, ACopyKeepsItsProgressWhenTheLinkBreaks) {
+  exclude_target(1);
+  write_metadata(4 * blocks_per_extent);
+  SimulatedNetwork& network = cluster.get_network();
+  LinkConditions& link =
+      network.get_link(cluster.get_machine(0), cluster.get_machine(1)).conditions;
+  link.bytes_per_second = mebibyte;
+  cluster.start_target(1);
+  for (uint32_t round = 0; round < 6 && cluster.get_entry(0).in_sync.size() == 1; ++round) {
+    network.reset_connections(cluster.get_machine(0), cluster.get_machine(1));
+    oracle.service->zero_blocks({0, BlockMask::make_single(round)});
+    cluster.run_for(3s);
+  }
+  EXPECT_EQ(cluster.get_entry(0).in_sync.size(), 2U);
+  link = {};
+  cluster.verify_replicas();
 }
 
 }  // namespace

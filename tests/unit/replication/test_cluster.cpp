@@ -113,6 +113,12 @@ void TestCluster::corrupt_block(size_t target, size_t shard, BlockIndex block) {
   }
 }
 
+void TestCluster::make_block_unreadable(size_t target, size_t shard, BlockIndex block) {
+  for (const uint64_t offset : find_block_copies(target, shard, block)) {
+    get_store_file(target).make_unreadable(offset);
+  }
+}
+
 const View& TestCluster::get_view() const {
   return std::ranges::max(monitors_, {},
                           [](Monitor* monitor) { return monitor->get_view().version; })

@@ -45,6 +45,8 @@ class TestCluster {
   void flip_bit(size_t target, uint64_t offset);
   // Flips a bit in each of those copies.
   void corrupt_block(size_t target, size_t shard, BlockIndex block);
+  // Makes the reads of each of those copies fail.
+  void make_block_unreadable(size_t target, size_t shard, BlockIndex block);
 
   // The newest view that a monitor holds.
   const View& get_view() const;

@@ -1,0 +1,24 @@
+# K58: A resync stalls saved writes on a busy link, and starts again when it is interrupted
+
+Found by the testers of an earlier release, all models.
+
+**How it showed.** With the link between the targets 70% used, saved writes took up to a minute after a target's restart. A copy that was interrupted every few seconds never ended.
+
+**Cause.** All shards copied at once and forwarded their writes in one direction of the link, which could not carry them; at 64 MiB of backlog their commits waited.
+The cursor existed only in the session.
+
+**Fix.** The source sends its cursor in the stream of the copy, and the joiner stores it in the shard's state, so it is exactly as durable as the blocks before it, also on an old disk.
+A later session continues from it if its position is in the source's log and no override followed. `models/resync.pml` has the cursor, and refutes one that overtakes its data.
+
+A resync whose joiner lags rewinds its cursor and stops forwarding. Such shards continue one at a time, first those whose fail-back frees the link (`backlog_limiter.h`).
+
+Commits still wait in one case: the joiner cannot follow a single shard that has its turn. Either the writes slow down then or the copy never ends, and
+they would slow down as much once the joiner is in sync. The backlog is limited to what the joiner writes in one `target_timeout`.
+
+**Measured.** One run of each script, on a shared machine. `recovery_on_busy_link.py`: redundant within 60 s, and the longest saved write in any 10 s after the restart took 0.1 s.
+`resync_keeps_progress.py`: 8 s.
+
+**Cost.** `ShardState` has a new field (store format 3), and the protocol between the targets changes. A joiner writes its state every 350 ms. Lagging shards copy in
+series. A restart of the joiner still repeats the copy of the metadata shard.
+
+**Tests.** `ResyncSafety.KeepsItsProgress*`, `MetadataResync.ACopyKeepsItsProgressWhenTheLinkBreaks`, `LaggingResync.*` and `InterruptedResync.*` in `replication_test`.
