@@ -32,7 +32,14 @@ void FloorClient::maintain_links(Duration timeout) {
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const MonitorId monitor{index};
     MonitorLink& link = links_[index];
-    if (link.unanswered_since && loop_.get_time() - *link.unanswered_since > timeout) {
+    // The handshake takes several round trips, so it has its own time, as for the heartbeats.
+    if (link.connection && link.connection->get_stream().is_established() &&
+        !std::exchange(link.is_established, true)) {
+      link.unanswered_since.reset();
+    }
+    const Duration limit =
+        link.is_established ? timeout : std::max(timeout, view_->max_lease_timeout);
+    if (link.unanswered_since && loop_.get_time() - *link.unanswered_since > limit) {
       link = {};
     }
     if (!link.connection) {

@@ -26,6 +26,7 @@ class FloorClient {
  private:
   struct MonitorLink {
     std::unique_ptr<Connection<FloorReply, FloorRequest>> connection;
+    bool is_established = false;
     std::optional<TimePoint> unanswered_since;
   };
 

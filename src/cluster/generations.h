@@ -19,11 +19,16 @@ namespace fencevol {
 // The generation of a forced monitor is a multiple of this.
 inline constexpr uint64_t override_generation_step = 1'000'000;
 
-// For an override. The generations, terms and epochs on the lost disks are unknown, so the new ones
-// start far above every known one. Only the wall clock separates two overrides of the same backup.
-constexpr uint64_t make_epoch_floor(uint64_t known_floor, Duration wall_time) {
-  const auto seconds = static_cast<uint64_t>(std::max(wall_time, Duration{}) / 1s);
-  return (std::max(known_floor / override_generation_step, seconds) + 1) * override_generation_step;
+// For a cold start or an override. The terms and epochs of the lost views are unknown, so the new
+// ones start far above every known one, at an offset that `random` makes unique. The wall clock
+// only orders two cold starts from the same backup; the further it lags, the less it separates
+// them.
+constexpr uint64_t make_epoch_floor(uint64_t known_floor, Duration wall_time, uint64_t random) {
+  constexpr uint64_t max_offset = uint64_t{1} << 40;
+  const auto clock = static_cast<uint64_t>(std::max(wall_time, Duration{}) / 1us);
+  const uint64_t base = std::max(known_floor, clock);
+  const uint64_t range = std::clamp((base - clock) / 16, override_generation_step, max_offset);
+  return base + override_generation_step + random % range;
 }
 
 struct Generation {
@@ -63,7 +68,8 @@ struct Generations {
   bool operator==(const Generations&) const = default;
 
   std::vector<Generation> values;  // Indexed by MonitorId.
-  // Identifies the newest recovery that no majority of current monitors has confirmed (I22).
+  // Identifies the newest recovery that no majority of current monitors has confirmed (I22). Its
+  // number is the floor of the terms and epochs that follow it.
   Generation cold_start;
 };
 

@@ -76,7 +76,8 @@ struct HeartbeatAcknowledgement {
   bool is_view_requested = false;
   std::optional<uint64_t> accepted_version;  // Of the view, from a monitor that is current.
   Generations generations;
-  Floors floors;  // For a target.
+  Floors floors;                     // For a target.
+  bool is_view_unconfirmed = false;  // A cold start needs the target's full reports.
 };
 
 struct HeartbeatRejection {

@@ -119,6 +119,7 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
   }
   link.is_answering = false;
   link.connection.reset();
+  unconfirmed_monitors_ &= ~(1U << to_integer(monitor));
   accepted_versions_.erase_answer(monitor);
 }
 
@@ -190,6 +191,9 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   link.silent_tick_count = 0;
   link.is_answering = true;
   link.logged_error.clear();
+  const uint32_t bit = 1U << to_integer(monitor);
+  unconfirmed_monitors_ =
+      (unconfirmed_monitors_ & ~bit) | (acknowledgement.is_view_unconfirmed ? bit : 0);
   if (acknowledgement.is_view_requested && view_ && view_->version > link.offered_view_version) {
     link.offered_view_version = view_->version;
     link.connection->send(*view_);

@@ -25,6 +25,8 @@ class HeartbeatClient {
   HeartbeatClient(const NodeContext& context, Content content);
 
   Incarnation get_incarnation() const { return incarnation_; }
+  // Whether the last answer of a connected monitor was that a cold start has not ended.
+  bool is_view_unconfirmed() const { return unconfirmed_monitors_ != 0; }
   // Covers every floor that was saved before the process started. Requires a published view.
   const Floors& get_initial_floors() const { return initial_floors_; }
 
@@ -76,6 +78,7 @@ class HeartbeatClient {
 
   const NodeContext context_;  // Of the heartbeat thread.
   const Incarnation incarnation_;
+  std::atomic<uint32_t> unconfirmed_monitors_ = 0;  // A bit for each MonitorId.
 
   std::mutex mutex_;
   Content content_;

@@ -94,7 +94,10 @@ class HeartbeatHostMember final : public HostMember {
       return;
     }
     if (entry->state == HostState::active) {
-      start_epoch({static_cast<HostId>(entry - view->hosts.begin()), entry->epoch}, view);
+      // I22: the monitors have lost the view that ended it. They fence it again for ended_epoch_.
+      if (entry->epoch > ended_epoch_) {
+        start_epoch({static_cast<HostId>(entry - view->hosts.begin()), entry->epoch}, view);
+      }
       return;
     }
     // The monitors may have started and ended an epoch that this process never saw.

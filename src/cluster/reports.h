@@ -89,6 +89,8 @@ struct LoggedHost {
 enum class ReplicaRole : uint8_t { waiting, resyncing, backup, primary };
 
 struct ShardReport {
+  bool has_records() const { return last_position.lsn != 0; }
+
   ShardId shard{};
   uint64_t revision = 0;  // Of the ShardEntry that the target has adopted.
   // `backup`: in sync and proven current, so the monitors may promote it. `primary`: serving.
@@ -112,7 +114,11 @@ struct ShardReport {
   Duration resync_duration{};  // Since the start of the running resync.
   // Evidence of old disks (I22).
   bool is_old_copy = false;  // The log lacks a position that this target has acknowledged.
-  std::vector<LoggedHost> unknown_hosts;  // To the adopted view; all, if there is none.
+  std::vector<LoggedHost> unknown_hosts;
+  // `unknown_hosts` is empty to keep the heartbeats small, because no cold start has asked for it.
+  bool omits_logged_hosts = false;
+  uint64_t settings_revision = 0;                   // Of the committed OperatorSettings.
+  std::optional<OperatorSettings> logged_settings;  // The newest. Omitted with `unknown_hosts`.
 };
 
 enum class StoreState : uint8_t {

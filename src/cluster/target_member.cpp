@@ -45,6 +45,7 @@ class HeartbeatTargetMember final : public TargetMember {
   TargetId get_target_id() const override { return target_; }
   Incarnation get_incarnation() const override { return client_.get_incarnation(); }
   const Lease& get_lease() const override { return *lease_; }
+  bool is_view_unconfirmed() const override { return client_.is_view_unconfirmed(); }
   bool is_named_in(const View& view) const override {
     return to_integer(target_) < view.targets.size() &&
            view.get_target(target_).boot_id == boot_id_;

@@ -16,6 +16,16 @@ bool View::is_host_held(std::string_view name) const {
       hosts, [name](const HostEntry& host) { return host.is_held && host.name == name; });
 }
 
+OperatorSettings View::get_operator_settings() const {
+  OperatorSettings settings{settings_revision, volume_size, min_copies};
+  for (const HostEntry& host : hosts) {
+    if (host.is_held) {
+      settings.held_host_names.push_back(host.name);
+    }
+  }
+  return settings;
+}
+
 bool View::is_in_any_sync_set(TargetId target) const {
   return std::ranges::any_of(
       shards, [target](const ShardEntry& entry) { return entry.is_in_sync(target); });

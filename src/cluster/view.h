@@ -32,7 +32,7 @@ struct HostEntry {
   // the incremented value.
   HostEpoch epoch{};
   Incarnation incarnation{};  // The process that is, or last was, active.
-  bool is_removed = false;    // Not listed once its epoch has ended. Cleared if it rejoins.
+  bool is_removed = false;    // Not listed unless it is active or held. Cleared if it rejoins.
   // I6: no client of this or an earlier epoch resumes in a later one, even after a clean stop.
   HostEpoch revoked_epoch{};
   bool is_held = false;  // It starts no epoch; see host_hold.h.
@@ -71,6 +71,10 @@ struct StoredEvent {
 struct ShardEntry {
   bool is_replica(TargetId target) const { return std::ranges::count(replicas, target) != 0; }
   bool is_in_sync(TargetId target) const { return std::ranges::count(in_sync, target) != 0; }
+  // Whether a primary has served without `target`, whose log then no longer matters.
+  bool is_confirmed_excluded(TargetId target) const {
+    return !is_in_sync(target) && std::ranges::count(unconfirmed_exclusions, target) == 0;
+  }
 
   ShardEpoch epoch{};  // Incremented by every change or restart of the primary (I14).
   // Incremented by every change, except by a rise of committed_floor or a confirmed exclusion.
@@ -115,6 +119,8 @@ struct View {
   Epoch raise_to_floor(Epoch epoch) const {
     return std::max(epoch, Epoch{epoch_floor});
   }
+  OperatorSettings get_operator_settings() const;
+  void raise_settings_revision() { settings_revision = raise_to_floor(settings_revision + 1); }
   bool is_in_any_sync_set(TargetId target) const;
   // Whether `target` is in sync for every shard of which it is a replica.
   bool is_fully_in_sync(TargetId target) const;
@@ -142,11 +148,14 @@ struct View {
   std::vector<StoredEvent> events;  // The newest ones. Members do not receive them.
   // I23: changes whenever an override may have discarded commits, which ends every host epoch.
   uint64_t volume_epoch = 0;
-  // Every new epoch is at least this. It exceeds those of the views that a forced monitor has lost.
+  // Every new epoch is at least this. Every cold start raises it above the lost views.
   uint64_t epoch_floor = 0;
   // Forced shards, which serve no host until it is known whether they have lost commits.
   std::vector<ShardId> unverified_shards;
   Generation confirmed_cold_start;  // See view_proof.h.
+  // I22: rises with each change of the OperatorSettings, which the metadata shard's log records.
+  uint64_t settings_revision = 0;
+  uint64_t logged_settings_revision = 0;  // The newest one whose record is known to be committed.
 };
 
 struct HostIdentity {

@@ -92,10 +92,12 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
   const auto is_named = [&](const TargetHeartbeat& process) {
     return index < entries.size() && entries[index].boot_id == process.boot_id;
   };
-  // I16: a view on an old disk must not keep out the target that would expose it.
-  const bool has_newer_view = heartbeat.get_view_id() > observer_.get_accepted_view().get_id();
+  // I16: a view on an old disk must not keep out the target that would expose it. No address can
+  // be applied until a cold start has ended, which needs the target.
+  const bool may_have_moved = observer_.is_view_unconfirmed() ||
+                              heartbeat.get_view_id() > observer_.get_accepted_view().get_id();
   std::string conflict;
-  if (!has_newer_view && index < entries.size() && entries[index].address != target->address) {
+  if (!may_have_moved && index < entries.size() && entries[index].address != target->address) {
     increment_counter<"membership.target_address_rejected">();
     conflict = describe_address_conflict(name, target->address, entries[index].address);
   } else if (other != nullptr && (is_named(*other) || !is_named(*target))) {

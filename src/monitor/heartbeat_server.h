@@ -17,6 +17,7 @@ class HeartbeatServer {
     virtual ~Observer() = default;
 
     virtual const View& get_accepted_view() const = 0;
+    virtual bool is_view_unconfirmed() const = 0;
     // `heartbeat` is valid, and recorded in the registry. The call must not wait for a disk.
     virtual HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) = 0;
     virtual void on_offered_view(View view) = 0;

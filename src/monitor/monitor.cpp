@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration min_tick_interval = 40ms;
 constexpr Duration tick_jitter = 20ms;
+constexpr Duration reload_interval = 200ms;
 constexpr uint64_t cleanup_tick_count = 100;
 constexpr uint64_t file_check_tick_count = 20;
 
@@ -31,6 +32,12 @@ Result<MonitorIdentity> find_identity(const NodeContext& context) {
                          static_cast<uint32_t>(monitors.size())};
 }
 
+// Every monitor writes the same first view, so it must not depend on its own settings.
+ViewPointer make_first_view(const ClusterConfig& cluster) {
+  return std::make_shared<const View>(
+      make_initial_view(cluster, cluster.monitors.front().settings.lease_timeout));
+}
+
 }  // namespace
 
 Task<Status> Monitor::format(NodeContext context) {
@@ -40,11 +47,8 @@ Task<Status> Monitor::format(NodeContext context) {
   if (context.cluster.targets.empty()) {
     co_return make_error(ErrorCode::invalid_argument, "the cluster has no targets");
   }
-  // Every monitor writes the same first view, so it must not depend on its own settings.
-  const Duration lease_timeout = context.cluster.monitors.front().settings.lease_timeout;
   StateFile file(context);
-  co_return co_await file.format(
-      {.view = std::make_shared<const View>(make_initial_view(context.cluster, lease_timeout))});
+  co_return co_await file.format({.view = make_first_view(context.cluster)});
 }
 
 Task<Result<std::unique_ptr<Monitor>>> Monitor::start(NodeContext context) {
@@ -92,7 +96,40 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
       locator_(context),
       announcer_(context, identity, registry_, consensus_),
       tick_timer_(context.loop.create_timer([this] { run_tick(); })),
-      step_timer_(context.loop.create_timer([this] { run_step(); })) {}
+      step_timer_(context.loop.create_timer([this] { run_step(); })) {
+  if (loaded.is_unreadable) {
+    tasks_.spawn(reload_state(), [this](const Status& status) {
+      if (!status) {
+        context_.runtime.exit_with_error(status.error());
+      }
+    });
+  }
+}
+
+// Repeats the reads until they succeed, or the monitor has recovered without them.
+Task<Status> Monitor::reload_state() {
+  for (bool is_unreadable = true; is_unreadable;) {
+    co_await sleep_for(context_.loop, reload_interval);
+    if (consensus_.get_condition() != DiskCondition::lost) {
+      break;
+    }
+    is_reloading_ = true;
+    Result<LoadedState> loaded = co_await file_->reload();
+    is_reloading_ = false;
+    if (!loaded) {
+      co_return forward_error(loaded);
+    }
+    is_unreadable = loaded->is_unreadable;
+    if (!is_unreadable && consensus_.get_condition() == DiskCondition::lost) {
+      disk_description_ = loaded->description.empty() ? "its disk was unreadable at its start"
+                                                      : std::move(loaded->description);
+      consensus_.add_own_report(loaded->state);
+      floors_.merge_floors(loaded->floors);
+    }
+    schedule_step(false);
+  }
+  co_return {};
+}
 
 const View& Monitor::get_view() const {
   const ViewPointer& committed = consensus_.get_committed_view();
@@ -140,7 +177,12 @@ void Monitor::propose_decision(Decision decision) {
 
 Status Monitor::force_recovery() {
   const Duration wall_time = context_.loop.get_wall_time();
-  return consensus_.force_recovery(member_views_.get_offered_view(), wall_time).map([this] {
+  ViewPointer view = member_views_.get_offered_view();
+  // The logs then expose it as old, and the override of a target restores the rest from them.
+  if (!view && member_views_.has_used_log()) {
+    view = make_first_view(context_.cluster);
+  }
+  return consensus_.force_recovery(view, wall_time).map([this] {
     increment_counter<"membership.monitor_forced">();
     context_.events.record_event(
         "override", context_.node.name,
@@ -167,9 +209,10 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   }
   acknowledgement.accepted_version = accepted.version;
   acknowledgement.generations = consensus_.get_generations();
+  acknowledgement.is_view_unconfirmed = consensus_.is_view_unconfirmed();
   if (heartbeat.find_target() != nullptr) {
     acknowledgement.floors = floors_.get_floors();
-  } else if (acknowledgement.generations.cold_start > accepted.confirmed_cold_start ||
+  } else if (acknowledgement.is_view_unconfirmed ||
              heartbeat.confirmed_cold_start != accepted.confirmed_cold_start) {
     return acknowledgement;  // I22: a lost view may have started or ended the host's epoch.
   }
@@ -290,6 +333,10 @@ void Monitor::schedule_step(bool is_policy_due) {
 
 void Monitor::run_step() {
   const TimePoint now = context_.loop.get_time();
+  if (consensus_.discard_abandoned_state()) {
+    floors_.discard_floors();
+    disk_description_ = "its disk has views that the other monitors have abandoned";
+  }
   consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now),
                                context_.loop.get_wall_time());
   links_.close_replaced_links();
@@ -355,6 +402,9 @@ Evidence Monitor::collect_current_evidence() {
 }
 
 void Monitor::save_state(TimePoint now) {
+  if (is_reloading_) {
+    return;
+  }
   // I22: the disk becomes current only after it has the floors of the other monitors.
   if (!consensus_.is_current() && !consensus_.is_collecting_reports() && !floors_.is_durable()) {
     floors_.schedule_save();

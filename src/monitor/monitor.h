@@ -57,6 +57,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
           LoadedState loaded);
 
   const View& get_accepted_view() const override { return *consensus_.get_accepted_view(); }
+  bool is_view_unconfirmed() const override { return consensus_.is_view_unconfirmed(); }
   HeartbeatAcknowledgement on_heartbeat(const Heartbeat& heartbeat) override;
   void on_offered_view(View view) override;
   void on_target_disconnect() override;
@@ -64,6 +65,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void on_peer_disconnect(MonitorId peer) override;
   std::vector<std::string> list_peer_addresses(MonitorId peer) const override;
 
+  Task<Status> reload_state();
   void run_tick();
   void schedule_step(bool is_policy_due);
   // Draws the consequences of every input since the last step.
@@ -79,7 +81,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   const NodeContext context_;
   const MonitorIdentity identity_;
   const std::unique_ptr<StateFile> file_;
-  const std::string disk_description_;
+  std::string disk_description_;
+  bool is_reloading_ = false;  // Nothing is written meanwhile.
   Consensus consensus_;
   LeaseGrantor grantor_;
   MemberRegistry registry_;

@@ -117,12 +117,6 @@ Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& clus
                                              change_call_timeout);
 }
 
-Result<TargetId> find_target(const ClusterConfig& cluster, const std::string& name) {
-  return find_node(cluster, NodeRole::target, name).map([&cluster](const NodeConfig* target) {
-    return static_cast<TargetId>(target - cluster.targets.data());
-  });
-}
-
 bool is_refusal(const Error& error) {
   return error.code == ErrorCode::invalid_argument || error.code == ErrorCode::busy ||
          error.code == ErrorCode::not_found || error.code == ErrorCode::unauthenticated;
@@ -177,9 +171,10 @@ Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterC
   ClusterStatus best = *std::ranges::max_element(*answers, {}, [](const ClusterStatus& status) {
     return std::tuple(is_from_leader(status), status.has_quorum, status.view.version);
   });
-  // Each monitor knows its own state best, in particular what it waits for.
+  // Each monitor knows best what it waits for, but only the quorum knows whether it votes.
   for (const ClusterStatus& answer : *answers) {
-    if (const MonitorStatus* own = find_own_status(answer)) {
+    const MonitorStatus* own = find_own_status(answer);
+    if (own != nullptr && (own->state == MonitorState::waiting || !best.has_quorum)) {
       std::ranges::replace_if(
           best.monitors, [own](const MonitorStatus& other) { return other.name == own->name; },
           *own);
@@ -217,11 +212,7 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
                                                           const ClusterConfig& cluster,
                                                           std::string target_name, bool is_drained,
                                                           Duration timeout) {
-  const Result<TargetId> target = find_target(cluster, target_name);
-  if (!target) {
-    co_return forward_error(target);
-  }
-  co_return co_await request_change(loop, cluster, DrainChange{*target, is_drained}, timeout);
+  return request_change(loop, cluster, DrainChange{std::move(target_name), is_drained}, timeout);
 }
 
 Task<Result<std::vector<std::string>>> set_host_hold(EventLoop& loop, const ClusterConfig& cluster,
@@ -242,16 +233,13 @@ Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster,
 
 Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
                                                  std::string target_name) {
-  const Result<TargetId> target = find_target(cluster, target_name);
-  if (!target) {
-    co_return forward_error(target);
-  }
   const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
   if (!leader) {
     co_return forward_error(leader);
   }
-  co_return co_await call_monitor<std::vector<ShardId>>(
-      loop, leader->leader.address, ForcePrimaryRequest{*target}, change_call_timeout);
+  const MonitorRequest request = ForcePrimaryRequest{std::move(target_name)};
+  co_return co_await call_monitor<std::vector<ShardId>>(loop, leader->leader.address, request,
+                                                        change_call_timeout);
 }
 
 }  // namespace fencevol

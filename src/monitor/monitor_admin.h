@@ -93,11 +93,11 @@ struct FenceHostRequest {
 // To a `waiting` monitor: it accepts the newest state that it has seen as current. Empty response.
 struct ForceMonitorRequest {};
 
-// To the leader: `target` becomes the primary and the only in-sync target of each shard that has
+// To the leader: the target becomes the primary and the only in-sync target of each shard that has
 // no serving primary, except that shards with a newer running copy are forced only if no other
 // shard is. Response: those shards, once the view is committed.
 struct ForcePrimaryRequest {
-  TargetId target{};
+  std::string target_name;
 };
 
 struct ConfigChange {
@@ -106,7 +106,7 @@ struct ConfigChange {
 };
 
 struct DrainChange {
-  TargetId target{};
+  std::string target_name;
   bool is_drained = false;
 };
 

@@ -1,11 +1,21 @@
 #include "monitor/monitor_admin_service.h"
 
 #include "monitor/monitor_status.h"
+#include "monitor/policy/view_proof.h"
 
 namespace fencevol {
 namespace {
 
 constexpr Duration poll_interval = 5ms;
+
+// The order of the targets in the command's configuration may differ from that in the view.
+Result<TargetId> find_target(const View& view, const std::string& name) {
+  const auto entry = std::ranges::find(view.targets, name, &TargetEntry::name);
+  if (entry == view.targets.end()) {
+    return make_error(ErrorCode::not_found, "the cluster has no target named {}", name);
+  }
+  return static_cast<TargetId>(entry - view.targets.begin());
+}
 
 class RequestHandler {
  public:
@@ -37,6 +47,18 @@ class RequestHandler {
     co_return make_error(ErrorCode::unavailable, "{} is not the leader", context_.node.name);
   }
 
+  // I22: a change to a view that may be old would let it pass for a newer one.
+  Task<Status> wait_for_confirmed_view() {
+    const Status status = co_await wait_as_leader([this] { return can_propose(); });
+    const View& view = monitor_->get_view();
+    if (status && monitor_->get_consensus().is_view_unconfirmed()) {
+      co_return make_error(ErrorCode::unavailable, "the cold start has not ended: {}",
+                           find_view_wait_reason(view, monitor_->collect_current_evidence())
+                               .value_or("the view is being confirmed"));
+    }
+    co_return status;
+  }
+
   Response handle_request(GetClusterStatus /*request*/) {
     co_return make_cluster_status(context_, *monitor_);
   }
@@ -46,7 +68,7 @@ class RequestHandler {
   // Returns the revoked epoch. It is later than that of `host` if the host has rejoined since the
   // command read its state, because the clients may then have resumed.
   Task<Result<HostIdentity>> revoke_clients(HostIdentity host) {
-    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    Status status = co_await wait_for_confirmed_view();
     if (!status) {
       co_return forward_error(status);
     }
@@ -86,13 +108,18 @@ class RequestHandler {
   }
 
   Response handle_request(ForcePrimaryRequest request) {
-    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    Status status = co_await wait_as_leader([this] {
+      return can_propose() &&
+             !is_log_report_pending(monitor_->get_view(), monitor_->collect_current_evidence());
+    });
     if (!status) {
       co_return forward_error(status);
     }
     const View& view = monitor_->get_view();
     Result<Decision> decision =
-        decide_forced_primary(view, monitor_->collect_current_evidence(), request.target);
+        find_target(view, request.target_name).and_then([&](TargetId target) {
+          return decide_forced_primary(view, monitor_->collect_current_evidence(), target);
+        });
     if (!decision) {
       co_return forward_error(decision);
     }
@@ -107,7 +134,7 @@ class RequestHandler {
   }
 
   Response handle_request(ReconfigureRequest request) {
-    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    Status status = co_await wait_for_confirmed_view();
     if (!status) {
       co_return forward_error(status);
     }
@@ -139,8 +166,10 @@ class RequestHandler {
   }
 
   Result<Decision> decide_change(const DrainChange& change) {
-    return decide_drain(monitor_->get_view(), monitor_->collect_current_evidence(), change.target,
-                        change.is_drained);
+    const View& view = monitor_->get_view();
+    return find_target(view, change.target_name).and_then([&](TargetId target) {
+      return decide_drain(view, monitor_->collect_current_evidence(), target, change.is_drained);
+    });
   }
 
   Result<Decision> decide_change(const HoldChange& change) {

@@ -112,7 +112,8 @@ ShardStatus describe_shard(const View& view, const Evidence& evidence, ShardId s
     }
   }
   std::string reason = describe_shard_wait(view, evidence, shard);
-  if (entry.in_sync.size() == 1 && positions.size() > 1) {
+  if (positions.size() > 1 &&
+      (entry.in_sync.size() == 1 || find_view_wait_reason(view, evidence))) {
     reason += fmt::format("; the log ends at {}", fmt::join(positions, " and at "));
   }
   return {.waiting_reason = std::move(reason)};

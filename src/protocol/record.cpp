@@ -23,6 +23,8 @@ void ShardState::apply_record(const RecordHeader& header) {
     host.replayed_epoch = std::max(host.replayed_epoch, replay->epoch);
   } else if (const auto* new_quota = std::get_if<ShardQuota>(&header.body)) {
     quota = *new_quota;
+  } else if (const auto* new_settings = std::get_if<OperatorSettings>(&header.body)) {
+    settings = *new_settings;
   }
   for (const AppliedRequest& request : header.requests) {
     HostRecord& host = hosts[request.id.host];

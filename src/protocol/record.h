@@ -4,6 +4,7 @@
 #include <compare>
 #include <map>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -72,8 +73,17 @@ struct FinishReplay {
   HostEpoch epoch{};
 };
 
-using RecordBody =
-    std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch, ShardQuota, FinishReplay>;
+// The operator's decisions that old disks of the monitors must not undo (I22). As a record of the
+// metadata shard, it replaces ShardState::settings.
+struct OperatorSettings {
+  uint64_t revision = 0;  // View::settings_revision.
+  uint64_t volume_size = 0;
+  uint32_t min_copies = 0;
+  std::vector<std::string> held_host_names;
+};
+
+using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch, ShardQuota,
+                                FinishReplay, OperatorSettings>;
 
 struct RecordHeader {
   LogPosition position;
@@ -122,6 +132,7 @@ struct ShardState {
   std::optional<ResyncCursor> resync_cursor;  // Of an unfinished resync. A record drops it.
   std::map<HostId, HostRecord> hosts;
   ShardQuota quota;
+  OperatorSettings settings;
 };
 
 }  // namespace fencevol

@@ -71,7 +71,7 @@ def test_adds_and_removes_a_host(cluster):
         command = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, "--hosts", 4]
         assert "the 2 available hosts" in run_failing_command(*command)
         cluster.reopen_cluster("--hosts", 3)
-        assert cluster.get_node_status(cluster.hosts[2])["epoch"] == 2
+        assert cluster.get_node_status(cluster.hosts[2])["epoch"] == 3  # Its removal fenced epoch 2.
 
 
 @pytest.mark.parametrize("has_new_address", [False, True])

@@ -187,7 +187,7 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
   }
   for (size_t index = 0; index < status.hosts.size(); ++index) {
     const HostEntry& entry = status.view.hosts[index];
-    if (!entry.is_removed || entry.has_epoch() || entry.is_held) {
+    if (!entry.is_removed || entry.state == HostState::active || entry.is_held) {
       output["hosts"].push_back(convert_host(status.hosts[index], entry));
     }
   }

@@ -1,6 +1,8 @@
 #include "monitor/consensus/consensus.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "base/check.h"
 #include "base/counters.h"
@@ -11,6 +13,7 @@ namespace {
 
 // After it has voted, a monitor leaves the election this long to finish.
 constexpr Duration campaign_delay = 150ms;
+constexpr uint32_t max_campaign_delay_doublings = 3;
 
 }  // namespace
 
@@ -66,6 +69,13 @@ bool Consensus::has_quorum(TimePoint now) const {
   return is_current() && leader != nullptr && leader->committed.term == state_.term;
 }
 
+bool Consensus::is_in_service(TimePoint now) const {
+  return is_current() && !is_view_unconfirmed() &&
+         has_majority(now, [this](const ConsensusStatus& status) {
+           return status.confirmed_cold_start == state_.view->confirmed_cold_start;
+         });
+}
+
 ConsensusStatus Consensus::get_status(TimePoint now) const {
   return {
       .condition = durable_.condition,
@@ -76,7 +86,9 @@ ConsensusStatus Consensus::get_status(TimePoint now) const {
       .accepted = durable_.get_ballot(),
       .committed = committed_,
       .is_ready_to_vote =
-          is_current() && is_durable() && !is_leader() && find_leader(now) == nullptr};
+          is_current() && is_durable() && !is_leader() && find_leader(now) == nullptr,
+      .confirmed_cold_start = durable_.view->confirmed_cold_start,
+      .is_in_service = is_in_service(now)};
 }
 
 ConsensusMessage Consensus::make_message(MonitorId receiver, TimePoint now) {
@@ -84,8 +96,10 @@ ConsensusMessage Consensus::make_message(MonitorId receiver, TimePoint now) {
   ConsensusMessage message{.status = get_status(now)};
   const Ballot accepted = message.status.accepted;
   const bool is_proposal = is_leader() && accepted.term == state_.term;
-  if (peer.receive_time && accepted > peer.status->accepted && accepted != peer.sent_ballot &&
-      (is_proposal || peer.status->condition != DiskCondition::current)) {
+  if (peer.receive_time && accepted != peer.sent_ballot &&
+      (peer.status->condition == DiskCondition::current
+           ? is_proposal && accepted > peer.status->accepted
+           : message.status.get_rank() > peer.status->get_rank())) {
     message.view = *durable_.view;
     peer.sent_ballot = accepted;
   }
@@ -99,12 +113,26 @@ void Consensus::handle_disconnect(MonitorId peer) {
 
 void Consensus::handle_message(MonitorId sender, ConsensusMessage message, TimePoint now) {
   Peer& peer = peers_[to_integer(sender)];
+  const bool is_recovering = message.status.condition != DiskCondition::current;
+  // I22: the majority in service has missed no cold start, so it has abandoned that one.
+  if (is_recovering && message.status.get_newest_cold_start() > state_.get_newest_cold_start() &&
+      is_in_service(now)) {
+    handle_disconnect(sender);
+    return;
+  }
   if (peer.status && peer.status->generations != message.status.generations) {
     peer.sent_ballot = {};  // It may have ignored the view of a superseded monitor.
   }
   peer.status = message.status;
   peer.receive_time = now;
   record_generations(message.status.generations);
+  // I22: a disk with the views that the cold start lacks has returned, so the cold start repeats.
+  if (is_recovering && !is_collecting_reports() && is_view_unconfirmed() &&
+      message.status.get_rank().view > state_.view->get_id() &&
+      message.status.confirmed_cold_start != state_.generations.cold_start) {
+    increment_counter<"membership.cold_start_repeated">();
+    start_recovery();
+  }
   if (is_collecting_reports()) {
     collect_report(std::move(message));
   } else if (message.status.condition == DiskCondition::current &&
@@ -128,6 +156,7 @@ void Consensus::follow_status(MonitorId sender, ConsensusMessage message) {
   if (status.term > state_.term) {
     state_.term = status.term;
     state_.vote.reset();
+    ++election_count_;
     role_ = ConsensusRole::follower;
     is_dirty_ = true;
   }
@@ -157,6 +186,7 @@ void Consensus::learn_commit(Ballot committed) {
   if (committed == state_.get_ballot() && committed > committed_) {
     committed_ = committed;
     committed_view_ = state_.view;
+    election_count_ = 0;
   }
 }
 
@@ -200,15 +230,28 @@ void Consensus::run_tick(TimePoint now) {
   }
 }
 
+// An election takes a round trip, which is unknown, so the delay grows with each one that fails.
+// Its pseudo-random part separates the candidates.
+Duration Consensus::get_campaign_delay() const {
+  if (election_count_ < 2) {
+    return campaign_delay;
+  }
+  const Duration delay =
+      campaign_delay * (1 << std::min(election_count_ - 1, max_campaign_delay_doublings));
+  return delay + Duration(std::rotl(to_integer(process_), static_cast<int>(state_.term % 64)) %
+                          delay.count());
+}
+
 void Consensus::start_campaign(TimePoint now) {
   const auto would_vote = [this](const ConsensusStatus& status) {
     return status.is_ready_to_vote && status.accepted <= state_.get_ballot();
   };
-  if (get_status(now).is_ready_to_vote && now - write_time_ >= campaign_delay &&
+  if (get_status(now).is_ready_to_vote && now - write_time_ >= get_campaign_delay() &&
       has_majority(now, would_vote)) {
     increment_counter<"membership.campaign">();
     role_ = ConsensusRole::candidate;
     ++state_.term;
+    ++election_count_;
     state_.vote = self_;
     is_dirty_ = true;
   }
@@ -248,10 +291,42 @@ void Consensus::start_recovery(uint64_t min_generation) {
 
 void Consensus::collect_report(ConsensusMessage message) {
   state_.term = std::max(state_.term, message.status.term);
-  if (message.view && message.status.accepted > state_.get_ballot()) {
+  if (message.view && message.status.get_rank() > state_.get_rank()) {
     state_.accepted_term = message.status.accepted.term;
     state_.view = std::make_shared<const View>(std::move(*message.view));
   }
+}
+
+void Consensus::add_own_report(const ConsensusState& loaded) {
+  record_generations(loaded.generations);
+  state_.condition = loaded.condition;
+  state_.term = std::max(state_.term, loaded.term);
+  if (loaded.get_rank() > state_.get_rank()) {
+    state_.accepted_term = loaded.accepted_term;
+    state_.view = loaded.view;
+  }
+  is_dirty_ = true;
+}
+
+// Without a correct wall clock, that history can outrank the one in service.
+bool Consensus::discard_abandoned_state() {
+  const auto is_serving_without_it = [this](const Peer& peer) {
+    return peer.receive_time && peer.status->is_in_service &&
+           peer.status->get_newest_cold_start() < state_.get_newest_cold_start();
+  };
+  if (!is_collecting_reports() || writing_ ||
+      std::cmp_less(std::ranges::count_if(peers_, is_serving_without_it),
+                    get_majority(peers_.size()))) {
+    return false;
+  }
+  increment_counter<"membership.monitor_state_discarded">();
+  state_ = {.condition = DiskCondition::lost};
+  state_.generations.values.resize(peers_.size());
+  durable_ = state_;
+  committed_ = {};
+  peers_.assign(peers_.size(), {});
+  start_recovery();
+  return true;
 }
 
 bool Consensus::has_reported(MonitorId peer) const {
@@ -271,7 +346,7 @@ void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_ti
   size_t current_count = 0;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     const std::optional<ConsensusStatus>& status = peers_[index].status;
-    if (has_reported(MonitorId{index}) && status->accepted <= state_.get_ballot()) {
+    if (has_reported(MonitorId{index}) && status->get_rank() <= state_.get_rank()) {
       ++report_count;
       intact_disk_count += status->condition != DiskCondition::lost ? 1 : 0;
       current_count += status->condition == DiskCondition::current ? 1 : 0;
@@ -286,11 +361,16 @@ void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_ti
   }
 }
 
+uint64_t Consensus::get_known_floor() const {
+  return std::max({state_.get_newest_cold_start().number, state_.generations.get_epoch_floor(),
+                   state_.view->epoch_floor});
+}
+
 // I22: the disks that have reported may all be old copies, which lack an earlier cold start too.
 void Consensus::start_cold(Duration wall_time) {
-  Generation& cold_start = state_.generations.cold_start;
-  const uint64_t known_number = std::max(cold_start, state_.view->confirmed_cold_start).number;
-  cold_start = {make_epoch_floor(known_number, wall_time), process_};
+  const uint64_t number = make_epoch_floor(get_known_floor(), wall_time, to_integer(process_));
+  state_.generations.cold_start = {number, process_};
+  state_.term = std::max(state_.term + 1, number);
   finish_recovery();
 }
 
@@ -312,10 +392,8 @@ Status Consensus::force_recovery(const ViewPointer& member_view, Duration wall_t
     return make_error(ErrorCode::unavailable,
                       "no view is available from its disk, another monitor, a target or a host");
   }
-  const uint64_t floor = make_epoch_floor(
-      std::max(state_.generations.get_epoch_floor(), state_.view->epoch_floor), wall_time);
-  state_.term = std::max(state_.term + 1, floor);
-  start_recovery(floor);
+  const uint64_t floor = make_epoch_floor(get_known_floor(), wall_time, 0);
+  start_recovery(floor - floor % override_generation_step);
   start_cold(wall_time);
   return {};
 }

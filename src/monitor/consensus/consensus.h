@@ -26,11 +26,26 @@ struct Ballot {
   auto operator<=>(const Ballot&) const = default;
 };
 
+// Orders the states of a recovery. The term comes last, because the leader of an unconfirmed cold
+// start gives a new term to a view that may be old. A version is proposed only after its
+// predecessor is committed, so the highest rank has every commit.
+struct StateRank {
+  ViewId view;
+  uint64_t term = 0;
+  auto operator<=>(const StateRank&) const = default;
+};
+
 // `unproven` may be current. `lost` is known to lack writes: it is empty, foreign or an old copy.
 enum class DiskCondition : uint8_t { current, unproven, lost };
 
 struct ConsensusState {
   Ballot get_ballot() const { return {accepted_term, view->version}; }
+  StateRank get_rank() const { return {view->get_id(), accepted_term}; }
+  Generation get_newest_cold_start() const {
+    return std::max(generations.cold_start, view->confirmed_cold_start);
+  }
+  // Whether the logs of the targets have yet to confirm the view after a cold start (I22).
+  bool is_view_unconfirmed() const { return generations.cold_start > view->confirmed_cold_start; }
 
   DiskCondition condition{};
   Generations generations;
@@ -44,6 +59,11 @@ enum class ConsensusRole : uint8_t { follower, candidate, leader };
 
 // Everything in it is durable on the sender, except for the generations of one whose disk is lost.
 struct ConsensusStatus {
+  StateRank get_rank() const { return {{confirmed_cold_start, accepted.version}, accepted.term}; }
+  Generation get_newest_cold_start() const {
+    return std::max(generations.cold_start, confirmed_cold_start);
+  }
+
   DiskCondition condition{};  // Unless it is `current`, the rest serves recovery only (I16).
   Generations generations;
   ConsensusRole role{};
@@ -51,7 +71,10 @@ struct ConsensusStatus {
   std::optional<MonitorId> vote;
   Ballot accepted;
   Ballot committed;
-  bool is_ready_to_vote = false;  // The pre-vote: it has no leader, and its disk is idle.
+  bool is_ready_to_vote = false;    // The pre-vote: it has no leader, and its disk is idle.
+  Generation confirmed_cold_start;  // Of the accepted view.
+  bool is_in_service =
+      false;  // It is part of a majority of current monitors with a confirmed view.
   bool operator==(const ConsensusStatus&) const = default;
 };
 
@@ -70,6 +93,11 @@ class Consensus {
   void handle_message(MonitorId sender, ConsensusMessage message, TimePoint now);
   void handle_disconnect(MonitorId peer);
   void finish_write(TimePoint now);
+  // Adds the state of this monitor's disk, which was unreadable at first, to a recovery.
+  void add_own_report(const ConsensusState& loaded);
+  // Returns true if the state is of a history that an override or a cold start has abandoned. The
+  // recovery then continues as with an empty disk.
+  bool discard_abandoned_state();
   // Ends the recovery if there are enough reports. `is_confirmed_by_members`: see MemberViews.
   void continue_recovery(bool is_confirmed_by_members, Duration wall_time);
   // Requires can_propose(). `view.version` follows that of the committed view.
@@ -83,7 +111,9 @@ class Consensus {
   ConsensusMessage make_message(MonitorId receiver, TimePoint now);
 
   bool is_current() const { return durable_.condition == DiskCondition::current; }
+  DiskCondition get_condition() const { return state_.condition; }
   bool is_collecting_reports() const { return state_.condition != DiskCondition::current; }
+  bool is_view_unconfirmed() const { return state_.is_view_unconfirmed(); }
   bool is_leader() const { return role_ == ConsensusRole::leader; }
   bool can_propose() const { return is_leader() && committed_ == state_.get_ballot(); }
   // Whether this monitor is, or follows, a leader that has committed in its term.
@@ -110,15 +140,18 @@ class Consensus {
   template <class Predicate>
   bool has_majority(TimePoint now, Predicate matches) const;
   const ConsensusStatus* find_leader(TimePoint now) const;
+  bool is_in_service(TimePoint now) const;
   bool is_durable() const { return !is_dirty_ && !writing_; }
 
   void record_generations(const Generations& generations);
   void follow_status(MonitorId sender, ConsensusMessage message);
   void learn_commit(Ballot committed);
   void count_statuses(TimePoint now);
+  Duration get_campaign_delay() const;
   void start_campaign(TimePoint now);
   void start_recovery(uint64_t min_generation = 0);
   void collect_report(ConsensusMessage message);
+  uint64_t get_known_floor() const;
   void start_cold(Duration wall_time);
   void finish_recovery();
 
@@ -130,6 +163,7 @@ class Consensus {
   ConsensusState state_;
   ConsensusRole role_ = ConsensusRole::follower;
   bool is_dirty_ = false;
+  uint32_t election_count_ = 0;  // Since the last commit.
 
   std::optional<ConsensusState> writing_;
   TimePoint write_time_;  // When the write in progress started, or the last one ended.

@@ -55,7 +55,8 @@ KnownCommit find_newest_commit(const View& view, const Evidence& evidence, Shard
   KnownCommit newest{evidence.floors.get_required_position(view, shard), "the monitors"};
   const auto add_report = [&](const auto* report, std::string_view witness) {
     if (report != nullptr && report->committed_position > newest.position &&
-        report->committed_position.epoch >= entry.override_epoch) {
+        report->committed_position.epoch >= entry.override_epoch &&
+        report->committed_position.epoch <= entry.epoch) {
       newest = {report->committed_position, witness};
     }
   };

@@ -15,7 +15,8 @@ struct KnownCommit {
 };
 
 // Returns the newest position that the monitors, a replica or a host know to be committed. Commits
-// from before an operator's override do not count, because it may have discarded them.
+// from before an operator's override do not count, because it may have discarded them, nor do those
+// of an epoch that the view has not started.
 KnownCommit find_newest_commit(const View& view, const Evidence& evidence, ShardId shard);
 
 // Returns why the disk of `target` is not proven current, or nothing if it is. All of its in-sync

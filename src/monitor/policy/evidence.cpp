@@ -121,6 +121,10 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
         {describe_member(incarnation, evaluator.evaluate_target(index, incarnation))});
   }
   for (const auto& [incarnation, record] : registry.get_records()) {
+    if (registry.is_recent(record, now)) {
+      evidence.member_cold_start =
+          std::max(evidence.member_cold_start, record.heartbeat.confirmed_cold_start);
+    }
     const HostHeartbeat* host = record.heartbeat.find_host();
     // A host that could get no lease would only make the others wait for it.
     if (host != nullptr && !host->identity && !host->is_leaving &&

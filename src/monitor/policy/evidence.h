@@ -59,6 +59,9 @@ struct Evidence {
   }
 
   bool is_cold_start(const View& view) const { return cold_start > view.confirmed_cold_start; }
+  uint64_t make_floor_above(uint64_t number) const {
+    return make_epoch_floor(number, wall_time, to_integer(cold_start.process));
+  }
 
   TimePoint now;
   Duration wall_time{};
@@ -69,7 +72,8 @@ struct Evidence {
   Floors floors;                          // The highest of the monitors that are heard.
   // They are a majority that has accepted the view, so the floors of its ended epochs are final.
   bool are_floors_final = false;
-  Generation cold_start;  // Generations::cold_start of this monitor.
+  Generation cold_start;         // Generations::cold_start of this monitor.
+  Generation member_cold_start;  // The latest in the view of any running member.
 };
 
 // `observations` are the recent ones, this monitor's included. A monitor without one counts as

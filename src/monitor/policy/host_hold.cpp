@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "monitor/policy/policy_round.h"
-
 namespace fencevol {
 namespace {
 
@@ -28,6 +26,28 @@ Status add_host_entry(View& view, const std::string& name) {
 
 }  // namespace
 
+Status set_hold(ViewDraft& draft, const std::string& name, bool is_held,
+                const std::string& reason) {
+  View& view = draft.edit_view();
+  const size_t index = find_host_index(view, name);
+  if (index == view.hosts.size()) {
+    if (Status status = add_host_entry(view, name); !status) {
+      return status;
+    }
+  }
+  HostEntry& entry = view.hosts[index];
+  entry.is_held = is_held;
+  draft.add_event(is_held ? "hold" : "unfence", entry.name, reason);
+  if (is_held) {
+    if (entry.state == HostState::active) {
+      draft.add_event("fencing", entry.name, fmt::format("epoch {}: {}", entry.epoch, reason));
+    }
+    entry.revoke_clients();
+    entry.state = entry.has_epoch() ? HostState::fencing : HostState::fenced;
+  }
+  return {};
+}
+
 Result<Decision> decide_hold(const View& view, const HoldChange& change) {
   if (view.is_host_held(change.requester_name)) {
     return make_error(ErrorCode::busy, "the requester {} is itself fenced and held",
@@ -39,25 +59,12 @@ Result<Decision> decide_hold(const View& view, const HoldChange& change) {
   if (view.is_host_held(change.host_name) == change.is_held) {
     return *draft.take_decision();
   }
-  const size_t index = find_host_index(view, change.host_name);
-  if (index == view.hosts.size()) {
-    if (const Status status = add_host_entry(next, change.host_name); !status) {
-      return forward_error(status);
-    }
-  }
-  HostEntry& entry = next.hosts[index];
+  next.raise_settings_revision();
   const std::string reason =
       "requested by " + (change.requester_name.empty() ? "the operator" : change.requester_name);
-  entry.is_held = change.is_held;
-  draft.add_event(change.is_held ? "hold" : "unfence", entry.name, reason);
-  if (change.is_held) {
-    if (entry.state == HostState::active) {
-      draft.add_event("fencing", entry.name, fmt::format("epoch {}: {}", entry.epoch, reason));
-    }
-    entry.revoke_clients();
-    entry.state = entry.has_epoch() ? HostState::fencing : HostState::fenced;
-  }
-  return *draft.take_decision();
+  return set_hold(draft, change.host_name, change.is_held, reason).map([&draft] {
+    return *draft.take_decision();
+  });
 }
 
 }  // namespace fencevol

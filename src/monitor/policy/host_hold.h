@@ -1,7 +1,7 @@
 // A hold keeps a fenced host from rejoining, for cluster managers such as Pacemaker.
 #pragma once
 
-#include "monitor/policy/policy.h"
+#include "monitor/policy/policy_round.h"
 
 namespace fencevol {
 
@@ -12,6 +12,8 @@ struct HoldChange {
 };
 
 // A hold starts the fence of an active host, and adds the entry of one that has never joined.
+Status set_hold(ViewDraft& draft, const std::string& name, bool is_held, const std::string& reason);
+
 // Refuses a held requester, so that exactly one of two hosts that fence each other survives.
 Result<Decision> decide_hold(const View& view, const HoldChange& change);
 

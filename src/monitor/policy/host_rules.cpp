@@ -92,6 +92,11 @@ class HostRules {
         if (successor != nullptr && !entry.is_held) {
           start_epoch(round_.draft.edit_view().hosts[index], *successor);
           round_.timers.join_times[index] = evidence_.now;
+        } else if (entry.state == HostState::stopped && entry.is_removed) {
+          // I23: its fence records show a forced primary that its log has the host's writes.
+          round_.draft.edit_view().hosts[index].state = HostState::fencing;
+          round_.draft.add_event("fencing", entry.name,
+                                 fmt::format("epoch {}: the host is removed", entry.epoch));
         }
         break;
     }
@@ -125,6 +130,11 @@ class HostRules {
     if (host.is_fence_requested) {
       increment_counter<"membership.fence_requested">();
       return "requested by the operator";
+    }
+    if (const HostHeartbeat* heartbeat = host.find_heartbeat();
+        heartbeat != nullptr && heartbeat->ended_epoch >= view_.hosts[index].epoch) {
+      increment_counter<"membership.fence_ended">();
+      return "the host has ended it under a view that the monitors have lost";
     }
     // A process that is still heard keeps its name, so two live ones do not fence each other.
     if (successor != nullptr &&
@@ -192,8 +202,14 @@ class HostRules {
   }
 
   void start_epoch(HostEntry& entry, const Heartbeat& heartbeat) {
+    const bool is_revoked = entry.revoked_epoch >= entry.get_last_started_epoch();
     entry.state = HostState::active;
-    entry.epoch = view_.raise_to_floor(entry.epoch);
+    entry.epoch =
+        view_.raise_to_floor(std::max(entry.epoch, get_next(heartbeat.find_host()->ended_epoch)));
+    // I6: lost views may have used the skipped epochs, whose clients are revoked too.
+    if (is_revoked) {
+      entry.revoked_epoch = HostEpoch{to_integer(entry.epoch) - 1};
+    }
     entry.is_removed = false;
     entry.address = heartbeat.find_host()->address;
     entry.incarnation = heartbeat.incarnation;
@@ -204,9 +220,11 @@ class HostRules {
     size_t host_count = view_.hosts.size();
     for (auto joiner = joiners_.begin(); joiner != joiners_.end() && host_count < max_host_count;
          joiner = joiners_.upper_bound(joiner->first), ++host_count) {
-      start_epoch(round_.draft.edit_view().hosts.emplace_back(
-                      HostEntry{.name = std::string(joiner->first), .epoch = HostEpoch{1}}),
-                  *joiner->second);
+      start_epoch(
+          round_.draft.edit_view().hosts.emplace_back(HostEntry{.name = std::string(joiner->first),
+                                                                .state = HostState::fenced,
+                                                                .epoch = HostEpoch{1}}),
+          *joiner->second);
     }
   }
 

@@ -94,7 +94,8 @@ void raise_epoch_floor(PolicyRound& round) {
   if (!is_in_use && silence < round.settings.lease_timeout) {
     return;
   }
-  round.draft.edit_view().epoch_floor = round.evidence.epoch_floor;
+  round.draft.edit_view().epoch_floor =
+      std::max(round.evidence.epoch_floor, round.evidence.cold_start.number);
   if (!is_in_use) {
     start_volume_epoch(round.draft, "no running member confirms the view of a forced monitor");
   }

@@ -44,6 +44,15 @@ void confirm_exclusions(PolicyRound& round) {
   }
 }
 
+void confirm_logged_settings(PolicyRound& round) {
+  const View& view = round.view;
+  const ShardReport* report = find_serving_report(view, round.evidence, metadata_shard);
+  if (view.logged_settings_revision != view.settings_revision && report != nullptr &&
+      report->settings_revision == view.settings_revision) {
+    round.draft.edit_view().logged_settings_revision = view.settings_revision;
+  }
+}
+
 bool has_proven_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard) {
   return std::ranges::any_of(entry.in_sync, [&](TargetId holder) {
     const ShardReport* report = evidence.find_recent_report(holder, shard);
@@ -107,19 +116,38 @@ bool has_newer_copy(const ShardEntry& entry, const Evidence& evidence, ShardId s
 // A shard with a newer copy may be waiting only because another shard of that disk is stale, so it
 // is forced only if no other shard is.
 std::vector<ShardId> select_forced_shards(const View& view, const Evidence& evidence,
-                                          const TargetEvidence& candidate, bool is_view_unproven) {
+                                          const TargetEvidence& candidate) {
   std::vector<ShardId> shards;
   std::vector<ShardId> shards_with_newer_copy;
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     const ShardId shard{index};
     const ShardReport* report = candidate.find_report(shard);
-    if (report != nullptr && (is_view_unproven || !is_shard_serving(view, evidence, shard))) {
+    if (report != nullptr && !is_shard_serving(view, evidence, shard)) {
       const bool is_behind =
           has_newer_copy(view.get_shard(shard), evidence, shard, report->last_position);
       (is_behind ? shards_with_newer_copy : shards).push_back(shard);
     }
   }
   return shards.empty() ? shards_with_newer_copy : shards;
+}
+
+// A view that may be old does not tell which copy is in sync, so no newer log is discarded. The
+// shards of the peer's override count as newer even before their first record.
+std::vector<ShardId> select_newest_shards(const View& view, const Evidence& evidence,
+                                          TargetId target) {
+  std::vector<ShardId> shards;
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const ShardEntry& entry = view.get_shard(shard);
+    const ShardReport* report = evidence.get_target(target).find_report(shard);
+    const bool is_forced_to_peer = !evidence.is_cold_start(view) && view.is_unverified(shard) &&
+                                   entry.primary != target &&
+                                   evidence.get_target(entry.primary).is_recent;
+    if (report != nullptr && !is_forced_to_peer && !find_newer_log(view, evidence, *report)) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
 }
 
 }  // namespace
@@ -142,7 +170,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     register_target_machines(round);
     return round.draft.take_decision();
   }
-  if (apply_override_rules(round)) {
+  if (overtake_abandoned_views(round) || apply_override_rules(round)) {
     return round.draft.take_decision();
   }
   if (settings.lease_timeout > view.max_lease_timeout) {
@@ -152,6 +180,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   apply_store_rules(round);
   apply_host_rules(round);
   confirm_exclusions(round);
+  confirm_logged_settings(round);
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     apply_shard_rules(round, ShardId{index});
   }
@@ -176,18 +205,24 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
   }
   ViewDraft draft(view);
   const bool is_view_unproven = find_view_wait_reason(view, evidence).has_value();
-  const std::vector<ShardId> shards =
-      select_forced_shards(view, evidence, candidate, is_view_unproven);
+  const std::vector<ShardId> shards = is_view_unproven
+                                          ? select_newest_shards(view, evidence, target)
+                                          : select_forced_shards(view, evidence, candidate);
+  if (shards.empty() && is_view_unproven) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the running peer of {} has the newer log of every shard; force the peer, or "
+                      "stop it to discard its logs",
+                      name);
+  }
   if (shards.empty()) {
     return make_error(ErrorCode::invalid_argument,
                       "every shard that {} reports has a serving primary", name);
   }
-  if (is_view_unproven) {
-    draft.edit_view().epoch_floor = make_epoch_floor(view.epoch_floor, evidence.wall_time);
-  }
   if (evidence.is_cold_start(view)) {
     confirm_view(evidence, draft);
-    fence_unknown_epochs(candidate, draft);
+    restore_from_logs(evidence, draft);
+  } else if (is_view_unproven) {
+    draft.edit_view().epoch_floor = evidence.make_floor_above(view.epoch_floor);
   }
   for (const ShardId shard : shards) {
     const ShardReport* report = candidate.find_report(shard);

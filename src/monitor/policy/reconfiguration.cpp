@@ -47,6 +47,7 @@ class Reconfiguration {
     if (desired_.volume_size > view_.volume_size) {
       increment_counter<"membership.volume_grown">();
       draft_.edit_view().volume_size = desired_.volume_size;
+      draft_.edit_view().raise_settings_revision();
       record_change("volume_size", format_size(view_.volume_size),
                     format_size(desired_.volume_size));
     }
@@ -87,6 +88,7 @@ class Reconfiguration {
     }
     increment_counter<"membership.min_copies_changed">();
     draft_.edit_view().min_copies = count;
+    draft_.edit_view().raise_settings_revision();
     record_change("min_copies", fmt::to_string(view_.min_copies), fmt::to_string(count));
     return {};
   }
@@ -257,6 +259,10 @@ Decision decide_client_revocation(const View& view, HostId host) {
   ViewDraft draft(view);
   HostEntry& entry = draft.edit_view().hosts.at(to_integer(host));
   entry.revoke_clients();
+  // The fence of an epoch leaves its own records.
+  if (!entry.has_epoch()) {
+    draft.edit_view().raise_settings_revision();
+  }
   if (entry.state == HostState::stopped) {
     entry.state = HostState::fenced;
     draft.add_event("fenced", entry.name, "requested by the operator, after a clean leave");

@@ -48,7 +48,8 @@ class ShardRules {
                             [this](TargetId target) { return health_.is_disk_stalling(target); })) {
       timers_.common_stall_time = evidence_.now;
     }
-    if (!apply_primary_request() && !apply_exclusion_requests() && !apply_unproven_requests()) {
+    if (!overtake_abandoned_log() && !apply_primary_request() && !apply_exclusion_requests() &&
+        !apply_unproven_requests()) {
       replace_failed_primary();
     }
   }
@@ -93,6 +94,24 @@ class ShardRules {
   }
 
   // Each of the following apply_ functions returns true if it has changed the entry.
+  // A target with a log of abandoned views is resynced only by the primary of a later epoch.
+  bool overtake_abandoned_log() {
+    for (const TargetId peer : entry_.replicas) {
+      const ShardReport* report = evidence_.find_recent_report(peer, shard_);
+      if (report != nullptr && report->last_position.epoch > entry_.epoch &&
+          is_shard_serving(round_.view, evidence_, shard_)) {
+        increment_counter<"membership.abandoned_log_overtaken">();
+        round_.draft.edit_shard(shard_).epoch =
+            ShardEpoch{evidence_.make_floor_above(to_integer(report->last_position.epoch))};
+        View& view = round_.draft.edit_view();
+        view.epoch_floor = std::max(view.epoch_floor, to_integer(view.get_shard(shard_).epoch));
+        start_epoch(entry_.primary, "primary_start", "its peer has a log of abandoned views");
+        return true;
+      }
+    }
+    return false;
+  }
+
   bool apply_primary_request() {
     const ShardChange* request = find_request(entry_.primary);
     if (request == nullptr) {
@@ -130,7 +149,7 @@ class ShardRules {
 
   void start_epoch_without_primary(TargetId requester) {
     ShardEntry& entry = round_.draft.edit_shard(shard_);
-    entry.epoch = get_next(entry.epoch);
+    entry.epoch = round_.view.raise_to_floor(get_next(entry.epoch));
     entry.primary = requester;
     entry.primary_incarnation = {};
     entry.in_sync = {requester};

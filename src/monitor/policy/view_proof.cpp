@@ -3,43 +3,83 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "base/units.h"
+#include "monitor/policy/host_hold.h"
 
 namespace fencevol {
 namespace {
 
 // Returns what `report` shows of a view that the monitors have lost.
 std::optional<std::string> describe_lost_view(const View& view, const Evidence& evidence,
-                                              const ShardReport& report) {
+                                              TargetId target, const ShardReport& report) {
   const ShardEntry& entry = view.get_shard(report.shard);
-  if (report.last_position.epoch > entry.epoch) {
+  if (report.last_position.epoch > entry.epoch &&
+      (evidence.is_cold_start(view) || !entry.is_confirmed_excluded(target))) {
     return fmt::format("epoch {} of shard {}, and they have {}", report.last_position.epoch,
                        report.shard, entry.epoch);
   }
+  if (!evidence.is_cold_start(view) || report.last_position.epoch < entry.override_epoch) {
+    return std::nullopt;
+  }
   const auto host = std::ranges::find_if_not(
       report.unknown_hosts, [&view](const LoggedHost& logged) { return logged.is_known_to(view); });
-  if (host != report.unknown_hosts.end() && evidence.is_cold_start(view) &&
-      report.last_position.epoch >= entry.override_epoch) {
+  if (host != report.unknown_hosts.end()) {
     return fmt::format("records of epoch {} of host number {}, which their view does not show",
                        host->get_newest_epoch(), host->host);
+  }
+  if (report.logged_settings && report.logged_settings->revision > view.settings_revision) {
+    return "a record of a `config apply` or `host` command that their view does not show";
   }
   return std::nullopt;
 }
 
-std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence) {
-  for (size_t index = 0; index < view.targets.size(); ++index) {
-    const std::string& name = view.targets[index].name;
-    const TargetEvidence& target = evidence.targets[index];
-    for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
-      const ShardReport* report = target.find_report(ShardId{shard});
-      if (const auto detail =
-              report != nullptr ? describe_lost_view(view, evidence, *report) : std::nullopt) {
-        return fmt::format("{} has {}", name, *detail);
-      }
+std::optional<std::string> describe_lost_view(const View& view, const Evidence& evidence,
+                                              TargetId id) {
+  const TargetEvidence& target = evidence.get_target(id);
+  for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
+    const ShardReport* report = target.find_report(ShardId{shard});
+    if (auto detail =
+            report != nullptr ? describe_lost_view(view, evidence, id, *report) : std::nullopt) {
+      return detail;
     }
-    if (target.is_recent && target.heartbeat->view_version > view.version &&
-        evidence.is_cold_start(view)) {
-      return fmt::format("{} has view {}, and they have {}", name, target.heartbeat->view_version,
-                         view.version);
+  }
+  if (target.is_recent && target.heartbeat->get_view_id() > view.get_id() &&
+      evidence.is_cold_start(view)) {
+    return fmt::format("view {}, and they have {}", target.heartbeat->view_version, view.version);
+  }
+  return std::nullopt;
+}
+
+// Returns the running target that is behind another one on the fewest shards. `witness` wins a tie.
+TargetId find_newest_target(const View& view, const Evidence& evidence, TargetId witness) {
+  const auto count_newest_logs = [&](TargetId target) {
+    size_t count = 0;
+    for (uint32_t index = 0; index < view.shards.size(); ++index) {
+      const ShardReport* report = evidence.find_recent_report(target, ShardId{index});
+      count += report != nullptr && report->has_store && !find_newer_log(view, evidence, *report)
+                   ? 1
+                   : 0;
+    }
+    return count;
+  };
+  TargetId newest = witness;
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    if (count_newest_logs(TargetId{index}) > count_newest_logs(newest)) {
+      newest = TargetId{index};
+    }
+  }
+  return newest;
+}
+
+// The description starts with the target that the operator is to force.
+std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence) {
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    const TargetId witness{index};
+    if (const auto detail = describe_lost_view(view, evidence, witness)) {
+      const TargetId newest = find_newest_target(view, evidence, witness);
+      return fmt::format("{} has {}", view.get_target(newest).name,
+                         describe_lost_view(view, evidence, newest)
+                             .value_or("the newest logs, and its peer has " + *detail));
     }
   }
   for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
@@ -55,7 +95,8 @@ std::optional<std::string> find_lost_view(const View& view, const Evidence& evid
 std::optional<TargetId> find_unheard_target(const View& view, const Evidence& evidence) {
   for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
     for (const TargetId replica : view.shards[shard].replicas) {
-      if (evidence.find_recent_report(replica, ShardId{shard}) == nullptr) {
+      const ShardReport* report = evidence.find_recent_report(replica, ShardId{shard});
+      if (report == nullptr || report->omits_logged_hosts) {
         return replica;
       }
     }
@@ -63,23 +104,86 @@ std::optional<TargetId> find_unheard_target(const View& view, const Evidence& ev
   return std::nullopt;
 }
 
+void fence_unknown_epoch(const LoggedHost& logged, ViewDraft& draft) {
+  View& view = draft.edit_view();
+  const uint32_t index = to_integer(logged.host);
+  if (index >= max_host_count || logged.is_known_to(view)) {
+    return;
+  }
+  while (view.hosts.size() <= index) {
+    view.hosts.push_back({.name = fmt::format("unknown host {}", view.hosts.size()),
+                          .state = HostState::fenced,
+                          .epoch = HostEpoch{1},
+                          .is_removed = true});
+  }
+  HostEntry& entry = view.hosts[index];
+  entry.state = HostState::fencing;
+  entry.epoch = std::max(entry.epoch, logged.get_newest_epoch());
+  draft.add_event("fencing", entry.name,
+                  fmt::format("epoch {}: the monitors have lost its views", entry.epoch));
+}
+
+void restore_settings(const OperatorSettings& settings, ViewDraft& draft) {
+  increment_counter<"membership.settings_restored">();
+  View& view = draft.edit_view();
+  view.settings_revision = settings.revision;
+  view.volume_size = std::max(view.volume_size, settings.volume_size);
+  view.min_copies = std::clamp<uint32_t>(settings.min_copies, 1, view.targets.size());
+  draft.add_event("configuration", "volume",
+                  fmt::format("restored from the log: volume_size is {}, and min_copies is {}",
+                              format_size(view.volume_size), view.min_copies));
+  for (HostEntry& host : view.hosts) {
+    host.is_held = false;
+    // The record does not say whose clients a `host fence` has revoked.
+    if (!host.has_epoch()) {
+      host.revoke_clients();
+    }
+  }
+  for (const std::string& name : settings.held_host_names) {
+    if (const Status status = set_hold(draft, name, true, "restored from the log"); !status) {
+      draft.add_event("hold", name, "not restored: " + status.error().message);
+    }
+  }
+}
+
 }  // namespace
 
 // I22
 std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence) {
-  if (const std::optional<std::string> detail = find_lost_view(view, evidence)) {
-    return "the monitors' state is old: " + *detail;
-  }
   const std::optional<TargetId> target =
       evidence.is_cold_start(view) ? find_unheard_target(view, evidence) : std::nullopt;
+  const std::string absence =
+      target ? fmt::format(
+                   "{0} may hold newer data than they know of; waiting for {0} to compare logs",
+                   view.get_target(*target).name)
+             : "";
+  if (const std::optional<std::string> detail = find_lost_view(view, evidence)) {
+    return "the monitors' state is old: " + *detail + (target ? "; also " + absence : "");
+  }
   if (!target) {
     return std::nullopt;
   }
   increment_counter<"membership.cold_start_waits">();
-  return fmt::format(
-      "most monitors have rebooted, so {0} may hold newer data than they know of; waiting for {0} "
-      "to compare logs",
-      view.get_target(*target).name);
+  return "most monitors have rebooted, so " + absence;
+}
+
+bool is_log_report_pending(const View& view, const Evidence& evidence) {
+  return evidence.is_cold_start(view) &&
+         std::ranges::any_of(evidence.targets, [](const TargetEvidence& target) {
+           return target.is_recent &&
+                  std::ranges::any_of(target.get_reports(), &ShardReport::omits_logged_hosts);
+         });
+}
+
+std::optional<TargetId> find_newer_log(const View& view, const Evidence& evidence,
+                                       const ShardReport& report) {
+  for (const TargetId replica : view.get_shard(report.shard).replicas) {
+    const ShardReport* other = evidence.find_recent_report(replica, report.shard);
+    if (other != nullptr && other->last_position > report.last_position) {
+      return replica;
+    }
+  }
+  return std::nullopt;
 }
 
 // A lost view may have excluded a target whose marker still matches its disk. New generations void
@@ -89,6 +193,8 @@ void confirm_view(const Evidence& evidence, ViewDraft& draft) {
   increment_counter<"membership.cold_start_ended">();
   View& view = draft.edit_view();
   view.confirmed_cold_start = evidence.cold_start;
+  // A disk that is not here may have the epochs that follow those of the view.
+  view.epoch_floor = std::max(view.epoch_floor, evidence.cold_start.number);
   for (TargetEntry& target : view.targets) {
     target.generation += to_integer(evidence.cold_start.process);
   }
@@ -101,27 +207,39 @@ void confirm_view(const Evidence& evidence, ViewDraft& draft) {
   evidence.floors.raise_committed_floors(view);
 }
 
-void fence_unknown_epochs(const TargetEvidence& target, ViewDraft& draft) {
-  for (const ShardReport& report : target.get_reports()) {
-    for (const LoggedHost& logged : report.unknown_hosts) {
-      View& view = draft.edit_view();
-      const uint32_t index = to_integer(logged.host);
-      if (index >= max_host_count || logged.is_known_to(view)) {
-        continue;
+void restore_from_logs(const Evidence& evidence, ViewDraft& draft) {
+  View& view = draft.edit_view();
+  const OperatorSettings* newest = nullptr;
+  for (const TargetEvidence& target : evidence.targets) {
+    for (const ShardReport& report : target.get_reports()) {
+      for (const LoggedHost& logged : report.unknown_hosts) {
+        fence_unknown_epoch(logged, draft);
       }
-      while (view.hosts.size() <= index) {
-        view.hosts.push_back({.name = fmt::format("unknown host {}", view.hosts.size()),
-                              .state = HostState::fenced,
-                              .epoch = HostEpoch{1},
-                              .is_removed = true});
+      const std::optional<OperatorSettings>& settings = report.logged_settings;
+      if (settings &&
+          settings->revision > (newest != nullptr ? newest->revision : view.settings_revision)) {
+        newest = &*settings;
       }
-      HostEntry& entry = view.hosts[index];
-      entry.state = HostState::fencing;
-      entry.epoch = std::max(entry.epoch, logged.get_newest_epoch());
-      draft.add_event("fencing", entry.name,
-                      fmt::format("epoch {}: the monitors have lost its views", entry.epoch));
     }
   }
+  if (newest != nullptr) {
+    restore_settings(*newest, draft);
+  }
+  view.raise_settings_revision();  // Above that of a log which is not here.
+}
+
+// The monitors are in service, so that view is of a history which a cold start has abandoned. Its
+// member adopts only a view that follows it.
+bool overtake_abandoned_views(PolicyRound& round) {
+  const Generation newest = round.evidence.member_cold_start;
+  if (newest <= round.view.confirmed_cold_start) {
+    return false;
+  }
+  increment_counter<"membership.abandoned_view_overtaken">();
+  View& view = round.draft.edit_view();
+  view.epoch_floor = round.evidence.make_floor_above(std::max(newest.number, view.epoch_floor));
+  view.confirmed_cold_start = {view.epoch_floor, round.evidence.cold_start.process};
+  return true;
 }
 
 }  // namespace fencevol

@@ -16,8 +16,18 @@ std::optional<std::string> find_view_wait_reason(const View& view, const Evidenc
 // Ends a cold start.
 void confirm_view(const Evidence& evidence, ViewDraft& draft);
 
+// Whether a running target has yet to learn that a cold start needs its full reports.
+bool is_log_report_pending(const View& view, const Evidence& evidence);
+
+// Returns a running replica whose log ends after that of `report`.
+std::optional<TargetId> find_newer_log(const View& view, const Evidence& evidence,
+                                       const ShardReport& report);
+
 // For an override. Has each host fenced that the logs show in an epoch of a lost view, so that its
-// journal is replayed and the epoch is not used again.
-void fence_unknown_epochs(const TargetEvidence& target, ViewDraft& draft);
+// journal is replayed and the epoch is not used again, and adopts the newest OperatorSettings.
+void restore_from_logs(const Evidence& evidence, ViewDraft& draft);
+
+// Renumbers the cold start if a member has a view with a later one. Returns whether it did.
+bool overtake_abandoned_views(PolicyRound& round);
 
 }  // namespace fencevol

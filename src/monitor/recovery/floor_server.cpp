@@ -13,6 +13,7 @@ FloorServer::FloorServer(const NodeContext& context, MonitorIdentity identity,
       file_(file),
       floors_(floors),
       durable_floors_(floors),
+      outdated_slot_count_(consensus.is_current() ? 0 : StateFile::slot_count),
       save_timer_(context.loop.create_timer([this] { save_floors(); })) {}
 
 Status FloorServer::listen() {
@@ -70,6 +71,7 @@ void FloorServer::save_floors() {
       return;
     }
     increment_counter<"membership.floors_saved">();
+    outdated_slot_count_ -= outdated_slot_count_ > 0 ? 1 : 0;
     const Floors previous = std::exchange(durable_floors_, saved);
     for (auto& [id, session] : sessions_) {
       if (previous.get_floor(session.shard) <

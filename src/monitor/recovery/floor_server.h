@@ -19,9 +19,14 @@ class FloorServer {
   Status listen();
   // Includes the positions that are not durable yet.
   const Floors& get_floors() const { return floors_; }
-  bool is_durable() const { return floors_ == durable_floors_; }
+  bool is_durable() const { return floors_ == durable_floors_ && outdated_slot_count_ == 0; }
   // Adopts another monitor's floors during a recovery. They are saved once that has ended.
   void merge_floors(const Floors& floors) { floors_.merge_floors(floors); }
+  // Forgets the floors of a disk that a recovery has discarded.
+  void discard_floors() {
+    floors_ = {};
+    outdated_slot_count_ = StateFile::slot_count;
+  }
   void schedule_save() { save_timer_->start_unless_pending({}); }
   void close_idle_sessions();
 
@@ -44,6 +49,8 @@ class FloorServer {
   StateFile& file_;
   Floors floors_;
   Floors durable_floors_;
+  // A recovery replaces every slot: one may be unreadable, not durable, or from discarded views.
+  uint32_t outdated_slot_count_;
   bool is_saving_ = false;
   std::map<uint64_t, Session> sessions_;
   uint64_t next_session_id_ = 0;

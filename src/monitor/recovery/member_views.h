@@ -20,7 +20,13 @@ class MemberViews {
 
   void record_heartbeat(const Heartbeat& heartbeat) {
     newest_version_ = std::max(newest_version_, heartbeat.view_version);
+    if (const TargetHeartbeat* target = heartbeat.find_target()) {
+      has_used_log_ =
+          has_used_log_ || std::ranges::any_of(target->shards, &ShardReport::has_records);
+    }
   }
+  // Whether a target has shown that the cluster has been in service.
+  bool has_used_log() const { return has_used_log_; }
 
   bool is_offer_needed(const Heartbeat& heartbeat, const View& accepted, TimePoint now) const {
     // An ordinary recovery is over by then, and needs no view from a member.
@@ -58,6 +64,7 @@ class MemberViews {
  private:
   const TimePoint listening_end_;
   uint64_t newest_version_ = 0;
+  bool has_used_log_ = false;
   ViewPointer offered_;
 };
 

@@ -14,7 +14,6 @@ namespace {
 
 constexpr uint64_t slot_magic = 0x4e4f4d4c4f564e46;  // "FNVOLMON"
 constexpr uint64_t slot_size = 2 * mebibyte;
-constexpr uint32_t slot_count = 2;
 // The floors have the last block of each slot.
 constexpr uint64_t state_size = slot_size - file_alignment;
 // Above every lease_timeout that a configuration can set.
@@ -43,6 +42,11 @@ Marker& get_marker(VolatileRegion& region) {
   return *reinterpret_cast<Marker*>(region.get_bytes().data());
 }
 
+// An even id belongs to a state of an unconfirmed cold start, whose disk may itself be an old copy.
+uint64_t make_write_id(uint64_t random, const ConsensusState& state) {
+  return state.is_view_unconfirmed() ? (random | 3) - 1 : random | 1;
+}
+
 size_t align_size(size_t size) {
   return divide_round_up(size, file_alignment) * file_alignment;
 }
@@ -66,6 +70,21 @@ bool is_well_formed(const View& view) {
 
 uint32_t compute_checksum(ByteView slot, size_t payload_size) {
   return compute_crc32c(slot.first(header_size + payload_size).subspan(checksum_end));
+}
+
+std::optional<StoredState> decode_state(uint32_t version, Bytes payload) {
+  if (version == state_format_version) {
+    return decode<StoredState>(payload);
+  }
+  // Version 3 lacks the last two fields of the view.
+  payload.resize(payload.size() + (version == 3 ? 2 * sizeof(uint64_t) : 0));
+  std::optional<StoredState> state =
+      version == 3 ? decode<StoredState>(payload) : decode_state_format_2(payload);
+  if (state) {
+    View& view = state->view;
+    view.settings_revision = view.logged_settings_revision = view.operator_revision;
+  }
+  return state;
 }
 
 }  // namespace
@@ -92,11 +111,21 @@ Status StateFile::open() {
 }
 
 Task<Status> StateFile::format(ConsensusState state) {
-  const Status status =
-      context_.runtime.create_file(get_path(), slot_count * slot_size).and_then([this] {
-        return open();
-      });
-  co_return status ? co_await save(std::move(state)) : status;
+  const Status creation = context_.runtime.create_file(get_path(), slot_count * slot_size);
+  if (!creation && creation.error().code != ErrorCode::already_exists) {
+    co_return creation;
+  }
+  if (const Status status = open(); !status) {
+    co_return creation ? status : creation;
+  }
+  // An interrupted format leaves a file of zeros, and so does a start before the format.
+  if (!creation) {
+    Result<AlignedBuffer> content = co_await read_bytes(0, slot_count * slot_size);
+    if (!content || std::ranges::any_of(content->get_bytes(), std::identity())) {
+      co_return creation;
+    }
+  }
+  co_return co_await save(std::move(state));
 }
 
 // I3: a missing or empty file is a lost disk, never the state of a new cluster.
@@ -107,32 +136,62 @@ Task<Result<LoadedState>> StateFile::load() {
       return open();
     });
   }
-  if (status) {
-    // The last write of the previous process may be readable without being durable.
-    status = co_await await_callback<Status>([this](auto done) { file_->sync(std::move(done)); });
-  }
   if (!status) {
     co_return forward_error(status);
   }
-  Result<std::optional<StoredState>> stored = co_await load_state();
-  if (!stored) {
-    co_return forward_error(stored);
+  Contents contents;
+  Result<LoadedState> loaded = co_await read_contents(contents);
+  // Any other state is written by its recovery before it counts.
+  if (loaded && loaded->state.condition == DiskCondition::current) {
+    status = co_await rewrite_slots(contents);
   }
-  std::optional<StoredState>& newest = *stored;
-  Floors floors = co_await load_floors();
-  if (!newest) {
-    increment_counter<"membership.monitor_disk_empty">();
+  co_return status.and_then([&loaded] { return std::move(loaded); });
+}
+
+Task<Result<LoadedState>> StateFile::reload() {
+  Contents contents;
+  Result<LoadedState> loaded = co_await read_contents(contents);
+  if (loaded) {
+    loaded->state.condition = std::max(loaded->state.condition, DiskCondition::unproven);
+  }
+  co_return loaded;
+}
+
+// The last write of the previous process may be readable without being durable, and after a failed
+// write no sync changes that. A torn rewrite in place is harmless, because the bytes are the same.
+Task<Status> StateFile::rewrite_slots(const Contents& contents) {
+  Status status = co_await write_state_slots(*contents.state_slot);
+  if (status && contents.floor_slot) {
+    status = co_await write_slot(*contents.floor_slot, file_alignment);
+  }
+  co_return status;
+}
+
+Task<Result<LoadedState>> StateFile::read_contents(Contents& contents) {
+  if (const Status status = co_await read_state(contents); !status) {
+    co_return forward_error(status);
+  }
+  co_await read_floors(contents);
+  if (contents.read_error) {
+    increment_counter<"membership.monitor_disk_unreadable">();
     co_return LoadedState{
-        {.condition = DiskCondition::lost}, "its disk is empty", std::move(floors)};
+        .state = {.condition = DiskCondition::lost},
+        .description = fmt::format("its disk is unreadable ({})", contents.read_error->message),
+        .floors = contents.floors,
+        .is_unreadable = true};
   }
-  if (newest->cluster_id == context_.cluster.cluster_id &&
-      newest->monitor_count != context_.cluster.monitors.size()) {
+  if (!contents.state) {
+    increment_counter<"membership.monitor_disk_empty">();
+    co_return LoadedState{{.condition = DiskCondition::lost}, "its disk is empty", contents.floors};
+  }
+  if (contents.state->cluster_id == context_.cluster.cluster_id &&
+      contents.state->monitor_count != context_.cluster.monitors.size()) {
     co_return make_error(ErrorCode::invalid_argument,
                          "{} was formatted for {} monitors; the configuration has {}", get_path(),
-                         newest->monitor_count, context_.cluster.monitors.size());
+                         contents.state->monitor_count, context_.cluster.monitors.size());
   }
-  LoadedState loaded = evaluate_state(std::move(*newest));
-  loaded.floors = std::move(floors);
+  LoadedState loaded = evaluate_state(*contents.state);
+  loaded.floors = contents.floors;
   co_return loaded;
 }
 
@@ -155,6 +214,10 @@ LoadedState StateFile::evaluate_state(StoredState slot) {
   }
   if ((slot.write_id != marker.durable_write_id && slot.write_id != marker.pending_write_id) ||
       floor_sequence_ < marker.floor_sequence) {
+    if (marker.durable_write_id % 2 == 0) {
+      increment_counter<"membership.monitor_disk_unproven">();
+      return {make_state(DiskCondition::unproven), "its disk was exchanged during a cold start"};
+    }
     increment_counter<"membership.monitor_disk_old">();
     return {make_state(DiskCondition::lost), "its disk lacks its last write"};
   }
@@ -164,97 +227,119 @@ LoadedState StateFile::evaluate_state(StoredState slot) {
   return {make_state(DiskCondition::current)};
 }
 
-Task<std::optional<AlignedBuffer>> StateFile::read_bytes(uint64_t offset, size_t size) {
-  co_return co_await await_callback<std::optional<AlignedBuffer>>([&](auto done) {
+Task<Result<AlignedBuffer>> StateFile::read_bytes(uint64_t offset, size_t size) {
+  co_return co_await await_callback<Result<AlignedBuffer>>([&](auto done) {
     AlignedBuffer buffer(align_size(size));
     const MutableByteView bytes = buffer.get_bytes();
     file_->read(offset, bytes,
                 [buffer = std::move(buffer), done = std::move(done)](const Status& status) mutable {
-                  if (!status) {
-                    log_warning("{}", status.error().message);
-                  }
-                  done(status ? std::optional(std::move(buffer)) : std::nullopt);
+                  done(status.map([&buffer] { return std::move(buffer); }));
                 });
   });
 }
 
-// Returns no slot if it is empty, torn, corrupt or unreadable. If it was the newer one, the marker
-// or the other monitors show that.
-Task<std::optional<StateFile::Slot>> StateFile::read_slot(uint64_t offset, size_t max_size) {
-  std::optional<AlignedBuffer> buffer = co_await read_bytes(offset, header_size);
+// Returns no slot if it is empty, torn or corrupt, and an error if it is unreadable.
+Task<Result<std::optional<StateFile::Slot>>> StateFile::read_slot(uint64_t offset,
+                                                                  size_t max_size) {
+  Result<AlignedBuffer> buffer = co_await read_bytes(offset, header_size);
   if (!buffer) {
-    co_return std::nullopt;
+    co_return forward_error(buffer);
   }
   const SlotHeader header = *decode<SlotHeader>(buffer->get_bytes().first(header_size));
   if (header.magic != slot_magic || header.payload_size > max_size - header_size) {
     co_return std::nullopt;
   }
   buffer = co_await read_bytes(offset, header_size + header.payload_size);
-  if (!buffer || compute_checksum(buffer->get_bytes(), header.payload_size) != header.checksum) {
+  if (!buffer) {
+    co_return forward_error(buffer);
+  }
+  if (compute_checksum(buffer->get_bytes(), header.payload_size) != header.checksum) {
     increment_counter<"membership.monitor_slot_torn">();
     co_return std::nullopt;
   }
   const ByteView payload = buffer->get_bytes().subspan(header_size, header.payload_size);
-  co_return Slot{header.version, {payload.begin(), payload.end()}};
+  co_return Slot{offset, header.version, {payload.begin(), payload.end()}};
 }
 
-template <class Payload>
-Task<Status> StateFile::write_slot(uint64_t offset, size_t max_size, const Payload& payload) {
+Task<Status> StateFile::write_slot(Slot slot, size_t max_size) {
   SlotHeader header{.magic = slot_magic,
-                    .version = state_format_version,
-                    .payload_size = static_cast<uint32_t>(get_encoded_size(payload))};
+                    .version = slot.version,
+                    .payload_size = static_cast<uint32_t>(slot.payload.size())};
   FENCEVOL_CHECK(header_size + header.payload_size <= max_size, "payload_size={}",
                  header.payload_size);
   AlignedBuffer buffer(align_size(header_size + header.payload_size));
   const MutableByteView bytes = buffer.get_bytes();
   std::ranges::fill(bytes, 0);
-  encode_into(encode_into(bytes.data(), header), payload);
+  std::ranges::copy(slot.payload, encode_into(bytes.data(), header));
   header.checksum = compute_checksum(bytes, header.payload_size);
   encode_into(bytes.data(), header);
   co_return co_await await_callback<Status>([&](auto done) {
-    file_->write(offset, bytes, WriteMode::durable,
+    file_->write(slot.offset, bytes, WriteMode::durable,
                  [buffer = std::move(buffer), done = std::move(done)](Status status) mutable {
                    done(std::move(status));
                  });
   });
 }
 
-Task<Result<std::optional<StoredState>>> StateFile::load_state() {
-  std::optional<StoredState> newest;
+// Writes `slot` at its offset, and then to the other state slot.
+Task<Status> StateFile::write_state_slots(Slot slot) {
+  if (Status status = co_await write_slot(slot, state_size); !status) {
+    co_return status;
+  }
+  slot.offset = (slot.offset + slot_size) % (slot_count * slot_size);
+  co_return co_await write_slot(std::move(slot), state_size);
+}
+
+Task<Status> StateFile::read_state(Contents& contents) {
   for (uint32_t index = 0; index < slot_count; ++index) {
-    const std::optional<Slot> slot = co_await read_slot(index * slot_size, state_size);
+    Result<std::optional<Slot>> result = co_await read_slot(index * slot_size, state_size);
+    if (!result) {
+      contents.read_error = result.error();
+    }
+    std::optional<Slot> slot = std::move(result).value_or(std::nullopt);
     if (!slot) {
       continue;
     }
-    if (slot->version != 2 && slot->version != state_format_version) {
+    if (slot->version < 2 || slot->version > state_format_version) {
       co_return make_error(ErrorCode::invalid_argument,
-                           "{} has format version {}; expected 2 or {}", get_path(), slot->version,
+                           "{} has format version {}; expected 2 to {}", get_path(), slot->version,
                            state_format_version);
     }
-    std::optional<StoredState> state = slot->version == 2 ? decode_state_format_2(slot->payload)
-                                                          : decode<StoredState>(slot->payload);
-    if (state && is_well_formed(state->view) && state->sequence > sequence_) {
-      sequence_ = state->sequence;
-      next_slot_index_ = (index + 1) % slot_count;
-      newest = std::move(state);
+    std::optional<StoredState> state = decode_state(slot->version, slot->payload);
+    if (state && is_well_formed(state->view) &&
+        (!contents.state || state->sequence > contents.state->sequence)) {
+      sequence_ = std::max(sequence_, state->sequence);
+      first_slot_index_ = (index + 1) % slot_count;
+      contents.state = std::move(state);
+      contents.state_slot = std::move(slot);
     }
   }
-  co_return newest;
+  if (contents.read_error && contents.state &&
+      contents.state_slot->version == state_format_version) {
+    log_warning("the other slot is used: {}", contents.read_error->message);
+    contents.read_error.reset();
+  }
+  co_return {};
 }
 
-Task<Floors> StateFile::load_floors() {
-  Floors floors;
+Task<> StateFile::read_floors(Contents& contents) {
   for (uint32_t index = 0; index < slot_count; ++index) {
-    const std::optional<Slot> slot =
+    Result<std::optional<Slot>> result =
         co_await read_slot(index * slot_size + state_size, file_alignment);
+    if (!result) {
+      contents.read_error = result.error();
+    }
+    std::optional<Slot> slot = std::move(result).value_or(std::nullopt);
     const std::optional<StoredFloors> stored =
         slot ? decode<StoredFloors>(slot->payload) : std::nullopt;
     if (stored && stored->cluster_id == context_.cluster.cluster_id) {
-      floor_sequence_ = std::max(floor_sequence_, stored->sequence);
-      floors.merge_floors(stored->floors);
+      contents.floors.merge_floors(stored->floors);
+      if (stored->sequence >= floor_sequence_) {
+        floor_sequence_ = stored->sequence;
+        contents.floor_slot = std::move(slot);
+      }
     }
   }
-  co_return floors;
 }
 
 Task<Status> StateFile::save(ConsensusState state) {
@@ -262,7 +347,7 @@ Task<Status> StateFile::save(ConsensusState state) {
                          .monitor_name = context_.node.name,
                          .monitor_count = static_cast<uint32_t>(context_.cluster.monitors.size()),
                          .sequence = ++sequence_,
-                         .write_id = context_.loop.get_random() | 1,
+                         .write_id = make_write_id(context_.loop.get_random(), state),
                          .generations = state.generations,
                          .term = state.term,
                          .vote = state.vote,
@@ -274,20 +359,21 @@ Task<Status> StateFile::save(ConsensusState state) {
     marker.cluster_id = 0;
   }
   marker.pending_write_id = slot.write_id;
-  const Status status = co_await write_slot(next_slot_index_ * slot_size, state_size, slot);
+  Slot first_slot{first_slot_index_ * slot_size, state_format_version, encode(slot)};
+  const Status status = co_await write_state_slots(std::move(first_slot));
   if (status) {
     marker.durable_write_id = slot.write_id;
     marker.floor_sequence = floor_sequence_;  // A recovered disk may have a lower one.
     marker.cluster_id = is_current ? to_integer(slot.cluster_id) : 0;
-    next_slot_index_ = (next_slot_index_ + 1) % slot_count;
   }
   co_return status;
 }
 
 Task<Status> StateFile::save_floors(Floors floors) {
   const StoredFloors stored{context_.cluster.cluster_id, floor_sequence_ + 1, std::move(floors)};
-  const Status status = co_await write_slot(stored.sequence % slot_count * slot_size + state_size,
-                                            file_alignment, stored);
+  Slot slot{stored.sequence % slot_count * slot_size + state_size, state_format_version,
+            encode(stored)};
+  const Status status = co_await write_slot(std::move(slot), file_alignment);
   if (status) {
     floor_sequence_ = stored.sequence;
     get_marker(*marker_).floor_sequence = floor_sequence_;

@@ -116,9 +116,12 @@ std::optional<StoredState> decode_state_format_2(ByteView payload) {
   if (!old) {
     return std::nullopt;
   }
-  return StoredState{old->cluster_id,    old->monitor_name,      old->monitor_count, old->sequence,
-                     old->write_id,      {old->generations},     old->term,          old->vote,
-                     old->accepted_term, convert_view(old->view)};
+  StoredState state{old->cluster_id,    old->monitor_name,      old->monitor_count, old->sequence,
+                    old->write_id,      {old->generations},     old->term,          old->vote,
+                    old->accepted_term, convert_view(old->view)};
+  // The generations show the overrides of that version, which must not pass for new ones.
+  state.view.epoch_floor = state.generations.get_epoch_floor();
+  return state;
 }
 
 }  // namespace fencevol

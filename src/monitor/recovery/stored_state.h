@@ -8,7 +8,8 @@
 
 namespace fencevol {
 
-inline constexpr uint32_t state_format_version = 3;
+// From version 4 on, both slots have a state before it counts as durable.
+inline constexpr uint32_t state_format_version = 4;
 
 struct StoredState {
   ClusterId cluster_id{};

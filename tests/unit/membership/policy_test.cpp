@@ -621,5 +621,20 @@ TEST_F(PolicyTest, OverrideSparesANewerCopyWhileAnotherShardIsStale) {
   EXPECT_EQ(view.shards[1].primary, backup);
 }
 
+TEST_F(PolicyTest, ServingPrimaryOvertakesAnAbandonedLog) {
+  constexpr LogPosition abandoned{ShardEpoch{5'000'000}, 300};
+  view.shards[0].in_sync = {primary};
+  get_report(backup).role = get_report(primary).role = ReplicaRole::waiting;
+  get_report(backup).last_position = get_report(backup).committed_position = abandoned;
+  EXPECT_FALSE(run_policy(1s));
+  EXPECT_EQ(describe_shard_wait(view, evidence, ShardId{0}).find("old"), std::string::npos);
+
+  get_report(primary).role = ReplicaRole::primary;
+  ASSERT_TRUE(run_policy());
+  EXPECT_GT(get_entry().epoch, abandoned.epoch);
+  EXPECT_EQ(get_entry().in_sync, std::vector{primary});
+  EXPECT_EQ(get_entry().committed_floor, log_end);
+}
+
 }  // namespace
 }  // namespace fencevol

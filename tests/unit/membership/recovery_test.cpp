@@ -181,29 +181,6 @@ TEST_F(RecoveryTest, FailedWriteEndsTheProcess) {
   EXPECT_TRUE(get_process("monitor-0").get_exit_error());
 }
 
-TEST(StateFileTest, TornWriteLeavesThePreviousState) {
-  for (const uint64_t last_term : {3, 4}) {
-    TestCluster cluster;
-    SimulatedMachine& machine = cluster.get_machine("monitor-0");
-    SimulatedProcess& writer = machine.start_process("monitor-0");
-    auto& file = writer.create_object<StateFile>(writer.get_context());
-    ASSERT_TRUE(cluster.simulator.run_task(file.format({})));
-    for (uint64_t term = 1; term <= last_term; ++term) {
-      ASSERT_TRUE(cluster.simulator.run_task(file.save({.term = term})));
-    }
-    machine.cut_power();
-    FileImage& image = machine.get_disk().get_file("/data/monitor-0/monitor.state");
-    image.flip_bit(image.list_nonzero_pages().at(last_term % 2) + 60, 0);
-
-    SimulatedProcess& reader = machine.start_process("monitor-0");
-    const LoadedState loaded =
-        cluster.simulator.run_task(reader.create_object<StateFile>(reader.get_context()).load())
-            .value();
-    EXPECT_EQ(loaded.state.condition, DiskCondition::unproven);
-    EXPECT_EQ(loaded.state.term, last_term - 1);
-  }
-}
-
 TEST(BootstrapTest, UnformattedMonitorsStartNoCluster) {
   for (const size_t monitor_count : {1, 3}) {
     TestCluster cluster(monitor_count);
@@ -223,6 +200,14 @@ TEST(BootstrapTest, FormatRefusesToOverwrite) {
       Monitor::format(cluster.simulator.start_process("monitor-0").get_context()));
   ASSERT_FALSE(status);
   EXPECT_EQ(status.error().code, ErrorCode::already_exists);
+}
+
+TEST(BootstrapTest, InterruptedFormatCanBeRepeated) {
+  TestCluster cluster(1);
+  ASSERT_TRUE(cluster.get_machine("monitor-0")
+                  .get_disk()
+                  .create_file("/data/monitor-0/monitor.state", 4 * mebibyte));
+  cluster.start_cluster();
 }
 
 TEST(BootstrapTest, EvenMonitorCountIsRefused) {

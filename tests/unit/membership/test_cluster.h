@@ -158,6 +158,7 @@ class StubTarget {
     } else {
       report.role = ReplicaRole::primary;
       report.commit_stall = commit_stall;
+      report.settings_revision = view_->settings_revision;
       report.fencing = {list_fencing_hosts(), awaited_hosts, unresponsive_hosts};
     }
     if (is_peer_lost && is_redundant) {

@@ -128,5 +128,44 @@ TEST_F(MonitorAdminTest, ForcePrimaryPromotesATargetThatIsNotInSync) {
   EXPECT_TRUE(wait_until([this] { return fetch_status().shards[0].is_serving; }));
 }
 
+TEST_F(MonitorAdminTest, TargetsAreSelectedByName) {
+  ClusterConfig reordered = config;
+  std::ranges::reverse(reordered.targets);
+  ASSERT_TRUE(simulator.run_task(set_target_drained(loop, reordered, "target-0", true, 5s)));
+  EXPECT_TRUE(fetch_status().view.targets[0].is_drained);
+
+  get_process("target-0").kill_process();
+  get_process("target-1").pause_process();
+  simulator.run_for(2s);
+  const auto shards = simulator.run_task(force_primary(loop, reordered, "target-0"));
+  ASSERT_FALSE(shards);
+  EXPECT_EQ(shards.error().message, "target-0 sends no heartbeats");
+}
+
+TEST_F(MonitorAdminTest, StatusShowsAMonitorThatIsCutFromTheOthersAsDown) {
+  SimulatedNetwork& network = simulator.get_network();
+  for (const char* name : {"monitor-1", "monitor-2"}) {
+    network.cut_both_links(get_machine("monitor-0"), get_machine(name));
+    network.get_link(get_machine(name), get_machine("operator")).conditions = {5ms, 5ms};
+  }
+  simulator.run_for(3s);
+  EXPECT_EQ(fetch_status().monitors[0].state, MonitorState::down);
+}
+
+TEST_F(MonitorAdminTest, CommandsChangeNoUnconfirmedView) {
+  for (const std::string& name : list_node_names()) {
+    get_machine(name).cut_power();
+  }
+  for (const NodeConfig& monitor : config.monitors) {
+    start_node(monitor.name);
+  }
+  simulator.run_for(3s);
+  const uint64_t version = fetch_status().view.version;
+  EXPECT_FALSE(simulator.run_task(
+      apply_config(loop, config, DesiredConfig::make_from_config(config), false, 1s)));
+  EXPECT_FALSE(simulator.run_task(fence_host(loop, config, "host-1", 1s)));
+  EXPECT_EQ(fetch_status().view.version, version);
+}
+
 }  // namespace
 }  // namespace fencevol

@@ -1,0 +1,46 @@
+// The longest round trip to and between the monitors that docs/membership.md allows.
+#include "cluster/floor_client.h"
+#include "unit/membership/test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+TEST(ElectionTest, FinishesWithinTheDocumentedRoundTrip) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestCluster cluster(3, 1, seed);
+    cluster.start_cluster();
+    for (const NodeConfig& source : cluster.config.monitors) {
+      for (const NodeConfig& destination : cluster.config.monitors) {
+        cluster.simulator.get_network()
+            .get_link(cluster.get_machine(source.name), cluster.get_machine(destination.name))
+            .conditions = {120ms, 120ms};
+      }
+    }
+    cluster.simulator.run_for(2s);
+    cluster.get_process(cluster.find_leader()).kill_process();
+    EXPECT_TRUE(cluster.wait_until([&] { return !cluster.find_leader().empty(); }, 10s)) << seed;
+  }
+}
+
+TEST(FloorClientTest, SavesAFloorWithinTheDocumentedRoundTrip) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  SimulatedNetwork& network = cluster.simulator.get_network();
+  SimulatedMachine& machine = cluster.get_machine("target-0");
+  for (const NodeConfig& monitor : cluster.config.monitors) {
+    network.get_link(machine, cluster.get_machine(monitor.name)).conditions = {120ms, 120ms};
+    network.get_link(cluster.get_machine(monitor.name), machine).conditions = {120ms, 120ms};
+  }
+  const ViewPointer view = cluster.checker.get_newest_view();
+  FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard, [] {});
+  client.request_floor(7);
+  // The simulated handshake has fewer round trips than TLS, so the timeout is shorter too.
+  for (size_t count = 0; count < 100 && client.get_saved_lsn() == 0; ++count) {
+    client.maintain_links(300ms);
+    cluster.simulator.run_for(50ms);
+  }
+  EXPECT_EQ(client.get_saved_lsn(), 7U);
+}
+
+}  // namespace
+}  // namespace fencevol
