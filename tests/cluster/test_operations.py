@@ -59,7 +59,7 @@ def test_lowering_min_copies_needs_a_flag_and_releases_the_writes(unstarted_clus
 
 def test_adds_and_removes_a_host(cluster):
     disk = cluster.create_disk()
-    with run_load(cluster):
+    with run_load(cluster, removed_hosts=("host-2",)):
         cluster.reopen_cluster("--hosts", 3)
         run_qemu_io(cluster.hosts[2], disk, "write -P 3 0 1M")
         command = [FENCEVOL, "cluster", "up", "--dir", cluster.directory, "--hosts", 2]
@@ -71,7 +71,7 @@ def test_adds_and_removes_a_host(cluster):
         command = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, "--hosts", 4]
         assert "the 2 available hosts" in run_failing_command(*command)
         cluster.reopen_cluster("--hosts", 3)
-        assert cluster.get_node_status(cluster.hosts[2])["epoch"] == 3  # Its removal fenced epoch 2.
+        assert cluster.get_node_status(cluster.hosts[2])["epoch"] == 3  # After a fence.
 
 
 @pytest.mark.parametrize("has_new_address", [False, True])

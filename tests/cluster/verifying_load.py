@@ -72,7 +72,7 @@ class VerifyingLoad:
 
 
 @contextlib.contextmanager
-def run_load(cluster: Cluster) -> Iterator[VerifyingLoad]:
+def run_load(cluster: Cluster, removed_hosts: tuple[str, ...] = ()) -> Iterator[VerifyingLoad]:
     """Runs a writer on each host. On exit, verifies the data and that no host was fenced."""
     hosts = cluster.hosts
     writers = [Writer(host, cluster.create_disk(EXTENT_COUNT * MIB)) for host in hosts]
@@ -96,4 +96,5 @@ def run_load(cluster: Cluster) -> Iterator[VerifyingLoad]:
         writer.verify_disk(other_host)
     cluster.run_cli("wait")
     cluster.run_cli("check")
-    assert cluster.list_events("fencing") == []
+    fenced_names = tuple(event["subject"] for event in cluster.list_events("fencing"))
+    assert fenced_names == removed_hosts
