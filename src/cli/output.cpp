@@ -1,14 +1,30 @@
 #include "cli/output.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "base/posix.h"
 #include "base/units.h"
 
 namespace fencevol {
 namespace {
+
+int output_error = 0;  // The errno of the first failed write to the standard output.
+
+ssize_t write_output(void* /*cookie*/, const char* data, size_t size) {
+  for (size_t done = 0; done < size && output_error == 0;) {
+    if (const ssize_t count = ::write(STDOUT_FILENO, data + done, size - done); count >= 0) {
+      done += count;
+    } else if (errno != EINTR) {
+      output_error = errno;
+    }
+  }
+  return static_cast<ssize_t>(size);
+}
 
 std::string format_cell(const std::string& key, const Json& value) {
   if (value.is_string()) {
@@ -68,7 +84,29 @@ void print_json(const Json& value) {
 }
 
 void print_note(const std::string& message) {
-  fmt::print(stderr, "fencevol: {}\n", message);
+  print_to_standard_error(fmt::format("fencevol: {}\n", message));
+}
+
+void print_to_standard_error(std::string_view text) {
+  std::fwrite(text.data(), 1, text.size(), stderr);
+}
+
+void prepare_standard_streams() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0) {
+      ::open("/dev/null", O_RDONLY);  // Takes the lowest free number, and refuses writes.
+    }
+  }
+  if (FILE* stream = ::fopencookie(nullptr, "w", {.write = write_output})) {
+    std::setvbuf(stream, nullptr, ::isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF, BUFSIZ);
+    stdout = stream;
+  }
+}
+
+Status flush_output() {
+  std::fflush(stdout);
+  return output_error == 0 ? Status{}
+                           : make_system_error("cannot write", "the output", output_error);
 }
 
 }  // namespace fencevol

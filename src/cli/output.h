@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
+
 namespace fencevol {
 
 using Json = nlohmann::ordered_json;
@@ -25,6 +27,14 @@ struct Column {
 void print_json_table(const Json& entries, std::initializer_list<Column> columns);
 
 void print_json(const Json& value);
+// These two ignore errors, so that a closed terminal does not end a command.
 void print_note(const std::string& message);
+void print_to_standard_error(std::string_view text);
+
+// Call it first. No file takes the number of a closed standard descriptor, and a write to `stdout`
+// never fails: fmt::print would throw, which a coroutine cannot pass on.
+void prepare_standard_streams();
+// Fails if any write to `stdout` has failed.
+Status flush_output();
 
 }  // namespace fencevol

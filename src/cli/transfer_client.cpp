@@ -43,8 +43,8 @@ Task<Result<TransferResult>> TransferClient::send_request(TransferRequest reques
 }
 
 void TransferClient::handle_reply(TransferReply& reply) {
-  timeout_timer_->start(timeout_);
   if (const auto request = requests_.extract(reply.id)) {
+    requests_.empty() ? timeout_timer_->cancel() : timeout_timer_->start(timeout_);
     request.mapped()(std::move(reply.result));
   }
 }

@@ -10,7 +10,7 @@ namespace fencevol {
 
 class TransferClient {
  public:
-  // Every request fails once the host has answered none for `timeout`.
+  // Every request fails once the host has answered none of the pending ones for `timeout`.
   TransferClient(EventLoop& loop, const NodeConfig& host, Duration timeout);
 
   template <class Command>

@@ -42,6 +42,11 @@ struct TransferAllocation {
   uint64_t offset = 0;
 };
 
+// As DiskManager::get_write_revision().
+struct TransferWriteRevision {
+  using Response = uint64_t;
+};
+
 // The last command. It is answered when the disk is flushed and closed.
 struct TransferClose {
   using Response = std::monostate;
@@ -50,11 +55,12 @@ struct TransferClose {
 struct TransferRequest {
   uint64_t id = 0;
   std::variant<TransferOpen, TransferRead, TransferWrite, TransferFlush, TransferAllocation,
-               TransferClose>
+               TransferClose, TransferWriteRevision>
       command;
 };
 
-using TransferResult = std::variant<std::monostate, DiskInfo, Bytes, std::vector<AllocationRun>>;
+using TransferResult =
+    std::variant<std::monostate, DiskInfo, Bytes, std::vector<AllocationRun>, uint64_t>;
 
 struct TransferReply {
   uint64_t id = 0;

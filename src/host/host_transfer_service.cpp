@@ -146,6 +146,12 @@ class HostTransferService::Session {
     });
   }
 
+  Answer run_command(TransferWriteRevision) {
+    co_return co_await await_callback<Result<uint64_t>>([this](auto done) {
+      service_.disks_.get_write_revision(handle_->get_info().id, std::move(done));
+    });
+  }
+
   Answer run_command(TransferClose) {
     co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
     handle_.reset();

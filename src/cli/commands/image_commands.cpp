@@ -20,6 +20,8 @@ constexpr size_t worker_count = 12;
 // An import flushes this often, so that it leaves the host's dirty limit to other clients.
 constexpr uint64_t flush_interval_bytes = 16 * mebibyte;
 constexpr Duration poll_interval = 200ms;
+// The host ends a session that sends no request for some minutes.
+constexpr Duration keep_alive_interval = 10s;
 constexpr Duration logged_progress_interval = 5s;
 constexpr Duration max_cleanup_timeout = 20s;
 constexpr int max_cleanup_attempt_count = 10;
@@ -28,6 +30,7 @@ volatile std::sig_atomic_t is_interrupted = 0;
 
 // The first SIGINT, SIGTERM or SIGHUP sets `is_interrupted`; a repetition ends the process.
 void catch_termination_signals() {
+  std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress may exit.
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     struct sigaction action {};
     if (::sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
@@ -58,25 +61,23 @@ class Transfer {
   }
 
   Task<Status> import_image(const SourceImage& image) {
-    Status status = co_await for_each_index(worker_count, worker_count,
-                                            [&](uint64_t) { return import_pieces(image); });
+    Status status = co_await read_image(image, /*is_verifying=*/false);
     if (status) {
       status = co_await run_command(TransferFlush{});  // TransferClose reports no flush error.
+    }
+    const uint64_t imported_digest = digest_;
+    if (status) {
+      status = co_await read_image(image, /*is_verifying=*/true);
+    }
+    if (status && digest_ != imported_digest) {
+      status = make_error(ErrorCode::busy, "it changed during the import; stop its writer first");
     }
     co_return co_await finish_transfer(status);
   }
 
   Task<Status> export_image(const DestinationImage& image, bool allows_changes) {
-    Status status = co_await read_disk(&image);
-    if (status && !allows_changes) {
-      const uint64_t exported_digest = digest_;
-      status = co_await read_disk(nullptr);
-      if (status && digest_ != exported_digest) {
-        status = make_error(ErrorCode::busy,
-                            "it changed during the export; stop or pause its writer, or add "
-                            "--allow-changes to accept an inconsistent image");
-      }
-    }
+    Task<Status> copy = allows_changes ? read_disk(&image) : read_unchanged_disk(image);
+    Status status = co_await copy;
     status = co_await finish_transfer(status);
     for (const DiskRange range : merge_ranges(unreadable_ranges_)) {
       print_note(fmt::format("unreadable, exported as zeros: offset {}, length {}", range.offset,
@@ -86,11 +87,56 @@ class Transfer {
   }
 
  private:
-  // Sets digest_, and writes the data to `image` unless that is null.
-  Task<Status> read_disk(const DestinationImage* image) {
+  // The revision shows every write, also one that is undone. The second read shows a change without
+  // a write: a repair, or the loss of a fenced host's unflushed data.
+  Task<Status> read_unchanged_disk(const DestinationImage& image) {
+    const Result<uint64_t> revision = co_await client_.run_command(TransferWriteRevision{});
+    if (!revision) {
+      co_return forward_error(revision);
+    }
+    if (Status status = co_await read_disk(&image); !status) {
+      co_return status;
+    }
+    const uint64_t exported_digest = digest_;
+    if (Status status = co_await read_disk(nullptr); !status) {
+      co_return status;
+    }
+    const Result<uint64_t> last_revision = co_await client_.run_command(TransferWriteRevision{});
+    if (last_revision && (*last_revision != *revision || digest_ != exported_digest)) {
+      co_return make_error(ErrorCode::busy,
+                           "it changed during the export; stop or pause its writer, or add "
+                           "--allow-changes to accept an inconsistent image");
+    }
+    co_return last_revision.map([](uint64_t) {});
+  }
+
+  void start_pass(bool is_verifying) {
     position_ = 0;
     digest_ = 0;
-    progress_prefix_ = image != nullptr ? "" : "verified ";
+    is_verifying_ = is_verifying;
+  }
+
+  // The sum depends neither on the order of the pieces nor on whether holes are read.
+  void add_to_digest(uint64_t offset, ByteView data, const std::vector<ImageRange>& nonzero_runs) {
+    for (const ImageRange& run : nonzero_runs) {
+      digest_ += compute_keyed_checksum(data.subspan(run.offset, run.length),
+                                        digest_key_ + offset + run.offset);
+    }
+  }
+
+  // Sets digest_, and writes the data to the disk unless `is_verifying` is set.
+  Task<Status> read_image(const SourceImage& image, bool is_verifying) {
+    start_pass(is_verifying);
+    if (Status status = image.drop_device_cache(); !status) {
+      co_return status;
+    }
+    co_return co_await for_each_index(worker_count, worker_count,
+                                      [&](uint64_t) { return import_pieces(image); });
+  }
+
+  // Sets digest_, and writes the data to `image` unless that is null.
+  Task<Status> read_disk(const DestinationImage* image) {
+    start_pass(/*is_verifying=*/image == nullptr);
     Status status;
     while (status && position_ < size_) {
       const auto runs = co_await client_.run_command(TransferAllocation{position_});
@@ -125,10 +171,9 @@ class Transfer {
       co_return forward_error(data);
     }
     const std::vector<ImageRange> runs = find_nonzero_runs(*data);
-    if (runs.empty()) {
-      // Returns to the event loop, which reports the progress through a long range of zeros.
-      co_await await_callback([this](auto done) { loop_.post(std::move(done)); });
-      co_return check_interruption();
+    add_to_digest(piece.offset, *data, runs);
+    if (runs.empty() || is_verifying_) {
+      co_return co_await keep_session_alive();
     }
     Status status = co_await for_each_index(runs.size(), runs.size(), [&](uint64_t index) {
       const ByteView bytes = ByteView(*data).subspan(runs[index].offset, runs[index].length);
@@ -141,6 +186,16 @@ class Transfer {
       status = co_await run_command(TransferFlush{});
     }
     co_return status;
+  }
+
+  // Returns to the event loop, which reports the progress of pieces that need no request.
+  Task<Status> keep_session_alive() {
+    if (loop_.get_time() >= next_keep_alive_time_) {
+      next_keep_alive_time_ = loop_.get_time() + keep_alive_interval;
+      co_return co_await run_command(TransferFlush{});
+    }
+    co_await await_callback([this](auto done) { loop_.post(std::move(done)); });
+    co_return check_interruption();
   }
 
   Task<Status> export_runs(const DestinationImage* image, const std::vector<AllocationRun>& runs) {
@@ -172,11 +227,7 @@ class Transfer {
     if (!data) {
       co_return forward_error(data);
     }
-    // The sum depends neither on the order of the pieces nor on whether holes are read.
-    for (const ImageRange& run : find_nonzero_runs(*data)) {
-      digest_ += (2 * (piece.offset + run.offset) + 1) *
-                 compute_crc64(ByteView(*data).subspan(run.offset, run.length));
-    }
+    add_to_digest(piece.offset, *data, find_nonzero_runs(*data));
     if (image == nullptr) {
       co_return {};
     }
@@ -244,10 +295,11 @@ class Transfer {
 
   void print_progress(std::string_view line_end) const {
     const uint64_t elapsed_ms = std::max<int64_t>((loop_.get_time() - start_time_) / 1ms, 1);
-    fmt::print(stderr, "{}{}{}% of {}, {} of data, {}/s{}", is_terminal_ ? "\r\x1b[K" : "",
-               progress_prefix_, 100 * position_ / std::max<uint64_t>(size_, 1),
-               format_rounded_size(size_), format_rounded_size(data_bytes_),
-               format_rounded_size(data_bytes_ * 1000 / elapsed_ms), line_end);
+    print_to_standard_error(fmt::format(
+        "{}{}{}% of {}, {} of data, {}/s{}", is_terminal_ ? "\r\x1b[K" : "",
+        is_verifying_ ? "verified " : "", 100 * position_ / std::max<uint64_t>(size_, 1),
+        format_rounded_size(size_), format_rounded_size(data_bytes_),
+        format_rounded_size(data_bytes_ * 1000 / elapsed_ms), line_end));
   }
 
   EventLoop& loop_;
@@ -262,7 +314,9 @@ class Transfer {
   uint64_t position_ = 0;  // The pieces before it have been started.
   uint64_t data_bytes_ = 0;
   uint64_t digest_ = 0;
-  std::string_view progress_prefix_;
+  const uint64_t digest_key_ = loop_.get_random();
+  bool is_verifying_ = false;  // The source is being read for the second time.
+  TimePoint next_keep_alive_time_ = start_time_ + keep_alive_interval;
   std::vector<DiskRange> unreadable_ranges_;
   uint64_t next_flush_bytes_ = flush_interval_bytes;
 };

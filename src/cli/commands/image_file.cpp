@@ -60,6 +60,7 @@ Result<SourceImage> SourceImage::open_image(const std::string& path) {
     image.path_ = path;
     image.file_ = std::move(*file);
     image.size_ = size;
+    image.is_device_ = S_ISBLK(attributes.st_mode);
     image.modification_time_ = attributes.st_mtim;
     return image;
   });
@@ -89,6 +90,15 @@ Result<Bytes> SourceImage::read_range(ImageRange range) const {
     done += count;
   }
   return data;
+}
+
+Status SourceImage::drop_device_cache() const {
+  if (is_device_) {
+    if (const int error = ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); error != 0) {
+      return make_system_error("cannot drop the cache of", path_, error);
+    }
+  }
+  return {};
 }
 
 Status SourceImage::check_unchanged() const {

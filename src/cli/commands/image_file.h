@@ -26,13 +26,17 @@ class SourceImage {
   // Returns the first offset from `offset` on that is not in a hole, or the size.
   uint64_t skip_hole(uint64_t offset) const;
   Result<Bytes> read_range(ImageRange range) const;
-  // Fails if the file was written since open_image().
+  // Makes later reads of a device reach its storage, which another machine may have written.
+  Status drop_device_cache() const;
+  // Fails if the modification time has changed since open_image(). Writes through a mapping or
+  // through another path to a device do not change it.
   Status check_unchanged() const;
 
  private:
   std::string path_;
   FileDescriptor file_;
   uint64_t size_ = 0;
+  bool is_device_ = false;
   timespec modification_time_{};
 };
 

@@ -191,7 +191,7 @@ Status print_report(const Report& report, const TopOptions& options, OutputForma
     print_activities(report.hosts, "HOST", "STATE", options.row_limit);
     print_activities(report.disks, "DISK", "HOST", options.row_limit);
   }
-  return std::fflush(stdout) == 0 ? Status{} : make_system_error("cannot write", "the output");
+  return flush_output();
 }
 
 }  // namespace

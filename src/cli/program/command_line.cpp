@@ -1,7 +1,6 @@
 #include "cli/program/command_line.h"
 
 #include "base/config_loader.h"
-#include "base/posix.h"
 
 namespace fencevol {
 namespace {
@@ -58,12 +57,12 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     command = command->get_subcommands().front();
   }
   if (!actions_.contains(command)) {
-    fmt::print(stderr, "{}", application_.help());
+    print_to_standard_error(application_.help());
     return usage_exit_status;
   }
   Status status = actions_.at(command)();
-  if (std::fflush(stdout) != 0 && status) {
-    status = make_system_error("cannot write", "the output");
+  if (Status output_status = flush_output(); status) {
+    status = std::move(output_status);
   }
   if (!status) {
     print_note(status.error().message);

@@ -4,6 +4,7 @@
 int main(int argument_count, char** arguments) {
   using namespace fencevol;
   try {
+    prepare_standard_streams();
     raise_resource_limits();
     CommandLine line;
     const std::array groups{add_cluster_group(line), add_disk_group(line),

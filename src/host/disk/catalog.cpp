@@ -367,9 +367,21 @@ Task<Result<WriterRecord>> Catalog::record_writer(uint64_t disk_id, uint64_t ope
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }
 
+Task<Result<WriterRecord>> Catalog::record_shared_writer(uint64_t disk_id) {
+  const auto updated = co_await update_header(disk_id, [](DiskHeader& header) {
+    WriterRecord& writer = header.writer;
+    if (writer.policy == DiskPolicy::shared && writer.needs_shared_grant()) {
+      writer.older_grant_revision = writer.grant_revision = ++writer.revision;
+    }
+  });
+  co_return updated.map([](const DiskHeader& header) { return header.writer; });
+}
+
 Task<Result<WriterRecord>> Catalog::record_read_barrier(uint64_t disk_id) {
   const auto updated = co_await update_header(disk_id, [](DiskHeader& header) {
-    header.writer.revocation_revision = ++header.writer.revision;
+    // Revision 1 is that of a new disk. A disk of version 0.1.0 can have 0.
+    header.writer.revision = std::max<uint64_t>(header.writer.revision, 1) + 1;
+    header.writer.revocation_revision = header.writer.revision;
   });
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }
@@ -384,7 +396,11 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy, Cancellati
         header.erased_writers = {revision,
                                  std::max(open_number, header.erased_writers.max_open_number)};
       }
-      header.writer = {.revision = revision, .revocation_revision = revision, .policy = policy};
+      header.writer = {.revision = revision,
+                       .revocation_revision = revision,
+                       .policy = policy,
+                       .grant_revision = header.writer.grant_revision,
+                       .older_grant_revision = header.writer.grant_revision};
     }
   });
   co_return updated.and_then([&](const DiskHeader&) { return status; });

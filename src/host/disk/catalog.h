@@ -39,7 +39,7 @@ class Catalog {
   Task<Status> rename_entry(CatalogEntry entry, std::string new_name);
 
   Task<Result<DiskHeader>> read_header(uint64_t disk_id);
-  // These five complete at commit.
+  // These six complete at commit.
   Task<Result<DiskHeader>> record_open(uint64_t disk_id);
   // Counts as an open that is foreign to every host.
   Task<Result<DiskHeader>> record_shrink(uint64_t disk_id);
@@ -47,6 +47,8 @@ class Catalog {
   // client has passed its read barrier.
   Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number,
                                            uint64_t barrier_revision);
+  // Changes nothing unless the policy is `shared` and WriterRecord::needs_shared_grant().
+  Task<Result<WriterRecord>> record_shared_writer(uint64_t disk_id);
   Task<Result<WriterRecord>> record_read_barrier(uint64_t disk_id);
   Task<Status> set_policy(uint64_t disk_id, DiskPolicy policy, Cancellation cancellation);
   Task<Result<OpenHistory>> get_open_history(uint64_t disk_id);

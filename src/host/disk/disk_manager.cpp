@@ -87,6 +87,10 @@ class DiskManagerImpl final : public DiskManager {
     start_request(catalog_.get_open_history(disk_id), std::move(done));
   }
 
+  void get_write_revision(uint64_t disk_id, Callback<Result<uint64_t>> done) override {
+    start_request(get_write_revision(disk_id), std::move(done));
+  }
+
   void load_client_evidence(Callback<Result<ClientEvidence>> done) override {
     start_request(summaries_.load_evidence(store_.get_context().runtime.get_boot_id()),
                   std::move(done));
@@ -252,6 +256,11 @@ class DiskManagerImpl final : public DiskManager {
       co_await writers_.announce_change(entry->id);
     }
     co_return status;
+  }
+
+  Task<Result<uint64_t>> get_write_revision(uint64_t disk_id) {
+    const Result<WriterRecord> record = co_await writers_.commit_read_barrier(disk_id);
+    co_return record.map([](const WriterRecord& value) { return value.grant_revision; });
   }
 
   Task<Result<DiskDescription>> describe_disk(std::string name) {

@@ -207,6 +207,8 @@ class DiskManager {
   virtual void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
                            Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
   virtual void get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) = 0;
+  // Two calls return different values if a client on any host has modified the disk between them.
+  virtual void get_write_revision(uint64_t disk_id, Callback<Result<uint64_t>> done) = 0;
   // Reads what the cluster knows about the clients that this host has had since the machine's boot.
   virtual void load_client_evidence(Callback<Result<ClientEvidence>> done) = 0;
   // Completes when these values, or those of a later call, are committed. A reserved disk counts as

@@ -120,6 +120,11 @@ struct WriterRecord {
     return barrier_revision != 0 && get_foreign_revision(client_open_number) > barrier_revision;
   }
 
+  // Under the shared policy, the first write after a barrier or a change of the policy is recorded.
+  bool needs_shared_grant() const {
+    return revocation_revision > 1 && grant_revision <= revocation_revision;
+  }
+
   uint64_t revision = 0;  // Incremented by every change.
   // Of the last change of `policy` or read barrier. Both revoke all permissions to write.
   uint64_t revocation_revision = 0;

@@ -41,14 +41,10 @@ Task<Status> WriterPermit::ensure_read_barrier() {
 }
 
 Task<Status> WriterPermit::commit_read_barrier() {
-  increment_counter<"disk.read_barrier">();
-  WriterTable& table = gate_->table_;
-  const Result<WriterRecord> record = co_await table.catalog_.record_read_barrier(gate_->disk_id_);
+  const Result<WriterRecord> record = co_await gate_->table_.commit_read_barrier(gate_->disk_id_);
   if (!record) {
     co_return forward_error(record);
   }
-  gate_->apply_record(*record);
-  co_await table.announce_change(gate_->disk_id_);
   // A barrier of the client's other connection may already cover reads.
   if (state_->reads.barrier_revision == 0) {
     state_->reads.barrier_revision = record->revision;

@@ -23,6 +23,15 @@ Task<> WriterTable::announce_change(uint64_t disk_id) {
   });
 }
 
+Task<Result<WriterRecord>> WriterTable::commit_read_barrier(uint64_t disk_id) {
+  increment_counter<"disk.read_barrier">();
+  Result<WriterRecord> record = co_await catalog_.record_read_barrier(disk_id);
+  if (record) {
+    co_await announce_change(disk_id);
+  }
+  co_return record;
+}
+
 void WriterTable::handle_probe(uint64_t disk_id, Callback<> answer) {
   tasks_.spawn(enforce_header(disk_id),
                [answer = std::move(answer)](std::monostate) mutable { answer(); });
@@ -99,15 +108,27 @@ Task<Status> WriterPermit::wait_for_permission() {
     if (write_count_ > 0) {
       // A probe may be waiting for these writes, and new ones would prolong that.
       co_await gate_->revoked_writes_finished_.wait();
-    } else if (gate_->record_.policy == DiskPolicy::shared) {
+      continue;
+    }
+    const bool is_shared = gate_->record_.policy == DiskPolicy::shared;
+    if (is_shared && !gate_->record_.needs_shared_grant()) {
       may_write_ = true;
-    } else if (Status status = co_await run_header_update(take_over_disk()); !status) {
+      break;
+    }
+    Task<Status> update = is_shared ? record_shared_writer() : take_over_disk();
+    if (Status status = co_await run_header_update(std::move(update)); !status) {
       co_return status;
     }
   }
   state_->has_written = 1;
   add_claim(ClaimKind::writer);
   co_return {};
+}
+
+Task<Status> WriterPermit::record_shared_writer() {
+  const Result<WriterRecord> record =
+      co_await gate_->table_.catalog_.record_shared_writer(gate_->disk_id_);
+  co_return record.map([this](const WriterRecord& value) { gate_->apply_record(value); });
 }
 
 // The probe is sent even if the header already names this client, because the connection that

@@ -36,6 +36,9 @@ class WriterTable {
   std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
   // Completes when every host that has the disk open obeys its current header, or is fenced.
   Task<> announce_change(uint64_t disk_id);
+  // Revokes every permission to write, so that each later write changes the record's
+  // `grant_revision`. Completes when the earlier writes have ended.
+  Task<Result<WriterRecord>> commit_read_barrier(uint64_t disk_id);
   void handle_probe(uint64_t disk_id, Callback<> answer);
 
  private:
@@ -101,6 +104,7 @@ class WriterPermit {
   // Runs `update` unless another one is running; then it only waits for that one.
   Task<Status> run_header_update(Task<Status> update);
   Task<Status> take_over_disk();
+  Task<Status> record_shared_writer();
   // Returns whether a client that has not written needs what another one may have overwritten.
   bool has_lost_snapshot() const;
   void update_staleness();

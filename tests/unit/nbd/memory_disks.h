@@ -66,6 +66,7 @@ class MemoryDiskManager final : public DiskManager {
   }
   void rename_disk(std::string, std::string, Callback<Status>, Cancellation) override { abort(); }
   void set_policy(std::string, DiskPolicy, Callback<Status>, Cancellation) override { abort(); }
+  void get_write_revision(uint64_t, Callback<Result<uint64_t>>) override { abort(); }
   void describe_disk(std::string, Callback<Result<DiskDescription>>) override { abort(); }
   void delete_disks(std::vector<std::string>, Callback<Status>, Cancellation) override { abort(); }
   void resize_disk(std::string, uint64_t, bool, Callback<Status>, Cancellation) override {
