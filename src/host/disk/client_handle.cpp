@@ -229,6 +229,12 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
     });
     return;
   }
+  if (permit_.is_awaiting_record()) {
+    permit_.wait_for_record([this, done = std::move(done), result = std::move(result)]() mutable {
+      complete_operation<Value>(std::move(done), std::move(result));
+    });
+    return;
+  }
   // I6: nothing is acknowledged to a superseded client, although the operation may have happened.
   if (permit_.is_stale()) {
     result = permit_.make_superseded_error();

@@ -19,7 +19,8 @@ Task<Result<ClientEvidence>> ClientSummaryStore::load_evidence(BootId boot_id) {
       .summary = summary == summaries.end() ? ClientSummary{} : *summary,
       .is_initialized = get_block_version(block->pin.get_bytes()) != 0,
       .is_overridden =
-          block->value.override_epoch != get_override_epoch() && identity.epoch > HostEpoch{1}};
+          block->value.override_epoch != get_override_epoch() && identity.epoch > HostEpoch{1},
+      .is_lost = block->value.override_epoch == ClientSummaryBlock::lost_epoch};
 }
 
 Task<Status> ClientSummaryStore::save_summary(ClientSummary summary,

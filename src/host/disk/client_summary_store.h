@@ -11,9 +11,10 @@ struct ClientSummaryBlock {
   // A host's name can move to another machine and back, so other boots may still have processes.
   static constexpr size_t max_summary_count = 16;
 
-  // A lost block counts as overridden.
+  static constexpr ShardEpoch lost_epoch{UINT64_MAX};
+
   static ClientSummaryBlock make_substitute(uint64_t /*version*/) {
-    return {.override_epoch = ShardEpoch{UINT64_MAX}};
+    return {.override_epoch = lost_epoch};
   }
 
   ShardEpoch override_epoch{};           // That of the metadata shard, at the last write.

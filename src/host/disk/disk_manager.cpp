@@ -341,7 +341,7 @@ class DiskManagerImpl final : public DiskManager {
   ForeignData foreign_data_{store_, stamps_, catalog_, map_};
   DiskIo io_{store_, map_};
   OpenDiskTable open_disks_{volume_, io_};
-  WriterTable writers_{volume_, catalog_, io_};
+  WriterTable writers_{store_.get_context().loop, volume_, catalog_, io_};
   ClientSummaryStore summaries_{store_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,

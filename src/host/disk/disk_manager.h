@@ -38,12 +38,17 @@ struct DiskDescription {
 // What the single-writer policy knows about one client process and one disk. It is part of the
 // client registry's format.
 struct WriterState {
-  static constexpr uint32_t refused_by_claim = 2;  // A value of `is_superseded`.
+  // Values of `is_superseded`, besides 1.
+  static constexpr uint32_t refused_by_claim = 2;
+  static constexpr uint32_t header_lost = 3;
 
   // Requires `is_superseded`.
   std::string_view get_stale_reason() const {
     if (is_superseded == refused_by_claim) {
       return "a VM or another writer was using it when this client wrote";
+    }
+    if (is_superseded == header_lost) {
+      return "its header, which names the writer, is lost";
     }
     return reads.is_outdated != 0 ? "another client has changed the disk since this client read it"
                                   : "a newer client has written to it";

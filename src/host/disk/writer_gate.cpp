@@ -5,6 +5,11 @@
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
+namespace {
+
+constexpr Duration header_retry_interval = 100ms;
+
+}  // namespace
 
 std::shared_ptr<WriterGate> WriterTable::get_gate(uint64_t disk_id) {
   std::weak_ptr<WriterGate>& entry = gates_[disk_id];
@@ -37,6 +42,8 @@ void WriterTable::handle_probe(uint64_t disk_id, Callback<> answer) {
                [answer = std::move(answer)](std::monostate) mutable { answer(); });
 }
 
+// If the header cannot be read, the clients wait for it. The probe does not, because a host that
+// leaves a probe unanswered is fenced.
 Task<std::monostate> WriterTable::enforce_header(uint64_t disk_id) {
   if (!gates_.contains(disk_id)) {
     co_return {};
@@ -45,15 +52,46 @@ Task<std::monostate> WriterTable::enforce_header(uint64_t disk_id) {
   if (const Result<DiskHeader> header = co_await catalog_.read_header(disk_id)) {
     gate->apply_record(header->writer);
   } else {
-    log_error("the writers of disk {} become stale: {}", disk_id, header.error().message);
-    gate->mark_writers_stale();
+    log_warning("the clients of disk {} need its header: {}", disk_id, header.error().message);
+    if (!gate->is_record_outdated_) {
+      tasks_.spawn(refresh_record(gate));
+    }
+    gate->invalidate_record(header.error());
   }
   co_await await_callback([&](auto done) { gate->drain_stale_writers(std::move(done)); });
   while (gate->has_revoked_writes()) {
     increment_counter<"disk.probe_waited_for_revoked_writes">();
     co_await gate->revoked_writes_finished_.wait();
   }
+  if (gate->is_record_outdated_) {
+    co_await await_callback([&](auto done) { gate->commit_all_writes(std::move(done)); });
+  }
   co_return {};
+}
+
+Task<> WriterTable::refresh_record(std::weak_ptr<WriterGate> weak_gate) {
+  while (true) {
+    co_await sleep_for(loop_, header_retry_interval);
+    const std::shared_ptr<WriterGate> gate = weak_gate.lock();
+    if (!gate) {
+      co_return;
+    }
+    const uint64_t invalidation_count = gate->invalidation_count_;
+    const Result<DiskHeader> header = co_await catalog_.read_header(gate->disk_id_);
+    if (header) {
+      gate->apply_record(header->writer);
+      gate->is_record_outdated_ = invalidation_count != gate->invalidation_count_;
+    } else {
+      gate->invalidate_record(header.error());
+    }
+    const bool is_refreshed = !gate->is_record_outdated_;
+    for (Callback<>& waiter : std::exchange(gate->record_waiters_, {})) {
+      waiter();
+    }
+    if (is_refreshed) {
+      co_return;
+    }
+  }
 }
 
 WriterPermit::WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Reference& reference,
@@ -86,6 +124,15 @@ tl::unexpected<Error> WriterPermit::make_superseded_error() const {
                     state_->get_stale_reason(), hint);
 }
 
+bool WriterPermit::is_awaiting_record() const {
+  return gate_->is_record_outdated_ && !is_stale();
+}
+
+void WriterPermit::wait_for_record(Callback<> done) {
+  increment_counter<"disk.request_waited_for_header">();
+  gate_->record_waiters_.push_back(std::move(done));
+}
+
 // The wait does not count as an operation. It can depend on another host's answer, which can depend
 // on this host's answer, and that waits for the operations of stale handles.
 Task<Status> WriterPermit::acquire() {
@@ -104,6 +151,10 @@ Task<Status> WriterPermit::wait_for_permission() {
       increment_counter<"disk.superseded_write_refused">();
       state_->is_superseded = 1;
       co_return make_superseded_error();
+    }
+    if (is_awaiting_record()) {
+      co_await await_callback([this](auto done) { wait_for_record(std::move(done)); });
+      continue;
     }
     if (write_count_ > 0) {
       // A probe may be waiting for these writes, and new ones would prolong that.
@@ -160,7 +211,8 @@ Task<Status> WriterPermit::take_over_disk() {
   Status status = co_await validate_reads();
   if (status && !is_stale() && !gate_->is_superseded(*state_)) {
     state_->has_written = 1;
-    may_write_ = gate_->record_.revocation_revision == record->revocation_revision;
+    may_write_ = !gate_->is_record_outdated_ &&
+                 gate_->record_.revocation_revision == record->revocation_revision;
   }
   co_return status;
 }
@@ -257,12 +309,25 @@ bool WriterGate::has_revoked_writes() const {
   });
 }
 
-void WriterGate::mark_writers_stale() {
+// A lost header may have made any client stale, and its repair cannot tell.
+void WriterGate::invalidate_record(const Error& error) {
+  is_record_outdated_ = true;
+  ++invalidation_count_;
   for (WriterPermit* permit : permits_) {
-    permit->state_->is_superseded |= permit->state_->has_written;
+    if (error.code != ErrorCode::unavailable && !permit->is_stale()) {
+      permit->state_->is_superseded = WriterState::header_lost;
+    }
     permit->may_write_ = false;
   }
   release_stale_claims();
+}
+
+void WriterGate::commit_all_writes(Callback<> done) {
+  const Countdown countdown(permits_.size() + 1, std::move(done));
+  for (WriterPermit* permit : permits_) {
+    permit->reference_.commit_writes(countdown);
+  }
+  countdown();
 }
 
 void WriterGate::release_stale_claims() {

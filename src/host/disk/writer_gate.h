@@ -29,8 +29,8 @@ constexpr std::string_view shared_policy_hint =
 // The gates of the disks that this host has open.
 class WriterTable {
  public:
-  WriterTable(Volume& volume, Catalog& catalog, DiskIo& io)
-      : volume_(volume), catalog_(catalog), io_(io) {}
+  WriterTable(EventLoop& loop, Volume& volume, Catalog& catalog, DiskIo& io)
+      : loop_(loop), volume_(volume), catalog_(catalog), io_(io) {}
 
   // Requires the disk's open lock, so that the gate learns of every later change of the header.
   std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
@@ -46,7 +46,10 @@ class WriterTable {
   friend class WriterPermit;
 
   Task<std::monostate> enforce_header(uint64_t disk_id);
+  // Repeats the read of the header until it succeeds, or the gate is gone.
+  Task<> refresh_record(std::weak_ptr<WriterGate> weak_gate);
 
+  EventLoop& loop_;
   Volume& volume_;
   Catalog& catalog_;
   DiskIo& io_;
@@ -73,6 +76,9 @@ class WriterPermit {
   bool may_write() const { return may_write_; }
   bool is_stale() const { return state_->is_superseded != 0; }
   tl::unexpected<Error> make_superseded_error() const;
+  // While it returns true the client may be stale, so no operation completes.
+  bool is_awaiting_record() const;
+  void wait_for_record(Callback<> done);
 
   // Every operation of the handle lies between these two calls. None starts once is_stale().
   void start_operation() { ++running_count_; }
@@ -162,13 +168,18 @@ class WriterGate {
 
   bool is_superseded(const WriterState& state) const;
   bool has_revoked_writes() const;
-  void mark_writers_stale();
+  // Revokes every permission to write, after a failed read of a header that has changed.
+  void invalidate_record(const Error& error);
+  void commit_all_writes(Callback<> done);
   void release_stale_claims();
   void drain_stale_writers(Callback<> done);
 
   WriterTable& table_;
   const uint64_t disk_id_;
   WriterRecord record_;
+  bool is_record_outdated_ = false;
+  uint64_t invalidation_count_ = 0;
+  std::vector<Callback<>> record_waiters_;
   ClientClaims claims_{table_.volume_, disk_id_};
   std::list<WriterPermit*> permits_;
   Condition revoked_writes_finished_;

@@ -74,7 +74,9 @@ void ClientRegistry::apply_evidence(const Result<ClientEvidence>& evidence) {
     context_.events.record_event(
         "stale_clients", context_.node.name,
         fmt::format("the client registry {}; every process that may have been a client is stale",
-                    file_status_ ? get_path() + " is outdated" : file_status_.error().message));
+                    file_status_
+                        ? get_path() + (evidence->is_lost ? " cannot be verified" : " is outdated")
+                        : file_status_.error().message));
   }
   // An epoch repeats only after an override of the monitors, which may have undone a revocation.
   if (!unrecorded.is_empty() || revision_.epoch <= evidence->revoked_epoch ||
@@ -92,7 +94,7 @@ ProcessSet ClientRegistry::find_unrecorded_clients(const ClientEvidence& evidenc
   const bool is_outdated = revision_ < evidence.summary.revision;
   // A host of the previous format version has left a file, but no summary.
   const bool is_damaged = !file_status_ && file_status_.error().code == ErrorCode::corruption;
-  if ((evidence.is_overridden && (is_outdated || !file_status_)) ||
+  if (evidence.is_lost || (evidence.is_overridden && (is_outdated || !file_status_)) ||
       (is_damaged && !evidence.is_initialized)) {
     return {.start_time_limit = context_.runtime.get_process_identity().start_time + 1};
   }
@@ -274,9 +276,19 @@ void ClientRegistry::reserve_disk(const ProcessIdentity& client, uint64_t disk_i
   records_.at({client, disk_id}).reserves_disk = true;
 }
 
-void ClientRegistry::cancel_reservations() {
+void ClientRegistry::release_client(const ProcessIdentity& client, uint64_t disk_id) {
+  if (is_suspended(client, disk_id)) {
+    records_.at({client, disk_id}).reserves_disk = false;
+  }
+}
+
+void ClientRegistry::cancel_reservations_except(const std::vector<SuspendedClient>& kept_clients) {
+  std::set<std::pair<ProcessIdentity, uint64_t>> kept_keys;
+  for (const SuspendedClient& client : kept_clients) {
+    kept_keys.emplace(client.process, client.disk.id);
+  }
   for (auto& [key, record] : records_) {
-    record.reserves_disk = false;
+    record.reserves_disk = record.reserves_disk && kept_keys.contains(key);
   }
 }
 

@@ -70,7 +70,9 @@ class ClientRegistry {
 
   // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
   void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
-  void cancel_reservations();
+  // Ends the reservation of a suspended client.
+  void release_client(const ProcessIdentity& client, uint64_t disk_id);
+  void cancel_reservations_except(const std::vector<SuspendedClient>& kept_clients);
   std::vector<uint64_t> list_reserved_disks() const;
 
   // Forgets every handle. Returns the number of records that became stale.

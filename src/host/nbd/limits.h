@@ -6,6 +6,9 @@
 
 namespace fencevol::nbd {
 
+// For metadata that the targets cannot read at the moment.
+inline constexpr Duration metadata_retry_interval = 200ms;
+
 struct Limits {
   size_t max_connections = 8192;
   size_t max_connections_per_process = 4096;

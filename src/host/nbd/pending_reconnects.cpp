@@ -14,6 +14,7 @@ constexpr Duration exit_check_interval = 1s;
 PendingReconnects::Entry::Entry(PendingReconnects& owner, const SuspendedClient& suspended)
     : runtime(owner.context_.runtime),
       client(suspended.process),
+      disk_id(suspended.disk.id),
       disk_name(suspended.disk.name),
       check_timer(owner.context_.loop.create_timer([this] { check_due.notify_all(); })),
       recorder(owner.context_.loop, owner.traffic_),
@@ -85,39 +86,58 @@ void PendingReconnects::shut_down() {
 
 // The registry has no room for names, so they come from the catalog.
 Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
-  const auto listed_disks = co_await await_callback<Result<std::vector<DiskInfo>>>(
-      [&](auto done) { disks.list_disks(std::move(done)); });
-  if (!listed_disks) {
-    co_return forward_error(listed_disks);
+  Result<std::vector<DiskInfo>> listed_disks;
+  while (true) {
+    listed_disks = co_await await_callback<Result<std::vector<DiskInfo>>>(
+        [&](auto done) { disks.list_disks(std::move(done)); });
+    if (listed_disks) {
+      break;
+    }
+    if (is_stopping_ || !registry_.has_suspended_clients()) {
+      co_return forward_error(listed_disks);
+    }
+    co_await sleep_for(context_.loop, exit_check_interval);
   }
   const std::vector<SuspendedClient> clients = registry_.list_suspended_clients(*listed_disks);
-  const Countdown opened(clients.size() + 1, [this] { cancel_reservations(); });
+  if (!is_stopping_) {
+    // The other suspended clients have no disk that they could reconnect to.
+    registry_.cancel_reservations_except(clients);
+    committer_.schedule_commit();
+  }
   for (const SuspendedClient& client : clients) {
     const Key key{client.process, client.disk.id};
     Entry& entry = entries_.try_emplace(key, *this, client).first->second;
     // After a failure the client is stale, or else still suspended; its reconnect reports which.
-    tasks_.spawn(keep_disk_open(entry, disks, opened), [this, key](const Status&) {
+    tasks_.spawn(keep_disk_open(entry, disks), [this, key](const Status&) {
       entries_.erase(key);
       on_idle_();
     });
   }
-  opened();
   co_return Status{};
 }
 
-// A client that is still suspended now has no disk that it could reconnect to.
-void PendingReconnects::cancel_reservations() {
-  if (!is_stopping_) {
-    registry_.cancel_reservations();
-    committer_.schedule_commit();
+// I6: the open compares the disk's history with that of the clean stop, as a reconnect does. The
+// disk stays reserved until it is open, or the client can no longer use it.
+Task<Status> PendingReconnects::reopen_disk(Entry& entry, DiskManager& disks) {
+  while (true) {
+    Status status = co_await entry.session.open_disk(disks, entry.disk_name);
+    if (status || is_stopping_) {
+      co_return status;
+    }
+    const ErrorCode code = status.error().code;
+    if (code == ErrorCode::stale || code == ErrorCode::not_found || entry.check_closing()) {
+      registry_.release_client(entry.client, entry.disk_id);
+      committer_.schedule_commit();
+      co_return status;
+    }
+    increment_counter<"nbd.reopen_repeated">();
+    entry.check_timer->start(exit_check_interval);
+    co_await entry.check_due.wait();
   }
 }
 
-// I6: the open compares the disk's history with that of the clean stop, as a reconnect does.
-Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks, Countdown opened) {
-  const Status status = co_await entry.session.open_disk(disks, entry.disk_name);
-  opened();
-  if (!status) {
+Task<Status> PendingReconnects::keep_disk_open(Entry& entry, DiskManager& disks) {
+  if (Status status = co_await reopen_disk(entry, disks); !status) {
     co_return status;
   }
   increment_counter<"nbd.disk_reopened_before_reconnect">();

@@ -44,6 +44,7 @@ class PendingReconnects {
 
     Runtime& runtime;
     const ProcessIdentity client;
+    const uint64_t disk_id;
     const std::string disk_name;
     std::optional<CloseReason> close_reason;
     Condition check_due;
@@ -55,8 +56,8 @@ class PendingReconnects {
   using Key = std::pair<ProcessIdentity, uint64_t /*disk_id*/>;
 
   Task<Status> reopen_disks(DiskManager& disks);
-  Task<Status> keep_disk_open(Entry& entry, DiskManager& disks, Countdown opened);
-  void cancel_reservations();
+  Task<Status> keep_disk_open(Entry& entry, DiskManager& disks);
+  Task<Status> reopen_disk(Entry& entry, DiskManager& disks);
 
   NodeContext context_;
   ClientRegistry& registry_;

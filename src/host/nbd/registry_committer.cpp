@@ -1,5 +1,7 @@
 #include "host/nbd/registry_committer.h"
 
+#include "host/nbd/limits.h"
+
 namespace fencevol::nbd {
 
 RegistryCommitter::RegistryCommitter(EventLoop& loop, ClientRegistry& registry)
@@ -31,7 +33,9 @@ void RegistryCommitter::start_commit() {
   }
   disks_->save_client_summary(registry_.make_summary(), registry_.list_reserved_disks(),
                               [this, count = requested_count_](Status status) {
-                                if (count > finished_count_) {
+                                if (!status && status.error().code == ErrorCode::unavailable) {
+                                  commit_timer_->start_unless_pending(metadata_retry_interval);
+                                } else if (count > finished_count_) {
                                   finished_count_ = count;
                                   last_status_ = std::move(status);
                                   finished_.notify_all();

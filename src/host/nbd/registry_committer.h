@@ -16,7 +16,8 @@ class RegistryCommitter {
   void on_epoch_end() { disks_ = nullptr; }
 
   void schedule_commit();
-  // Completes when the changes so far are committed. Cancel it when the epoch ends.
+  // Completes when the changes so far are committed. It waits while the volume's blocks are
+  // unavailable. Cancel it when the epoch ends.
   Task<Status> commit_changes();
 
  private:

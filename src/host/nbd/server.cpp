@@ -39,13 +39,24 @@ Server::Server(const NodeContext& context, const Limits& limits)
 }
 
 void Server::on_epoch_start(DiskManager& disks) {
-  disks.load_client_evidence([this, &disks](const Result<ClientEvidence>& evidence) {
-    state_.registry->apply_evidence(evidence);
-    if (evidence) {
-      state_.committer->on_epoch_start(disks);
+  epoch_tasks_.spawn(load_evidence(disks));
+}
+
+Task<> Server::load_evidence(DiskManager& disks) {
+  while (true) {
+    const Result<ClientEvidence> evidence = co_await await_callback<Result<ClientEvidence>>(
+        [&](auto done) { disks.load_client_evidence(std::move(done)); });
+    if (evidence || evidence.error().code != ErrorCode::unavailable) {
+      state_.registry->apply_evidence(evidence);
+      if (evidence) {
+        state_.committer->on_epoch_start(disks);
+      }
+      start_serving(disks);
+      co_return;
     }
-    start_serving(disks);
-  });
+    log_warning("NBD clients wait for this host's client summary: {}", evidence.error().message);
+    co_await sleep_for(context_.loop, metadata_retry_interval);
+  }
 }
 
 void Server::start_serving(DiskManager& disks) {
@@ -57,6 +68,7 @@ void Server::start_serving(DiskManager& disks) {
 }
 
 void Server::on_epoch_end() {
+  epoch_tasks_.cancel_all();
   state_.disks = nullptr;
   state_.committer->on_epoch_end();
   record_stale_clients(state_.registry->mark_open_clients_stale(), "caused by fencing");

@@ -39,6 +39,7 @@ class Server {
  private:
   Server(const NodeContext& context, const Limits& limits);
 
+  Task<> load_evidence(DiskManager& disks);
   void start_serving(DiskManager& disks);
   void accept_connection(std::unique_ptr<Stream> stream);
   void remove_connection(uint64_t id, uint32_t pid);
@@ -52,6 +53,7 @@ class Server {
   std::map<uint32_t, size_t> connection_counts_;  // By pid.
   uint64_t next_connection_id_ = 0;
   Callback<> on_shutdown_finished_;
+  TaskScope epoch_tasks_;
 };
 
 }  // namespace fencevol::nbd

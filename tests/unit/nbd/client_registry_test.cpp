@@ -143,6 +143,17 @@ TEST_F(ClientRegistryTest, LossWithoutAReliableSummaryMakesEveryOlderProcessStal
   }
 }
 
+TEST_F(ClientRegistryTest, LostSummaryVouchesForNoFile) {
+  const Bytes old_file = get_file();
+  const ProcessIdentity client = start_client();
+  get_file() = old_file;
+  evidence = {
+      .epoch = evidence.epoch, .is_initialized = true, .is_overridden = true, .is_lost = true};
+  ASSERT_TRUE(reopen_registry());
+  EXPECT_FALSE(registry->check_client(client, disk));
+  EXPECT_TRUE(registry->check_client(start_process().get_identity(), disk));
+}
+
 TEST_F(ClientRegistryTest, RevocationAppliesOnlyToEarlierClients) {
   const ProcessIdentity revoked = start_client(/*is_suspended=*/true);
   evidence.revoked_epoch = evidence.epoch;

@@ -176,6 +176,10 @@ void MemoryDiskManager::reopen_disk(DiskInfo disk, Function<bool()> is_client_cl
 
 void MemoryDiskManager::get_open_history(uint64_t disk_id, Callback<Result<OpenHistory>> done) {
   run_operation([this, disk_id, done = std::move(done)]() mutable {
+    if (volume_.are_headers_unavailable) {
+      done(make_error(ErrorCode::unavailable, "injected failure"));
+      return;
+    }
     done(std::ranges::find(volume_, disk_id, [](const auto& entry) {
            return entry.second.info.id;
          })->second.history);
@@ -183,6 +187,10 @@ void MemoryDiskManager::get_open_history(uint64_t disk_id, Callback<Result<OpenH
 }
 
 void MemoryDiskManager::load_client_evidence(Callback<Result<ClientEvidence>> done) {
+  if (volume_.is_summary_unavailable) {
+    done(make_error(ErrorCode::unavailable, "injected failure"));
+    return;
+  }
   volume_.evidence.epoch = get_next(volume_.evidence.epoch);
   run_operation([this, done = std::move(done)]() mutable { done(volume_.evidence); });
 }
@@ -190,6 +198,10 @@ void MemoryDiskManager::load_client_evidence(Callback<Result<ClientEvidence>> do
 void MemoryDiskManager::save_client_summary(ClientSummary summary,
                                             std::vector<uint64_t> reserved_disk_ids,
                                             Callback<Status> done) {
+  if (volume_.is_summary_unavailable) {
+    done(make_error(ErrorCode::unavailable, "injected failure"));
+    return;
+  }
   volume_.evidence.summary = std::move(summary);
   volume_.evidence.is_initialized = true;
   volume_.reserved_disk_ids = std::move(reserved_disk_ids);

@@ -28,6 +28,9 @@ struct MemoryDisk {
 struct MemoryVolume : std::map<std::string, MemoryDisk> {
   ClientEvidence evidence;
   std::vector<uint64_t> reserved_disk_ids;
+  // The reads of these blocks fail with ErrorCode::unavailable.
+  bool are_headers_unavailable = false;
+  bool is_summary_unavailable = false;
 };
 
 // An operation takes effect when it completes: inside its call, or after a random delay.

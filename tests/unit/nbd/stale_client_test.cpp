@@ -221,6 +221,35 @@ TEST_F(StaleClientTest, ClientMayReconnectAndCloseAtAnyStepOfTheReopen) {
   }
 }
 
+TEST_F(StaleClientTest, DiskStaysReservedUntilItsHeaderCanBeRead) {
+  open_client();
+  stop_host_cleanly();
+  volume.are_headers_unavailable = true;
+  start_host();
+  simulator.run_for(5s);
+  EXPECT_EQ(volume.reserved_disk_ids, std::vector{get_disk().info.id});
+  volume.are_headers_unavailable = false;
+  wait_for_handle_count(1);
+  wait_until([&] { return volume.reserved_disk_ids.empty(); });
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_F(StaleClientTest, StopAndStartWaitForAnUnavailableSummary) {
+  open_client();
+  volume.is_summary_unavailable = true;
+  start_shutdown();
+  simulator.run_for(5s);
+  EXPECT_FALSE(is_shut_down);
+  volume.is_summary_unavailable = false;
+  stop_host_cleanly();
+  EXPECT_EQ(volume.reserved_disk_ids, std::vector{get_disk().info.id});
+  volume.is_summary_unavailable = true;
+  start_host();
+  simulator.run_for(5s);
+  volume.is_summary_unavailable = false;
+  EXPECT_FALSE(is_refused());
+}
+
 TEST_F(StaleClientTest, ReleaseClosesOnlyTheNamedDiskAndAProbeWaitsForIt) {
   open_client();
   restart_host_with_idle_client();
