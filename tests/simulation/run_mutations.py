@@ -61,7 +61,7 @@ MUTATIONS = (
     Mutation(
         "I6-takeover-with-changed-reads",
         "src/host/disk/read_tracking.cpp",
-        "compute_crc64(content) != entry.checksum",
+        "reads.compute_checksum(content) != entry.checksum",
         "content.empty()",
         ("single-writer",),
     ),

@@ -259,7 +259,7 @@ void ClientHandle::finish_close() {
 void ClientHandle::flush_and_release() {
   io_.flush(write_state_, [this] {
     locks_.release_all_locks();
-    permit_.release_claims();
+    permit_.close_permit();
     reference_->release();
     volume_.wait_for_lease(std::move(on_closed_));
   });

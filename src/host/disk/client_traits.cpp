@@ -23,14 +23,16 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
     return {};
   }
   const std::string program = arguments[0].substr(arguments[0].rfind('/') + 1);
+  const bool is_incoming = std::ranges::any_of(arguments, is_incoming_option);
   if (program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm") {
-    return {.is_vm = true, .may_be_migration = std::ranges::any_of(arguments, is_incoming_option)};
+    return {.is_vm = true, .may_be_migration = is_incoming, .discards_early_reads = is_incoming};
   }
   if (program == "qemu-img" || program == "nbdcopy") {
     return {.may_be_migration = false,
             .needs_snapshot = std::ranges::none_of(arguments, is_force_share_option)};
   }
-  return {.may_be_migration = program != "fencevol"};
+  return {.may_be_migration = program != "fencevol",
+          .discards_early_reads = is_incoming || program == "qemu-storage-daemon"};
 }
 
 }  // namespace fencevol

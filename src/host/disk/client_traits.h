@@ -16,6 +16,8 @@ struct ClientTraits {
   bool is_vm = false;            // It relies on the disk's content even before it writes.
   bool may_be_migration = true;  // If false, it never takes the disk from a connected client.
   bool needs_snapshot = false;   // Its reads fail once they cannot all be of one instant.
+  // It may be a QEMU that receives a migration, which discards what it reads before the guest runs.
+  bool discards_early_reads = false;
 };
 
 ClientTraits classify_client(std::span<const std::string> arguments);

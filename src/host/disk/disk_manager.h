@@ -58,6 +58,7 @@ struct WriterState {
   uint32_t has_written = 0;
   uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
   ReadSet reads;               // Until `has_written`.
+  uint64_t open_revision = 0;  // WriterRecord::revision at the first open; zero if it is unknown.
 };
 
 struct AllocationRun {
@@ -93,6 +94,8 @@ class DiskHandle {
 
   virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
+  // Call it before the writes that make up one request for the whole disk.
+  virtual void prepare_full_overwrite() {}
   // Makes the range read as zeros. If `deallocate` is set, extents that it covers are freed;
   // otherwise they are allocated.
   virtual void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) = 0;

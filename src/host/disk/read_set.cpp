@@ -28,22 +28,33 @@ bool ReadSet::needs_content(uint64_t offset, size_t length) const {
 
 // A migration's destination reads while the source still writes, and discards what it has read. The
 // two cases of the first sector keep those reads out of the set.
-bool ReadSet::try_add_read(uint64_t offset, ByteView content) {
-  if (is_first_sector(offset, content.size())) {
-    if (is_qcow2_header(content)) {
-      // QEMU reads the header only when it opens or activates the image, with empty caches.
-      increment_counter<"disk.read_set_cleared">();
-      *this = {.is_outdated = is_outdated};
-    } else if (entry_count == 0) {
-      // QEMU derives only the format and the geometry from it, before the guest runs.
-      return true;
-    }
+bool ReadSet::apply_migration_rules(uint64_t offset, ByteView content) {
+  if (!is_first_sector(offset, content.size())) {
+    return false;
   }
+  if (is_qcow2_header(content)) {
+    // QEMU reads the header only when it opens or activates the image, with empty caches.
+    increment_counter<"disk.read_set_cleared">();
+    clear_reads();
+    return false;
+  }
+  // QEMU derives only the format and the geometry from it, before the guest runs.
+  return entry_count == 0;
+}
+
+bool ReadSet::try_add_read(uint64_t offset, ByteView content, uint64_t key) {
   if (entry_count >= entries.size() || content.size() > max_entry_length) {
     return false;
   }
-  entries[entry_count++] = {offset, content.size(), compute_crc64(content)};
+  if (entry_count == 0) {
+    checksum_key = key;
+  }
+  entries[entry_count++] = {offset, content.size(), compute_checksum(content)};
   return true;
+}
+
+uint64_t ReadSet::compute_checksum(ByteView content) const {
+  return checksum_key == 0 ? compute_crc64(content) : compute_keyed_checksum(content, checksum_key);
 }
 
 std::span<const ReadSet::Entry> ReadSet::get_entries() const {

@@ -18,15 +18,21 @@ struct ReadSet {
 
     uint64_t offset = 0;
     uint64_t length = 0;
-    uint64_t checksum = 0;  // CRC-64. A block that ends in its own CRC32C has a constant CRC32C.
+    uint64_t checksum = 0;
   };
 
   bool operator==(const ReadSet&) const = default;
 
   // Returns false if the barrier covers a read that starts now.
   bool needs_content(uint64_t offset, size_t length) const;
-  // Returns false if only a barrier can cover this read.
-  bool try_add_read(uint64_t offset, ByteView content);
+  // Call it before try_add_read() for a client with ClientTraits::discards_early_reads. Returns
+  // true if the read needs no entry. It may empty the set.
+  bool apply_migration_rules(uint64_t offset, ByteView content);
+  // Returns false if only a barrier can cover this read. An empty set adopts `key`, which is random
+  // and not zero.
+  bool try_add_read(uint64_t offset, ByteView content, uint64_t key);
+  void clear_reads() { *this = {.is_outdated = is_outdated}; }
+  uint64_t compute_checksum(ByteView content) const;
   std::span<const Entry> get_entries() const;
 
   // The first reads, which are compared by content. They include a migration destination's.
@@ -35,6 +41,7 @@ struct ReadSet {
   uint32_t is_outdated = 0;  // The client's first write was refused for this set.
   // The WriterRecord::revision of the read barrier that covers all later reads; zero if none.
   uint64_t barrier_revision = 0;
+  uint64_t checksum_key = 0;  // Zero for the CRC-64 of the registry's versions 1 and 2.
 };
 
 }  // namespace fencevol

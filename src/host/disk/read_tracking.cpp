@@ -1,5 +1,4 @@
 // The part of WriterPermit that fills the client's ReadSet and validates it at the takeover.
-#include "base/checksum.h"
 #include "base/counters.h"
 #include "host/disk/writer_gate.h"
 
@@ -20,12 +19,25 @@ Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output)
     const bool has_barrier = state_->reads.barrier_revision != 0;
     Status status = co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
     if (!status || !is_tracked ||
-        (is_tracking_reads() && (state_->reads.try_add_read(offset, output) || has_barrier))) {
+        (state_->has_written == 0 && (try_record_read(offset, output) || has_barrier))) {
       co_return status;
     }
     if (status = co_await ensure_read_barrier(); !status) {
       co_return status;
     }
+  }
+}
+
+bool WriterPermit::try_record_read(uint64_t offset, ByteView content) {
+  return (traits_.discards_early_reads && state_->reads.apply_migration_rules(offset, content)) ||
+         state_->reads.try_add_read(offset, content, gate_->table_.checksum_key_);
+}
+
+// QEMU reads a flash device at its start. After a migration it replaces all of it by the content
+// that it has received from the source.
+void WriterPermit::prepare_full_overwrite() {
+  if (traits_.discards_early_reads && state_->has_written == 0) {
+    state_->reads.clear_reads();
   }
 }
 
@@ -36,6 +48,10 @@ Task<Status> WriterPermit::ensure_read_barrier() {
     finish_operation();
     status = co_await run_header_update(commit_read_barrier());
     start_operation();
+  }
+  // The shared policy needs no commit: a change of the policy revokes every permission to write.
+  if (status && state_->has_written == 0 && state_->reads.barrier_revision == 0) {
+    state_->reads.barrier_revision = std::max<uint64_t>(gate_->record_.revision, 1);
   }
   co_return status;
 }
@@ -85,7 +101,7 @@ Task<Result<bool>> WriterPermit::are_reads_current(const ReadSet& reads) {
     if (!status) {
       co_return forward_error(status);
     }
-    if (compute_crc64(content) != entry.checksum) {
+    if (reads.compute_checksum(content) != entry.checksum) {
       co_return false;
     }
   }

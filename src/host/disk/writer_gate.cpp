@@ -99,8 +99,7 @@ WriterPermit::WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Refe
     : gate_(std::move(gate)),
       position_(gate_->permits_.insert(gate_->permits_.end(), this)),
       reference_(reference),
-      own_state_{.open_number = open_number},
-      revision_at_open_(gate_->record_.revision) {}
+      own_state_{.open_number = open_number, .open_revision = gate_->record_.revision} {}
 
 WriterPermit::~WriterPermit() {
   gate_->permits_.erase(position_);
@@ -110,6 +109,9 @@ void WriterPermit::track_writer(WriterState& state) {
   is_new_client_ = state.open_number == 0;
   if (is_new_client_) {
     state.open_number = own_state_.open_number;
+  }
+  if (state.open_revision == 0) {
+    state.open_revision = own_state_.open_revision;
   }
   state_ = &state;
   update_staleness();
@@ -172,7 +174,7 @@ Task<Status> WriterPermit::wait_for_permission() {
     }
   }
   state_->has_written = 1;
-  add_claim(ClaimKind::writer);
+  gate_->add_writer_claims(*state_);
   co_return {};
 }
 
@@ -238,7 +240,7 @@ Task<Status> WriterPermit::run_header_update(Task<Status> update) {
 bool WriterPermit::has_lost_snapshot() const {
   const WriterRecord& record = gate_->record_;
   if (traits_.is_booted_vm()) {
-    return record.get_foreign_revision(state_->open_number) > revision_at_open_;
+    return record.get_foreign_revision(state_->open_number) > state_->open_revision;
   }
   return traits_.needs_snapshot &&
          record.has_passed_barrier(state_->open_number, state_->reads.barrier_revision);
@@ -328,6 +330,14 @@ void WriterGate::commit_all_writes(Callback<> done) {
     permit->reference_.commit_writes(countdown);
   }
   countdown();
+}
+
+void WriterGate::add_writer_claims(const WriterState& state) {
+  for (WriterPermit* permit : permits_) {
+    if (permit->state_ == &state && !permit->is_closed_) {
+      permit->add_claim(ClaimKind::writer);
+    }
+  }
 }
 
 void WriterGate::release_stale_claims() {

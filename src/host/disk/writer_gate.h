@@ -53,6 +53,7 @@ class WriterTable {
   Volume& volume_;
   Catalog& catalog_;
   DiskIo& io_;
+  const uint64_t checksum_key_ = loop_.get_random() | 1;
   std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
   TaskScope tasks_;
 };
@@ -72,6 +73,10 @@ class WriterPermit {
   // As DiskHandle::admit_client(). Call it within an operation.
   Task<Status> admit_client(ClientTraits traits);
   void release_claims() { claims_ = {}; }
+  void close_permit() {
+    is_closed_ = true;
+    release_claims();
+  }
 
   bool may_write() const { return may_write_; }
   bool is_stale() const { return state_->is_superseded != 0; }
@@ -96,10 +101,12 @@ class WriterPermit {
 
   // If it returns true, the read must go through read_tracked().
   bool is_read_tracked(uint64_t offset, size_t length) const {
-    return is_tracking_reads() && state_->reads.needs_content(offset, length);
+    return state_->has_written == 0 && state_->reads.needs_content(offset, length);
   }
   // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
   Task<Status> read_tracked(uint64_t offset, MutableByteView output);
+  // As DiskHandle::prepare_full_overwrite().
+  void prepare_full_overwrite();
   // Makes the ReadSet cover all later reads. Call it within an operation.
   Task<Status> ensure_read_barrier();
 
@@ -125,7 +132,10 @@ class WriterPermit {
   void add_claim(ClaimKind kind);
 
   // In read_tracking.cpp.
+  // Reads are recorded under both policies, because the policy can change. This says whether they
+  // are validated.
   bool is_tracking_reads() const;
+  bool try_record_read(uint64_t offset, ByteView content);
   Task<Status> commit_read_barrier();
   // Makes the client stale if its ReadSet is out of date.
   Task<Status> validate_reads();
@@ -136,11 +146,11 @@ class WriterPermit {
   OpenDiskTable::Reference& reference_;
   WriterState own_state_;
   WriterState* state_ = &own_state_;
-  const uint64_t revision_at_open_;  // Of the WriterRecord.
   std::array<std::shared_ptr<ClientClaims::Claim>, claim_kinds.size()> claims_;
   ClientTraits traits_;
   bool is_new_client_ = false;  // This is the client's first connection.
   bool is_geometry_probe_expected_ = false;
+  bool is_closed_ = false;
   bool may_write_ = false;
   bool is_updating_header_ = false;  // For a takeover or a read barrier.
   Condition header_updated_;
@@ -172,6 +182,8 @@ class WriterGate {
   void invalidate_record(const Error& error);
   void commit_all_writes(Callback<> done);
   void release_stale_claims();
+  // Gives the writer's claim to every connection of the client, so that it ends with the last one.
+  void add_writer_claims(const WriterState& state);
   void drain_stale_writers(Callback<> done);
 
   WriterTable& table_;

@@ -22,6 +22,7 @@ void ClientRegistry::Record::mark_stale() {
   state = ClientState::stale;
   history.reset();
   reserves_disk = false;
+  is_released = false;
   handle_count = 0;
 }
 
@@ -53,9 +54,14 @@ void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
   untrusted_processes_ = std::move(snapshot.untrusted_processes);
   for (const SavedClient& saved : snapshot.clients) {
     Record& record = records_[{saved.process, saved.disk_id}];
-    record = {saved.state, saved.name_checksum, saved.history, saved.writer.value_or(WriterState{}),
-              saved.state == ClientState::suspended};
-    if (saved.state != ClientState::open && (saved.state != ClientState::suspended || !is_own)) {
+    const bool is_released = saved.state == ClientState::released;
+    record = {is_released ? ClientState::suspended : saved.state,
+              saved.name_checksum,
+              saved.history,
+              saved.writer.value_or(WriterState{}),
+              saved.state == ClientState::suspended,
+              is_released};
+    if (record.state != ClientState::open && (record.state != ClientState::suspended || !is_own)) {
       record.mark_stale();
     }
   }
@@ -112,8 +118,9 @@ void ClientRegistry::save_file() {
   for (const auto& [key, record] : records_) {
     const bool needs_writer =
         record.state == ClientState::suspended || record.writer.is_superseded != 0;
-    snapshot.clients.push_back({key.first, key.second, record.state, record.name_checksum,
-                                record.history.value_or(OpenHistory{}),
+    snapshot.clients.push_back({key.first, key.second,
+                                record.is_released ? ClientState::released : record.state,
+                                record.name_checksum, record.history.value_or(OpenHistory{}),
                                 needs_writer ? std::optional(record.writer) : std::nullopt});
   }
   // The summary will show the next host process that the file is outdated.
@@ -200,7 +207,8 @@ std::vector<SuspendedClient> ClientRegistry::list_suspended_clients(
   std::vector<SuspendedClient> clients;
   for (const auto& [key, record] : records_) {
     const auto disk = disks_by_id.find(key.second);
-    if (record.state == ClientState::suspended && disk != disks_by_id.end() &&
+    if (record.state == ClientState::suspended && !record.is_released &&
+        disk != disks_by_id.end() &&
         record.name_checksum == compute_name_checksum(disk->second->name)) {
       clients.push_back({key.first, *disk->second});
     }
@@ -245,6 +253,7 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
     increment_counter<"nbd.resume_after_clean_restart">();
     record.history.reset();
     record.reserves_disk = false;
+    record.is_released = false;
   }
   ++record.handle_count;
   return {};
@@ -278,7 +287,9 @@ void ClientRegistry::reserve_disk(const ProcessIdentity& client, uint64_t disk_i
 
 void ClientRegistry::release_client(const ProcessIdentity& client, uint64_t disk_id) {
   if (is_suspended(client, disk_id)) {
-    records_.at({client, disk_id}).reserves_disk = false;
+    Record& record = records_.at({client, disk_id});
+    record.reserves_disk = false;
+    record.is_released = true;
   }
 }
 

@@ -55,7 +55,8 @@ class ClientRegistry {
     return classify_client(context_.runtime.get_process_arguments(client));
   }
   bool has_suspended_clients() const;
-  // Returns those whose disk is among `disks`, under the name that they would reconnect to.
+  // Returns the unreleased ones whose disk is among `disks`, under the name that they would
+  // reconnect to.
   std::vector<SuspendedClient> list_suspended_clients(const std::vector<DiskInfo>& disks) const;
   // Makes a suspended client stale if `history` shows an open by another host since the clean stop.
   void apply_open_history(const ProcessIdentity& client, uint64_t disk_id,
@@ -70,7 +71,7 @@ class ClientRegistry {
 
   // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
   void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
-  // Ends the reservation of a suspended client.
+  // Ends the reservation of a suspended client. No later epoch opens the disk for it.
   void release_client(const ProcessIdentity& client, uint64_t disk_id);
   void cancel_reservations_except(const std::vector<SuspendedClient>& kept_clients);
   std::vector<uint64_t> list_reserved_disks() const;
@@ -92,6 +93,7 @@ class ClientRegistry {
     std::optional<OpenHistory> history;
     WriterState writer;
     bool reserves_disk = false;
+    bool is_released = false;  // Only while the client is suspended.
     size_t handle_count = 0;
   };
 

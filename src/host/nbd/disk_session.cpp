@@ -86,6 +86,7 @@ void DiskSession::restore_writer_state(const std::optional<WriterState>& earlier
   if (state.open_number == 0 && earlier_state) {
     // The closed connection may have written since the copy, and so outdated its own reads.
     state = {earlier_state->open_number, earlier_state->has_written, earlier_state->is_superseded};
+    state.open_revision = earlier_state->open_revision;
   }
   handle_->track_writer(state);
 }
@@ -110,6 +111,9 @@ Task<> DiskSession::close_disk(CloseReason reason) {
     history.reset();
   }
   registry_.remove_handle(*client_, disk_id, history);
+  if (reason == CloseReason::release) {
+    registry_.release_client(*client_, disk_id);
+  }
   committer_.schedule_commit();
 }
 

@@ -7,7 +7,7 @@ namespace fencevol::nbd {
 namespace {
 
 constexpr uint64_t registry_magic = 0x544e45494c435646;  // "FVCLIENT"
-constexpr uint32_t registry_version = 2;
+constexpr uint32_t registry_version = 3;
 constexpr size_t max_payload_size = 64 * mebibyte;
 
 struct Header {
@@ -19,6 +19,24 @@ struct Header {
   uint64_t checksum = 0;  // CRC-64 of the payload. In version 1, the cluster identifier.
 };
 
+// Of the versions 1 and 2.
+struct OldWriterState {
+  WriterState convert_state() const {
+    return {open_number,
+            has_written,
+            is_superseded,
+            {entries, entry_count, is_outdated, barrier_revision}};
+  }
+
+  uint64_t open_number = 0;
+  uint32_t has_written = 0;
+  uint32_t is_superseded = 0;
+  std::array<ReadSet::Entry, 16> entries{};
+  uint32_t entry_count = 0;
+  uint32_t is_outdated = 0;
+  uint64_t barrier_revision = 0;
+};
+
 struct Version1Slot {
   static constexpr size_t encoded_size = 456;
 
@@ -28,12 +46,40 @@ struct Version1Slot {
   uint64_t open_count = 0;
   uint32_t name_checksum = 0;
   uint32_t reserved = 0;
-  uint64_t open_number = 0;
-  uint32_t has_written = 0;
-  uint32_t is_superseded = 0;
-  ReadSet reads;
+  OldWriterState writer;
 };
-static_assert(sizeof(ReadSet) == 400, "Version1Slot needs a copy of the earlier ReadSet");
+
+struct Version2Client {
+  ProcessIdentity process;
+  uint64_t disk_id = 0;
+  ClientState state{};
+  uint32_t name_checksum = 0;
+  OpenHistory history;
+  std::optional<OldWriterState> writer;
+};
+
+struct Version2Snapshot {
+  ClusterId cluster_id{};
+  std::string host_name;
+  RegistryRevision revision;
+  ProcessSet untrusted_processes;
+  std::vector<Version2Client> clients;
+};
+
+std::optional<RegistrySnapshot> decode_version_2(ByteView payload) {
+  const std::optional<Version2Snapshot> old = decode<Version2Snapshot>(payload);
+  if (!old) {
+    return std::nullopt;
+  }
+  RegistrySnapshot snapshot{old->cluster_id, old->host_name, old->revision,
+                            old->untrusted_processes};
+  for (const Version2Client& client : old->clients) {
+    snapshot.clients.push_back(
+        {client.process, client.disk_id, client.state, client.name_checksum, client.history,
+         client.writer ? std::optional(client.writer->convert_state()) : std::nullopt});
+  }
+  return snapshot;
+}
 
 // Version 1 has no revision. The first epoch is the one that every revocation covers.
 std::optional<RegistrySnapshot> decode_version_1(const Header& header, ByteView payload) {
@@ -47,10 +93,7 @@ std::optional<RegistrySnapshot> decode_version_1(const Header& header, ByteView 
     if (slot.state != ClientState{}) {
       snapshot.clients.push_back({slot.process, slot.disk_id, slot.state, slot.name_checksum,
                                   OpenHistory{.open_count = slot.open_count},
-                                  WriterState{.open_number = slot.open_number,
-                                              .has_written = slot.has_written,
-                                              .is_superseded = slot.is_superseded,
-                                              .reads = slot.reads}});
+                                  slot.writer.convert_state()});
     }
   }
   return snapshot;
@@ -82,7 +125,7 @@ Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string&
   if (header.version == 1) {
     snapshot = decode_version_1(header, payload);
   } else if (compute_crc64(payload) == header.checksum) {
-    snapshot = decode<RegistrySnapshot>(payload);
+    snapshot = header.version == 2 ? decode_version_2(payload) : decode<RegistrySnapshot>(payload);
   }
   if (!snapshot) {
     return make_error(ErrorCode::corruption, "{} has a wrong checksum", path);
@@ -96,7 +139,11 @@ Status write_registry_file(Runtime& runtime, const std::string& path,
   const Bytes payload = encode(snapshot);
   const Header header{registry_magic, registry_version, static_cast<uint32_t>(payload.size()),
                       compute_crc64(payload)};
-  return runtime.map_volatile_region(path, Header::encoded_size + payload.size())
+  const size_t reserve_size = get_encoded_size(WriterState{}) *
+                              std::ranges::count_if(snapshot.clients, [](const SavedClient& saved) {
+                                return !saved.writer;
+                              });
+  return runtime.map_volatile_region(path, Header::encoded_size + payload.size() + reserve_size)
       .map([&](const std::unique_ptr<VolatileRegion>& region) {
         std::ranges::copy(payload, encode_into(region->get_bytes().data(), header));
       });

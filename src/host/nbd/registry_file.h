@@ -9,14 +9,20 @@
 
 namespace fencevol::nbd {
 
-enum class ClientState : uint32_t { open = 1, suspended, stale };
+enum class ClientState : uint32_t {
+  open = 1,
+  suspended,
+  stale,
+  released,  // In the file only: suspended, and the host does not keep its disk open.
+};
 
 struct SavedClient {
   ProcessIdentity process;
   uint64_t disk_id = 0;
   ClientState state{};
   uint32_t name_checksum = 0;
-  // These two are defined if `state` is `suspended`; `writer` also if the client is superseded.
+  // These two are defined if `state` is `suspended` or `released`; `writer` also if the client is
+  // superseded.
   OpenHistory history;
   std::optional<WriterState> writer;
 };
@@ -32,7 +38,8 @@ struct RegistrySnapshot {
 // Fails with ErrorCode::not_found if the file is missing, empty or of another boot, and with
 // ErrorCode::corruption if it is damaged or of an unknown version.
 Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path);
-// A crash during the call leaves a damaged file.
+// A crash during the call leaves a damaged file. It allocates the space that the clients need once
+// they are suspended, so that a clean stop succeeds on a full file system.
 Status write_registry_file(Runtime& runtime, const std::string& path,
                            const RegistrySnapshot& snapshot);
 

@@ -153,6 +153,8 @@ bool Transmission::start_request(ByteView& input) {
     request->error = make_stale_error().value();
   } else if (Status status = validate_request(header, features_); !status) {
     request->error = std::move(status.error());
+  } else if (request->command == command_write && request->length == features_.disk_size) {
+    disk_->prepare_full_overwrite();
   }
   if (request->length == 0) {
     finish_request_if_complete(request);

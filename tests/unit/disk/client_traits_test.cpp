@@ -13,14 +13,18 @@ TEST(ClientTraitsTest, OnlyAQemuWithIncomingMayBeAMigration) {
   for (const char* program : {"qemu-system-aarch64", "/usr/libexec/qemu-kvm", "/usr/bin/kvm"}) {
     EXPECT_TRUE(classify_arguments({program, "-name", "guest=a-incoming"}).is_booted_vm());
     for (const char* option : {"-incoming", "--incoming"}) {
-      EXPECT_EQ(classify_arguments({program, option, "defer"}), ClientTraits{.is_vm = true});
+      EXPECT_EQ(classify_arguments({program, option, "defer"}),
+                (ClientTraits{.is_vm = true, .discards_early_reads = true}));
     }
   }
 }
 
 TEST(ClientTraitsTest, UnknownProgramMayBeAMigration) {
   EXPECT_EQ(classify_arguments({}), ClientTraits{});
-  for (const char* program : {"qemu-storage-daemon", "nbd-client", "/opt/qemu-system-x/run", "/"}) {
+  EXPECT_EQ(classify_arguments({"qemu-storage-daemon"}),
+            ClientTraits{.discards_early_reads = true});
+  EXPECT_EQ(classify_arguments({"vmm", "-incoming"}), ClientTraits{.discards_early_reads = true});
+  for (const char* program : {"qemu-io", "nbd-client", "/opt/qemu-system-x/run", "/"}) {
     EXPECT_EQ(classify_arguments({program}), ClientTraits{});
   }
 }

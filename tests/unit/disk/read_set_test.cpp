@@ -9,35 +9,40 @@
 namespace fencevol {
 namespace {
 
+// As for a migration's destination.
+bool try_add_read(ReadSet& reads, uint64_t offset, ByteView content) {
+  return reads.apply_migration_rules(offset, content) || reads.try_add_read(offset, content, 77);
+}
+
 TEST(ReadSetTest, IgnoresTheFirstSectorOnlyBeforeOtherReads) {
   ReadSet reads;
-  EXPECT_TRUE(reads.try_add_read(0, Bytes(512)));
+  EXPECT_TRUE(try_add_read(reads, 0, Bytes(512)));
   EXPECT_EQ(reads.get_entries().size(), 0U);
-  EXPECT_TRUE(reads.try_add_read(0, Bytes(513)));
-  EXPECT_TRUE(reads.try_add_read(0, Bytes(512)));
+  EXPECT_TRUE(try_add_read(reads, 0, Bytes(513)));
+  EXPECT_TRUE(try_add_read(reads, 0, Bytes(512)));
   EXPECT_EQ(reads.get_entries().size(), 2U);
 }
 
 TEST(ReadSetTest, RefusesLongAndExcessReads) {
   ReadSet reads;
-  EXPECT_FALSE(reads.try_add_read(0, Bytes((1 << 20) + 1)));
+  EXPECT_FALSE(try_add_read(reads, 0, Bytes((1 << 20) + 1)));
   for (size_t index = 0; index < reads.entries.size(); ++index) {
-    EXPECT_TRUE(reads.try_add_read(1 + index, Bytes(1)));
+    EXPECT_TRUE(try_add_read(reads, 1 + index, Bytes(1)));
   }
-  EXPECT_FALSE(reads.try_add_read(1, Bytes(1)));
+  EXPECT_FALSE(try_add_read(reads, 1, Bytes(1)));
 }
 
 TEST(ReadSetTest, OnlyAShortReadOfAQcow2HeaderClearsIt) {
   Bytes header{'Q', 'F', 'I', 0xfb};
   header.resize(4096);
   ReadSet reads{.barrier_revision = 7};
-  EXPECT_TRUE(reads.try_add_read(0, header));
-  EXPECT_TRUE(reads.try_add_read(512, ByteView(header).first(112)));
+  EXPECT_TRUE(try_add_read(reads, 0, header));
+  EXPECT_TRUE(try_add_read(reads, 512, ByteView(header).first(112)));
   EXPECT_EQ(reads.get_entries().size(), 2U);
   EXPECT_FALSE(reads.needs_content(0, header.size()));
 
   EXPECT_TRUE(reads.needs_content(0, 112));
-  EXPECT_TRUE(reads.try_add_read(0, ByteView(header).first(112)));
+  EXPECT_TRUE(try_add_read(reads, 0, ByteView(header).first(112)));
   EXPECT_EQ(reads.get_entries().size(), 1U);
   EXPECT_EQ(reads.barrier_revision, 0U);
 }
@@ -49,8 +54,22 @@ TEST(ReadSetTest, DistinguishesBlocksThatEndInTheirOwnCrc32c) {
     Bytes block(1024, value);
     const uint32_t checksum = compute_crc32c(ByteView(block).first(1020));
     std::memcpy(&block[1020], &checksum, sizeof(checksum));
-    EXPECT_TRUE(reads.try_add_read(1024, block));
+    EXPECT_TRUE(try_add_read(reads, 1024, block));
   }
+  EXPECT_NE(reads.entries[0].checksum, reads.entries[1].checksum);
+}
+
+TEST(ReadSetTest, DistinguishesBlocksThatEndInTheirOwnCrc64) {
+  ReadSet reads;
+  std::vector<uint64_t> crcs;
+  for (const uint8_t value : {1, 2}) {
+    Bytes block(1024, value);
+    const uint64_t checksum = compute_crc64(ByteView(block).first(1016));
+    std::memcpy(&block[1016], &checksum, sizeof(checksum));
+    crcs.push_back(compute_crc64(block));
+    EXPECT_TRUE(try_add_read(reads, 1024, block));
+  }
+  ASSERT_EQ(crcs[0], crcs[1]);
   EXPECT_NE(reads.entries[0].checksum, reads.entries[1].checksum);
 }
 

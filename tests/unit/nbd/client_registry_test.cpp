@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "simulation/simulator/simulator.h"
 
@@ -178,6 +179,34 @@ TEST_F(ClientRegistryTest, ReadsFormatVersion1) {
   EXPECT_FALSE(registry->check_client(open_client, disk));
   ASSERT_TRUE(registry->is_suspended(suspended_client, disk.id));
   EXPECT_EQ(registry->find_writer_state(suspended_client, disk.id)->open_number, 7);
+}
+
+TEST_F(ClientRegistryTest, ReadsFormatVersion2) {
+  const ProcessIdentity client = start_client(/*is_suspended=*/true);
+  const Bytes content(8, 1);
+  registry->find_writer_state(client, disk.id)->reads = {
+      .entries = {{{512, content.size(), compute_crc64(content)}}},
+      .entry_count = 1,
+      .barrier_revision = 9};
+  commit_registry();
+  // Version 3 has added the last 16 bytes of a WriterState, which ends this payload.
+  Bytes& file = get_file();
+  const uint32_t size = *decode<uint32_t>(ByteView(file).subspan(12, 4)) - 16;
+  const uint64_t checksum = compute_crc64(ByteView(file).subspan(24, size));
+  encode_into(encode_into(&file[8], std::pair(uint32_t{2}, size)), checksum);
+  ASSERT_TRUE(reopen_registry());
+  ASSERT_TRUE(registry->is_suspended(client, disk.id));
+  const ReadSet& reads = registry->find_writer_state(client, disk.id)->reads;
+  EXPECT_EQ(reads.barrier_revision, 9);
+  EXPECT_EQ(reads.compute_checksum(content), reads.entries[0].checksum);
+}
+
+TEST_F(ClientRegistryTest, SuspensionNeedsNoFurtherSpace) {
+  const ProcessIdentity client = start_client();
+  const size_t size = get_file().size();
+  registry->remove_handle(client, disk.id, OpenHistory{.open_count = 1});
+  commit_registry();
+  EXPECT_EQ(get_file().size(), size);
 }
 
 TEST(ProcessSetTest, KeepsEveryProcessWhenItsListIsFull) {

@@ -262,6 +262,19 @@ TEST_F(StaleClientTest, ReleaseClosesOnlyTheNamedDiskAndAProbeWaitsForIt) {
   EXPECT_TRUE(is_refused());
 }
 
+TEST_F(StaleClientTest, ReleaseOutlastsACleanRestart) {
+  open_client();
+  restart_host_with_idle_client();
+  get_server().release_disk("disk");
+  wait_for_handle_count(0);
+  stop_host_cleanly();
+  start_host();
+  simulator.run_for(5s);
+  EXPECT_EQ(get_manager().get_handle_count(), 0);
+  EXPECT_TRUE(volume.reserved_disk_ids.empty());
+  EXPECT_FALSE(is_refused());
+}
+
 // After its disconnect the client must be forgotten, so that a foreign open does not make it stale.
 TEST_F(StaleClientTest, ReleaseMayInterruptAnyStepOfAReconnect) {
   for (Duration delay{}; delay < 1ms; delay += 5us) {

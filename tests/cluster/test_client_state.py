@@ -1,0 +1,74 @@
+"""What the single-writer policy remembers about a client before its first write."""
+
+import nbd
+import pytest
+
+from clients import QemuClient, open_disk, run_qemu_io
+from harness import MIB
+from test_second_starts import INCOMING, REFUSAL, Vm, start_refused_vm
+
+
+@pytest.mark.parametrize("variant", ["first_sector", "qcow2_header", "written_while_shared"])
+def test_outdated_read_refuses_the_takeover(shared_cluster, disk, variant):
+    offset = 0 if variant == "first_sector" else 8192
+    with open_disk(shared_cluster.hosts[0], disk) as handle:
+        handle.pwrite(b"QFI\xfb" if variant == "qcow2_header" else b"data", 0)
+    with QemuClient(shared_cluster.hosts[0], disk, 0) as older:
+        with open_disk(shared_cluster.hosts[1], disk) as newer:
+            newer.pread(4, offset)
+            if variant == "written_while_shared":
+                shared_cluster.run_cli("disk", "set", disk, "--shared")
+            assert older.run_request(f"write -P 1 {offset} 512")
+            if variant == "written_while_shared":
+                shared_cluster.run_cli("disk", "set", disk, "--single-writer")
+            if variant == "qcow2_header":
+                newer.pread(4, 0)
+            with pytest.raises(nbd.Error):
+                newer.pwrite(b"late", offset)
+        assert older.run_request(f"read -P 1 {offset} 512")
+
+
+@pytest.mark.parametrize("earlier_read_count", [0, 20])
+def test_read_under_the_shared_policy_counts_after_a_change(
+    shared_cluster, shared_disk, earlier_read_count
+):
+    with QemuClient(shared_cluster.hosts[0], shared_disk, 0) as older:
+        with open_disk(shared_cluster.hosts[1], shared_disk) as newer:
+            for offset in [4096] * earlier_read_count + [8192]:
+                newer.pread(4, offset)
+            shared_cluster.run_cli("disk", "set", shared_disk, "--single-writer")
+            assert older.run_request("write -P 1 8k 512")
+            with pytest.raises(nbd.Error):
+                newer.pwrite(b"late", 8192)
+
+
+def test_reading_vm_is_stale_after_a_write_during_a_restart_of_its_host(cluster):
+    disk = cluster.create_disk()
+    with Vm(cluster.hosts[0], disk) as older, Vm(cluster.hosts[1], disk) as newer:
+        assert newer.run_request("read 4k 4k")
+        cluster.hosts[1].stop_process()
+        assert older.run_request("write -P 1 4k 4k")
+        cluster.hosts[1].start_process()
+        assert not newer.run_request("read 4k 4k")
+        assert older.run_request("read -P 1 4k 4k")
+
+
+def test_writer_is_protected_until_its_last_connection_closes(host, disk):
+    with open_disk(host, disk) as idle_connection:
+        with open_disk(host, disk) as writing_connection:
+            writing_connection.pwrite(b"data", 0)
+        assert REFUSAL in start_refused_vm(host, disk)
+        idle_connection.pwrite(b"more", 0)
+
+
+@pytest.mark.parametrize("is_whole_disk", [False, True])
+def test_destination_may_replace_a_flash_device_that_it_has_read(shared_cluster, is_whole_disk):
+    """These are the requests of QEMU's pflash device at its start and after a migration."""
+    disk = shared_cluster.create_disk(size=2 * MIB)
+    hosts = shared_cluster.hosts
+    with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as destination:
+        assert destination.run_request("read 0 2M")
+        assert source.run_request("write -P 1 4k 512")
+        size = "2M" if is_whole_disk else "1M"
+        assert destination.run_request(f"write -P 2 0 {size}") == is_whole_disk
+    run_qemu_io(hosts[0], disk, f"read -P {2 if is_whole_disk else 1} 4k 512")
