@@ -4,7 +4,8 @@ import nbd
 import pytest
 
 from clients import QemuClient, open_disk, run_qemu_io
-from harness import MIB
+from harness import MIB, wait_until
+from test_monitoring import fetch_metrics, get_values
 from test_second_starts import INCOMING, REFUSAL, Vm, start_refused_vm
 
 
@@ -43,13 +44,16 @@ def test_read_under_the_shared_policy_counts_after_a_change(
 
 
 def test_reading_vm_is_stale_after_a_write_during_a_restart_of_its_host(cluster):
+    def has_stale_client():
+        return get_values(fetch_metrics(cluster.hosts[1]), "fencevol_host_stale_clients") == [1]
+
     disk = cluster.create_disk()
     with Vm(cluster.hosts[0], disk) as older, Vm(cluster.hosts[1], disk) as newer:
         assert newer.run_request("read 4k 4k")
         cluster.hosts[1].stop_process()
         assert older.run_request("write -P 1 4k 4k")
         cluster.hosts[1].start_process()
-        assert not newer.run_request("read 4k 4k")
+        wait_until(has_stale_client, "the newer VM is stale", timeout=30)
         assert older.run_request("read -P 1 4k 4k")
 
 
@@ -69,6 +73,7 @@ def test_destination_may_replace_a_flash_device_that_it_has_read(shared_cluster,
     with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as destination:
         assert destination.run_request("read 0 2M")
         assert source.run_request("write -P 1 4k 512")
+        assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
         size = "2M" if is_whole_disk else "1M"
         assert destination.run_request(f"write -P 2 0 {size}") == is_whole_disk
     run_qemu_io(hosts[0], disk, f"read -P {2 if is_whole_disk else 1} 4k 512")
