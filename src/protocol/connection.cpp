@@ -11,6 +11,8 @@ struct FrameHeader {
 };
 
 constexpr size_t frame_header_size = 6;
+// The payload_size of a frame with max_frame_size bytes, whose message continues in the next one.
+constexpr uint32_t continued_size = UINT32_MAX;
 
 }  // namespace
 
@@ -26,10 +28,18 @@ FramedConnection::~FramedConnection() {
   handlers_->is_closed = true;
 }
 
-uint8_t* FramedConnection::append_frame(size_t payload_size) {
+uint8_t* FramedConnection::append_frame(size_t payload_size, bool is_continued) {
   FENCEVOL_CHECK(payload_size <= max_frame_size, "payload_size={}", payload_size);
   return encode_into(stream_->append_output(frame_header_size + payload_size).data(),
-                     FrameHeader{wire_version, static_cast<uint32_t>(payload_size)});
+                     FrameHeader{wire_version, is_continued ? continued_size
+                                                            : static_cast<uint32_t>(payload_size)});
+}
+
+void FramedConnection::append_large_message(ByteView message) {
+  for (; message.size() > max_frame_size; message = message.subspan(max_frame_size)) {
+    copy_bytes(message.first(max_frame_size), append_frame(max_frame_size, true));
+  }
+  copy_bytes(message, append_frame(message.size()));
 }
 
 size_t FramedConnection::on_data(ByteView data) {
@@ -40,6 +50,11 @@ size_t FramedConnection::on_data(ByteView data) {
     FrameHeader header;
     if (!decoder.read(header)) {
       return consumed;
+    }
+    const bool is_continued = header.payload_size == continued_size &&
+                              partial_message_.size() + max_frame_size < max_message_size;
+    if (is_continued) {
+      header.payload_size = max_frame_size;
     }
     if (header.version != wire_version || header.payload_size > max_frame_size) {
       on_close({ErrorCode::protocol_violation,
@@ -58,9 +73,19 @@ size_t FramedConnection::on_data(ByteView data) {
       return consumed;
     }
     consumed += frame_header_size + header.payload_size;
-    if (!handlers->on_frame(decoder.get_remaining().first(header.payload_size))) {
+    ByteView payload = decoder.get_remaining().first(header.payload_size);
+    Bytes large_message;
+    if (is_continued || !partial_message_.empty()) {
+      partial_message_.insert(partial_message_.end(), payload.begin(), payload.end());
+      if (is_continued) {
+        continue;
+      }
+      large_message = std::exchange(partial_message_, {});
+      payload = large_message;
+    }
+    if (!handlers->on_frame(payload)) {
       on_close({ErrorCode::protocol_violation,
-                fmt::format("malformed message of {} bytes", header.payload_size)});
+                fmt::format("malformed message of {} bytes", payload.size())});
     }
   }
   return data.size();

@@ -1,5 +1,5 @@
-// Typed messages over a stream. A frame is a FrameHeader and one value in the encoding of
-// base/codec.h.
+// Typed messages over a stream. A message is one value in the encoding of base/codec.h. It is the
+// payload of one frame, or of several if it exceeds max_frame_size.
 #pragma once
 
 #include <memory>
@@ -12,6 +12,8 @@ namespace fencevol {
 
 inline constexpr uint16_t wire_version = 4;
 inline constexpr uint32_t max_frame_size = 32 * mebibyte;
+// Exceeds the list of the maximum number of disks. Only the receiver enforces it.
+inline constexpr uint64_t max_message_size = 8 * gibibyte;
 
 // Splits a stream into frames. A handler may destroy the connection during any call.
 class FramedConnection : private StreamHandler {
@@ -38,7 +40,8 @@ class FramedConnection : private StreamHandler {
                    Callback<const Error&> on_close);
 
   // Appends a frame header to the output and returns the space for the payload.
-  uint8_t* append_frame(size_t payload_size);
+  uint8_t* append_frame(size_t payload_size, bool is_continued = false);
+  void append_large_message(ByteView message);
 
  private:
   // Shared with a call in progress, so that the running handler outlives the connection.
@@ -57,6 +60,7 @@ class FramedConnection : private StreamHandler {
 
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<Handlers> handlers_;
+  Bytes partial_message_;  // The payloads of the continued frames since the last complete message.
 };
 
 // ByteView fields of a received message are valid until `on_message` returns. `on_close` is the
@@ -78,7 +82,11 @@ class Connection final : public FramedConnection {
             std::move(on_close)) {}
 
   void send(const Outgoing& message) {
-    encode_into(append_frame(get_encoded_size(message)), message);
+    if (const size_t size = get_encoded_size(message); size <= max_frame_size) {
+      encode_into(append_frame(size), message);
+    } else {
+      append_large_message(encode(message));
+    }
   }
 };
 

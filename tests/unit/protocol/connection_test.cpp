@@ -62,6 +62,21 @@ TEST_F(ConnectionTest, MalformedFramesAreProtocolViolations) {
   EXPECT_TRUE(messages.empty());
 }
 
+Task<Result<Bytes>> echo_bytes(Bytes bytes) {
+  co_return bytes;
+}
+
+TEST_F(ConnectionTest, RequestsAndResponsesMayExceedAFrame) {
+  const Endpoint service{port.address, 2};
+  RpcServer<Bytes, Bytes> rpc_server([](Bytes bytes) { return echo_bytes(std::move(bytes)); });
+  ASSERT_TRUE(rpc_server.listen(*loop, service));
+  // The first request exceeds a frame by one byte, and the second one fills two.
+  for (const size_t size : {max_frame_size - 3, 2 * max_frame_size - 4}) {
+    const Bytes request = make_random_bytes(size);
+    EXPECT_TRUE(runtime->run_task(call_remote<Bytes>(*loop, service, request, 60s)) == request);
+  }
+}
+
 // Doubles a positive value, fails for a negative one, and never answers zero.
 Task<Result<int>> double_value(EventLoop& loop, int value) {
   co_await sleep_for(loop, value == 0 ? 1h : 0h);
