@@ -38,10 +38,10 @@ void start_background_log(const std::string& logger_name) {
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(logger_name));
 }
 
-void flush_log() {
+bool flush_log() {
   const auto pool = spdlog::thread_pool();
   if (!pool) {
-    return;
+    return true;
   }
   // The thread takes this request from the queue only after it has written the last message.
   spdlog::default_logger()->flush();
@@ -49,6 +49,7 @@ void flush_log() {
        waited += flush_poll_interval) {
     std::this_thread::sleep_for(flush_poll_interval);
   }
+  return pool->queue_size() == 0;
 }
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {

@@ -15,7 +15,8 @@ enum class LogLevel : uint8_t { debug, info, warning, error };
 // Each statement above the debug level is then limited by a LogLimiter.
 void start_background_log(const std::string& logger_name);
 // Waits, for at most one second, until the background thread has written the earlier messages.
-void flush_log();
+// Returns false if the log is blocked.
+bool flush_log();
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 

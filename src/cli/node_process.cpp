@@ -120,10 +120,7 @@ std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
   return role == NodeRole::target ? start_target_node(context) : start_host_node(context);
 }
 
-}  // namespace
-
-Status run_node(const ClusterConfig& cluster, NodeReference node) {
-  configure_process(node.config->name);
+Status run_until_stopped(const ClusterConfig& cluster, NodeReference node) {
   const Result<NodeEnvironment> environment = create_environment(cluster, *node.config);
   if (!environment) {
     return forward_error(environment);
@@ -155,6 +152,17 @@ Status run_node(const ClusterConfig& cluster, NodeReference node) {
   }
   log_info("stopped");
   return {};
+}
+
+}  // namespace
+
+Status run_node(const ClusterConfig& cluster, NodeReference node) {
+  configure_process(node.config->name);
+  Status status = run_until_stopped(cluster, node);
+  if (status && !flush_log()) {
+    std::_Exit(EXIT_SUCCESS);  // The static destructors would join the blocked thread of the log.
+  }
+  return status;
 }
 
 Status format_node(const ClusterConfig& cluster, NodeReference node) {

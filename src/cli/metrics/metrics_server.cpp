@@ -1,6 +1,5 @@
 #include "cli/metrics/metrics_server.h"
 
-#include <httplib.h>
 #include <pthread.h>
 
 #include <future>
@@ -8,6 +7,7 @@
 #include "base/address.h"
 #include "base/config_loader.h"
 #include "base/log.h"
+#include "cli/metrics/bounded_http_server.h"
 #include "cli/metrics/metrics.h"
 
 namespace fencevol {
@@ -15,8 +15,6 @@ namespace {
 
 constexpr uint32_t default_port_offset = 2000;
 constexpr Duration collection_timeout = 2s;
-// One thread serves all callers, so each gets little time.
-constexpr Duration socket_timeout = 1s;
 constexpr int unavailable_status = 503;
 
 // httplib's own options include SO_REUSEPORT, with which two nodes would share a port unnoticed.
@@ -57,14 +55,9 @@ Result<std::string> get_metrics_address(const ClusterConfig& cluster, const Node
 }
 
 MetricsServer::MetricsServer(const NodeContext& context, Node& node)
-    : context_(context), node_(node), server_(std::make_unique<httplib::Server>()) {
+    : context_(context), node_(node), server_(std::make_unique<BoundedHttpServer>()) {
   server_->new_task_queue = [] { return new InlineTaskQueue; };
   server_->set_socket_options(set_socket_options)
-      .set_keep_alive_max_count(1)
-      .set_keep_alive_timeout(socket_timeout / 1s)
-      .set_read_timeout(socket_timeout)
-      .set_write_timeout(socket_timeout)
-      .set_payload_max_length(0)
       .Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
         answer_scrape(response);
       });

@@ -1,0 +1,54 @@
+"""No caller of the metrics port, and no blocked log, can exhaust a node or hold up its stop."""
+
+import contextlib
+import fcntl
+import os
+import socket
+import subprocess
+import time
+import urllib.parse
+
+import pytest
+
+from harness import DEFAULT_TIMEOUT, FENCEVOL, MIB
+from test_monitoring import fetch_metrics, get_metrics_url
+
+
+def connect_metrics_port(node):
+    url = urllib.parse.urlsplit(get_metrics_url(node))
+    return socket.create_connection((url.hostname, url.port), DEFAULT_TIMEOUT)
+
+
+def test_ranges_are_ignored(host):
+    with connect_metrics_port(host) as connection:
+        connection.sendall(b"GET /metrics HTTP/1.1\r\nRange: bytes=0-,0-,0-\r\n\r\n")
+        assert connection.makefile("rb").read().count(b"# TYPE fencevol_node_info") == 1
+
+
+def test_body_is_not_read(host):
+    with connect_metrics_port(host) as connection:
+        connection.sendall(b"POST /metrics HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n")
+        assert connection.makefile("rb").readline().startswith(b"HTTP/1.1 405")
+
+
+@pytest.mark.parametrize("part_size, interval", [(MIB, 0), (1, 0.3)], ids=["long", "slow"])
+def test_endless_request_is_disconnected(host, part_size, interval):
+    with connect_metrics_port(host) as connection, pytest.raises(ConnectionError):
+        connection.sendall(b"GET /")
+        for _ in range(100):
+            connection.sendall(b"a" * part_size)
+            time.sleep(interval)
+    assert "fencevol_node_info" in fetch_metrics(host)
+
+
+def test_stop_does_not_wait_for_a_blocked_log(cluster):
+    cluster.hosts[1].stop_process()
+    with contextlib.ExitStack() as stack:
+        _, log = [stack.enter_context(open(end, "rb")).fileno() for end in os.pipe()]
+        os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+        command = [FENCEVOL, "--config", cluster.config_path, "host", "host-1"]
+        process = stack.enter_context(subprocess.Popen(command, stderr=log))
+        stack.callback(process.kill)
+        cluster.run_cli("wait")
+        process.terminate()
+        assert process.wait(DEFAULT_TIMEOUT) == 0
