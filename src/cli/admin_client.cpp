@@ -10,14 +10,19 @@ constexpr Duration probe_retry_interval = 200ms;
 // A silent host delays the probe of the next one by this time.
 constexpr Duration probe_start_interval = 20ms;
 
-Task<Result<const NodeConfig*>> wait_for_host(EventLoop& loop, const NodeConfig& host,
-                                              TimePoint start_time, TimePoint deadline) {
+struct ReadyHost {
+  const NodeConfig* host = nullptr;
+  bool reaches_all_shards = false;
+};
+
+Task<Result<ReadyHost>> wait_for_host(EventLoop& loop, const NodeConfig& host, TimePoint start_time,
+                                      TimePoint deadline) {
   co_await sleep_for(loop, start_time - loop.get_time());
   while (true) {
     const Result<HostReadiness> readiness =
         co_await call_host(loop, host.address, HostReadinessRequest{}, query_timeout);
     if (readiness && readiness->is_ready) {
-      co_return &host;
+      co_return ReadyHost{&host, readiness->unreachable_shards.empty()};
     }
     const Error error =
         readiness ? Error{ErrorCode::unavailable, readiness->waiting_reason} : readiness.error();
@@ -58,28 +63,37 @@ Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext con
 
 Task<Result<const NodeConfig*>> find_ready_host(AdminContext context) {
   const std::vector<NodeConfig>& hosts = context.cluster.hosts;
-  Result<const NodeConfig*> best =
-      make_error(ErrorCode::not_found, "the configuration lists no hosts");
+  Result<ReadyHost> best = make_error(ErrorCode::not_found, "the configuration lists no hosts");
   size_t pending_count = hosts.size();
   Condition answered;
+  bool is_search_over = false;
+  const std::unique_ptr<Timer> fallback_timer = context.loop.create_timer([&] {
+    is_search_over = true;
+    answered.notify_all();
+  });
   TaskScope probes;
   const TimePoint now = context.loop.get_time();
   for (size_t index = 0; index < hosts.size(); ++index) {
     const TimePoint start_time = now + static_cast<int64_t>(index) * probe_start_interval;
     probes.spawn(wait_for_host(context.loop, hosts[index], start_time, now + ready_host_timeout),
-                 [&](Result<const NodeConfig*> result) {
+                 [&](Result<ReadyHost> result) {
+                   is_search_over |= result && result->reaches_all_shards;
+                   if (result) {
+                     fallback_timer->start_unless_pending(query_timeout);
+                   }
                    // A host that answers explains more than one that is down.
-                   if (result || best.error().code != ErrorCode::unavailable) {
+                   if (best ? result && result->reaches_all_shards
+                            : result || best.error().code != ErrorCode::unavailable) {
                      best = std::move(result);
                    }
                    --pending_count;
                    answered.notify_all();
                  });
   }
-  while (!best && pending_count != 0) {
+  while (!is_search_over && pending_count != 0) {
     co_await answered.wait();
   }
-  co_return best;
+  co_return best.map([](const ReadyHost& ready) { return ready.host; });
 }
 
 }  // namespace fencevol

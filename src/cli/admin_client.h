@@ -63,7 +63,8 @@ Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole rol
 // Indexed like the configuration's hosts.
 Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext context);
 
-// Returns the first host that reports that it is ready. Waits a few seconds for one.
+// Returns the first host that reports that it is ready, and prefers one that reaches every shard.
+// Waits a few seconds for one.
 Task<Result<const NodeConfig*>> find_ready_host(AdminContext context);
 
 }  // namespace fencevol

@@ -80,6 +80,8 @@ struct HostReadiness {
   uint64_t connection_count = 0;
   uint64_t stale_client_count = 0;
   bool is_held = false;
+  // Their primaries do not answer this host. The fault may be theirs, so `is_ready` ignores it.
+  std::vector<ShardId> unreachable_shards;
 };
 
 // Answered at once, in every state.

@@ -62,6 +62,10 @@ Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
     if (!status->view.is_host_held(hosts[index].name)) {
       reason = describe_unready_host(hosts[index], answers[index]);
     }
+    if (reason.empty() && answers[index] && !answers[index]->unreachable_shards.empty()) {
+      reason = fmt::format("{} cannot reach the primary of shard {}", hosts[index].name,
+                           answers[index]->unreachable_shards.front());
+    }
   }
   co_return reason;
 }
