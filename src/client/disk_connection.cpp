@@ -78,7 +78,9 @@ uint64_t DiskConnection::acquire_lock(uint64_t offset, uint64_t length, uint16_t
   nbd::RequestHeader header{
       .flags = flags, .command = nbd::command_lock, .offset = offset, .length = sizeof(nbd::Big64)};
   Call call(*this, header, {});
-  send_request(guard, header, get_wire_bytes(nbd::Big64{length}));
+  if (!send_request(guard, header, get_wire_bytes(nbd::Big64{length}), deadline)) {
+    throw Failure(FENCEVOL_ERROR_TIMEOUT, "the host did not read the request within the timeout");
+  }
   // A grant is of no use until it has a promise that is still running.
   const bool is_answered = wait_until(guard, deadline, [&] {
     return call.is_done && (call.value == 0 || (!failure_ && read_clock() < promise_end_));
@@ -88,9 +90,10 @@ uint64_t DiskConnection::acquire_lock(uint64_t offset, uint64_t length, uint16_t
   }
   if (!is_answered) {
     // Cancels the request, or releases the lock if its grant is on the way.
-    send_request(
-        guard, {.command = nbd::command_unlock, .cookie = next_cookie_++, .offset = header.cookie},
-        {});
+    const nbd::RequestHeader withdrawal{
+        .command = nbd::command_unlock, .cookie = next_cookie_++, .offset = header.cookie};
+    std::ranges::copy(get_wire_bytes(withdrawal), std::back_inserter(pending_withdrawals_));
+    send_parts(guard, {}, {}, deadline);
     throw Failure(FENCEVOL_ERROR_TIMEOUT, "the lock was not granted within the timeout");
   }
   if (call.value == 0) {
@@ -121,25 +124,48 @@ void DiskConnection::check_locks() {
   }
 }
 
-void DiskConnection::send_request(Guard& guard, const nbd::RequestHeader& header,
-                                  ByteView payload) {
+bool DiskConnection::send_request(Guard& guard, const nbd::RequestHeader& header, ByteView payload,
+                                  TimePoint deadline) {
   check_promise(guard);
   if (failure_) {
     throw Failure(*failure_);
   }
+  const bool is_sent = send_parts(guard, get_wire_bytes(header), payload, deadline);
+  return is_sent || failure_;
+}
+
+// Only short requests have a deadline, and a writable socket takes those whole.
+bool DiskConnection::send_parts(Guard& guard, ByteView header, ByteView payload,
+                                TimePoint deadline) {
+  while (is_sending_) {
+    const Duration remaining = deadline - read_clock();
+    if (remaining <= 0ns) {
+      return false;
+    }
+    send_finished_.wait_for(guard, std::min(remaining, max_condition_wait));
+  }
+  is_sending_ = true;
+  const Bytes withdrawals = pending_withdrawals_;
   guard.unlock();
+  bool has_space = true;
   bool is_sent = false;
   try {
-    const std::lock_guard send_guard(send_mutex_);
-    is_sent = socket_.send_bytes({get_wire_bytes(header), payload});
+    has_space = deadline == no_deadline || socket_.wait_for_events(POLLOUT, deadline);
+    is_sent = has_space && socket_.send_bytes({withdrawals, header, payload});
   } catch (const std::exception&) {
     is_sent = false;
   }
   guard.lock();
-  if (!is_sent) {
+  is_sending_ = false;
+  send_finished_.notify_all();
+  if (is_sent) {
+    pending_withdrawals_.erase(pending_withdrawals_.begin(),
+                               pending_withdrawals_.begin() + std::ssize(withdrawals));
+  } else if (has_space) {
     record_failure({FENCEVOL_ERROR_CONNECTION,
                     "cannot send to the host; it has stopped, crashed or been fenced"});
   }
+  return is_sent;
 }
 
 template <class Predicate>
@@ -290,6 +316,9 @@ void DiskConnection::watch_locks() {
         wait_until(guard, no_deadline, [this] { return failure_.has_value(); });
       } else if (!is_receiving_) {
         receive_input(guard, {});
+      }
+      if (!pending_withdrawals_.empty() && !failure_) {
+        send_parts(guard, {}, {}, read_clock());
       }
       check_promise(guard);
     }

@@ -54,7 +54,11 @@ class DiskConnection {
   };
 
   // The methods that take a Guard require that it is locked, and may unlock it while they wait.
-  void send_request(Guard& guard, const nbd::RequestHeader& header, ByteView payload);
+  // These two return false, and have sent nothing, if the socket is still occupied at `deadline`.
+  bool send_request(Guard& guard, const nbd::RequestHeader& header, ByteView payload,
+                    TimePoint deadline = no_deadline);
+  // Sends the pending withdrawals first.
+  bool send_parts(Guard& guard, ByteView header, ByteView payload, TimePoint deadline);
   // Returns false at `deadline`. Throws if the connection fails first.
   template <class Predicate>
   bool wait_until(Guard& guard, TimePoint deadline, Predicate is_satisfied);
@@ -74,10 +78,12 @@ class DiskConnection {
 
   Socket socket_;
   const uint64_t size_;
-  std::mutex send_mutex_;
 
   std::mutex mutex_;
   std::condition_variable input_handled_;
+  bool is_sending_ = false;
+  std::condition_variable send_finished_;
+  Bytes pending_withdrawals_;  // The unsent unlock requests of lock requests that have timed out.
   uint64_t next_cookie_ = 1;
   std::map<uint64_t, Call*> calls_;
   bool is_receiving_ = false;  // That thread owns `replies_`.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/config_loader.h"
 #include "cli/commands/supervised_command.h"
@@ -15,6 +16,8 @@ namespace fencevol {
 namespace {
 
 constexpr int64_t default_open_timeout_ms = 120'000;
+// Outlasts a failover and the fencing of a host, with the default settings.
+constexpr Duration try_timeout = 10s;
 
 struct DiskCloser {
   void operator()(fencevol_disk* disk) const { fencevol_close(disk); }
@@ -73,19 +76,25 @@ Result<HeldLock> acquire_lock(const DiskLocation& location, const LockOptions& o
     const Duration elapsed = std::chrono::steady_clock::now() - start_time;
     return std::max<int64_t>((*options.timeout - elapsed) / 1ms, 1);
   };
-  Result<DiskPointer> disk =
-      open_disk(location, is_try ? default_open_timeout_ms : get_timeout_ms());
+  Result<DiskPointer> disk = open_disk(location, is_try ? try_timeout / 1ms : get_timeout_ms());
   if (!disk) {
     return forward_error(disk);
   }
   HeldLock lock{std::move(*disk)};
   const uint64_t size = fencevol_get_size(lock.disk.get());
-  const fencevol_status status =
-      fencevol_lock(lock.disk.get(), options.offset,
-                    options.length.value_or(size > options.offset ? size - options.offset : 1),
-                    options.is_shared ? FENCEVOL_LOCK_SHARED : FENCEVOL_LOCK_EXCLUSIVE,
-                    is_try ? FENCEVOL_NO_WAIT : get_timeout_ms(), &lock.id);
-  return convert_status(status).map([&] { return std::move(lock); });
+  std::future<Status> status = std::async(is_try ? std::launch::async : std::launch::deferred, [&] {
+    return convert_status(
+        fencevol_lock(lock.disk.get(), options.offset,
+                      options.length.value_or(size > options.offset ? size - options.offset : 1),
+                      options.is_shared ? FENCEVOL_LOCK_SHARED : FENCEVOL_LOCK_EXCLUSIVE,
+                      is_try ? FENCEVOL_NO_WAIT : get_timeout_ms(), &lock.id));
+  });
+  // The library's try-lock has no timeout, and only the end of the process cancels it.
+  if (status.wait_for(try_timeout) == std::future_status::timeout) {
+    print_note(fmt::format("cannot lock {}: the lock master does not answer", location.disk_name));
+    std::_Exit(lock_conflict_exit_status);
+  }
+  return status.get().map([&] { return std::move(lock); });
 }
 
 }  // namespace

@@ -160,8 +160,11 @@ void ApplicationSession::finish_operation(uint64_t number, const Result<uint64_t
 
 uint64_t ApplicationSession::make_promise() {
   promise_end_ = std::max(promise_end_, disk_->promise_locks());
+  // The monitors can grant a far shorter lease than this host's setting, which the margin is of.
+  const Duration margin =
+      std::min(limits_.promise_margin, longest_renewal_.value_or(Duration::max()) / 2);
   // At least 1, because 0 stands for a lock that is not granted.
-  return std::max<int64_t>((promise_end_ - limits_.promise_margin).time_since_epoch().count(), 1);
+  return std::max<int64_t>((promise_end_ - margin).time_since_epoch().count(), 1);
 }
 
 void ApplicationSession::renew_promise() {
@@ -169,6 +172,10 @@ void ApplicationSession::renew_promise() {
     return;
   }
   const TimePoint previous_end = promise_end_;
+  const TimePoint end = disk_->promise_locks();
+  if (const Duration remaining = end - recorder_.get_time(); end > previous_end && remaining > 0s) {
+    longest_renewal_ = std::max(longest_renewal_.value_or(0s), remaining);
+  }
   const uint64_t promise = make_promise();
   // The bound applies to a client that has stopped reading.
   if (promise_end_ > previous_end && socket_.get_queued_bytes() < limits_.connection_memory) {

@@ -67,6 +67,7 @@ class ApplicationSession {
   size_t held_count_ = 0;           // Includes the locks that are being released.
   std::map<uint64_t, PendingOperation> operations_;
   uint64_t next_operation_number_ = 0;
+  std::optional<Duration> longest_renewal_;  // The time that a just renewed lease had left.
   TimePoint promise_end_;
   std::unique_ptr<Timer> promise_timer_;
 };
