@@ -340,7 +340,7 @@ class DiskManagerImpl final : public DiskManager {
   ExtentMap map_{store_, allocator_};
   ForeignData foreign_data_{store_, stamps_, catalog_, map_};
   DiskIo io_{store_, map_};
-  OpenDiskTable open_disks_{volume_, io_};
+  OpenDiskTable open_disks_{store_.get_context().loop, volume_, io_};
   WriterTable writers_{store_.get_context().loop, volume_, catalog_, io_};
   ClientSummaryStore summaries_{store_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};

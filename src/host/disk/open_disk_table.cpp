@@ -92,6 +92,21 @@ std::vector<DiskInfo> OpenDiskTable::list_disks() const {
 }
 
 void OpenDiskTable::wait_for_closed_clients(uint64_t disk_id, Callback<> done) {
+  scan_waiters_[disk_id].push_back(std::move(done));
+  scan_timer_->start_unless_pending(0s);
+}
+
+void OpenDiskTable::scan_clients() {
+  for (auto& [disk_id, waiters] : std::exchange(scan_waiters_, {})) {
+    wait_for_releases(disk_id, [callbacks = std::move(waiters)]() mutable {
+      for (Callback<>& callback : callbacks) {
+        callback();
+      }
+    });
+  }
+}
+
+void OpenDiskTable::wait_for_releases(uint64_t disk_id, Callback<> done) {
   std::vector<Client*> closed_clients;
   if (const auto disk = disks_.find(disk_id); disk != disks_.end()) {
     for (Client& client : disk->second.clients) {

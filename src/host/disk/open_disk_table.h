@@ -58,19 +58,25 @@ class OpenDiskTable {
     std::list<Client>::iterator client_;
   };
 
-  OpenDiskTable(Volume& volume, DiskIo& io) : volume_(volume), io_(io) {}
+  OpenDiskTable(EventLoop& loop, Volume& volume, DiskIo& io)
+      : volume_(volume), io_(io), scan_timer_(loop.create_timer([this] { scan_clients(); })) {}
 
   // Completes when, on every host, each handle of the disk whose client has disconnected is closed,
   // or the host is fenced. Closing waits for no probe, so two probes cannot deadlock.
   Task<> probe_disk(uint64_t disk_id);
-  // This host's part of a probe.
+  // This host's part of a probe. The calls of one batch of events share a scan of the clients.
   void wait_for_closed_clients(uint64_t disk_id, Callback<> done);
   std::vector<DiskInfo> list_disks() const;
 
  private:
+  void scan_clients();
+  void wait_for_releases(uint64_t disk_id, Callback<> done);
+
   Volume& volume_;
   DiskIo& io_;
   std::map<uint64_t, OpenDisk> disks_;
+  std::map<uint64_t, std::vector<Callback<>>> scan_waiters_;  // By disk id.
+  const std::unique_ptr<Timer> scan_timer_;
 };
 
 constexpr AdvisoryResource get_open_resource(uint64_t disk_id) {

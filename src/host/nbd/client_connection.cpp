@@ -28,7 +28,8 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
       recorder_(server.loop, server.traffic),
       session_(*server.registry, *server.committer, recorder_, client,
                [this] { return check_client_closed(); }) {
-  handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, session_);
+  handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, session_,
+                     server.export_lister);
   timeout_timer_->start(server_.limits.handshake_timeout);
 }
 
@@ -129,6 +130,9 @@ bool ClientConnection::is_accepting_input() const {
 }
 
 void ClientConnection::make_progress() {
+  if (handshake_) {
+    handshake_->resume_output();
+  }
   consume_input({});
   if (state_ != State::serving) {
     update_close_timeout();

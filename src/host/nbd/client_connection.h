@@ -24,6 +24,7 @@ struct ServerState {
   DiskManager* disks = nullptr;  // Null while the host has no epoch.
   size_t memory_usage = 0;
   RequestPools pools;
+  ExportLister export_lister;
   TrafficTable traffic;
   std::unique_ptr<PendingReconnects> pending_reconnects;
   std::optional<Error> refusal;

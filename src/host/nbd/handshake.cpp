@@ -16,6 +16,8 @@ constexpr uint16_t export_flags = export_flag_has_flags | export_flag_send_flush
                                   export_flag_send_fua | export_flag_send_trim |
                                   export_flag_send_write_zeroes | export_flag_can_multi_conn;
 constexpr uint32_t max_option_length = 16 * kibibyte;
+// A list is sent in parts of this size, so that many concurrent ones do not occupy the event loop.
+constexpr size_t max_list_output_size = 4 * kibibyte;
 
 uint32_t get_max_option_length(uint32_t type) {
   switch (type) {
@@ -68,8 +70,8 @@ bool has_query(const MetaContextQuery& query, std::string_view text) {
 }  // namespace
 
 Handshake::Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-                     DiskSession& session)
-    : loop_(loop), control_(control), socket_(socket), session_(session) {
+                     DiskSession& session, ExportLister& lister)
+    : loop_(loop), control_(control), socket_(socket), session_(session), lister_(lister) {
   socket_.send_bytes({get_wire_bytes(Greeting{.handshake_flags = handshake_flags})});
 }
 
@@ -255,19 +257,21 @@ Task<> Handshake::run_disk_option(DiskManager& disks) {
 }
 
 Task<> Handshake::list_exports(DiskManager& disks) {
-  const auto exports = co_await await_callback<Result<std::vector<DiskInfo>>>(
-      [&](auto done) { disks.list_disks(std::move(done)); });
-  if (!exports) {
-    send_error(exports.error());
+  const auto exports = co_await await_callback<ExportLister::ExportList>(
+      [&](auto done) { lister_.list_exports(disks, std::move(done)); });
+  if (!*exports) {
+    send_error(exports->error());
     co_return;
   }
-  for (const DiskInfo& disk : *exports) {
-    if (!socket_.can_charge(sizeof(OptionReplyHeader) + sizeof(Big32) + disk.name.size())) {
-      send_error({ErrorCode::busy,
-                  fmt::format("the list of {} exports exceeds the reply memory that is free now",
-                              exports->size())});
-      co_return;
+  for (const DiskInfo& disk : **exports) {
+    if (disk.name <= option_->last_listed_name) {
+      continue;
     }
+    while (!socket_.can_charge(sizeof(OptionReplyHeader) + sizeof(Big32) + disk.name.size()) ||
+           socket_.get_queued_bytes() >= max_list_output_size) {
+      co_await output_sent_.wait();
+    }
+    option_->last_listed_name = disk.name;
     send_reply(reply_server, get_wire_bytes(Big32{static_cast<uint32_t>(disk.name.size())}),
                get_string_bytes(disk.name));
   }

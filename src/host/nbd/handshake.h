@@ -8,6 +8,7 @@
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"
 #include "host/nbd/disk_session.h"
+#include "host/nbd/export_lister.h"
 #include "host/nbd/request.h"
 
 namespace fencevol::nbd {
@@ -15,15 +16,19 @@ namespace fencevol::nbd {
 class Handshake {
  public:
   // Sends the greeting.
-  Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-            DiskSession& session);
+  Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket, DiskSession& session,
+            ExportLister& lister);
 
   // Handles the start of `data` and returns its length. `disks` is null while the host has no
   // epoch; an option that needs it waits for a later call.
   size_t consume_input(ByteView data, DiskManager* disks, const std::optional<Error>& refusal);
   bool is_accepting_input() const;
 
-  bool is_waiting_for_client() const { return !option_ && !result_; }
+  bool is_waiting_for_client() const {
+    return (!option_ && !result_) || (option_ && socket_.has_queued_output());
+  }
+  // Call it when output has been sent, or the socket has closed.
+  void resume_output() { output_sent_.notify_all(); }
   // Whether the pending option uses the DiskManager now. The handshake must then not be destroyed.
   bool is_running_option() const { return !tasks_.is_empty(); }
   // For the end of the epoch. The pending option starts again when there is a DiskManager.
@@ -38,7 +43,8 @@ class Handshake {
   struct Option {
     uint32_t type = 0;
     uint32_t length = 0;
-    Bytes data;  // Empty if the option is too long to be kept.
+    Bytes data;                    // Empty if the option is too long to be kept.
+    std::string last_listed_name;  // A list continues after it in the next epoch.
   };
 
   size_t consume_client_flags(ByteView data);
@@ -65,6 +71,8 @@ class Handshake {
   ConnectionControl& control_;
   ClientSocket& socket_;
   DiskSession& session_;
+  ExportLister& lister_;
+  Condition output_sent_;
   State state_ = State::client_flags;
   std::optional<Option> option_;
   size_t skipped_length_ = 0;  // The unread data of an option that is too long to be kept.

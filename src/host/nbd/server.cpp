@@ -70,6 +70,7 @@ void Server::start_serving(DiskManager& disks) {
 void Server::on_epoch_end() {
   epoch_tasks_.cancel_all();
   state_.disks = nullptr;
+  state_.export_lister.on_epoch_end();
   state_.committer->on_epoch_end();
   record_stale_clients(state_.registry->mark_open_clients_stale(), "caused by fencing");
   state_.pending_reconnects->on_epoch_end();

@@ -15,6 +15,34 @@ TEST_F(HandshakeTest, ListsExports) {
   EXPECT_EQ(replies[1].get_text().substr(sizeof(Big32)), "other");
 }
 
+TEST_F(HandshakeTest, ListsMoreExportsThanAConnectionHasMemoryFor) {
+  const size_t count = limits.connection_memory / 200;
+  for (size_t index = 0; index < count; ++index) {
+    create_disk(fmt::format("{:0255}", index), 1);
+  }
+  TestClient& client = connect_client();
+  client.exchange_greeting();
+  const auto replies = client.run_option(option_list);
+  EXPECT_EQ(replies.size(), count + 3);
+  EXPECT_EQ(replies.back().type, reply_ack);
+}
+
+TEST_F(HandshakeTest, ConcurrentListsShareAScan) {
+  get_manager().hold_operations();
+  std::vector<TestClient*> clients;
+  for (int index = 0; index < 10; ++index) {
+    clients.push_back(&connect_client());
+    clients.back()->exchange_greeting();
+    clients.back()->send_option(option_list);
+  }
+  simulator.run_for(100ms);
+  EXPECT_EQ(get_manager().get_held_count(), 1);
+  get_manager().release_operations();
+  for (TestClient* client : clients) {
+    EXPECT_EQ(client->receive_option_replies().size(), 3);
+  }
+}
+
 TEST_F(HandshakeTest, InfoDescribesAnExportWithoutOpeningIt) {
   TestClient& client = connect_client();
   client.exchange_greeting();

@@ -1,0 +1,9 @@
+# K51: Bursts of opens or export lists stalled a host
+
+- **Found by** the stress tester, a model.
+- **Symptom.** 2,048 opens of one disk stalled other clients for 7 to 11 s. 4,000 concurrent lists took up to 827 MiB. A list failed during others' writes.
+- **Cause.** Each open polled every connection of the disk. Each list ran its own scan of the catalog, and failed instead of waiting for its output to drain.
+- **Fix.** The probes of one batch of events share a scan of the connections. Lists share one scan of the catalog at a time, and are sent in parts of 4 KiB.
+- **Not fixed.** Unread replies still lower the throughput of other clients, and `check` of many large thin disks still stalls its host.
+- **Cost.** An open takes one more turn of the event loop. A client that reads its list slowly keeps that scan's result in memory, until the handshake's timeout.
+- **Tests.** `OpenBurst.AsksNoConnectionOnceForEachOpen`; `HandshakeTest.ListsMoreExportsThanAConnectionHasMemoryFor` and `ConcurrentListsShareAScan`.
