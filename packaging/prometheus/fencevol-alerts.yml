@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: No monitor leads a quorum, so all I/O waits.
 
+      - alert: FencevolNoMonitor
+        expr: absent(fencevol_monitor_leader)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No monitor serves its metrics. If they are down, all I/O waits.
+
       - alert: FencevolShardUnavailable
         expr: min by (cluster_id, shard) (fencevol_cluster_shard_serving) == 0
         for: 30s

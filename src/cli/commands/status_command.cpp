@@ -126,21 +126,7 @@ Json convert_shard(const ClusterStatus& status, size_t index) {
 }
 
 std::vector<std::string> list_warnings(const ClusterConfig& cluster, const ClusterStatus& status) {
-  std::vector<std::string> warnings = status.warnings;
-  for (const TargetStatus& target : status.targets) {
-    const StoreUsage usage = get_store_usage(target);
-    const uint64_t percentage =
-        usage.capacity_bytes == 0 ? 0 : 100 * usage.data_bytes / usage.capacity_bytes;
-    if (percentage >= min_warning_percentage) {
-      warnings.push_back(
-          fmt::format("the store of {} is {}% full; at 100%, writes of new blocks fail with ENOSPC",
-                      target.name, percentage));
-    }
-    if (const uint64_t count = target.store.recent_read_error_count; count > 0) {
-      warnings.push_back(fmt::format("reads of the store of {} fail ({} recently); check its disk",
-                                     target.name, count));
-    }
-  }
+  std::vector<std::string> warnings = list_cluster_warnings(status);
   if (status.has_quorum && status.view.cluster_id != cluster.cluster_id) {
     warnings.push_back(fmt::format("cluster_id is {}, not {} as in the configuration file",
                                    format_cluster_id(status.view.cluster_id),
@@ -282,6 +268,25 @@ ClusterStatus make_unreachable_status(const ClusterConfig& cluster, const Error&
 }
 
 }  // namespace
+
+std::vector<std::string> list_cluster_warnings(const ClusterStatus& status) {
+  std::vector<std::string> warnings = status.warnings;
+  for (const TargetStatus& target : status.targets) {
+    const StoreUsage usage = get_store_usage(target);
+    const uint64_t percentage =
+        usage.capacity_bytes == 0 ? 0 : 100 * usage.data_bytes / usage.capacity_bytes;
+    if (percentage >= min_warning_percentage) {
+      warnings.push_back(
+          fmt::format("the store of {} is {}% full; at 100%, writes of new blocks fail with ENOSPC",
+                      target.name, percentage));
+    }
+    if (const uint64_t count = target.store.recent_read_error_count; count > 0) {
+      warnings.push_back(fmt::format("reads of the store of {} fail ({} recently); check its disk",
+                                     target.name, count));
+    }
+  }
+  return warnings;
+}
 
 Task<Status> print_status(AdminContext context, OutputFormat format) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);

@@ -7,6 +7,7 @@
 
 #include "base/config_loader.h"
 #include "base/counters.h"
+#include "cli/commands/status_command.h"
 #include "host/host_admin.h"
 #include "monitor/monitor_admin.h"
 #include "protocol/geometry.h"
@@ -89,6 +90,9 @@ void add_cluster_nodes(MetricSet& metrics, const ClusterStatus& status) {
                       target.state == TargetState::in_sync, labels);
   }
   for (const HostEntry& host : status.view.hosts) {
+    if (host.is_removed) {
+      continue;
+    }
     metrics.add_gauge("fencevol_cluster_host_held", "1 if the host cannot rejoin until `unfence`.",
                       host.is_held, {{"host", host.name}});
     for (const HostState state :
@@ -111,14 +115,17 @@ void add_role_metrics(MetricSet& metrics, const ClusterStatus& status) {
     return;
   }
   metrics.add_gauge("fencevol_cluster_warnings", "Number of warnings that `status` shows.",
-                    status.warnings.size());
+                    list_cluster_warnings(status).size());
   add_cluster_nodes(metrics, status);
+  const auto has_store = [&](TargetId target) {
+    return !status.view.get_target(target).is_store_lost;
+  };
   for (size_t shard = 0; shard < status.shards.size(); ++shard) {
     const Labels labels{{"shard", std::to_string(shard)}};
     metrics.add_gauge("fencevol_cluster_shard_serving", "1 if a primary serves the shard.",
                       status.shards[shard].is_serving, labels);
     metrics.add_gauge("fencevol_cluster_shard_copies", "Number of in-sync copies of the shard.",
-                      status.view.shards[shard].in_sync.size(), labels);
+                      std::ranges::count_if(status.view.shards[shard].in_sync, has_store), labels);
   }
 }
 

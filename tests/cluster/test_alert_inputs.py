@@ -1,0 +1,44 @@
+"""The alert rules, and the metrics that they rest on, show what `status` shows."""
+
+import json
+
+from harness import FENCEVOL, REPOSITORY, run_command, wait_until
+from store_files import get_store_path
+from test_monitoring import fetch_metrics, get_values
+
+
+def fetch_cluster_values(cluster, name, *labels):
+    return get_values("".join(map(fetch_metrics, cluster.monitors)), name, *labels)
+
+
+def test_removed_host_has_no_state(cluster):
+    def get_states(host_name):
+        return fetch_cluster_values(cluster, "fencevol_cluster_host_state", f'"{host_name}"')
+
+    run_command(FENCEVOL, "cluster", "stop", "--dir", cluster.directory, "host-1")
+    cluster.reopen_cluster("--hosts", 1)
+    wait_until(lambda: get_states("host-0"), "a leader serves its metrics")
+    assert get_states("host-1") == []
+
+
+def test_lost_stores_are_no_copies(cluster):
+    for target in cluster.targets:
+        get_store_path(target).unlink()
+    wait_until(
+        lambda: set(fetch_cluster_values(cluster, "fencevol_cluster_shard_copies")) == {0},
+        "no shard has a copy",
+        timeout=30,
+    )
+
+
+def test_alert_fires_without_any_monitor(tmp_path):
+    rules_path = REPOSITORY / "packaging/prometheus/fencevol-alerts.yml"
+    check = {
+        "expr": 'count(ALERTS{severity="critical",alertstate="firing"})',
+        "eval_time": "10m",
+        "exp_samples": [{"labels": "{}", "value": 1}],
+    }
+    test = {"interval": "1m", "input_series": [], "promql_expr_test": [check]}
+    test_path = tmp_path / "test.yml"
+    test_path.write_text(json.dumps({"rule_files": [str(rules_path)], "tests": [test]}))
+    run_command("promtool", "test", "rules", test_path)
