@@ -1,7 +1,9 @@
 #include "cli/node_process.h"
 
 #include <fcntl.h>
+#include <grp.h>
 #include <malloc.h>
+#include <pwd.h>
 #include <spdlog/cfg/helpers.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -13,6 +15,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "cli/metrics/metrics_server.h"
+#include "cli/shutdown_timer.h"
 #include "cluster/node.h"
 #include "runtime/file/system_files.h"
 #include "runtime/system_runtime.h"
@@ -127,17 +130,19 @@ Status run_until_stopped(const ClusterConfig& cluster, NodeReference node) {
   }
   SystemRuntime& runtime = *environment->runtime;
   const NodeContext context = make_context(*environment, cluster, *node.config);
-  const std::unique_ptr<Timer> shutdown_timer = context.loop.create_timer([&runtime] {
-    runtime.exit_with_error({ErrorCode::timeout, "the clean stop did not complete within " +
-                                                     format_duration(shutdown_timeout)});
-  });
   std::unique_ptr<Node> running_node;
+  ShutdownTimer shutdown_timer(
+      context.loop, shutdown_timeout, [&] { return running_node->has_shutdown_progress(); },
+      [] { ::alarm((shutdown_timeout + exit_timeout) / 1s); },
+      [&runtime] {
+        runtime.exit_with_error({ErrorCode::timeout, "the clean stop made no progress for " +
+                                                         format_duration(shutdown_timeout)});
+      });
   runtime.handle_termination_signals([&] {
     if (const Status status = running_node->check_may_stop(); !status) {
       log_error("refusing to stop: {}", status.error().message);
-    } else if (!shutdown_timer->is_pending()) {
-      shutdown_timer->start(shutdown_timeout);
-      ::alarm((shutdown_timeout + exit_timeout) / 1s);
+    } else if (!shutdown_timer.is_started()) {
+      shutdown_timer.start_timer();
       running_node->shut_down([&runtime] { runtime.stop(); });
     }
   });
@@ -183,6 +188,25 @@ Status format_node(const ClusterConfig& cluster, NodeReference node) {
                            status);
 }
 
+namespace {
+
+// Root acts as the user of the node's service, so that this user can open whatever it creates.
+Status assume_directory_owner(const std::string& path) {
+  struct stat attributes {};
+  if (::geteuid() != 0 || ::stat(path.c_str(), &attributes) != 0 || attributes.st_uid == 0) {
+    return {};
+  }
+  const passwd* user = ::getpwuid(attributes.st_uid);  // Its groups may grant access to a device.
+  const gid_t group = user != nullptr ? user->pw_gid : attributes.st_gid;
+  if ((user != nullptr ? ::initgroups(user->pw_name, group) : ::setgroups(0, nullptr)) != 0 ||
+      ::setgid(group) != 0 || ::setuid(attributes.st_uid) != 0) {
+    return make_system_error("cannot become the owner of", path);
+  }
+  return {};
+}
+
+}  // namespace
+
 Status grow_target_store(const ClusterConfig& cluster, NodeReference node) {
   const NodeConfig& target = *node.config;
   if (node.role != NodeRole::target) {
@@ -197,9 +221,12 @@ Status grow_target_store(const ClusterConfig& cluster, NodeReference node) {
                    [&] { return extend_file(target.store_path, file_size); }));
   };
   const Status status =
-      create_environment(cluster, target).and_then(run_growth).map([&](uint64_t size) {
-        fmt::print("the store of {} has {}\n", target.name, format_size(size));
-      });
+      assume_directory_owner(target.data_directory)
+          .and_then([&] { return create_environment(cluster, target); })
+          .and_then(run_growth)
+          .map([&](uint64_t size) {
+            fmt::print("the store of {} has {}\n", target.name, format_size(size));
+          });
   return add_error_context("cannot grow the store of " + target.name, status);
 }
 

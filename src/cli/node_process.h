@@ -6,7 +6,8 @@
 
 namespace fencevol {
 
-// After this time a node that was told to stop exits without completing its clean stop.
+// After this time without progress, a node that was told to stop exits without completing its clean
+// stop.
 inline constexpr Duration shutdown_timeout = 60s;
 
 // Returns after a clean stop on SIGTERM or SIGINT, or with an error if the node cannot be set up. A

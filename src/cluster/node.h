@@ -24,6 +24,8 @@ class Node {
   virtual Status check_may_stop() { return {}; }
   // Starts a clean stop, and calls `done` on the main loop when the process may exit.
   virtual void shut_down(Callback<> done) = 0;
+  // Returns whether the clean stop has saved data since the previous call.
+  virtual bool has_shutdown_progress() { return false; }
   virtual Task<Result<NodeStatistics>> collect_statistics() = 0;
 };
 

@@ -38,6 +38,12 @@ class HostNode final : public Node, private HostMemberObserver {
     }
   }
 
+  // Started requests can still add dirty bytes, but only once others are committed.
+  bool has_shutdown_progress() override {
+    const uint64_t dirty_bytes = volume_ ? volume_->get_report().dirty_bytes : 0;
+    return std::exchange(last_dirty_bytes_, dirty_bytes) != dirty_bytes;
+  }
+
   Task<Result<NodeStatistics>> collect_statistics() override {
     co_return NodeStatistics{get_statistics()};
   }
@@ -132,6 +138,12 @@ class HostNode final : public Node, private HostMemberObserver {
     } else if (!volume_->is_lease_held()) {
       readiness.waiting_reason = "the host has no lease from a majority of the monitors";
     }
+    const HostReport report = volume_ ? volume_->get_report() : HostReport{};
+    for (size_t shard = 0; shard < report.shards.size(); ++shard) {
+      if (!report.shards[shard].is_reachable) {
+        readiness.unreachable_shards.push_back(static_cast<ShardId>(shard));
+      }
+    }
     readiness.is_ready = readiness.waiting_reason.empty();
     return readiness;
   }
@@ -191,6 +203,7 @@ class HostNode final : public Node, private HostMemberObserver {
   const TimePoint start_time_ = context_.loop.get_time();
   std::unique_ptr<Timer> report_timer_;
   bool is_stopping_ = false;
+  uint64_t last_dirty_bytes_ = 0;
   bool is_held_ = false;
   Condition component_stopped_;  // Its shut_down() has completed, or the epoch has ended.
   TaskScope tasks_;

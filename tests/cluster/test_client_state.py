@@ -5,6 +5,7 @@ import pytest
 
 from clients import QemuClient, open_disk, run_qemu_io
 from harness import MIB, wait_until
+from library import Disk, LibraryError
 from test_monitoring import fetch_metrics, get_values
 from test_second_starts import INCOMING, REFUSAL, Vm, start_refused_vm
 
@@ -77,3 +78,11 @@ def test_destination_may_replace_a_flash_device_that_it_has_read(shared_cluster,
         size = "2M" if is_whole_disk else "1M"
         assert destination.run_request(f"write -P 2 0 {size}") == is_whole_disk
     run_qemu_io(hosts[0], disk, f"read -P {2 if is_whole_disk else 1} 4k 512")
+
+
+def test_stale_client_is_granted_no_lock(host, disk):
+    with Disk(host, disk) as older:
+        older.write_bytes(0, b"data")
+        run_qemu_io(host, disk, "write 0 512")
+        with pytest.raises(LibraryError, match="STALE"):
+            older.acquire_lock(0, 1)

@@ -44,7 +44,9 @@ def test_endless_request_is_disconnected(host, part_size, interval):
 def test_stop_does_not_wait_for_a_blocked_log(cluster):
     cluster.hosts[1].stop_process()
     with contextlib.ExitStack() as stack:
-        _, log = [stack.enter_context(open(end, "rb")).fileno() for end in os.pipe()]
+        log_reader, log = os.pipe()
+        stack.callback(os.close, log_reader)
+        stack.callback(os.close, log)
         os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
         command = [FENCEVOL, "--config", cluster.config_path, "host", "host-1"]
         process = stack.enter_context(subprocess.Popen(command, stderr=log))

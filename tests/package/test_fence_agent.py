@@ -99,3 +99,8 @@ def test_bad_parameters_fail_with_status_1(run_agent):
     ]:
         result = run_agent(action, **parameters)
         assert result.returncode == 1 and message in result.stderr, (action, parameters)
+
+
+def test_list_accepts_a_byte_order_mark(cluster, run_agent):
+    cluster.config_path.write_text(cluster.config_path.read_text(), encoding="utf-8-sig")
+    assert sorted(run_agent("list").stdout.split()) == ["host-0,", "host-1,"]

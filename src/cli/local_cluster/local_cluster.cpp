@@ -104,22 +104,34 @@ Task<Status> check_availability(AdminContext context) {
   co_return make_error(ErrorCode::unavailable, "the cluster does not serve");
 }
 
+bool is_answering(const LocalCluster& cluster, const LocalNode& node) {
+  const auto probe = [](AdminContext context, NodeRole role, std::string address) -> Task<Status> {
+    co_return (co_await fetch_node_events(context.loop, role, address)).map([](const auto&) {});
+  };
+  return run_admin_command(*cluster.config,
+                           [&](AdminContext context) {
+                             return probe(context, node.get_role(), node.get_config().address);
+                           })
+      .has_value();
+}
+
 // A target that still answers so long after SIGTERM has failed Node::check_may_stop().
 bool is_refusing_to_stop(const LocalCluster& cluster, const LocalNode& node) {
-  const auto probe = [](AdminContext context, std::string address) -> Task<Status> {
-    co_return (co_await fetch_node_events(context.loop, NodeRole::target, address))
-        .map([](const auto&) {});
-  };
-  return node.get_role() == NodeRole::target &&
-         run_admin_command(*cluster.config, [&](AdminContext context) {
-           return probe(context, node.get_config().address);
-         });
+  return node.get_role() == NodeRole::target && is_answering(cluster, node);
+}
+
+// Such a host ends its stop by itself once that makes no progress.
+bool has_answering_host(const LocalCluster& cluster, const std::vector<LocalNode>& nodes) {
+  return std::ranges::any_of(nodes, [&](const LocalNode& node) {
+    return node.get_role() == NodeRole::host && node.is_running() && is_answering(cluster, node);
+  });
 }
 
 Status stop_nodes(const LocalCluster& cluster, const std::vector<LocalNode>& nodes) {
   send_signal_to_all(nodes, SIGTERM);
   const TimePoint deadline = read_boot_clock() + shutdown_timeout;
-  while (!wait_for_exit(nodes, unavailable_stop_timeout) && read_boot_clock() < deadline) {
+  while (!wait_for_exit(nodes, unavailable_stop_timeout) &&
+         (read_boot_clock() < deadline || has_answering_host(cluster, nodes))) {
     for (const LocalNode& node : nodes) {
       if (is_refusing_to_stop(cluster, node) && !wait_for_exit({node}, unavailable_stop_timeout)) {
         return make_error(ErrorCode::busy, "{} refuses to stop; see `fencevol status`",

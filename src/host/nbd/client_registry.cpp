@@ -24,6 +24,14 @@ void ClientRegistry::Record::mark_stale() {
   reserves_disk = false;
   is_released = false;
   handle_count = 0;
+  flushed_handle_count = 0;
+}
+
+ClientState ClientRegistry::Record::get_saved_state() const {
+  if (handle_count > 0 && flushed_handle_count == handle_count) {
+    return ClientState::suspended;
+  }
+  return is_released ? ClientState::released : state;
 }
 
 Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(const NodeContext& context,
@@ -116,11 +124,11 @@ void ClientRegistry::save_file() {
                             untrusted_processes_};
   snapshot.clients.reserve(records_.size());
   for (const auto& [key, record] : records_) {
-    const bool needs_writer =
-        record.state == ClientState::suspended || record.writer.is_superseded != 0;
-    snapshot.clients.push_back({key.first, key.second,
-                                record.is_released ? ClientState::released : record.state,
-                                record.name_checksum, record.history.value_or(OpenHistory{}),
+    const ClientState state = record.get_saved_state();
+    const bool needs_writer = state == ClientState::suspended || state == ClientState::released ||
+                              record.writer.is_superseded != 0;
+    snapshot.clients.push_back({key.first, key.second, state, record.name_checksum,
+                                record.history.value_or(OpenHistory{}),
                                 needs_writer ? std::optional(record.writer) : std::nullopt});
   }
   // The summary will show the next host process that the file is outdated.
@@ -259,8 +267,15 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
   return {};
 }
 
+void ClientRegistry::mark_handle_flushed(const ProcessIdentity& client, uint64_t disk_id,
+                                         OpenHistory history) {
+  Record& record = records_.at({client, disk_id});
+  ++record.flushed_handle_count;
+  record.history = record.history.value_or(history);
+}
+
 void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_id,
-                                   std::optional<OpenHistory> history) {
+                                   std::optional<OpenHistory> history, bool is_flushed) {
   const auto position = records_.find({client, disk_id});
   FENCEVOL_CHECK(position != records_.end() && position->second.handle_count > 0,
                  "pid={} disk_id={}", client.pid, disk_id);
@@ -268,6 +283,7 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
   if (!record.history) {
     record.history = history;
   }
+  record.flushed_handle_count -= is_flushed ? 1 : 0;
   if (--record.handle_count > 0) {
     return;
   }

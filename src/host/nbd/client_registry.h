@@ -64,10 +64,14 @@ class ClientRegistry {
 
   // Call it before the handle's first request. Fails like check_client(), or if no slot is free.
   Status add_handle(const ProcessIdentity& client, const DiskInfo& disk);
+  // For a clean stop: the handle starts no more requests, and its writes are committed. Once that
+  // holds for all handles, the file lists the client as suspended, so the process may end at any
+  // time.
+  void mark_handle_flushed(const ProcessIdentity& client, uint64_t disk_id, OpenHistory history);
   // Call it after the handle's close has completed. `history` is given if the client is to be
   // suspended, and was read while the handle was open.
   void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
-                     std::optional<OpenHistory> history);
+                     std::optional<OpenHistory> history, bool is_flushed = false);
 
   // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
   void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
@@ -86,6 +90,7 @@ class ClientRegistry {
   struct Record {
     // Forgets every handle.
     void mark_stale();
+    ClientState get_saved_state() const;
 
     ClientState state = ClientState::open;
     uint32_t name_checksum = 0;
@@ -95,6 +100,7 @@ class ClientRegistry {
     bool reserves_disk = false;
     bool is_released = false;  // Only while the client is suspended.
     size_t handle_count = 0;
+    size_t flushed_handle_count = 0;
   };
 
   ClientRegistry(const NodeContext& context, size_t capacity)

@@ -98,7 +98,15 @@ Task<> DiskSession::close_disk(CloseReason reason) {
     // Without a history, the count 0 makes the client stale if another host ever opened the disk.
     history = (co_await read_open_history(disk_id)).value_or(OpenHistory{});
   }
+  bool is_flushed = false;
   if (reason == CloseReason::clean_stop) {
+    // The reservation needs a commit, and the stop is abandoned if nothing can commit.
+    const Status flush_status =
+        co_await await_callback<Status>([this](auto done) { handle_->flush(std::move(done)); });
+    is_flushed = flush_status.has_value();
+    if (is_flushed) {
+      registry_.mark_handle_flushed(*client_, disk_id, *history);
+    }
     registry_.reserve_disk(*client_, disk_id);
     if (const Status status = co_await committer_.commit_changes(); !status) {
       log_warning("disk '{}' can be deleted while this host is stopped: {}",
@@ -110,7 +118,7 @@ Task<> DiskSession::close_disk(CloseReason reason) {
     increment_counter<"nbd.reconnect_during_release">();
     history.reset();
   }
-  registry_.remove_handle(*client_, disk_id, history);
+  registry_.remove_handle(*client_, disk_id, history, is_flushed);
   if (reason == CloseReason::release) {
     registry_.release_client(*client_, disk_id);
   }

@@ -250,6 +250,19 @@ TEST_F(StaleClientTest, StopAndStartWaitForAnUnavailableSummary) {
   EXPECT_FALSE(is_refused());
 }
 
+TEST_F(StaleClientTest, FlushedClientSurvivesAStopThatCannotCommit) {
+  open_client().run_write(0, Bytes(1));
+  open_client();
+  volume.is_summary_unavailable = true;
+  start_shutdown();
+  simulator.run_for(5s);
+  ASSERT_FALSE(is_shut_down);
+  EXPECT_FALSE(get_disk().has_unflushed_writes);
+  volume.is_summary_unavailable = false;
+  kill_and_restart_host();
+  EXPECT_FALSE(is_refused());
+}
+
 TEST_F(StaleClientTest, ReleaseClosesOnlyTheNamedDiskAndAProbeWaitsForIt) {
   open_client();
   restart_host_with_idle_client();
