@@ -18,8 +18,7 @@ Task<Result<ClientEvidence>> ClientSummaryStore::load_evidence(BootId boot_id) {
       .revoked_epoch = store_.get_volume().get_view().find_host(identity.host)->revoked_epoch,
       .summary = summary == summaries.end() ? ClientSummary{} : *summary,
       .is_initialized = get_block_version(block->pin.get_bytes()) != 0,
-      .is_overridden =
-          block->value.override_epoch != get_override_epoch() && identity.epoch > HostEpoch{1},
+      .is_overridden = may_be_rolled_back(block->value) && identity.epoch > HostEpoch{1},
       .is_lost = block->value.override_epoch == ClientSummaryBlock::lost_epoch};
 }
 
@@ -103,7 +102,8 @@ void ClientSummaryStore::update_summaries(ClientSummaryBlock& block) const {
       summaries.push_back(std::move(other));
     }
   }
-  block = {get_override_epoch(), std::move(summaries)};
+  block = {get_override_epoch(), std::move(summaries),
+           ~store_.get_volume().get_view().volume_epoch};
 }
 
 Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_id,
@@ -123,6 +123,13 @@ Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_
     hosts.push_back({entry->name, entry->state == HostState::active});
   }
   co_return {};
+}
+
+// An override that is verified without a new volume epoch has discarded no commit.
+bool ClientSummaryStore::may_be_rolled_back(const ClientSummaryBlock& block) const {
+  const View& view = store_.get_volume().get_view();
+  return block.override_epoch != get_override_epoch() &&
+         (block.inverted_volume_epoch != ~view.volume_epoch || view.is_unverified(metadata_shard));
 }
 
 ShardEpoch ClientSummaryStore::get_override_epoch() const {

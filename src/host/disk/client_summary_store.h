@@ -19,6 +19,9 @@ struct ClientSummaryBlock {
 
   ShardEpoch override_epoch{};           // That of the metadata shard, at the last write.
   std::vector<ClientSummary> summaries;  // Of different boots, newest first. None is empty.
+  // View::volume_epoch at the last write. It is inverted, because a block of an earlier version has
+  // zeros here, or the rest of a longer list.
+  uint64_t inverted_volume_epoch = 0;
 };
 
 // The disks whose clients wait for the host to restart. They take the role of the open locks from
@@ -79,6 +82,7 @@ class ClientSummaryStore {
   Task<Status> append_if_reserving(HostId host, uint64_t disk_id,
                                    std::vector<ReservingHost>& hosts);
   ShardEpoch get_override_epoch() const;
+  bool may_be_rolled_back(const ClientSummaryBlock& block) const;
 
   MetadataStore& store_;
   TransientLocks transient_locks_;
