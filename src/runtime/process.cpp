@@ -8,17 +8,25 @@
 #include "base/posix.h"
 
 namespace fencevol {
+namespace {
+
+// Indexes among the fields of proc_pid_stat(5) that follow the command name.
+constexpr size_t state_index = 0;
+constexpr size_t parent_index = 1;
+constexpr size_t thread_count_index = 17;
+constexpr size_t start_time_index = 19;
+
+std::vector<std::string> split_stat_fields(const std::string& text) {
+  return absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+}
+
+}  // namespace
 
 Result<std::string> read_boot_id() {
   return read_text_file("/proc/sys/kernel/random/boot_id");
 }
 
 Result<ProcessIdentity> read_process_identity(uint32_t pid) {
-  // Indexes among the fields of proc_pid_stat(5) that follow the command name.
-  constexpr size_t state_index = 0;
-  constexpr size_t thread_count_index = 17;
-  constexpr size_t start_time_index = 19;
-
   const std::string path = fmt::format("/proc/{}/stat", pid);
   const Result<std::string> text = read_text_file(path);
   if (!text) {
@@ -26,8 +34,7 @@ Result<ProcessIdentity> read_process_identity(uint32_t pid) {
     return make_error(exists ? ErrorCode::io_error : ErrorCode::not_found, "{}",
                       text.error().message);
   }
-  const std::vector<std::string> fields =
-      absl::StrSplit(text->substr(text->rfind(')') + 1), ' ', absl::SkipEmpty());
+  const std::vector<std::string> fields = split_stat_fields(*text);
   ProcessIdentity process{.pid = pid};
   if (fields.size() <= start_time_index ||
       !absl::SimpleAtoi(fields[start_time_index], &process.start_time)) {
@@ -38,6 +45,17 @@ Result<ProcessIdentity> read_process_identity(uint32_t pid) {
     return make_error(ErrorCode::not_found, "process {} has exited", pid);
   }
   return process;
+}
+
+Result<ProcessIdentity> read_parent_process(const ProcessIdentity& process) {
+  const std::vector<std::string> fields =
+      split_stat_fields(read_text_file(fmt::format("/proc/{}/stat", process.pid)).value_or(""));
+  uint32_t parent_pid = 0;
+  if (fields.size() <= parent_index || !absl::SimpleAtoi(fields[parent_index], &parent_pid) ||
+      !is_process_running(process)) {
+    return make_error(ErrorCode::not_found, "cannot find the parent of process {}", process.pid);
+  }
+  return read_process_identity(parent_pid);
 }
 
 bool is_process_running(const ProcessIdentity& process) {

@@ -11,6 +11,9 @@ Result<std::string> read_boot_id();
 // Fails with ErrorCode::not_found if the process does not exist or has exited.
 Result<ProcessIdentity> read_process_identity(uint32_t pid);
 
+// As Runtime::get_parent_process().
+Result<ProcessIdentity> read_parent_process(const ProcessIdentity& process);
+
 // A process that exists but cannot be inspected counts as running.
 bool is_process_running(const ProcessIdentity& process);
 

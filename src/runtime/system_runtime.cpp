@@ -155,6 +155,10 @@ class UringRuntime final : public SystemRuntime {
     return read_process_arguments(process);
   }
 
+  Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const override {
+    return read_parent_process(process);
+  }
+
   void exit_with_error(const Error& error) override {
     {
       const std::scoped_lock lock(mutex_);

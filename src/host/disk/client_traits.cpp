@@ -27,6 +27,9 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
   if (program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm") {
     return {.is_vm = true, .may_be_migration = is_incoming, .discards_early_reads = is_incoming};
   }
+  if (program == "socat" || program == "socat1") {
+    return {.is_proxy = true};
+  }
   if (program == "qemu-img" || program == "nbdcopy") {
     return {.may_be_migration = false,
             .needs_snapshot = std::ranges::none_of(arguments, is_force_share_option)};

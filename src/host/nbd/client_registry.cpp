@@ -201,6 +201,12 @@ size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t 
   return record == records_.end() ? 0 : record->second.handle_count;
 }
 
+std::optional<ProcessIdentity> ClientRegistry::find_forking_proxy(
+    const ProcessIdentity& client) const {
+  const Result<ProcessIdentity> parent = context_.runtime.get_parent_process(client);
+  return parent && get_client_traits(*parent).is_proxy ? std::optional(*parent) : std::nullopt;
+}
+
 bool ClientRegistry::has_suspended_clients() const {
   return std::ranges::any_of(
       records_, [](const auto& record) { return record.second.state == ClientState::suspended; });

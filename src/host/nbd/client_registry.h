@@ -54,6 +54,8 @@ class ClientRegistry {
   ClientTraits get_client_traits(const ProcessIdentity& client) const {
     return classify_client(context_.runtime.get_process_arguments(client));
   }
+  // Returns the process that forks the proxy `client` for each connection, if there is one.
+  std::optional<ProcessIdentity> find_forking_proxy(const ProcessIdentity& client) const;
   bool has_suspended_clients() const;
   // Returns the unreleased ones whose disk is among `disks`, under the name that they would
   // reconnect to.

@@ -24,6 +24,8 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
                          client_.error().message);
   }
   disks_ = &disks;
+  const ClientTraits traits = registry_.get_client_traits(*client_);
+  forking_proxy_ = traits.is_proxy ? registry_.find_forking_proxy(*client_) : std::nullopt;
 
   // A stale client is refused before the open, which other hosts would count as a foreign open.
   const Result<DiskInfo> disk = co_await await_callback<Result<DiskInfo>>(
@@ -54,7 +56,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   // During the open, another host may have opened the disk, or the name may have changed its disk.
   Status status = co_await check_open(handle_->get_info());
   if (status) {
-    status = registry_.add_handle(*client_, handle_->get_info());
+    status = add_handles(handle_->get_info());
   }
   if (!status) {
     co_await close_handle();
@@ -63,9 +65,8 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   restore_writer_state(handle_->get_info().id == disk->id ? earlier_state : std::nullopt);
   status = registry_.check_client(*client_, handle_->get_info());
   if (status) {
-    status = co_await await_callback<Status>([&](auto done) {
-      handle_->admit_client(registry_.get_client_traits(*client_), std::move(done));
-    });
+    status = co_await await_callback<Status>(
+        [&](auto done) { handle_->admit_client(traits, std::move(done)); });
   } else {
     increment_counter<"nbd.superseded_while_disconnected">();
   }
@@ -79,6 +80,16 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
     co_await close_disk(CloseReason::disconnect);
   }
   co_return status;
+}
+
+Status DiskSession::add_handles(const DiskInfo& disk) {
+  Status status = registry_.add_handle(*client_, disk);
+  if (status && forking_proxy_) {
+    if (status = registry_.add_handle(*forking_proxy_, disk); !status) {
+      registry_.remove_handle(*client_, disk.id, std::nullopt);
+    }
+  }
+  return status;
 }
 
 void DiskSession::restore_writer_state(const std::optional<WriterState>& earlier_state) {
@@ -119,6 +130,9 @@ Task<> DiskSession::close_disk(CloseReason reason) {
     history.reset();
   }
   registry_.remove_handle(*client_, disk_id, history, is_flushed);
+  if (forking_proxy_) {
+    registry_.remove_handle(*forking_proxy_, disk_id, std::nullopt);
+  }
   if (reason == CloseReason::release) {
     registry_.release_client(*client_, disk_id);
   }
@@ -134,6 +148,9 @@ Task<Status> DiskSession::check_open(DiskInfo disk) {
     registry_.apply_open_history(*client_, disk.id, *history);
   }
   Status status = registry_.check_client(*client_, disk);
+  if (status && forking_proxy_) {
+    status = registry_.check_client(*forking_proxy_, disk);
+  }
   if (!status) {
     increment_counter<"nbd.stale_client_refused">();
   } else if (is_client_closed_()) {

@@ -43,6 +43,7 @@ class DiskSession {
  private:
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
+  Status add_handles(const DiskInfo& disk);
   // Requires that the handle is in the registry.
   void restore_writer_state(const std::optional<WriterState>& earlier_state);
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
@@ -52,6 +53,8 @@ class DiskSession {
   RegistryCommitter& committer_;
   TrafficRecorder& recorder_;
   Result<ProcessIdentity> client_;
+  // It has a handle in the registry too, so that its later children are stale after a loss (P7).
+  std::optional<ProcessIdentity> forking_proxy_;
   Function<bool()> is_client_closed_;
   DiskManager* disks_ = nullptr;  // That of handle_.
   std::unique_ptr<DiskHandle> handle_;

@@ -105,6 +105,10 @@ class Runtime {
   // Returns the command line of `process`; empty if it cannot be read.
   virtual std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const = 0;
 
+  virtual Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const {
+    return make_error(ErrorCode::not_found, "process {} has no parent", process.pid);
+  }
+
   // Ends the process with a failure status, for faults that it cannot continue after, such as a
   // failed sync. The call returns; no loop runs another callback after its current one.
   virtual void exit_with_error(const Error& error) = 0;
