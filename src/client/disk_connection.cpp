@@ -144,6 +144,10 @@ bool DiskConnection::send_parts(Guard& guard, ByteView header, ByteView payload,
     }
     send_finished_.wait_for(guard, std::min(remaining, max_condition_wait));
   }
+  // A failure may have interrupted a payload, which the host would complete with these bytes.
+  if (failure_) {
+    return false;
+  }
   is_sending_ = true;
   const Bytes withdrawals = pending_withdrawals_;
   guard.unlock();
