@@ -105,6 +105,20 @@ def test_signature_in_a_segment_is_a_tenants_data(cluster):
     assert_written_disk_is_intact(cluster, disk)
 
 
+def test_signature_in_a_segment_does_not_prevent_the_salvage_of_the_superblocks(cluster):
+    target, peer = cluster.targets
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    target.kill_process()
+    write_raid_superblock(get_store_path(target))
+    write_bytes_at(get_store_path(target), 0, bytes(8192))
+    target.start_process()
+    peer.start_process()
+    wait_for_reason(cluster, target, "has lost both superblocks")
+    cluster.run_cli("force", target.name, "--accept-data-loss")
+    assert_written_disk_is_intact(cluster, disk)
+
+
 def test_growth_refuses_a_signature_in_the_added_space(unstarted_cluster):
     cluster = unstarted_cluster
     image = create_sparse_file(cluster.scratch_directory / "image", 64 * MIB)

@@ -24,13 +24,19 @@ Task<Comparisons> compare_replicas(AdminContext context, size_t shard_count, Dur
     comparisons[ShardId{index}] = {.outcome = ComparisonOutcome::unavailable,
                                    .detail = "no primary answered"};
   }
-  const auto is_unavailable = [](const auto& entry) {
-    return entry.second.outcome == ComparisonOutcome::unavailable;
+  const auto is_converting = [](const auto& entry) {
+    return entry.second.outcome == ComparisonOutcome::converting;
   };
+  const auto is_unavailable = [&](const auto& entry) {
+    return entry.second.outcome == ComparisonOutcome::unavailable || is_converting(entry);
+  };
+  const TimePoint deadline = context.loop.get_time() + timeout;
   for (int attempt = 0;
-       attempt < max_comparison_attempt_count && std::ranges::any_of(comparisons, is_unavailable);
+       attempt < max_comparison_attempt_count
+           ? std::ranges::any_of(comparisons, is_unavailable)
+           : std::ranges::any_of(comparisons, is_converting) && context.loop.get_time() < deadline;
        ++attempt) {
-    co_await sleep_for(context.loop, attempt * 100ms);
+    co_await sleep_for(context.loop, std::min(attempt, max_comparison_attempt_count) * 100ms);
     const auto responses = co_await call_each_target(context, CompareReplicasRequest{}, timeout);
     for (const auto& response : responses) {
       for (const ReplicaComparison& shard : response.value_or(CompareReplicasResponse{}).shards) {

@@ -148,8 +148,8 @@ struct FetchedBlocks {
 
 struct ReplicaDigest {
   LogPosition position;
-  uint64_t block_digest = 0;
-  uint32_t state_checksum = 0;
+  std::optional<uint64_t> block_digest;  // See ShardStore::get_digest().
+  uint64_t state_checksum = 0;
   bool operator==(const ReplicaDigest&) const = default;
 };
 

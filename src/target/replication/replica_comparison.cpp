@@ -24,12 +24,19 @@ void compare_with_backups(ReplicaCore& core, std::span<const std::unique_ptr<Bac
     link->request_digest([=, name = core.get_target_name(link->get_peer())](
                              const Result<ReplicaDigest>& digest) {
       ReplicaComparison& result = comparison->result;
-      if (digest && *digest != expected) {
+      if (digest && (!digest->block_digest || !expected.block_digest)) {
+        if (result.outcome == ComparisonOutcome::equal) {
+          result.outcome = ComparisonOutcome::converting;
+          result.detail =
+              "a target is still converting the checksums of its upgraded store; repeat the check "
+              "later";
+        }
+      } else if (digest && *digest != expected) {
         result.outcome = ComparisonOutcome::different;
         result.detail = fmt::format(
             "{} has block digest {:x} and state checksum {:x} at {}; the primary has {:x} and {:x}",
-            name, digest->block_digest, digest->state_checksum, format_position(digest->position),
-            expected.block_digest, expected.state_checksum);
+            name, *digest->block_digest, digest->state_checksum, format_position(digest->position),
+            *expected.block_digest, expected.state_checksum);
       } else if (!digest && result.outcome == ComparisonOutcome::equal) {
         result.outcome = ComparisonOutcome::unavailable;
         result.detail = digest.error().message;

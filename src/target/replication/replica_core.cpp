@@ -22,7 +22,8 @@ ReplicaDigest ReplicaCore::compute_digest() const {
   const ShardState& state = store.get_committed_state();
   return {.position = state.position,
           .block_digest = store.get_digest(),
-          .state_checksum = compute_crc32c(encode(state))};
+          .state_checksum =
+              compute_keyed_checksum(encode(state), to_integer(context.cluster.cluster_id))};
 }
 
 void ReplicaCore::append_record(const RecordHeader& header, ByteView data) {

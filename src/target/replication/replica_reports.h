@@ -11,6 +11,7 @@ enum class ComparisonOutcome : uint8_t {
   equal,        // Same blocks, fence table and resend results at `position`.
   different,    // Never expected: one replica is damaged.
   unavailable,  // No in-sync peer answered.
+  converting,   // A replica is still converting the checksums of an earlier store format.
 };
 
 struct ReplicaComparison {

@@ -59,6 +59,8 @@ Task<> Scrubber::run_background_passes() {
 
 Task<ScrubReport> Scrubber::run_pass(Pace pace) {
   ScrubReport report{.shard = core_.shard};
+  // The shards of a group start their passes together, so they share this work.
+  co_await await_callback([&](auto done) { core_.store.rewrite_structures(std::move(done)); });
   for (std::optional<ExtentIndex> start = 0; start;) {
     if (!core_.is_self_in_sync()) {
       report.is_complete = core_.view && !is_replica(core_.get_entry(), core_.get_self());
@@ -79,8 +81,7 @@ Task<ScrubReport> Scrubber::run_pass(Pace pace) {
   co_return report;
 }
 
-// A repair has no effect if compaction moves the corrupt block before the repair is durable, so
-// each one is verified.
+// The disk may not keep the new copy either, so each repair is verified.
 Task<BlockMask> Scrubber::repair_blocks(BlockSet blocks) {
   BlockMask lost;
   for (int attempt = 0; attempt < max_repair_attempt_count && !blocks.mask.is_empty(); ++attempt) {

@@ -1,6 +1,5 @@
 #include "target/store/block_mover.h"
 
-#include "base/checksum.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -82,7 +81,7 @@ Task<std::vector<LiveBlock>> BlockMover::gather_blocks(std::span<const LiveBlock
   for (uint32_t index = 0; index < blocks.size(); ++index) {
     const StoredBlock stored = blocks[index].reference.stored;
     const uint8_t* cached = context_.cache.find_block(stored.location);
-    if (cached == nullptr || compute_crc32c({cached, block_size}) != stored.checksum) {
+    if (cached == nullptr || !context_.checksums.is_intact({cached, block_size}, stored.checksum)) {
       uncached_indexes.push_back(index);
       continue;
     }
@@ -134,7 +133,7 @@ Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
     const ByteView data = get_blocks(read_buffer_, buffer_indexes[index], 1);
     const auto& [shard, reference] = blocks[indexes[index]];
     const bool is_unreadable = result.is_unreadable(buffer_indexes[index]);
-    if (is_unreadable || compute_crc32c(data) != reference.stored.checksum) {
+    if (is_unreadable || !context_.checksums.is_intact(data, reference.stored.checksum)) {
       ++context_.statistics.corrupt_block_count;
       shard->report_damage(reference.block);
       if (is_unreadable || !moves_corrupt_blocks_) {

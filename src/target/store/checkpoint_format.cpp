@@ -50,6 +50,7 @@ std::optional<ExtentIndex> find_extent(const CheckpointOperation& operation) {
   return std::visit(
       Overloaded{[](const MapBlock& map) -> Found { return map.block / blocks_per_extent; },
                  [](const MoveBlock& move) -> Found { return move.block / blocks_per_extent; },
+                 [](const ReplaceCopy& copy) -> Found { return copy.block / blocks_per_extent; },
                  [](const UnmapBlocks& unmap) -> Found { return unmap.blocks.extent; },
                  [](const ExtentSnapshot& snapshot) -> Found { return snapshot.extent; },
                  [](const auto&) -> Found { return std::nullopt; }},

@@ -32,6 +32,12 @@ struct MoveBlock {
   Location location = no_location;
 };
 
+// Gives the same version of a mapped block another location or checksum.
+struct ReplaceCopy {
+  BlockIndex block = 0;
+  StoredBlock stored;
+};
+
 // Advances the shard's state. The record's effect on blocks is in other operations.
 struct CommitRecord {
   RecordHeader header;
@@ -71,7 +77,7 @@ struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
                ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks, ShardState,
-               ShardFlags>
+               ShardFlags, ReplaceCopy>
       body;
 };
 

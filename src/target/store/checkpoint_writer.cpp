@@ -96,6 +96,21 @@ void CheckpointWriter::request_checkpoint() {
   }
 }
 
+Task<> CheckpointWriter::rewrite_stream() {
+  constexpr Duration poll_interval = 2ms;
+  for (const StreamPosition old_end = sealed_end_; durable_begin_ < old_end;) {
+    if (!sweep_.is_active) {
+      request_checkpoint();
+    } else if (!is_sweep_due() && sealed_chunks_.empty() && !is_in_progress_ && begin_ < old_end) {
+      sweep_.due_bytes = static_cast<int64_t>(get_max_sweep_backlog(context_.layout));
+      timer_->start_unless_pending(sweep_slice_interval);
+    } else if (begin_ >= old_end && !is_in_progress_) {
+      request_checkpoint();
+    }
+    co_await sleep_for(context_.loop, poll_interval);
+  }
+}
+
 size_t CheckpointWriter::append_operation(const CheckpointOperation& operation) {
   if (open_chunk_.size() >= full_chunk_size) {
     seal_chunk();
@@ -302,6 +317,7 @@ Task<> CheckpointWriter::finish_checkpoint(Checkpoint checkpoint) {
                                          root.get_bytes());
   }
   context_.durable_generation = checkpoint.root.generation;
+  durable_begin_ = checkpoint.root.begin;
   std::vector<SegmentIndex> young_segments;
   std::vector<SegmentIndex> old_segments;
   for (const SegmentIndex segment : checkpoint.unreferenced_segments) {

@@ -29,6 +29,8 @@ class CheckpointWriter {
   void on_log_growth(uint32_t block_count);
   // Starts a checkpoint from the event loop, after the one in progress.
   void request_checkpoint();
+  // Completes once a restart needs no page, root or batch header that was written before the call.
+  Task<> rewrite_stream();
   void on_pool_change() { has_work_.notify_all(); }
 
  private:
@@ -74,6 +76,7 @@ class CheckpointWriter {
   Bytes open_chunk_;
   std::deque<Chunk> sealed_chunks_;
   StreamPosition begin_ = 0;
+  StreamPosition durable_begin_ = 0;  // Of the last root that this process has written.
   StreamPosition sealed_end_ = 0;
   SweepState sweep_;
   // One for each checkpoint of the active and of the previous sweep, since this process started.

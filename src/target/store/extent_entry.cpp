@@ -76,10 +76,10 @@ void ExtentEntry::unmap_blocks(const BlockMask& mask) {
   assign_blocks(mapped - mask, get_changed_mask() | (mapped & mask), remaining);
 }
 
-void ExtentEntry::move_block(uint32_t offset, Location location) {
+void ExtentEntry::move_block(uint32_t offset, StoredBlock stored) {
   StoredBlock& block =
       table_ ? table_->blocks[count_blocks_before(table_->mapped, offset)] : single_block_;
-  block.location = location;
+  block = stored;
 }
 
 void ExtentEntry::restore(Lsn base_lsn, Lsn max_lsn, const BlockMask& mapped,

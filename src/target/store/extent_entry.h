@@ -49,7 +49,7 @@ class ExtentEntry {
   void map_block(uint32_t offset, StoredBlock block);
   void unmap_blocks(const BlockMask& mask);
   // The block is mapped. This is not a change.
-  void move_block(uint32_t offset, Location location);
+  void move_block(uint32_t offset, StoredBlock stored);
 
   void restore(Lsn base_lsn, Lsn max_lsn, const BlockMask& mapped, const BlockMask& changed,
                std::span<const StoredBlock> blocks);

@@ -56,6 +56,26 @@ Task<Result<bool>> check_may_overwrite(StoreFile& file, StoreParameters paramete
   co_return make_error(ErrorCode::already_exists, "{}", existing.error().message);
 }
 
+// The segments of an earlier layout may have covered the space around the roots and after the last
+// segment, where a tenant's data would pass for a foreign signature.
+Task<Status> erase_unused_space(StoreFile& file, StoreLayout layout) {
+  constexpr uint64_t max_block_count = mebibyte / block_size;
+  const uint64_t end = std::min(file.get_size(), max_store_size - 1) / block_size;
+  const std::array<std::pair<uint64_t, uint64_t>, 2> ranges{
+      {{layout.get_block_count(), end},
+       {superblock_copy_count, layout.get_start(layout.get_first_segment())}}};
+  for (const auto& [first, last] : ranges) {
+    for (uint64_t location = first; location < last; location += max_block_count) {
+      AlignedBuffer zeros(std::min(max_block_count, last - location) * block_size);
+      std::ranges::fill(zeros.get_bytes(), 0);
+      if (Status status = co_await file.try_write_blocks(location, std::move(zeros)); !status) {
+        co_return status;
+      }
+    }
+  }
+  co_return {};
+}
+
 // A first superblock shows that a store whose format is interrupted has this owner and no data.
 Task<Status> write_empty_store(StoreFile& file, Superblock superblock) {
   const Superblock incomplete{superblock.parameters, incomplete_format_nonce, superblock.layout};
@@ -110,6 +130,9 @@ Task<Status> format_store(NodeContext context, StoreParameters parameters, Forma
   }
   if (mode == FormatMode::reinitialize) {
     increment_counter<"store.reinitialized">();
+    if (const Status status = co_await erase_unused_space(**file, *layout); !status) {
+      co_return status;
+    }
   }
   const StoreNonce nonce{std::max<uint64_t>(context.loop.get_random(), 1)};
   co_return co_await write_empty_store(**file, {std::move(parameters), nonce, *layout});

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "target/store/block_checksum.h"
 #include "target/store/quota_table.h"
 #include "target/store/segment_pool.h"
 #include "target/store/segment_summaries.h"
@@ -35,6 +36,7 @@ struct SharedStoreState {
   const Superblock superblock;
   SegmentPool pool;
   QuotaTable quotas;
+  std::atomic<bool> is_overwritten = false;  // Truncated, or written by another program.
 };
 
 // Shared by the components of one group, which it outlives.
@@ -43,9 +45,11 @@ struct GroupContext {
       : loop(loop),
         layout(shared.superblock.layout),
         nonce(shared.superblock.nonce),
+        checksums(shared.superblock.parameters.cluster_id),
         group(group),
         pool(shared.pool),
         quotas(shared.quotas),
+        is_overwritten(shared.is_overwritten),
         cache(layout, cache_size / layout.group_count),
         segments(layout, cache),
         summaries(layout),
@@ -56,6 +60,15 @@ struct GroupContext {
     const size_t size = size_t{block_count} * block_size;
     return layout.get_size() < 256 * mebibyte ? AlignedBuffer(size)
                                               : AlignedBuffer::make_contiguous(size);
+  }
+
+  // If so, a block that differs from its checksum says nothing about the data that was saved.
+  bool has_lost_contents() {
+    if (const Status status = file->get_file().check_identity();
+        !status && status.error().code == ErrorCode::corruption) {
+      is_overwritten = true;
+    }
+    return is_overwritten;
   }
 
   bool may_log_wait() const { return pool.get_deficit() > layout.get_compaction_margin(); }
@@ -69,9 +82,11 @@ struct GroupContext {
   EventLoop& loop;
   const StoreLayout layout;
   const StoreNonce nonce;
+  const BlockChecksum checksums;
   const uint32_t group;
   SegmentPool& pool;
   QuotaTable& quotas;
+  std::atomic<bool>& is_overwritten;
   LogCache cache;
   SegmentTable segments;
   SegmentSummaries summaries;

@@ -13,11 +13,12 @@ constexpr size_t change_scan_cost = 4096;
 }  // namespace
 
 GroupShard::GroupShard(GroupContext& context, ShardContents& contents, LogWriter& log,
-                       Compactor& compactor)
+                       Compactor& compactor, CheckpointWriter& checkpoints)
     : context_(context),
       contents_(contents),
       log_(log),
       compactor_(compactor),
+      checkpoints_(checkpoints),
       durable_lsn_(contents.get_last_lsn()) {
   rebuild_appended_state(durable_lsn_);
 }
@@ -137,7 +138,7 @@ void GroupShard::rebuild_appended_state(Lsn last_lsn) {
 
 void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> done) {
   const ExtentEntry& entry = contents_.get_index().get_extent(blocks.extent);
-  PendingRead read{.done = std::move(done)};
+  PendingRead read{.extent = blocks.extent, .done = std::move(done)};
   TransferPlan plan;
   (entry.get_mapped_mask() & blocks.mask).for_each_block([&](uint32_t offset) {
     const StoredBlock stored = *entry.find_block(offset);
@@ -185,6 +186,18 @@ void GroupShard::drop_cached_blocks(const BlockSet& blocks) {
   });
 }
 
+bool GroupShard::verify_block(const BlockReference& reference, ByteView data) {
+  const uint32_t checksum = context_.checksums.compute_checksum(data);
+  if (checksum == reference.stored.checksum) {
+    return true;
+  }
+  if (compute_crc32c(data) != reference.stored.checksum) {
+    return false;
+  }
+  contents_.convert_checksum(reference, checksum);
+  return true;
+}
+
 void GroupShard::finish_read(PendingRead& read, const TransferResult& result) {
   const AlignedBuffer& buffer = result.buffer;
   BlockMask unreadable;
@@ -193,10 +206,11 @@ void GroupShard::finish_read(PendingRead& read, const TransferResult& result) {
   read.mapped.for_each_block([&](uint32_t offset) {
     const ByteView data = get_blocks(buffer, index, 1);
     context_.segments.unpin_segment(context_.layout.get_segment(read.blocks[index].location));
-    if (result.is_unreadable(index)) {
-      unreadable.set(offset);
-    }
-    if (result.is_unreadable(index) || compute_crc32c(data) != read.blocks[index].checksum) {
+    const BlockReference reference{read.extent * blocks_per_extent + offset, 0, read.blocks[index]};
+    if (result.is_unreadable(index) || !verify_block(reference, data)) {
+      if (result.is_unreadable(index) || context_.has_lost_contents()) {
+        unreadable.set(offset);
+      }
       increment_counter<"store.corrupt_block_read">();
       ++context_.statistics.corrupt_block_count;
       read.corrupt.set(offset);
@@ -218,12 +232,33 @@ BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
 bool GroupShard::repair_block(BlockIndex block, ByteView data) {
   const auto stored = contents_.get_index().find_block(block);
   if (!stored || data.size() != block_size ||
-      (stored->location != no_location && compute_crc32c(data) != stored->checksum)) {
+      (stored->location != no_location && !context_.checksums.is_intact(data, stored->checksum))) {
     return false;
   }
   increment_counter<"store.block_repaired">();
-  log_.append_entry(get_shard(), RepairEntry{block, stored->location}, data);
+  if (stored->location == no_location) {
+    log_.append_entry(get_shard(), RepairEntry{block, no_location}, data);
+    return true;
+  }
+  // A record of an earlier format version can be about to replace the block with the same CRC32C.
+  if (const uint32_t crc = compute_crc32c(data); !contents_.has_tail_block(block, crc)) {
+    log_.append_entry(get_shard(), VersionRepairEntry{block, crc}, data);
+  }
   return true;
+}
+
+void GroupShard::rewrite_structures(Callback<> done) {
+  tasks_.spawn([](Task<> rewrite, Callback<> on_rewritten) -> Task<> {
+    co_await std::move(rewrite);
+    on_rewritten();
+  }(checkpoints_.rewrite_stream(), std::move(done)));
+}
+
+std::optional<uint64_t> GroupShard::get_digest() const {
+  if (contents_.get_flags().first_unconverted_extent) {
+    return std::nullopt;
+  }
+  return contents_.get_index().get_digest();
 }
 
 uint64_t GroupShard::get_live_block_count() const {

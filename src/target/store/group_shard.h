@@ -10,7 +10,8 @@ namespace fencevol {
 class GroupShard final : public ShardStore {
  public:
   // `contents` is already recovered.
-  GroupShard(GroupContext& context, ShardContents& contents, LogWriter& log, Compactor& compactor);
+  GroupShard(GroupContext& context, ShardContents& contents, LogWriter& log, Compactor& compactor,
+             CheckpointWriter& checkpoints);
 
   ShardId get_shard() const { return contents_.get_shard(); }
   void on_entry_durable(LogEntryBody body, std::vector<StoredBlock> blocks);
@@ -22,6 +23,7 @@ class GroupShard final : public ShardStore {
   Lsn get_durable_lsn() const override { return durable_lsn_; }
   LogEnd get_log_end() const override { return contents_.get_flags().log_end; }
   Duration get_write_stall() const override;
+  Duration get_read_stall() const override { return context_.file->get_read_stall(); }
   std::optional<Duration> get_space_stall() const override;
   uint64_t get_log_sequence() const override { return log_.get_cursor().sequence; }
   void set_durable_handler(Callback<> on_durable) override;
@@ -40,7 +42,8 @@ class GroupShard final : public ShardStore {
   void set_damage_handler(Callback<BlockIndex> on_damage) override {
     contents_.set_damage_handler(std::move(on_damage));
   }
-  uint64_t get_digest() const override { return contents_.get_index().get_digest(); }
+  void rewrite_structures(Callback<> done) override;
+  std::optional<uint64_t> get_digest() const override;
 
   uint64_t get_live_block_count() const override;
   uint64_t get_quota_limit() const override;
@@ -62,6 +65,7 @@ class GroupShard final : public ShardStore {
 
  private:
   struct PendingRead {
+    ExtentIndex extent = 0;
     BlockMask mapped;                 // Excludes lost blocks.
     BlockMask corrupt;                // Initially the lost blocks.
     std::vector<StoredBlock> blocks;  // Of `mapped`.
@@ -69,6 +73,8 @@ class GroupShard final : public ShardStore {
   };
 
   bool copy_cached_blocks(std::span<const StoredBlock> blocks, const AlignedBuffer& output) const;
+  // Also converts a CRC32C that matches.
+  bool verify_block(const BlockReference& reference, ByteView data);
   void finish_read(PendingRead& read, const TransferResult& result);
   void replace_state(const ShardState& state, LogEntryBody entry);
   void rebuild_appended_state(Lsn last_lsn);
@@ -80,6 +86,7 @@ class GroupShard final : public ShardStore {
   ShardContents& contents_;
   LogWriter& log_;
   Compactor& compactor_;
+  CheckpointWriter& checkpoints_;
   ShardState appended_state_;
   Lsn durable_lsn_ = 0;
   // Shared, so that a handler can replace itself while it runs.
@@ -92,6 +99,7 @@ class GroupShard final : public ShardStore {
   // The calls of install_state() and clear() that are not durable, and the state after the last.
   uint32_t pending_state_count_ = 0;
   ShardState pending_state_;
+  TaskScope tasks_;
 };
 
 }  // namespace fencevol

@@ -30,14 +30,23 @@ struct InstallEntry {
 struct ClearEntry {};
 
 // Takes effect only if the block is still at `corrupt_location` with the checksum of the new copy.
+// Format version 3 writes it only for a lost block.
 struct RepairEntry {
   BlockIndex block = 0;
   Location corrupt_location = no_location;
 };
 
-using LogEntryBody = std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1,
-                                  ClearEntry, RepairEntry, ShardStateVersion2,
-                                  StagedPublicationVersion2, ShardState, StagedPublication>;
+// Takes effect if the block still has the checksum of the new copy, or `crc`, wherever it is. The
+// log does not hold the moves of compaction, so a replay can find it at an earlier location.
+struct VersionRepairEntry {
+  BlockIndex block = 0;
+  uint32_t crc = 0;  // The CRC32C of the new copy.
+};
+
+using LogEntryBody =
+    std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1, ClearEntry,
+                 RepairEntry, ShardStateVersion2, StagedPublicationVersion2, ShardState,
+                 StagedPublication, VersionRepairEntry>;
 
 struct LogEntry {
   ShardId shard{};
@@ -57,6 +66,8 @@ void for_each_entry_block(const LogEntryBody& body, Visitor visit) {
         [&](uint32_t offset) { visit(install->blocks.get_block(offset)); });
   } else if (const auto* repair = std::get_if<RepairEntry>(&body)) {
     visit(repair->block);
+  } else if (const auto* version_repair = std::get_if<VersionRepairEntry>(&body)) {
+    visit(version_repair->block);
   }
 }
 

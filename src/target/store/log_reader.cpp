@@ -1,6 +1,5 @@
 #include "target/store/log_reader.h"
 
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/counters.h"
 #include "target/store/parity.h"
@@ -244,7 +243,7 @@ class LogReader {
       Bytes description = damaged;
       restore_piece(description, offset, parity.parity);
       const std::optional<BatchHeader> header = decode_own_header(description);
-      if (header && compute_crc32c(description) == parity.description_checksum &&
+      if (header && context_.checksums.is_intact(description, parity.description_checksum) &&
           header->continuation_count == parity.placement.continuations.size() &&
           is_valid_placement(parity.placement, *header, layout_)) {
         increment_counter<"store.batch_restored">();
@@ -283,7 +282,8 @@ class LogReader {
     }
     const Bytes bytes = co_await read_batch_prefix(
         batch.placement, batch.placement.get_metadata_offset() + header->metadata_size);
-    if (compute_crc32c(ByteView(bytes).subspan(batch_header_size)) != header->metadata_checksum) {
+    if (!context_.checksums.is_intact(ByteView(bytes).subspan(batch_header_size),
+                                      header->metadata_checksum)) {
       co_return std::nullopt;
     }
     co_return decode_metadata(std::move(batch), bytes);
@@ -307,7 +307,7 @@ class LogReader {
          batch.placement.locate_blocks(layout_, batch.header, batch.metadata)) {
       for (const StoredBlock& block : blocks) {
         const ByteView bytes = (co_await read_to_segment_end(block.location)).first(block_size);
-        if (compute_crc32c(bytes) == block.checksum) {
+        if (context_.checksums.is_intact(bytes, block.checksum)) {
           copy_bytes(bytes, get_blocks(data, plan.add_block(block.location), 1).data());
         }
       }

@@ -1,7 +1,6 @@
 #include "target/store/log_writer.h"
 
 #include "base/check.h"
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/counters.h"
 #include "target/store/parity.h"
@@ -33,7 +32,8 @@ void LogWriter::append_entry(ShardId shard, LogEntryBody body, ByteView data) {
   FENCEVOL_CHECK(block_count <= max_record_block_count, "size={}", data.size());
   LogEntry entry{shard, std::move(body), std::vector<uint32_t>(block_count)};
   for (size_t index = 0; index < block_count; ++index) {
-    entry.checksums[index] = compute_crc32c(data.subspan(index * block_size, block_size));
+    entry.checksums[index] =
+        context_.checksums.compute_checksum(data.subspan(index * block_size, block_size));
   }
   const size_t entry_size = get_encoded_size(entry);
   Batch& batch = get_open_batch(entry_size, block_count);
@@ -200,11 +200,11 @@ uint32_t LogWriter::encode_batch(Batch& batch) {
   header.nonce = context_.nonce;
   header.group = context_.group;
   header.sequence = cursor_.sequence;
-  header.metadata_checksum = compute_crc32c({begin, end});
+  header.metadata_checksum = context_.checksums.compute_checksum({begin, end});
   encode_batch_header(header, output);
-  last_parity_ =
-      encode(BatchParity{batch.placement, static_cast<uint32_t>(description.size()),
-                         compute_crc32c(description), compute_parity(description, block_size)});
+  last_parity_ = encode(BatchParity{batch.placement, static_cast<uint32_t>(description.size()),
+                                    context_.checksums.compute_checksum(description),
+                                    compute_parity(description, block_size)});
   if (batch.placement.start != cursor_.location) {
     const MutableByteView copy = get_blocks(batch.buffer.memory, header_index - 1, 1);
     std::ranges::fill(copy, 0);

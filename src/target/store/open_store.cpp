@@ -77,6 +77,10 @@ class GroupedStore final : public Store {
     // Later writes can restore the size of a truncated file, but not its data.
     if (!status && status.error().code == ErrorCode::corruption) {
       integrity_ = status;
+      shared_.is_overwritten = true;
+    } else if (shared_.is_overwritten) {
+      integrity_ = make_error(ErrorCode::corruption, "{} was truncated", file_->get_path());
+      return integrity_;
     }
     return status;
   }

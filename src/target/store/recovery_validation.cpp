@@ -48,7 +48,9 @@ bool is_valid_entry(const LogEntry& entry) {
       Overloaded{
           [=](const RecordHeader& header) { return is_valid_record(header, count); },
           [=](const InstallEntry& install) { return count == install.mapped.count_blocks(); },
-          [=](const RepairEntry&) { return count == 1; }, [=](const auto&) { return count == 0; }},
+          [=](const RepairEntry&) { return count == 1; },
+          [=](const VersionRepairEntry&) { return count == 1; },
+          [=](const auto&) { return count == 0; }},
       entry.body);
 }
 
@@ -68,6 +70,7 @@ bool is_valid_operation(const CheckpointOperation& operation, const ShardContent
   const Overloaded visitor{
       [&](const MapBlock& map) { return is_valid_location(map.stored.location, layout); },
       [&](const MoveBlock& move) { return is_valid_location(move.location, layout); },
+      [&](const ReplaceCopy& copy) { return is_valid_location(copy.stored.location, layout); },
       [&](const CommitRecord& commit) {
         return has_valid_slots(commit.header) &&
                is_successor(commit.header.position, shard.get_committed_state().position);

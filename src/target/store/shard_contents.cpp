@@ -37,6 +37,13 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
         publish_staged_blocks(publication.convert_to_publication());
       },
       [&](const ClearEntry& /*entry*/) { perform_operation(ClearShard{}); },
+      [&](const VersionRepairEntry& entry) {
+        const std::optional<StoredBlock> stored = index_.find_block(entry.block);
+        if (stored && stored->location != no_location &&
+            (stored->checksum == blocks.front().checksum || stored->checksum == entry.crc)) {
+          perform_operation(ReplaceCopy{entry.block, blocks.front()});
+        }
+      },
       [&](const RepairEntry& entry) {
         if (entry.corrupt_location != no_location) {
           relocate_block({entry.block, 0, {entry.corrupt_location, blocks.front().checksum}},
@@ -170,6 +177,40 @@ void ShardContents::relocate_block(const BlockReference& reference, Location loc
   }
 }
 
+void ShardContents::set_damage_handler(Callback<BlockIndex> on_damage) {
+  on_damage_ = std::move(on_damage);
+  for (const BlockIndex block : std::exchange(unhandled_damage_, {})) {
+    report_damage(block);
+  }
+}
+
+void ShardContents::report_damage(BlockIndex block) {
+  if (on_damage_) {
+    on_damage_(block);
+  } else {
+    unhandled_damage_.insert(block);
+  }
+}
+
+void ShardContents::convert_checksum(const BlockReference& reference, uint32_t checksum) {
+  if (is_in_index(reference)) {
+    increment_counter<"store.checksum_converted">();
+    perform_operation(ReplaceCopy{reference.block, {reference.stored.location, checksum}});
+  }
+}
+
+bool ShardContents::has_tail_block(BlockIndex block, uint32_t checksum) const {
+  return std::ranges::any_of(tail_, [&](const TailRecord& record) {
+    for (size_t index = 0; index < record.blocks.size(); ++index) {
+      if (record.blocks[index].checksum == checksum &&
+          std::get<WriteBlocks>(record.header.body).blocks[index] == block) {
+        return true;
+      }
+    }
+    return false;
+  });
+}
+
 bool ShardContents::is_in_index(const BlockReference& reference) const {
   const auto stored = index_.find_block(reference.block);
   return stored && stored->location == reference.stored.location &&
@@ -207,6 +248,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
         index_.unmap_blocks(unmap.blocks, unmap.lsn, change_floor_);
       },
       [&](const MoveBlock& move) { index_.move_block(move.block, move.location); },
+      [&](const ReplaceCopy& copy) { index_.replace_copy(copy.block, copy.stored); },
       [&](const CommitRecord& commit) { state_.apply_record(commit.header); },
       [&](const ClearShard& /*clear*/) {
         truncate(0);

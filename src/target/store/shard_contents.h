@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "target/store/checkpoint_format.h"
 #include "target/store/deferred_changes.h"
@@ -51,12 +52,16 @@ class ShardContents {
   bool is_live(const BlockReference& reference) const;
   void relocate_block(const BlockReference& reference, Location location);
 
-  void set_damage_handler(Callback<BlockIndex> on_damage) { on_damage_ = std::move(on_damage); }
-  void report_damage(BlockIndex block) {
-    if (on_damage_) {
-      on_damage_(block);
-    }
+  // The first handler also gets the blocks that were reported before it was set.
+  void set_damage_handler(Callback<BlockIndex> on_damage);
+  void report_damage(BlockIndex block);
+
+  // Does nothing unless the index still has `reference`.
+  void convert_checksum(const BlockReference& reference, uint32_t checksum);
+  void set_first_unconverted_extent(std::optional<ExtentIndex> extent) {
+    flags_.first_unconverted_extent = extent;
   }
+  bool has_tail_block(BlockIndex block, uint32_t checksum) const;
 
   // Checkpoints.
   ShardSummary make_summary() const;
@@ -88,6 +93,7 @@ class ShardContents {
   SegmentTable& segments_;
   OperationHandler on_operation_;
   Callback<BlockIndex> on_damage_;
+  std::set<BlockIndex> unhandled_damage_;
   ShardIndex index_;
   DeferredChanges deferred_changes_;  // Empty except while a checkpoint is loaded.
   ShardState state_;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "target/store/checkpoint_reader.h"
+#include "target/store/checksum_converter.h"
 #include "target/store/recovery_validation.h"
 
 namespace fencevol {
@@ -75,7 +76,10 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
                            "the uncommitted records of shard {} are not consecutive",
                            contents.get_shard());
     }
-    shards_.emplace_back(context_, contents, log_, compactor_);
+    if (contents.get_index().get_block_count() + contents.get_tail_block_count() == 0) {
+      contents.set_first_unconverted_extent(std::nullopt);
+    }
+    shards_.emplace_back(context_, contents, log_, compactor_, checkpoints_);
   }
   co_return claim_segments(*root);
 }
@@ -112,6 +116,12 @@ Task<Status> ShardGroup::run_start() {
   // This checkpoint fixes the recovered end of the log, and records the new sequence number.
   co_await checkpoints_.start();
   compactor_.start();
+  for (ShardContents& contents : contents_) {
+    if (contents.get_flags().first_unconverted_extent) {
+      tasks_.spawn(convert_checksums(context_.loop, find_shard(contents.get_shard()), contents,
+                                     checkpoints_));
+    }
+  }
   co_return Status{};
 }
 

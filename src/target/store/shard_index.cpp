@@ -80,7 +80,16 @@ bool ShardIndex::unmap_blocks(const BlockSet& blocks, Lsn lsn, Lsn change_floor)
 void ShardIndex::move_block(BlockIndex block, Location location) {
   if (const auto previous = find_block(block)) {
     segments_.move_reference(previous->location, location);
-    get_or_create_extent(block / blocks_per_extent).move_block(block % blocks_per_extent, location);
+    get_or_create_extent(block / blocks_per_extent)
+        .move_block(block % blocks_per_extent, {location, previous->checksum});
+  }
+}
+
+void ShardIndex::replace_copy(BlockIndex block, StoredBlock stored) {
+  if (const auto previous = find_block(block)) {
+    add_block(block, stored);
+    remove_block(block, *previous);
+    get_or_create_extent(block / blocks_per_extent).move_block(block % blocks_per_extent, stored);
   }
 }
 

@@ -56,8 +56,9 @@ class ShardIndex {
   void map_block(BlockIndex block, StoredBlock stored, Lsn lsn, Lsn change_floor);
   // Does nothing, and returns false, if none of `blocks` is mapped.
   bool unmap_blocks(const BlockSet& blocks, Lsn lsn, Lsn change_floor);
-  // Does nothing if `block` is not mapped.
+  // These do nothing if `block` is not mapped.
   void move_block(BlockIndex block, Location location);
+  void replace_copy(BlockIndex block, StoredBlock stored);
   // Removes the extent's entry if `entry` is not present.
   void replace_extent(ExtentIndex extent, ExtentEntry entry);
   void clear();

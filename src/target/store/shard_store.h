@@ -22,8 +22,8 @@ namespace fencevol {
 struct StoreReadResult {
   BlockData blocks;   // Valid until the callback returns. Excludes the corrupt blocks.
   BlockMask corrupt;  // Unreadable, or different from their checksum.
-  // The subset of `corrupt` whose read failed with an I/O error. Their stored bytes are unknown,
-  // and a later read may return them intact.
+  // The subset of `corrupt` whose read failed with an I/O error, or whose store was truncated or
+  // overwritten. Their stored bytes are unknown, and a later read may return them intact.
   BlockMask unreadable;
 };
 
@@ -50,6 +50,9 @@ class ShardStore {
   // For how long appended data has waited while the disk completed no write. Waiting for a
   // compaction that progresses is overload, not a stall.
   virtual Duration get_write_stall() const = 0;
+  // The same for the reads of the shard's group.
+  virtual Duration get_read_stall() const = 0;
+  Duration get_disk_stall() const { return std::max(get_write_stall(), get_read_stall()); }
   // Set while uncommitted records, of any shard, fill the store. A log that waits for their space
   // then counts its wait here instead.
   virtual std::optional<Duration> get_space_stall() const = 0;
@@ -75,13 +78,18 @@ class ShardStore {
   // The live blocks that hold stamps, and so no disk's data.
   virtual uint64_t get_stamp_block_count() const = 0;
   // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
-  // that of the block's committed version. Reads return the new copy once it is durable.
+  // that of the block's committed version. A lost block has no checksum, so it takes any data; the
+  // caller proves the version. Reads return the new copy once it is durable.
   virtual bool repair_block(BlockIndex block, ByteView data) = 0;
+  // Calls `done` once a restart needs only structures that were written after the call, so that
+  // earlier damage to the group's checkpoint stream, roots and batch headers has no effect.
+  virtual void rewrite_structures(Callback<> done) = 0;
   // Sets the function that is called with each block that the store's own reads find unreadable or
   // corrupt. It must not call the store.
   virtual void set_damage_handler(Callback<BlockIndex> on_damage) = 0;
-  // An order-independent hash of the index and checksum of every committed block.
-  virtual uint64_t get_digest() const = 0;
+  // An order-independent hash of the index and checksum of every committed block. Empty until
+  // the checksums of an earlier format version have been converted.
+  virtual std::optional<uint64_t> get_digest() const = 0;
 
   // Space (I18), in blocks. The store reserves for a shard the largest of its live blocks and of
   // ShardQuota::reserved_count in its committed state and in its tail.

@@ -56,7 +56,12 @@ void StoreFile::read(const TransferPlan& plan, AlignedBuffer buffer,
 void StoreFile::read_range(Location location, MutableByteView output,
                            std::shared_ptr<PendingRead> read) {
   ++read->request_count;
+  if (active_read_count_++ == 0) {
+    read_progress_time_ = context_.loop.get_time();
+  }
   auto on_read = [this, location, output, read = std::move(read)](const Status& status) {
+    --active_read_count_;
+    read_progress_time_ = context_.loop.get_time();
     if (!status && output.size() > block_size) {
       // Bisection finds the unreadable blocks, and keeps the others.
       const size_t half_count = output.size() / block_size / 2;

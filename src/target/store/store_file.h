@@ -66,6 +66,11 @@ class StoreFile {
   // Thread-safe.
   uint64_t get_unreadable_block_count() const { return unreadable_block_count_; }
   tl::unexpected<Error> make_read_error() const;
+  // For how long reads have been in flight while none has completed.
+  Duration get_read_stall() const {
+    return active_read_count_ == 0 ? Duration::zero()
+                                   : context_.loop.get_time() - read_progress_time_;
+  }
 
   // A failure of these ends the process, and they do not complete. `data` stays valid until they
   // do, or until this object is destroyed.
@@ -90,6 +95,8 @@ class StoreFile {
   std::atomic<uint64_t> unreadable_block_count_ = 0;
   std::string last_read_error_;
   TimePoint last_write_time_;
+  uint64_t active_read_count_ = 0;
+  TimePoint read_progress_time_;
 };
 
 }  // namespace fencevol

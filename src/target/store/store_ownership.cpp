@@ -136,10 +136,17 @@ Task<Result<Superblock>> identify_store(StoreFile& file, StoreOwner owner) {
       return *superblock;
     });
   }
-  if (!signatures.empty()) {
-    co_return make_signature_error(file, signatures.front());
+  const tl::unexpected<Error> content = co_await classify_content(file, owner);
+  // Behind an intact root, a signature may be a tenant's data. Only `force` writes to such a store.
+  const auto may_be_data = [&](const DeviceSignature& signature) {
+    return content.value().code == ErrorCode::unavailable &&
+           signature.offset >= superblock_copy_count * block_size;
+  };
+  if (const auto found = std::ranges::find_if_not(signatures, may_be_data);
+      found != signatures.end()) {
+    co_return make_signature_error(file, *found);
   }
-  co_return co_await classify_content(file, owner);
+  co_return content;
 }
 
 Task<Status> check_range_is_blank(StoreFile& file, uint64_t offset, uint64_t end) {

@@ -137,7 +137,8 @@ class SimulatedFile final : public File {
   }
 
   void execute_operation(Operation& operation) {
-    if (!disk_.conditions_.is_stalled) {
+    if (!disk_.conditions_.is_stalled &&
+        !(disk_.conditions_.are_reads_stalled && operation.request.kind == Kind::read)) {
       apply_operation(operation);
       loop_.enqueue_event(operation.completion);
     }

@@ -15,6 +15,7 @@ struct DiskConditions {
   Duration min_latency = 30us;
   Duration max_latency = 400us;
   bool is_stalled = false;
+  bool are_reads_stalled = false;
   // Whether File::find_unwritten_offset() reports the space after the highest write.
   bool reports_unwritten_space = false;
   double read_failure_probability = 0;

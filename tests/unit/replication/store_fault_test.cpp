@@ -62,6 +62,50 @@ TEST(StoreReadError, FailingReadsAreReportedUntilTheyEnd) {
   EXPECT_EQ(get_error_count(), 0U);
 }
 
+TEST(StoreReadError, StalledReadsCauseAFailover) {
+  TestCluster cluster;
+  cluster.run_for(1s);
+  cluster.set_writing(false);
+  cluster.run_for(1s);
+  const TargetId primary = cluster.get_entry(1).primary;
+  cluster.get_machine(to_integer(primary)).get_disk().set_conditions({.are_reads_stalled = true});
+  cluster.get_oracle(1).service->get_log().read({0, BlockMask::make_full()}, [](const auto&) {});
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_entry(1).primary != primary; }, 5s));
+  cluster.get_machine(to_integer(primary)).get_disk().set_conditions({});
+  cluster.verify_replicas();
+}
+
+// Every page that is not a tenant's is damaged, except for the superblocks.
+TEST(StoreScrub, RestartAfterAScrubNeedsNoEarlierStructure) {
+  TestCluster cluster;
+  cluster.kill_target(1);
+  cluster.run_for(3s);
+  cluster.set_writing(false);
+  cluster.run_for(1s);
+  std::set<uint64_t> data_offsets{0, block_size};
+  for (size_t shard = 0; shard < cluster.get_shard_count(); ++shard) {
+    const ShardOracle& oracle = cluster.get_oracle(shard);
+    for (BlockIndex block = 0; block < oracle.options.extent_count * blocks_per_extent; ++block) {
+      if (oracle.get_value(block, oracle.get_committed_lsn()) != 0) {
+        std::ranges::copy(cluster.find_block_copies(0, shard, block),
+                          std::inserter(data_offsets, data_offsets.end()));
+      }
+    }
+  }
+  SimulatedDisk& disk = cluster.get_machine(0).get_disk();
+  FileImage& file = disk.get_file(disk.list_files().front());
+  for (const uint64_t offset : file.list_nonzero_pages()) {
+    if (!data_offsets.contains(offset)) {
+      file.write_pages(offset, Bytes(block_size), WriteMode::durable);
+    }
+  }
+  ASSERT_TRUE(cluster.get_simulator().run_task(cluster.get_replicas(0).scrub_replicas()));
+  cluster.kill_target(0);
+  cluster.start_target(0);
+  cluster.start_target(1);
+  cluster.verify_replicas();
+}
+
 // Nothing but compaction reads the backup's store.
 TEST(StoreReadError, BlockThatCompactionFindsCorruptIsRepaired) {
   TestCluster cluster({.store_size = min_store_size, .workload = {.extent_count = 1}});

@@ -138,6 +138,19 @@ class GrowthTest : public testing::Test, public StoreHarness {
   }
 };
 
+// A new format of a grown store has larger segments.
+TEST_F(GrowthTest, ReinitializedStoreHasNoDataOutsideItsSegments) {
+  constexpr uint64_t size = 64 * old_size;
+  extend_file(size);
+  ASSERT_TRUE(format(FormatMode::reinitialize));
+  const auto layout = StoreLayout::make_for_size(size, parameters.get_group_count());
+  Bytes block(block_size);
+  for (Location location = 0; location < layout.get_start(layout.get_first_segment()); ++location) {
+    get_file().read_bytes(uint64_t{location} * block_size, block);
+    ASSERT_FALSE(peek_version(block)) << "location=" << location;
+  }
+}
+
 TEST_F(GrowthTest, SuperblockOfAFailedWriteIsWrittenAgainBeforeTheSpaceIsUsed) {
   extend_file(new_size);
   const FileImage old_file = get_file();

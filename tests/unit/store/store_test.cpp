@@ -254,6 +254,34 @@ TEST_F(StoreTest, CorruptBlockSurvivesCompactionUntilItIsRepaired) {
   EXPECT_EQ(contents.versions, (VersionMap{{1, 101}, {2, 102}, {3, 103}}));
 }
 
+// The log does not hold the move, so the restart finds the block at its earlier location.
+TEST_F(StoreTest, RepairOfAMovedBlockSurvivesARestart) {
+  // With a young generation of this size, one evacuation causes no checkpoint.
+  get_disk().erase_files();
+  simulator.get_cluster_config().targets.front().settings.target.store_size = 256 * mebibyte;
+  set_cache_size(72 * mebibyte);
+  ASSERT_TRUE(format());
+  ASSERT_TRUE(open());
+  write_blocks(data_shard, 1, 3, 100);
+  uint64_t checkpoint_count = 0;
+  for (Version round = 1; get_store().get_statistics().compaction_bytes == 0; ++round) {
+    ASSERT_LT(round, 1000U);
+    // Each later segment keeps a live block, and so stays in the young generation.
+    write_blocks(data_shard, 1000 * blocks_per_extent, 40, round << 32);
+    write_blocks(data_shard, 1001 * blocks_per_extent + round, 1, 0);
+    checkpoint_count = get_store().get_statistics().checkpoint_count;
+    simulator.run_for(10ms);
+  }
+  for (int copy = 0; copy < 2; ++copy) {
+    get_file().write_pages(find_version_offset(102), Bytes(block_size), WriteMode::durable);
+  }
+  ASSERT_TRUE(get_data_shard().repair_block(2, make_block_data(std::array<Version, 1>{102})));
+  ASSERT_TRUE(wait_until_durable(data_shard));
+  ASSERT_EQ(get_store().get_statistics().checkpoint_count, checkpoint_count);
+  ASSERT_TRUE(open());
+  EXPECT_EQ(read_extent(data_shard, 0).versions, (VersionMap{{1, 101}, {2, 102}, {3, 103}}));
+}
+
 TEST_F(StoreTest, CachedCopyServesReadsUntilItIsDropped) {
   set_cache_size(mebibyte);
   ASSERT_TRUE(open());

@@ -70,6 +70,71 @@ TEST_F(StoreVersion1, OpensWithItsStatesAndItsUncommittedTail) {
   EXPECT_EQ(get_shard(1).get_committed_state().quota.granted_count, 100U);
 }
 
+// Shard 0 gets the same blocks as shard 1, with the checksums of the current version.
+TEST_F(StoreVersion1, ConvertedChecksumsGiveTheDigestOfNewBlocks) {
+  ASSERT_NO_FATAL_FAILURE(load_fixture("ordinary.store"));
+  constexpr Version corrupt_version = 5;
+  get_file().flip_bit(find_version_offset(corrupt_version) + 100, 0);
+  get_file().make_unreadable(find_version_offset(6));
+  ASSERT_TRUE(open());
+  simulator.run_for(1s);
+  EXPECT_FALSE(get_shard(1).get_digest()) << "the tail still has CRC32Cs";
+  get_shard(1).commit(get_shard(1).get_durable_lsn());
+  for (BlockIndex block = 0; block < 94; ++block) {
+    commit_record(0, WriteBlocks{{block}}, {&block, 1});
+  }
+  simulator.run_for(2s);
+  get_file().make_all_readable();
+  ASSERT_TRUE(simulator.run_until([&] { return get_shard(1).get_digest().has_value(); }));
+  std::set<BlockIndex> damaged_blocks;
+  get_shard(1).set_damage_handler([&](BlockIndex block) { damaged_blocks.insert(block); });
+  EXPECT_TRUE(damaged_blocks.contains(corrupt_version));
+  ASSERT_TRUE(get_shard(1).repair_block(corrupt_version, make_block_data({&corrupt_version, 1})));
+  ASSERT_TRUE(wait_until_durable(1));
+  simulator.run_for(1s);
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_EQ(get_shard(1).get_digest().value(), get_shard(0).get_digest().value());
+    expect_blocks(1, 94);
+    cut_power();
+    ASSERT_TRUE(open());
+  }
+}
+
+TEST_F(StoreVersion1, ConversionSurvivesPowerCuts) {
+  const auto finish_conversion = [&] {
+    for (const uint32_t shard : {1, 2}) {
+      get_shard(shard).commit(get_shard(shard).get_durable_lsn());
+    }
+    EXPECT_TRUE(simulator.run_until(
+        [&] { return get_shard(1).get_digest() && get_shard(2).get_digest(); }));
+    return std::pair(get_shard(1).get_digest(), get_shard(2).get_digest());
+  };
+  ASSERT_NO_FATAL_FAILURE(load_fixture("overcommitted.store"));
+  const DiskSnapshot snapshot = get_disk().take_snapshot();
+  ASSERT_TRUE(open());
+  const auto digests = finish_conversion();
+  for (const uint32_t shard : {1, 2}) {
+    for (const ExtentIndex extent : list_changed_extents(get_shard(shard), 0)) {
+      read_extent(shard, extent);  // Would convert a block that was left out.
+    }
+  }
+  ASSERT_EQ(finish_conversion(), digests);
+  for (int round = 0; round < 10; ++round) {
+    kill_process();
+    get_disk().restore_snapshot(snapshot);
+    for (int start = 0; start < 3; ++start) {
+      ASSERT_TRUE(open());
+      for (const uint32_t shard : {1, 2}) {
+        get_shard(shard).commit(get_shard(shard).get_durable_lsn());
+      }
+      simulator.run_for(simulator.get_random().draw_duration(0ms, 130ms));
+      cut_power();
+    }
+    ASSERT_TRUE(open());
+    ASSERT_EQ(finish_conversion(), digests);
+  }
+}
+
 // I18. The first discards leave a live block in every segment, so only compaction frees any.
 TEST_F(StoreVersion1, AnOvercommittedStoreCanBeEmptied) {
   ASSERT_NO_FATAL_FAILURE(load_fixture("overcommitted.store"));
