@@ -33,8 +33,8 @@ set(CPACK_PACKAGE_CONTACT "fencevol maintainers <maintainers@fencevol.example>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated block volume that many hosts share and cache")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION [[
 Virtual machines reach their thin disks over NBD on any host. Hosts cache
-blocks under distributed locks, two targets replicate every write, and a
-quorum of monitors fences any node that is cut off.]])
+blocks under distributed locks, two targets replicate every write while both
+are in sync, and a quorum of monitors fences any node that is cut off.]])
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

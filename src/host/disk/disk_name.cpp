@@ -18,7 +18,7 @@ bool is_control_character(uint32_t character) {
 
 }  // namespace
 
-Status validate_disk_name(std::string_view name) {
+Status validate_stored_disk_name(std::string_view name) {
   namespace utf = boost::locale::utf;
   if (name.empty() || name.size() > max_disk_name_size) {
     return make_error(ErrorCode::invalid_argument, "disk name has {} bytes, expected 1 to {}",
@@ -46,6 +46,15 @@ Status validate_disk_name(std::string_view name) {
                       name);
   }
   return {};
+}
+
+Status validate_disk_name(std::string_view name) {
+  constexpr std::string_view arabic_letter_mark = "\xd8\x9c";
+  if (const size_t offset = name.find(arabic_letter_mark); offset != std::string_view::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      "disk name has the control character U+061C at byte {}", offset);
+  }
+  return validate_stored_disk_name(name);
 }
 
 }  // namespace fencevol

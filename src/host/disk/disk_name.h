@@ -13,4 +13,7 @@ inline constexpr size_t max_disk_name_size = 255;
 // either end, which a listing does not show.
 Status validate_disk_name(std::string_view name);
 
+// Also accepts the direction mark U+061C, which disks of earlier releases can have in their names.
+Status validate_stored_disk_name(std::string_view name);
+
 }  // namespace fencevol

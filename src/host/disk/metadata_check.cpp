@@ -163,7 +163,7 @@ class MetadataScan {
     std::set<std::string_view> names;
     for (const CatalogEntry& entry : page.entries) {
       const auto header = co_await store_.scan_value<DiskHeader>(get_header_block(entry.id));
-      if (!validate_disk_name(entry.name) || Catalog::get_bucket(entry.name) != bucket ||
+      if (!validate_stored_disk_name(entry.name) || Catalog::get_bucket(entry.name) != bucket ||
           (!entry.is_deleted && !names.insert(entry.name).second)) {
         add_problem(report_, fmt::format("disk {} has an invalid or repeated name in bucket {}",
                                          entry.id, bucket));

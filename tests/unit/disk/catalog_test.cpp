@@ -41,6 +41,8 @@ TEST(DiskNameTest, RefusesEverythingElse) {
     EXPECT_EQ(get_error_code(validate_disk_name(name)), ErrorCode::invalid_argument) << name;
   }
   EXPECT_FALSE(validate_disk_name(std::string("a\0b", 3)));
+  EXPECT_FALSE(validate_disk_name("a\xd8\x9c")) << "U+061C, the Arabic letter mark";
+  EXPECT_TRUE(validate_stored_disk_name("a\xd8\x9c"));
   EXPECT_FALSE(validate_disk_name(std::string(max_disk_name_size + 1, 'x')));
 }
 
