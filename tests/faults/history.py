@@ -4,6 +4,7 @@ Each client process appends JSON lines to a file of its own: one before it sends
 after the reply. A request without a reply line therefore has an unknown outcome.
 """
 
+import ctypes
 import dataclasses
 import hashlib
 import json
@@ -30,13 +31,24 @@ NOT_APPLIED = "not applied"
 SINGLE_WRITER_PREFIX = "single-writer"
 WRITE_KINDS = ("write", "trim", "zero", "compare")
 
+ISAL = ctypes.CDLL("libisal.so.2")
+
+
+def compute_crc32c(data: bytes) -> int:
+    return ~int(ISAL.crc32_iscsi(data, len(data), -1)) & 0xFFFFFFFF
+
 
 def encode_cell(disk: str, cell: int, value: int) -> bytes:
-    """Returns content that is valid for this disk and cell only."""
+    """Returns content that is valid for this disk and cell only.
+
+    It ends with its own CRC32C, as ext4's metadata does. All blocks of two such cells have one
+    CRC32C, so a node that takes that checksum for a block's identity returns wrong data.
+    """
     if value == ZERO_VALUE:
         return bytes(CELL_SIZE)
-    payload = hashlib.shake_128(f"{disk}/{cell}/{value}".encode()).digest(CELL_SIZE - 8)
-    return value.to_bytes(8, "little") + payload
+    payload = hashlib.shake_128(f"{disk}/{cell}/{value}".encode()).digest(CELL_SIZE - 12)
+    content = value.to_bytes(8, "little") + payload
+    return content + compute_crc32c(content).to_bytes(4, "little")
 
 
 def decode_cell(disk: str, cell: int, content: bytes) -> int:

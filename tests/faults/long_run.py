@@ -1,6 +1,7 @@
 """Runs a local cluster under a recorded load and random faults, and checks every promise."""
 
 import argparse
+import re
 import sys
 import time
 import traceback
@@ -13,6 +14,16 @@ from long_run_faults import FaultInjector
 from record_checker import check_record, print_counts
 from scenario import Scenario, create_scenario
 
+REPAIR_PATTERN = re.compile(r"^.* event (?:repair|corruption) .*$", re.MULTILINE)
+
+
+def list_repairs(scenario: Scenario) -> list[str]:
+    """Returns the log lines of repairs and of failed ones, from every process of each node.
+
+    No fault of a long run damages a synced block, so each line is a bug that the peer has hidden.
+    """
+    return [line for node in scenario.nodes for line in REPAIR_PATTERN.findall(node.read_log())]
+
 
 def create_injector(scenario: Scenario, seed: int) -> FaultInjector:
     """Starts the cluster and its clients."""
@@ -24,7 +35,7 @@ def create_injector(scenario: Scenario, seed: int) -> FaultInjector:
 
 
 def run_faults(scenario: Scenario, duration: float, seed: int) -> None:
-    """Raises if a node crashes, or if the cluster does not recover from an episode."""
+    """Raises if a node crashes or repairs a block, or if the cluster does not recover."""
     injector = create_injector(scenario, seed)
     try:
         injector.wait_for_recovery()
@@ -35,6 +46,8 @@ def run_faults(scenario: Scenario, duration: float, seed: int) -> None:
         scenario.read_everything_back()
         scenario.cluster.run_cli("scrub")
         scenario.cluster.check_logs()
+        repairs = list_repairs(scenario)
+        assert not repairs, f"no fault explains {len(repairs)} repairs: {repairs[:10]}"
     finally:
         print(f"{injector.compaction_pass_count:,} compaction passes; faults and operator actions:")
         print_counts(injector.fault_counts)

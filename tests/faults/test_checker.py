@@ -16,6 +16,7 @@ from history import (
     HostInterval,
     Request,
     Session,
+    compute_crc32c,
     decode_cell,
     encode_cell,
 )
@@ -123,6 +124,12 @@ def test_p7_fence_spares_only_a_client_that_has_not_reconnected_after_a_clean_st
     assert not find_promises(make_session("a", make_flush(1), make_flush(55)), **faults)
     reconnected = make_session("a", make_flush(1), make_flush(20), make_flush(55))
     assert find_promises(reconnected, **faults) == {"P7"}
+
+
+def test_different_blocks_have_one_crc32c():
+    assert compute_crc32c(b"123456789") == 0xE3069283
+    blocks = {encode_cell(disk, 0, 1) + encode_cell(disk, 1, 2) for disk in ("a", "b")}
+    assert len(blocks) == 2 and len(set(map(compute_crc32c, blocks))) == 1
 
 
 def test_p8_foreign_or_corrupt_data():

@@ -5,9 +5,10 @@ import time
 import pytest
 
 from checker import check_history
-from history import SUCCESS
-from long_run import create_injector
+from history import SUCCESS, encode_cell
+from long_run import create_injector, list_repairs
 from record_checker import check_record
+from store_damage import corrupt_blocks
 
 
 @pytest.mark.parametrize("unstarted_scenario", [4], indirect=True)
@@ -26,6 +27,24 @@ def test_long_run(unstarted_scenario, part):
         injector.wait_for_recovery()
     scenario.read_everything_back()
     assert not check_record(scenario.history, list(scenario.load.directory.glob("*.jsonl")), 2)
+    scenario.cluster.run_cli("scrub")
+    assert list_repairs(scenario) == []
+
+
+def test_repair_is_noticed_after_a_restart(unstarted_scenario):
+    scenario = unstarted_scenario
+    scenario.start_cluster()
+    disk, target = scenario.shared_disk.name, scenario.targets[0]
+    client = scenario.create_client(disk, scenario.hosts[1])
+    assert client.write_cells(0, 2, is_fua=True) == SUCCESS
+    client.close_disk()
+    assert list_repairs(scenario) == []
+    first_cell = encode_cell(disk, 0, client.last_values[0])
+    corrupt_blocks([target], lambda block: block.startswith(first_cell))
+    scenario.retry_command("scrub")
+    scenario.stop_servers(target)
+    scenario.start_nodes(target)
+    assert list_repairs(scenario) != []
 
 
 @pytest.mark.parametrize("drops_syncs", [False, True])

@@ -32,6 +32,13 @@ void FaultContext::record_disruption(const ClusterNode& node, Duration duration)
   }
 }
 
+void FaultContext::record_silence(const ClusterNode& node, Duration duration) {
+  constexpr Duration tolerated_silence = 500ms;
+  if (duration > tolerated_silence) {
+    record_disruption(node, duration);
+  }
+}
+
 ClusterNode* FaultContext::claim_node(Role role) {
   std::vector<ClusterNode*> candidates = cluster.get_nodes(role);
   std::erase_if(candidates, [&](const ClusterNode* node) {

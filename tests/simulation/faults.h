@@ -29,6 +29,8 @@ class FaultContext {
   void record_fault(const std::string& kind, const std::string& detail);
   // If `node` is a host, it may be fenced for a fault that lasts `duration` from now.
   void record_disruption(const ClusterNode& node, Duration duration);
+  // For a pause or a cut, which justifies a fence only if it is longer than the tolerated one.
+  void record_silence(const ClusterNode& node, Duration duration);
 
   // Only the episode that has claimed a node changes its process, disk or clock.
   // Returns null if no node of `role` is free and running.

@@ -36,7 +36,7 @@ NodeSet choose_nodes(FaultContext& context, Role role) {
 
 void record_disruptions(FaultContext& context, const NodeSet& nodes, Duration duration) {
   for (const ClusterNode* node : nodes) {
-    context.record_disruption(*node, duration);
+    context.record_silence(*node, duration);
   }
 }
 

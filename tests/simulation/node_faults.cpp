@@ -115,7 +115,7 @@ Task<> pause_node(FaultContext& context) {
     co_return;
   }
   const Duration duration = context.draw_fault_duration();
-  context.record_disruption(*node, duration);
+  context.record_silence(*node, duration);
   if (context.random.draw_chance(0.3)) {
     SimulatedLoop& loop = *context.random.draw_element(node->process->get_loops());
     context.record_fault("pause_thread",

@@ -23,11 +23,28 @@ class OldDiskWithNewerLog : public Scenario {
         [&] { return cluster.get_observer().get_view().shards[0].in_sync == std::vector{stale}; }));
     get_target(1).process->kill_process();
     get_target(1).machine.get_disk().restore_snapshot(old_disk);
-    get_target(0).machine.cut_power(PowerLossMode::drop_all);
+    get_target(0).machine.cut_power(get_power_loss_mode());
     get_target(0).machine.get_disk().set_conditions({});
     cluster.start_node(get_target(0));
     cluster.start_node(get_target(1));
     simulator.run_for(5s);
+  }
+
+  // Only this mode makes certain that target-0 lacks the earlier write.
+  virtual PowerLossMode get_power_loss_mode() const { return PowerLossMode::drop_all; }
+
+  // Returns the number of the operator's overrides.
+  size_t expect_recovery_without_loss() {
+    const CellValue last_value = get_last_value();
+    Workload workload(cluster, false);
+    FaultContext faults(cluster, workload);
+    faults.stale_nodes[Role::target] = &get_target(1);
+    EXPECT_TRUE(simulator.run_task(recover_with_overrides(faults, 10s)));
+    EXPECT_EQ(wait_for_answer(last_write), Outcome::success);
+    Client& reader = open_client(1);
+    EXPECT_EQ(read_block(reader, 1), last_value);
+    EXPECT_EQ(read_block(reader, 2), saved_value);
+    return faults.fault_log.size();
   }
 
   void force_target(size_t index) {
@@ -55,17 +72,21 @@ TEST_F(OldDiskWithNewerLog, StatusShowsWhereBothLogsEnd) {
 }
 
 TEST_F(OldDiskWithNewerLog, ForcingThePeerAndThenTheOldDiskLosesNothing) {
-  const CellValue last_value = get_last_value();
-  Workload workload(cluster, false);
-  FaultContext faults(cluster, workload);
-  faults.stale_nodes[Role::target] = &get_target(1);
-  ASSERT_TRUE(simulator.run_task(recover_with_overrides(faults, 10s)));
-  EXPECT_EQ(faults.fault_log.size(), 2U);
-  EXPECT_EQ(wait_for_answer(last_write), Outcome::success);
-  Client& reader = open_client(1);
-  EXPECT_EQ(read_block(reader, 1), last_value);
-  EXPECT_EQ(read_block(reader, 2), saved_value);
+  EXPECT_EQ(expect_recovery_without_loss(), 2U);
 }
+
+class OldDiskAndPowerLoss : public OldDiskWithNewerLog,
+                            public testing::WithParamInterface<PowerLossMode> {
+  PowerLossMode get_power_loss_mode() const override { return GetParam(); }
+};
+
+TEST_P(OldDiskAndPowerLoss, OverridesLoseNothing) {
+  expect_recovery_without_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, OldDiskAndPowerLoss,
+                         testing::Values(PowerLossMode::keep_all, PowerLossMode::tear_pages,
+                                         PowerLossMode::tear_sectors));
 
 TEST_F(OldDiskWithNewerLog, SecondOverrideNeedsAnOldCopyAndOnlyNewerLogs) {
   EXPECT_FALSE(may_force_stale_target(fetch_status(), stale));
