@@ -13,7 +13,10 @@ A later session continues from it if its position is in the source's log and no 
 A resync whose joiner lags rewinds its cursor and stops forwarding. Such shards continue one at a time, first those whose fail-back frees the link (`backlog_limiter.h`).
 
 Commits still wait in one case: the joiner cannot follow a single shard that has its turn. Either the writes slow down then or the copy never ends, and
-they would slow down as much once the joiner is in sync. The backlog is limited to what the joiner writes in one `target_timeout`.
+they would slow down as much once the joiner is in sync. The backlog is limited to what the joiner writes in half of `target_timeout`.
+
+A shard keeps its turn until its fail-back, so that the next copy does not compete with the drain of its log. A hand-over still needs that log
+to commit within `target_timeout`, so it can fail for as long as the in-sync shards alone overload the link.
 
 **Measured.** One run of each script, on a shared machine. `recovery_on_busy_link.py`: redundant within 60 s, and the longest saved write in any 10 s after the restart took 0.1 s.
 `resync_keeps_progress.py`: 8 s.

@@ -5,7 +5,8 @@ namespace fencevol {
 bool BacklogLimiter::record_sample(uint64_t durable_bytes, uint64_t backlog) {
   const TimePoint now = core_.get_time();
   if (now - interval_start_ >= core_.timeouts.get_timeout()) {
-    backlog_limit_ = std::clamp(durable_bytes - interval_start_bytes_, min_backlog, max_backlog);
+    backlog_limit_ =
+        std::clamp((durable_bytes - interval_start_bytes_) / 2, min_backlog, max_backlog);
     interval_start_ = now;
     interval_start_bytes_ = durable_bytes;
   }

@@ -36,7 +36,7 @@ class BacklogLimiter {
   std::optional<ShardId> find_first_lagging_shard() const;
 
   ReplicaCore& core_;
-  uint64_t backlog_limit_ = min_backlog;  // What the joiner has written in the last timeout.
+  uint64_t backlog_limit_ = min_backlog;  // Half of what the joiner wrote in the last timeout.
   TimePoint interval_start_ = core_.get_time();
   uint64_t interval_start_bytes_ = 0;
   TimePoint within_limit_time_ = interval_start_;

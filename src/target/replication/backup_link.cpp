@@ -13,6 +13,7 @@ namespace {
 constexpr int unreachable_failure_count = 2;
 // A peer whose disk works may delay commits for this many timeouts, while it compacts for example.
 constexpr int busy_timeout_count = 10;
+constexpr Duration fail_back_turn_duration = 3s;
 constexpr Duration min_resync_delay = 250ms;
 constexpr Duration max_resync_delay = 8s;
 
@@ -172,6 +173,7 @@ void BackupLink::close_connection(const Error& error) {
   state_ = State::disconnected;
   connection_.reset();
   resync_.reset();
+  limiter_.reset();
   peer_disk_stall_ = {};
   core_.schedule_update();
   fail_digest_requests(error);
@@ -218,6 +220,8 @@ bool BackupLink::can_resume(const ReplicaStatus& status) const {
 
 void BackupLink::on_status(const ReplicaStatus& status) {
   peer_incarnation_ = status.incarnation;
+  data_capacity_ = status.data_capacity;
+  can_peer_connect_ = false;
   core_.schedule_update();
   if (!is_required_) {
     // Until the log is committed, the peer's committed prefix may be longer than this one.
@@ -300,7 +304,7 @@ void BackupLink::start_copy(const PeerRequest& order, ResyncCursor cursor) {
   last_progress_ = last_contact_;
   connection_->send(order);
   resync_ = std::make_unique<ResyncSource>(
-      core_, repairer_, std::move(cursor),
+      core_, repairer_, limiter_.emplace(core_), std::move(cursor),
       [this](const PeerRequest& request) { connection_->send(request); });
   send_keepalive();
 }
@@ -332,6 +336,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   }
   failure_count_ = 0;
   is_peer_stopping_ = acknowledgement.is_stopping;
+  can_peer_connect_ = acknowledgement.can_connect;
   peer_disk_stall_ = acknowledgement.disk_stall;
   quota_limit_ = acknowledgement.quota_limit;
   if (is_required_ && are_both_stores_blocked(acknowledgement.space_stall)) {
@@ -444,6 +449,11 @@ void BackupLink::on_tick() {
     } else {
       close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
     }
+  }
+  // The next shard's copy would keep this log from draining for the hand-over.
+  if (!resync_ && (core_.view->get_preferred_primary(core_.shard) != peer_ ||
+                   now - stable_since_ >= fail_back_turn_duration)) {
+    limiter_.reset();
   }
   if (state_ == State::copying) {
     resync_->on_tick();

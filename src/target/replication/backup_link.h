@@ -39,6 +39,10 @@ class BackupLink {
   Lsn get_commit_limit() const;
   // The peer is in sync, responsive and not stopping since that time.
   std::optional<TimePoint> get_stable_since() const;
+  // The peer has opened a connection to this target, as it must once it is the primary.
+  bool can_peer_connect() const { return can_peer_connect_; }
+  // ShardStore::get_data_capacity() of the peer, when it last answered a PeerHello.
+  std::optional<uint64_t> get_data_capacity() const { return data_capacity_; }
   // The request to the monitors that the state of the link calls for.
   std::optional<ShardChange> get_change() const;
 
@@ -90,7 +94,8 @@ class BackupLink {
 
   State state_ = State::disconnected;
   std::unique_ptr<Connection<Result<PeerReply>, PeerRequest>> connection_;
-  std::unique_ptr<ResyncSource> resync_;  // From BeginResync until the peer is required.
+  std::optional<BacklogLimiter> limiter_;  // Until the fail-back after the resync has had its time.
+  std::unique_ptr<ResyncSource> resync_;   // From BeginResync until the peer is required.
   std::deque<Callback<Result<ReplicaDigest>>> digest_handlers_;
 
   bool is_required_;
@@ -105,6 +110,8 @@ class BackupLink {
   Duration peer_disk_stall_{};
   uint64_t peer_log_sequence_ = 0;
   bool is_peer_stopping_ = false;
+  bool can_peer_connect_ = false;
+  std::optional<uint64_t> data_capacity_;
 
   int failure_count_ = 0;  // Connections lost since the last acknowledgement.
   bool is_log_incompatible_ = false;

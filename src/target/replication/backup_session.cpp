@@ -11,6 +11,8 @@ namespace {
 
 // The calls of ShardStore::scan_changed_extents() for one BlockList.
 constexpr int scans_per_list = 16;
+// A new connection takes several round trips.
+constexpr int probe_timeout_count = 4;
 
 bool is_well_formed(const AppendRecord& record) {
   const auto has_valid_slot = [](const AppliedRequest& request) {
@@ -42,6 +44,23 @@ BackupSession::BackupSession(ReplicaCore& core, PeerServer& server, PeerConnecti
     : core_(core), store_(core.store), server_(server), connection_id_(connection_id) {
   server_.retain_connection(connection_id_);
   server_.send_reply(connection_id_, core_.make_status());
+}
+
+// A firewall or a wrong address can block one direction only. After a hand-over, this target could
+// then commit nothing.
+Task<> BackupSession::probe_primary() {
+  const Duration timeout = core_.timeouts.get_timeout();
+  while (true) {
+    const Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
+        core_.context.loop, get_peer_endpoint(*core_.view, core_.shard, core_.get_entry().primary),
+        PeerProbe{core_.make_sender()}, probe_timeout_count * timeout);
+    can_connect_ = status.has_value();
+    if (status) {
+      on_durable();
+      co_return;
+    }
+    co_await sleep_for(core_.context.loop, timeout);
+  }
 }
 
 BackupSession::~BackupSession() {
@@ -77,6 +96,9 @@ void BackupSession::apply_request(const PeerRequest& request) {
   const auto* list = std::get_if<ListBlocks>(&request);
   const auto* install = std::get_if<InstallState>(&request);
   const auto* compare = std::get_if<CompareDigest>(&request);
+  if (state_ == State::greeted) {
+    tasks_.spawn(probe_primary());
+  }
   Status status;
   if (record && (state_ == State::streaming || state_ == State::installing)) {
     status = append_record(*record);
@@ -459,7 +481,8 @@ void BackupSession::send_acknowledgement() {
                                      .disk_stall = store_.get_write_stall(),
                                      .space_stall = store_.get_space_stall(),
                                      .log_sequence = log_sequence,
-                                     .is_stopping = core_.is_stopping});
+                                     .is_stopping = core_.is_stopping,
+                                     .can_connect = can_connect_ == true});
 }
 
 void BackupSession::resume_requests() {

@@ -24,6 +24,9 @@ class BackupSession {
   // The error was sent to the primary, which closes the connection once it has received it.
   bool lacks_space() const { return error_ && error_->code == ErrorCode::no_space; }
 
+  // This target has not reached the primary on a connection of its own, although it has tried.
+  bool has_connection_failed() const { return can_connect_ == false; }
+
   void on_request(const PeerRequest& request);
   void on_durable();
 
@@ -35,6 +38,7 @@ class BackupSession {
     streaming,
   };
 
+  Task<> probe_primary();
   void apply_request(const PeerRequest& request);
   Status resume_streaming();
   Status begin_resync(Lsn base_lsn);
@@ -80,7 +84,9 @@ class BackupSession {
 
   bool is_suspended_ = false;
   std::deque<Bytes> queued_requests_;  // Bounded by the source's window and backlog.
+  std::optional<bool> can_connect_;
   LifetimeToken lifetime_;
+  TaskScope tasks_;
 };
 
 }  // namespace fencevol

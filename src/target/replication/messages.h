@@ -113,6 +113,7 @@ struct ReplicaStatus {
   Lsn committed_lsn = 0;
   std::optional<ResyncCursor> resync_cursor;
   bool needs_full_copy = false;  // See StagedCopy.
+  uint64_t data_capacity = 0;    // See ShardStore.
 };
 
 // The mapped blocks of a bounded part of the index. The first part also has the staged blocks.
@@ -132,6 +133,7 @@ struct Acknowledgement {
   // See ShardStore. Set only while records of this shard wait in that log.
   std::optional<uint64_t> log_sequence;
   bool is_stopping = false;
+  bool can_connect = false;  // The sender has reached the primary on a connection of its own.
 };
 
 // The sender's committed versions, and what identifies them (block_versions.h).

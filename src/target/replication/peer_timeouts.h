@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 
 #include "cluster/member.h"
 
@@ -31,6 +32,10 @@ class PeerTimeouts {
     const TimePoint now = loop_.get_time();
     if (was_paused(now)) {
       running_since_ = now;
+      pauses_.push_back({last_tick_, now});
+    }
+    while (!pauses_.empty() && get_running_time(pauses_.front().end, now) >= timeout_) {
+      pauses_.pop_front();
     }
     if (disk_stall > timeout_ / 4) {
       disk_healthy_since_ = now;
@@ -38,10 +43,12 @@ class PeerTimeouts {
     last_tick_ = now;
   }
 
-  // This loop has run for the timeout since `start`, without a pause.
+  // This loop has run for the timeout since `start`, not counting its pauses. After a pause it has
+  // had the time to receive what was sent meanwhile.
   bool has_elapsed(TimePoint start) const {
     const TimePoint now = loop_.get_time();
-    return !was_paused(now) && now - std::max(start, running_since_) >= timeout_;
+    return !was_paused(now) && now - running_since_ >= timeout_ / 2 &&
+           get_running_time(start, now) >= timeout_;
   }
 
   // In addition the target has held its lease, so it is not the one that is cut off.
@@ -55,6 +62,19 @@ class PeerTimeouts {
   }
 
  private:
+  struct Pause {
+    TimePoint begin;
+    TimePoint end;
+  };
+
+  Duration get_running_time(TimePoint start, TimePoint now) const {
+    Duration duration = now - std::max(start, creation_time_);
+    for (const Pause& pause : pauses_) {
+      duration -= std::max(pause.end, start) - std::max(pause.begin, start);
+    }
+    return duration;
+  }
+
   bool was_paused(TimePoint now) const { return now - last_tick_ > timeout_ / 2; }
 
   const EventLoop& loop_;
@@ -63,6 +83,8 @@ class PeerTimeouts {
   Duration tick_interval_;
   TimePoint last_tick_;
   TimePoint running_since_;
+  TimePoint creation_time_ = last_tick_;
+  std::deque<Pause> pauses_;  // Those within the last timeout of running time.
   TimePoint disk_healthy_since_;
 };
 

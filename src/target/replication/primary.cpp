@@ -5,6 +5,11 @@
 #include "target/replication/log_history.h"
 
 namespace fencevol {
+namespace {
+
+constexpr int slow_commit_timeout_count = 3;
+
+}  // namespace
 
 Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& fail_back,
                  ShardServiceFactory& create_service)
@@ -186,6 +191,10 @@ void Primary::on_tick() {
   } else if (!commit_stall_start_) {
     commit_stall_start_ = core_.get_time();
   }
+  if (get_store_commit().lsn >= delay_sample_lsn_) {
+    delay_sample_lsn_ = get_state().position.lsn;
+    delay_sample_time_ = core_.get_time();
+  }
   if (floor_client_) {
     floor_client_->maintain_links(core_.timeouts.get_timeout());
   }
@@ -236,10 +245,14 @@ void Primary::start_hand_over_if_due() {
   if (hand_over_ || has_tried_final_hand_over_ || (!is_urgent && preferred == core_.get_self())) {
     return;
   }
+  // The monitors may refuse again. The shard serves meanwhile, so their fence timers run.
+  if (!core_.is_stopping && now - hand_over_end_time_ < core_.timeouts.get_timeout()) {
+    return;
+  }
   const Duration lease_duration = core_.member.get_lease().get_held_duration(now);
   for (const auto& link : links_) {
     const std::optional<TimePoint> stable_since = link->get_stable_since();
-    if (!stable_since || lease_duration == Duration::zero()) {
+    if (!stable_since || !link->can_peer_connect() || lease_duration == Duration::zero()) {
       continue;
     }
     if (is_urgent || (link->get_peer() == preferred &&
@@ -260,18 +273,21 @@ void Primary::continue_hand_over() {
   // exclude this target from the in-sync set, and the peer closes the link when it adopts the
   // epoch, so a lost link does not end the wait for the monitors' answer.
   const bool is_link_lost = !hand_over_->link->get_stable_since();
-  const bool has_timed_out = core_.timeouts.has_elapsed(hand_over_->start_time);
-  if (hand_over_->is_requested ? is_link_lost && (has_timed_out || core_.is_stopping)
-                               : is_link_lost || has_timed_out) {
+  if (core_.timeouts.has_elapsed(hand_over_->start_time) ||
+      (is_link_lost && (!hand_over_->is_requested || core_.is_stopping))) {
     increment_counter<"replication.hand_over_abandoned">();
     end_hand_over();
   } else if (!hand_over_->is_requested && shipping_.records.empty()) {
     increment_counter<"replication.hand_over_requested">();
     hand_over_->is_requested = true;
+    hand_over_->start_time = core_.get_time();
   }
 }
 
 void Primary::end_hand_over() {
+  if (hand_over_) {
+    hand_over_end_time_ = core_.get_time();
+  }
   hand_over_.reset();
   update_pause();
 }
@@ -308,6 +324,24 @@ std::optional<ShardChange> Primary::get_change() const {
   return std::nullopt;
 }
 
+// Names a target that is slow, but not so slow that it is excluded.
+std::string Primary::describe_commit_delay() const {
+  const Duration threshold = slow_commit_timeout_count * core_.timeouts.get_timeout();
+  if (core_.get_time() - delay_sample_time_ < threshold) {
+    return {};
+  }
+  if (store_.get_durable_lsn() < delay_sample_lsn_) {
+    return "commits are slow: they wait for this target's disk";
+  }
+  for (const auto& link : links_) {
+    if (link->get_commit_limit() < delay_sample_lsn_) {
+      return fmt::format("commits are slow: they wait for the disk of {}, or for the link to it",
+                         core_.get_target_name(link->get_peer()));
+    }
+  }
+  return {};
+}
+
 void Primary::fill_report(ShardReport& report) const {
   report.role = service_ ? ReplicaRole::primary : ReplicaRole::waiting;
   report.change = get_change();
@@ -329,6 +363,8 @@ void Primary::fill_report(ShardReport& report) const {
   } else if (!may_raise_quota()) {
     report.waiting_reason =
         "writes of new blocks beyond the quota wait until one target is in sync for every shard";
+  } else {
+    report.waiting_reason = describe_commit_delay();
   }
   for (const auto& link : links_) {
     if (report.waiting_reason.empty()) {

@@ -59,7 +59,7 @@ class Primary final : public PrimaryLog {
     // I16: the process whose log the link has verified. The link may reconnect to a later one, with
     // an old disk, while the request is pending.
     Incarnation peer_incarnation{};
-    TimePoint start_time;
+    TimePoint start_time;  // Of the drain, and then of the request.
     bool is_requested = false;
   };
 
@@ -73,6 +73,8 @@ class Primary final : public PrimaryLog {
   // Another in-sync target is in sync for every shard, and this one is not.
   bool is_joiner() const;
   uint64_t get_quota_limit() const;
+  uint64_t get_obtainable_block_count() const;
+  uint64_t get_joiner_capacity_deficit() const;
   bool is_quota_record_committed() const;
   bool is_quota_limited_by_own_resync() const;
   void append_quota(ShardQuota quota);
@@ -82,6 +84,7 @@ class Primary final : public PrimaryLog {
   void end_hand_over();
   void update_pause();
   std::optional<ShardChange> get_change() const;
+  std::string describe_commit_delay() const;
 
   ReplicaCore& core_;
   ShardStore& store_;
@@ -98,13 +101,17 @@ class Primary final : public PrimaryLog {
   ShippingState shipping_;
   uint64_t uncommitted_bytes_ = 0;
   std::optional<TimePoint> commit_stall_start_;  // Sampled at ticks.
-  std::vector<TargetId> fully_synced_targets_;   // In sync for this shard and every other.
-  std::optional<uint64_t> requested_quota_;      // Until the service is answered.
-  Lsn quota_lsn_ = 0;                            // Of the last quota record of this shard epoch.
+  // A position that was the end of the log at `delay_sample_time_`, until it is committed.
+  Lsn delay_sample_lsn_ = 0;
+  TimePoint delay_sample_time_ = core_.get_time();
+  std::vector<TargetId> fully_synced_targets_;  // In sync for this shard and every other.
+  std::optional<uint64_t> requested_quota_;     // Until the service is answered.
+  Lsn quota_lsn_ = 0;                           // Of the last quota record of this shard epoch.
   std::vector<std::unique_ptr<BackupLink>> links_;
   std::optional<FloorClient> floor_client_;  // While this is the only in-sync target.
 
   std::optional<HandOver> hand_over_;
+  TimePoint hand_over_end_time_;
   bool has_tried_final_hand_over_ = false;
   bool is_paused_ = false;
   FencingReport fencing_report_;

@@ -46,8 +46,30 @@ uint64_t Primary::get_quota_limit() const {
   return limit;
 }
 
-uint64_t Primary::get_unassigned_block_count() const {
+uint64_t Primary::get_obtainable_block_count() const {
   return subtract_saturating(get_quota_limit(), std::max(get_quota(), get_live_block_count()));
+}
+
+// By how much the store of a joiner is smaller. Zero if it cannot hold the live blocks anyway.
+uint64_t Primary::get_joiner_capacity_deficit() const {
+  uint64_t deficit = 0;
+  for (const auto& link : links_) {
+    const std::optional<uint64_t> peer_capacity = link->get_data_capacity();
+    if (!peer_capacity || is_fully_synced(link->get_peer()) != is_joiner()) {
+      continue;
+    }
+    const uint64_t own_capacity = store_.get_data_capacity();
+    const uint64_t joiner_capacity = is_joiner() ? own_capacity : *peer_capacity;
+    if (core_.conditions.count_live_data_blocks() <= joiner_capacity) {
+      deficit = std::max(deficit, std::max(own_capacity, *peer_capacity) - joiner_capacity);
+    }
+  }
+  return deficit;
+}
+
+// The service derives headroom and credit from this, which must not keep a joiner out.
+uint64_t Primary::get_unassigned_block_count() const {
+  return subtract_saturating(get_obtainable_block_count(), get_joiner_capacity_deficit());
 }
 
 bool Primary::has_space_for(const WriteBlocks& write) const {
@@ -73,7 +95,7 @@ bool Primary::has_space_for(const WriteBlocks& write) const {
       add_new_blocks(*uncommitted);
     }
   }
-  return new_blocks.size() <= free_count + get_unassigned_block_count();
+  return new_blocks.size() <= free_count + get_obtainable_block_count();
 }
 
 void Primary::request_quota(uint64_t block_count) {

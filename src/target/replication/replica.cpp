@@ -269,6 +269,11 @@ void Replica::fill_backup_report(ShardReport& report) {
   } else if (session_) {
     report.role = ReplicaRole::backup;
     last_session_error_.clear();
+    if (session_->has_connection_failed()) {
+      report.waiting_reason =
+          fmt::format("cannot connect to {}, so no shard is handed over to this target",
+                      core_.get_target_name(primary));
+    }
     if (core_.timeouts.is_peer_silent(last_primary_contact_)) {
       report.change = core_.make_exclusion(primary, ExclusionReason::peer_silent);
     }
@@ -281,6 +286,7 @@ void Replica::publish_report() {
   core_.conditions.stale.set_membership(
       core_.shard,
       !core_.view || (core_.is_self_in_sync() && core_.get_disk_state() == DiskState::stale));
+  core_.conditions.live_block_counts[to_integer(core_.shard)] = core_.store.get_live_block_count();
   const ShardState& state = core_.store.get_appended_state();
   const uint64_t data_block_count =
       core_.store.get_live_block_count() - core_.store.get_stamp_block_count();

@@ -71,7 +71,8 @@ ReplicaStatus ReplicaCore::make_status() const {
           .durable_lsn = std::min(store.get_durable_lsn(), state.position.lsn),
           .committed_lsn = store.get_committed_state().position.lsn,
           .resync_cursor = get_resync_cursor(),
-          .needs_full_copy = must_stage_in_memory};
+          .needs_full_copy = must_stage_in_memory,
+          .data_capacity = store.get_data_capacity()};
 }
 
 }  // namespace fencevol

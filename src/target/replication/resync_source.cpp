@@ -39,13 +39,13 @@ Bytes select_blocks(const BlockData& contents, const BlockMask& selection) {
 
 }  // namespace
 
-ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, ResyncCursor cursor,
-                           Callback<const PeerRequest&> send_request)
+ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, BacklogLimiter& limiter,
+                           ResyncCursor cursor, Callback<const PeerRequest&> send_request)
     : core_(core),
       repairer_(repairer),
+      limiter_(limiter),
       send_request_(std::move(send_request)),
       cursor_(std::move(cursor)),
-      limiter_(core),
       copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
   start_pass(cursor_.discard_lsn < get_committed_lsn() ? Pass::discards : Pass::stamps);
   save_cursor();  // It replaces a cursor that this session does not continue.

@@ -30,8 +30,8 @@ namespace fencevol {
 class ResyncSource {
  public:
   // The joiner has what `cursor` states.
-  ResyncSource(ReplicaCore& core, BlockRepairer& repairer, ResyncCursor cursor,
-               Callback<const PeerRequest&> send_request);
+  ResyncSource(ReplicaCore& core, BlockRepairer& repairer, BacklogLimiter& limiter,
+               ResyncCursor cursor, Callback<const PeerRequest&> send_request);
 
   // Call in log order, once the store has committed the record.
   void forward_record(const RecordHeader& header, ByteView data);
@@ -88,6 +88,7 @@ class ResyncSource {
 
   ReplicaCore& core_;
   BlockRepairer& repairer_;
+  BacklogLimiter& limiter_;
   Callback<const PeerRequest&> send_request_;
   ResyncCursor cursor_;  // At the start of the current passes.
   TimePoint save_time_ = core_.get_time();
@@ -95,7 +96,6 @@ class ResyncSource {
   bool is_suspended_ = false;
   Pass pass_{};
   CopyPacer pacer_;
-  BacklogLimiter limiter_;
   std::optional<ExtentIndex> next_scan_start_;
   std::deque<BlockSet> scanned_extents_;  // With the blocks that the pass considers.
   bool is_comparing_lists_ = false;       // In the current pass.

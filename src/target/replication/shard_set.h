@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -31,7 +32,11 @@ class ShardSet {
 
 struct ShardConditions {
   explicit ShardConditions(size_t shard_count)
-      : stale(shard_count, true), lagging(shard_count, false) {}
+      : stale(shard_count, true), lagging(shard_count, false), live_block_counts(shard_count) {}
+
+  uint64_t count_live_data_blocks() const {
+    return std::accumulate(live_block_counts.begin() + 1, live_block_counts.end(), uint64_t{0});
+  }
 
   // In sync, but with an old copy on this disk. While there is one, the current disk may still be
   // put back. No other shard may then continue alone on the old disk, or neither would be complete.
@@ -39,6 +44,7 @@ struct ShardConditions {
   ShardSet stale;
   // The sources of resyncs that take turns (backlog_limiter.h).
   ShardSet lagging;
+  std::vector<std::atomic<uint64_t>> live_block_counts;  // At each shard's last report.
 };
 
 }  // namespace fencevol

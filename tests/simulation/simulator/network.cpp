@@ -95,6 +95,10 @@ void SimulatedNetwork::reset_connections(const SimulatedMachine& first,
 std::unique_ptr<Stream> SimulatedNetwork::connect_remote(SimulatedLoop& loop,
                                                          const Endpoint& endpoint) {
   SimulatedMachine* machine = resolve_address(endpoint.address);
+  if (machine != nullptr &&
+      get_link(loop.get_process().get_machine(), *machine).refuses_connections) {
+    return open_connection(loop, *machine, {}, false);
+  }
   return open_connection(loop, machine != nullptr ? *machine : loop.get_process().get_machine(),
                          {endpoint.address, endpoint.channel}, false);
 }

@@ -23,7 +23,8 @@ struct LinkConditions {
 struct Link {
   LinkConditions conditions;
   bool is_cut = false;
-  Duration busy_until{};  // When the data that was sent so far has been serialized.
+  bool refuses_connections = false;  // Those that the source opens.
+  Duration busy_until{};             // When the data that was sent so far has been serialized.
   uint64_t sent_bytes = 0;
 };
 
