@@ -19,6 +19,7 @@ from store_files import (
     wait_for_reason,
     write_bytes_at,
 )
+from test_force import force_target
 
 LOSSES = {
     "unlinked": lambda path: path.unlink(),
@@ -61,6 +62,26 @@ def test_target_notices_that_its_device_has_shrunk(unstarted_cluster):
         resize_loop_device(device, image, 48 * MIB)
         wait_for_exit(cluster.targets[1])
         assert cluster.get_status()["health"] == "degraded"
+
+
+def test_truncated_store_destroys_nothing_on_its_peer(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=["target.cache_size=0"])
+    target, peer = cluster.targets
+    host = cluster.hosts[0]
+    disk = cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 2M", "flush")
+    stop_second_target(cluster)
+    run_qemu_io(host, disk, "write -P 2 8M 4k", "flush")
+    host.stop_process()
+    os.truncate(get_store_path(target), 0)
+    wait_until(lambda: "force the peer" in cluster.run_cli("status"), "status names the remedy")
+    peer.start_process()
+    wait_until(lambda: "is readable" in cluster.run_cli("status"), "the resync waits")
+    target.kill_process()
+    force_target(cluster, peer)
+    host.start_process()
+    run_qemu_io(host, disk, "read -P 1 0 2M")
 
 
 def test_only_current_copy_is_kept_until_the_peer_has_it(cluster):

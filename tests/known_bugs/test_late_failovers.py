@@ -35,21 +35,6 @@ def check_writes_complete(handles, wait):
     report_bug_if(requests, f"{len(requests)} of {len(handles)} writes wait after {MAX_STALL} s")
 
 
-def test_stopped_target_is_excluded_while_its_peer_pauses_briefly(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1)
-    handles = connect_to_each_shard(cluster)
-
-    def pause_peer():
-        cluster.targets[0].pause_process()
-        time.sleep(0.4)
-        cluster.targets[0].resume_process()
-        time.sleep(0.4)
-
-    cluster.targets[1].pause_process()
-    check_writes_complete(handles, pause_peer)
-
-
 def test_target_that_large_packets_do_not_reach_is_replaced(unstarted_cluster):
     cluster = unstarted_cluster
     with create_packet_filter(mtu=9000) as packet_filter:

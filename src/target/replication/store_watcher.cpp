@@ -9,6 +9,15 @@ namespace {
 // Longer than the longest delay between two attempts of compaction to read a block.
 constexpr Duration read_error_report_time = 15s;
 
+// A truncated or overwritten store may no longer have the data that its peer lacks.
+std::string describe_remedy(const Error& loss) {
+  const std::string remedy = "; do not stop it: it exits once its peer has all data";
+  return loss.code != ErrorCode::corruption
+             ? remedy
+             : remedy +
+                   ". If the resync waits for an unreadable extent, stop it and force the peer";
+}
+
 }  // namespace
 
 StoreWatcher::StoreWatcher(const NodeContext& context, TargetMember& member, Store& store)
@@ -26,9 +35,7 @@ StoreWatcher::StoreWatcher(const NodeContext& context, TargetMember& member, Sto
 Status StoreWatcher::check_store() {
   Status status = add_error_context("its store is lost", store_.check_presence());
   const StoreState state = status ? StoreState::open : StoreState::lost;
-  report_.problem =
-      status ? ""
-             : status.error().message + "; do not stop it: it exits once its peer has all data";
+  report_.problem = status ? "" : status.error().message + describe_remedy(status.error());
   if (std::exchange(report_.state, state) != state) {
     log_warning("{}", status ? "its store is at its path again" : report_.problem);
   }

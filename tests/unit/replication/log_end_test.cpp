@@ -161,8 +161,15 @@ TEST_P(LogEndFault, SalvagedLogServesOnlyAfterAnOverride) {
   cut_power();
   cluster_.get_machine(1).get_disk().erase_files();
   const std::vector<uint64_t> offsets = list_last_headers(0);
-  for (const uint64_t offset : std::span(offsets).first(offsets.size() - 1)) {
-    get_file(0).write_pages(offset, Bytes(block_size), WriteMode::durable);
+  for (size_t index = 0; index + 1 < offsets.size(); ++index) {
+    Bytes header(batch_header_size);
+    Bytes next_header(batch_header_size);
+    get_file(0).read_bytes(offsets[index], header);
+    get_file(0).read_bytes(offsets[index + 1], next_header);
+    // Only the copy of its first header shows that a segment belongs to the log.
+    if (header != next_header) {
+      get_file(0).write_pages(offsets[index], Bytes(block_size), WriteMode::durable);
+    }
   }
   cluster_.start_target(0);
   cluster_.start_target(1);
