@@ -1,5 +1,7 @@
 """What the single-writer policy remembers about a client before its first write."""
 
+import contextlib
+
 import nbd
 import pytest
 
@@ -86,3 +88,18 @@ def test_stale_client_is_granted_no_lock(host, disk):
         run_qemu_io(host, disk, "write 0 512")
         with pytest.raises(LibraryError, match="STALE"):
             older.acquire_lock(0, 1)
+
+
+@pytest.mark.parametrize("source_index", [0, 1])
+def test_migration_keeps_the_protection_against_a_second_start(shared_cluster, disk, source_index):
+    hosts = shared_cluster.hosts
+    with contextlib.ExitStack() as stack:
+        vms = [stack.enter_context(Vm(host, disk)) for host in hosts[:2]]
+        destination = stack.enter_context(Vm(hosts[2], disk, *INCOMING))
+        source = vms.pop(source_index)
+        assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
+        source.process.kill()
+        source.process.wait()
+        run_qemu_io(hosts[0], disk, "read 0 512")  # Its open waits for the source's close.
+        assert vms[0].run_request("write -f -P 1 4k 4k")
+        assert not destination.run_request("write -f -P 2 4k 4k")

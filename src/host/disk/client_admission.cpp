@@ -20,6 +20,15 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
                            host != nullptr ? host->name : "a host", shared_policy_hint);
     }
   }
+  // If a VM has written, every other one that could be the source is stale.
+  if (traits.is_vm && traits.may_be_migration && is_new_client_ &&
+      gate_->record_.policy == DiskPolicy::single_writer) {
+    const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
+    if (!has_writer) {
+      state_->has_ambiguous_source =
+          co_await gate_->claims_.has_several_older_claims(ClaimKind::vm, state_->open_number);
+    }
+  }
   update_staleness();
   // Also under the shared policy, which can change while the client is idle.
   if (traits.is_vm) {

@@ -42,9 +42,23 @@ std::shared_ptr<ClientClaims::Claim> ClientClaims::add_claim(ClaimKind kind, uin
   return claim;
 }
 
+// Bisects the open numbers until both halves have a claim.
+Task<bool> ClientClaims::has_several_older_claims(ClaimKind kind, uint64_t open_number) {
+  for (uint64_t begin = 0, end = open_number; end - begin > 1;) {
+    const uint64_t middle = begin + (end - begin) / 2;
+    const bool has_lower = co_await has_claim(kind, begin, middle);
+    const bool has_upper = co_await has_claim(kind, middle, end);
+    if (has_lower == has_upper) {
+      co_return has_lower;
+    }
+    (has_lower ? end : begin) = middle;
+  }
+  co_return false;
+}
+
 // The lock is shared, so that two concurrent calls do not conflict.
-Task<bool> ClientClaims::has_older_claim(ClaimKind kind, uint64_t open_number) {
-  const AdvisoryLock lock{resource_, get_claim_offset(kind, 0), get_claim_offset(kind, open_number),
+Task<bool> ClientClaims::has_claim(ClaimKind kind, uint64_t begin, uint64_t end) {
+  const AdvisoryLock lock{resource_, get_claim_offset(kind, begin), get_claim_offset(kind, end),
                           LockMode::shared};
   AdvisoryLockGuard guard;
   const bool is_granted = co_await guard.acquire(volume_, lock, false);

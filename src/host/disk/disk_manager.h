@@ -59,6 +59,8 @@ struct WriterState {
   uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
   ReadSet reads;               // Until `has_written`.
   uint64_t open_revision = 0;  // WriterRecord::revision at the first open; zero if it is unknown.
+  // A migration's destination that found several VMs, so that any writer may not be its source.
+  bool has_ambiguous_source = false;
 };
 
 struct AllocationRun {

@@ -32,8 +32,9 @@ bool ReadSet::apply_migration_rules(uint64_t offset, ByteView content) {
   if (!is_first_sector(offset, content.size())) {
     return false;
   }
-  if (is_qcow2_header(content)) {
-    // QEMU reads the header only when it opens or activates the image, with empty caches.
+  if (content.size() < sector_size && is_qcow2_header(content)) {
+    // QEMU reads the header only when it opens or activates the image, with empty caches. A guest
+    // cannot read less than a sector.
     increment_counter<"disk.read_set_cleared">();
     clear_reads();
     return false;

@@ -239,7 +239,7 @@ Task<Status> WriterPermit::run_header_update(Task<Status> update) {
 
 bool WriterPermit::has_lost_snapshot() const {
   const WriterRecord& record = gate_->record_;
-  if (traits_.is_booted_vm()) {
+  if (traits_.is_booted_vm() || state_->has_ambiguous_source) {
     return record.get_foreign_revision(state_->open_number) > state_->open_revision;
   }
   return traits_.needs_snapshot &&

@@ -47,6 +47,15 @@ TEST(ReadSetTest, OnlyAShortReadOfAQcow2HeaderClearsIt) {
   EXPECT_EQ(reads.barrier_revision, 0U);
 }
 
+TEST(ReadSetTest, AGuestsReadOfASectorWithTheQcow2MagicKeepsIt) {
+  Bytes sector{'Q', 'F', 'I', 0xfb};
+  sector.resize(512);
+  ReadSet reads;
+  EXPECT_TRUE(try_add_read(reads, 4096, sector));
+  EXPECT_TRUE(try_add_read(reads, 0, sector));
+  EXPECT_EQ(reads.get_entries().size(), 2U);
+}
+
 // As the superblock of ext4.
 TEST(ReadSetTest, DistinguishesBlocksThatEndInTheirOwnCrc32c) {
   ReadSet reads;
