@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/log.h"
+#include "runtime/argument_reader.h"
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/mount_points.h"
 #include "runtime/file/system_files.h"
@@ -155,6 +156,11 @@ class UringRuntime final : public SystemRuntime {
     return read_process_arguments(process);
   }
 
+  std::optional<std::vector<std::string>> poll_process_arguments(
+      const ProcessIdentity& process) override {
+    return argument_reader_.poll_arguments(process);
+  }
+
   Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const override {
     return read_parent_process(process);
   }
@@ -267,6 +273,7 @@ class UringRuntime final : public SystemRuntime {
   Reactor* main_reactor_ = nullptr;
   EventLoop* main_loop_ = nullptr;
   BootId boot_id_{};
+  ArgumentReader argument_reader_;
   ProcessIdentity identity_;
   FileTable files_;
   std::unique_ptr<Network> network_;

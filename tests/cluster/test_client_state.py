@@ -1,12 +1,15 @@
 """What the single-writer policy remembers about a client before its first write."""
 
 import contextlib
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
 
 from clients import QemuClient, open_disk, run_qemu_io
-from harness import MIB, wait_until
+from harness import MIB, run_command, wait_until
 from library import Disk, LibraryError
 from test_monitoring import fetch_metrics, get_values
 from test_second_starts import INCOMING, REFUSAL, Vm, start_refused_vm
@@ -103,3 +106,31 @@ def test_migration_keeps_the_protection_against_a_second_start(shared_cluster, d
         run_qemu_io(hosts[0], disk, "read 0 512")  # Its open waits for the source's close.
         assert vms[0].run_request("write -f -P 1 4k 4k")
         assert not destination.run_request("write -f -P 2 4k 4k")
+
+
+def test_process_that_reopens_at_once_is_a_new_client(host, disk):
+    with Disk(host, disk) as first_handle, QemuClient(host, disk, 0) as writer:
+        assert writer.run_request("write 0 8M")  # The close must flush it.
+        first_handle.close_handle()
+        with Disk(host, disk) as second_handle:
+            second_handle.write_bytes(0, b"data")
+
+
+def test_blocked_read_of_a_command_line_delays_no_other_client(cluster):
+    """The tracer holds the host's open of this process's /proc/PID/cmdline."""
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    log_path = cluster.scratch_directory / "strace.log"
+    path = f"/proc/{os.getpid()}/cmdline"
+    command = ["strace", "-f", "-p", str(host.get_pid()), "-o", log_path, "-P", path]
+    command += ["--trace=openat", "--inject=openat:delay_enter=1000s"]
+    with ThreadPoolExecutor() as executor:
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+            try:
+                assert b"attached" in tracer.stderr.readline()
+                blocked_open = executor.submit(Disk, host, disk)
+                wait_until(lambda: path in log_path.read_text(), "the host reads the command line")
+                run_command("qemu-io", "-f", "raw", "-c", "read 0 4k", host.get_uri(disk), timeout=30)
+                assert not blocked_open.done()
+            finally:
+                tracer.kill()
+        blocked_open.result().close_handle()

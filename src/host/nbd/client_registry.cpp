@@ -154,7 +154,7 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
   if (untrusted_processes_.contains(client)) {
     return make_error(ErrorCode::stale,
                       "process {} is stale for disk '{}': it may have been a client when this host "
-                      "lost its client registry; restart the process",
+                      "lost its client registry, or has filled it; restart the process",
                       client.pid, disk.name);
   }
   const uint32_t name_checksum = compute_name_checksum(disk.name);
@@ -201,10 +201,10 @@ size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t 
   return record == records_.end() ? 0 : record->second.handle_count;
 }
 
-std::optional<ProcessIdentity> ClientRegistry::find_forking_proxy(
+std::optional<ProcessIdentity> ClientRegistry::find_parent_process(
     const ProcessIdentity& client) const {
   const Result<ProcessIdentity> parent = context_.runtime.get_parent_process(client);
-  return parent && get_client_traits(*parent).is_proxy ? std::optional(*parent) : std::nullopt;
+  return parent ? std::optional(*parent) : std::nullopt;
 }
 
 bool ClientRegistry::has_suspended_clients() const {
@@ -255,6 +255,12 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
   if (!records_.contains({client, disk.id})) {
     if (records_.size() >= capacity_) {
       remove_exited_clients();
+    }
+    if (records_.size() >= capacity_) {
+      merge_stale_records();
+      if (Status status = check_client(client, disk); !status) {
+        return status;
+      }
     }
     if (records_.size() >= capacity_) {
       return make_error(ErrorCode::busy, "the client registry has its maximum of {} records",
@@ -353,6 +359,22 @@ size_t ClientRegistry::mark_clients_stale(ClientState state) {
     }
   }
   return count;
+}
+
+void ClientRegistry::merge_stale_records() {
+  std::map<ProcessIdentity, size_t> counts;
+  for (const auto& [key, record] : records_) {
+    counts[key.first] += record.state == ClientState::stale ? 1 : 0;
+  }
+  const auto largest =
+      std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+  if (largest == counts.end() || largest->second <= 1) {
+    return;
+  }
+  untrusted_processes_.add_processes({.processes = {largest->first}});
+  std::erase_if(records_, [&](const auto& entry) {
+    return entry.first.first == largest->first && entry.second.state == ClientState::stale;
+  });
 }
 
 void ClientRegistry::remove_exited_clients() {

@@ -51,11 +51,16 @@ class ClientRegistry {
   WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
   size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
-  ClientTraits get_client_traits(const ProcessIdentity& client) const {
-    return classify_client(context_.runtime.get_process_arguments(client));
+  // As Runtime::poll_process_arguments().
+  std::optional<ClientTraits> poll_client_traits(const ProcessIdentity& client) const {
+    const auto arguments = context_.runtime.poll_process_arguments(client);
+    return arguments ? std::optional(classify_client(*arguments)) : std::nullopt;
   }
-  // Returns the process that forks the proxy `client` for each connection, if there is one.
-  std::optional<ProcessIdentity> find_forking_proxy(const ProcessIdentity& client) const;
+  std::optional<ProcessIdentity> find_parent_process(const ProcessIdentity& client) const;
+  bool is_client_alive(const ProcessIdentity& client) const {
+    return context_.runtime.is_process_alive(client);
+  }
+  EventLoop& get_loop() const { return context_.loop; }
   bool has_suspended_clients() const;
   // Returns the unreleased ones whose disk is among `disks`, under the name that they would
   // reconnect to.
@@ -113,6 +118,8 @@ class ClientRegistry {
   // Returns the processes of which the registry may lack a record.
   ProcessSet find_unrecorded_clients(const ClientEvidence& evidence) const;
   size_t mark_clients_stale(ClientState state);
+  // Makes the process with the most stale records untrusted, if that frees more than one.
+  void merge_stale_records();
 
   const NodeContext context_;
   const size_t capacity_;

@@ -4,6 +4,11 @@
 #include "base/log.h"
 
 namespace fencevol::nbd {
+namespace {
+
+constexpr Duration traits_poll_interval = 5ms;
+
+}  // namespace
 
 DiskSession::DiskSession(ClientRegistry& registry, RegistryCommitter& committer,
                          TrafficRecorder& recorder, Result<ProcessIdentity> client,
@@ -24,8 +29,13 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
                          client_.error().message);
   }
   disks_ = &disks;
-  const ClientTraits traits = registry_.get_client_traits(*client_);
-  forking_proxy_ = traits.is_proxy ? registry_.find_forking_proxy(*client_) : std::nullopt;
+  const ClientTraits traits = co_await read_traits(*client_);
+  forking_proxy_ = traits.is_proxy ? registry_.find_parent_process(*client_) : std::nullopt;
+  if (forking_proxy_) {
+    if (const ClientTraits parent = co_await read_traits(*forking_proxy_); !parent.is_proxy) {
+      forking_proxy_.reset();
+    }
+  }
 
   // A stale client is refused before the open, which other hosts would count as a foreign open.
   const Result<DiskInfo> disk = co_await await_callback<Result<DiskInfo>>(
@@ -37,12 +47,10 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
     co_return status;
   }
 
-  // A copy, because the close of the client's previous connection may remove the record.
-  const WriterState* state = registry_.find_writer_state(*client_, disk->id);
-  const auto earlier_state = state == nullptr ? std::nullopt : std::optional(*state);
+  const bool is_reopen = registry_.find_writer_state(*client_, disk->id) != nullptr;
   auto handle = co_await await_callback<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
     const auto is_client_closed = [this] { return is_client_closed_(); };
-    if (earlier_state) {
+    if (is_reopen) {
       disks.reopen_disk(*disk, is_client_closed, std::move(done));
     } else {
       disks.open_disk(name, is_client_closed, std::move(done));
@@ -55,6 +63,12 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
 
   // During the open, another host may have opened the disk, or the name may have changed its disk.
   Status status = co_await check_open(handle_->get_info());
+  // The open has waited for the client's closed connections. If none remains, the client is new.
+  if (status && is_reopen && registry_.find_writer_state(*client_, disk->id) == nullptr) {
+    increment_counter<"nbd.reopen_became_open">();
+    co_await close_handle();
+    co_return co_await open_disk(disks, std::move(name));
+  }
   if (status) {
     status = add_handles(handle_->get_info());
   }
@@ -62,7 +76,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
     co_await close_handle();
     co_return status;
   }
-  restore_writer_state(handle_->get_info().id == disk->id ? earlier_state : std::nullopt);
+  handle_->track_writer(*registry_.find_writer_state(*client_, handle_->get_info().id));
   status = registry_.check_client(*client_, handle_->get_info());
   if (status) {
     status = co_await await_callback<Status>(
@@ -92,14 +106,13 @@ Status DiskSession::add_handles(const DiskInfo& disk) {
   return status;
 }
 
-void DiskSession::restore_writer_state(const std::optional<WriterState>& earlier_state) {
-  WriterState& state = *registry_.find_writer_state(*client_, handle_->get_info().id);
-  if (state.open_number == 0 && earlier_state) {
-    // The closed connection may have written since the copy, and so outdated its own reads.
-    state = {earlier_state->open_number, earlier_state->has_written, earlier_state->is_superseded};
-    state.open_revision = earlier_state->open_revision;
+// The read of a command line waits for as long as its process locks its memory map.
+Task<ClientTraits> DiskSession::read_traits(ProcessIdentity process) {
+  std::optional<ClientTraits> traits;
+  while (!(traits = registry_.poll_client_traits(process)) && !is_client_closed_()) {
+    co_await sleep_for(registry_.get_loop(), traits_poll_interval);
   }
-  handle_->track_writer(state);
+  co_return traits.value_or(ClientTraits{});
 }
 
 Task<> DiskSession::close_disk(CloseReason reason) {

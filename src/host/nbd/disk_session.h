@@ -44,8 +44,8 @@ class DiskSession {
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
   Status add_handles(const DiskInfo& disk);
-  // Requires that the handle is in the registry.
-  void restore_writer_state(const std::optional<WriterState>& earlier_state);
+  // Returns the default if the client closes first.
+  Task<ClientTraits> read_traits(ProcessIdentity process);
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
   Task<> close_handle();
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -105,6 +106,11 @@ class Runtime {
   // Returns the command line of `process`; empty if it cannot be read.
   virtual std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const = 0;
 
+  // The same without blocking: returns nothing while the read, which it starts, is still running.
+  virtual std::optional<std::vector<std::string>> poll_process_arguments(
+      const ProcessIdentity& process) {
+    return get_process_arguments(process);
+  }
   virtual Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const {
     return make_error(ErrorCode::not_found, "process {} has no parent", process.pid);
   }

@@ -85,6 +85,14 @@ TEST_F(ClientRegistryTest, RecyclesOnlyTheSlotsOfExitedProcesses) {
   EXPECT_FALSE(registry->check_client(second, disk));
 }
 
+TEST_F(ClientRegistryTest, StaleRecordsOfOneProcessDoNotExcludeOthers) {
+  const ProcessIdentity client = start_client();
+  ASSERT_TRUE(registry->add_handle(client, {.id = 2, .name = "other"}));
+  EXPECT_EQ(registry->mark_open_clients_stale(), capacity);
+  EXPECT_TRUE(registry->add_handle(start_process().get_identity(), disk));
+  EXPECT_FALSE(registry->check_client(client, disk));
+}
+
 TEST_F(ClientRegistryTest, KeepsTheRecordOfAnExitedProcessUntilItsHandleIsClosed) {
   SimulatedProcess& client = start_process();
   ASSERT_TRUE(registry->add_handle(client.get_identity(), disk));
