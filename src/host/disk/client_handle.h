@@ -21,6 +21,7 @@ class ClientHandle final : public DiskHandle {
   const DiskInfo& get_info() const override { return info_; }
   void track_writer(WriterState& state) override { permit_.track_writer(state); }
   void admit_client(ClientTraits traits, Callback<Status> done) override;
+  void record_dropped_reply() override { permit_.record_dropped_reply(); }
   Status check_staleness() const override {
     return permit_.is_stale() ? permit_.make_superseded_error() : Status{};
   }

@@ -41,11 +41,15 @@ struct WriterState {
   // Values of `is_superseded`, besides 1.
   static constexpr uint32_t refused_by_claim = 2;
   static constexpr uint32_t header_lost = 3;
+  static constexpr uint32_t reply_dropped = 4;
 
   // Requires `is_superseded`.
   std::string_view get_stale_reason() const {
     if (is_superseded == refused_by_claim) {
       return "a VM or another writer was using it when this client wrote";
+    }
+    if (is_superseded == reply_dropped) {
+      return "it did not read the reply to a write while its host stopped";
     }
     if (is_superseded == header_lost) {
       return "its header, which names the writer, is lost";
@@ -91,6 +95,9 @@ class DiskHandle {
   virtual void track_writer(WriterState& state) = 0;
   // Call it after track_writer(), as the first operation. Fails for the second start of a VM.
   virtual void admit_client(ClientTraits traits, Callback<Status> done) = 0;
+  // Makes the client of a shared disk stale. It would repeat the modification after its reconnect,
+  // over the later writes of others.
+  virtual void record_dropped_reply() {}
   // Fails if the single-writer policy has made the client stale.
   virtual Status check_staleness() const { return {}; }
 

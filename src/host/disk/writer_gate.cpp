@@ -126,6 +126,16 @@ tl::unexpected<Error> WriterPermit::make_superseded_error() const {
                     state_->get_stale_reason(), hint);
 }
 
+void WriterPermit::record_dropped_reply() {
+  if (gate_->record_.policy == DiskPolicy::shared && !is_stale()) {
+    increment_counter<"disk.stale_after_dropped_reply">();
+    state_->is_superseded = WriterState::reply_dropped;
+    for (WriterPermit* permit : gate_->permits_) {
+      permit->update_staleness();
+    }
+  }
+}
+
 bool WriterPermit::is_awaiting_record() const {
   return gate_->is_record_outdated_ && !is_stale();
 }

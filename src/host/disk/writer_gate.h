@@ -73,6 +73,8 @@ class WriterPermit {
   // As DiskHandle::admit_client(). Call it within an operation.
   Task<Status> admit_client(ClientTraits traits);
   void release_claims() { claims_ = {}; }
+  // As DiskHandle::record_dropped_reply().
+  void record_dropped_reply();
   void close_permit() {
     is_closed_ = true;
     release_claims();

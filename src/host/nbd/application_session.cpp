@@ -9,6 +9,7 @@ namespace {
 
 // The state of an operation here and in the lower layers, besides its payload.
 constexpr size_t operation_overhead = 1024;
+constexpr Duration exit_check_interval = 1s;
 
 }  // namespace
 
@@ -182,6 +183,10 @@ void ApplicationSession::renew_promise() {
     send_promise_chunk(socket_, promise);
   }
   promise_timer_->start(limits_.promise_interval);
+  if (const TimePoint now = recorder_.get_time(); now >= next_exit_check_time_) {
+    next_exit_check_time_ = now + exit_check_interval;
+    control_.close_if_client_exited();
+  }
 }
 
 void ApplicationSession::send_result(uint64_t cookie, const Result<uint64_t>& result) {

@@ -69,6 +69,7 @@ class ApplicationSession {
   uint64_t next_operation_number_ = 0;
   std::optional<Duration> longest_renewal_;  // The time that a just renewed lease had left.
   TimePoint promise_end_;
+  TimePoint next_exit_check_time_;
   std::unique_ptr<Timer> promise_timer_;
 };
 

@@ -66,6 +66,9 @@ void ClientConnection::on_close(const Error& /*error*/) {
 
 void ClientConnection::on_drain() {
   socket_.release_sent_output();
+  if (transmission_) {
+    transmission_->on_output_sent();
+  }
   if (handshake_ || state_ != State::serving || !transmission_->is_accepting_input()) {
     schedule_progress();
   }
@@ -80,6 +83,14 @@ void ClientConnection::start_close() {
     transmission_->stop_requests();
   }
   schedule_progress();
+}
+
+void ClientConnection::close_if_client_exited() {
+  if (!server_.registry->is_client_alive(session_.get_client())) {
+    increment_counter<"nbd.lock_holder_exited">();
+    has_timed_out_ = true;  // The promise is kept, in case that other process uses the handle.
+    abort_connection();
+  }
 }
 
 void ClientConnection::log_client_error(const Error& error) {
@@ -158,6 +169,11 @@ void ClientConnection::continue_close() {
   if (is_busy || !close_task_.is_empty()) {
     return;
   }
+  // Whether the client may resume depends on whether it gets these replies.
+  if (state_ == State::closing_for_clean_stop && transmission_ && socket_.has_queued_output() &&
+      transmission_->has_unanswered_modification()) {
+    return;
+  }
   if (session_.get_handle() != nullptr) {
     close_task_.spawn(close_disk());
   } else if (!socket_.has_queued_output()) {
@@ -199,6 +215,10 @@ void ClientConnection::abort_connection() {
 void ClientConnection::on_timeout() {
   if (state_ != State::serving) {
     increment_counter<"nbd.close_timeout">();
+    if (state_ == State::closing_for_clean_stop && transmission_ &&
+        session_.get_handle() != nullptr && transmission_->has_unanswered_modification()) {
+      session_.get_handle()->record_dropped_reply();
+    }
     has_timed_out_ = true;
     abort_connection();
   } else if (!handshake_->is_waiting_for_client() && !socket_.is_peer_closed()) {

@@ -51,6 +51,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
 
   void schedule_progress() override { progress_timer_->start_unless_pending(0s); }
   void start_close() override;
+  void close_if_client_exited() override;
   void log_client_error(const Error& error) override;
 
   size_t consume_input(ByteView data);

@@ -162,6 +162,11 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
        position != records_.end() && position->first.first == client; ++position) {
     const Record& record = position->second;
     const bool is_same_disk = position->first.second == disk.id;
+    if (is_same_disk && record.writer.is_superseded == WriterState::reply_dropped) {
+      return make_error(ErrorCode::stale,
+                        "process {} is stale for disk '{}': {}; restart the process", client.pid,
+                        disk.name, record.writer.get_stale_reason());
+    }
     if (is_same_disk && record.writer.is_superseded != 0) {
       return make_error(ErrorCode::stale,
                         "process {} is stale for the single-writer disk '{}': {}; stop the process",

@@ -11,6 +11,8 @@ class ConnectionControl {
   virtual void schedule_progress() = 0;
   // Stops reading. The connection closes once the started requests are answered.
   virtual void start_close() = 0;
+  // Ends the connection if only another process, such as a forked child, keeps its socket open.
+  virtual void close_if_client_exited() {}
   // Logs, at a limited rate, an error that was caused by the client or returned to it.
   virtual void log_client_error(const Error& error) = 0;
 

@@ -113,6 +113,12 @@ void Transmission::fail_requests() {
   }
 }
 
+bool Transmission::has_unanswered_modification() const {
+  return (has_queued_modification_reply_ && socket_.has_queued_output()) ||
+         std::ranges::any_of(requests_,
+                             [](const Request& request) { return modifies_disk(request.command); });
+}
+
 bool Transmission::start_request(ByteView& input) {
   if (is_stopped_) {
     return false;
@@ -381,6 +387,7 @@ void Transmission::finish_request_if_complete(RequestIterator request) {
     control_.log_client_error(*request->error);
   }
   if (request->needs_reply) {
+    has_queued_modification_reply_ |= modifies_disk(request->command);
     if (has_sent_header) {
       // A simple reply cannot report an error after its header; the protocol demands a disconnect.
       increment_counter<"nbd.disconnect_after_partial_reply">();

@@ -75,6 +75,9 @@ class Transmission {
   void abort_requests();
   // For the end of the epoch, after Volume::close(): fails all unfinished and future requests (I6).
   void fail_requests();
+  // Whether a modification has started whose reply has not left the output queue.
+  bool has_unanswered_modification() const;
+  void on_output_sent() { has_queued_modification_reply_ = false; }
 
  private:
   // A simple reply has no chunks, so a read of several operations has the output to itself.
@@ -114,6 +117,7 @@ class Transmission {
   std::optional<OperationIterator> receiving_operation_;
   uint32_t received_length_ = 0;
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;
+  bool has_queued_modification_reply_ = false;
   bool is_blocked_ = false;  // Until an operation finishes or the output drains.
   bool is_stopped_ = false;
 };
