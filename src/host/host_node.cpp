@@ -140,7 +140,10 @@ class HostNode final : public Node, private HostMemberObserver {
     }
     const HostReport report = volume_ ? volume_->get_report() : HostReport{};
     for (size_t shard = 0; shard < report.shards.size(); ++shard) {
-      if (!report.shards[shard].is_reachable) {
+      // A new epoch counts every primary as reachable at first.
+      const bool is_unproven =
+          static_cast<ShardId>(shard) == metadata_shard && !nbd_server_->is_serving();
+      if (!report.shards[shard].is_reachable || is_unproven) {
         readiness.unreachable_shards.push_back(static_cast<ShardId>(shard));
       }
     }

@@ -96,3 +96,10 @@ def test_command_reports_a_full_standard_output(shared_cluster):
     command += ["--config", shared_cluster.config_path, "status", "--json"]
     result = run_command(*command, check=False)
     assert result.returncode == 1 and "cannot write the output" in result.stderr
+
+
+def test_export_refuses_a_dangling_link(shared_cluster, disk, tmp_path):
+    link = tmp_path / "link"
+    link.symlink_to(tmp_path / "unmounted/copy")
+    assert "link" in shared_cluster.run_failing_cli("disk", "export", disk, link, "--overwrite")
+    assert link.is_symlink()

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "protocol/geometry.h"
+#include "runtime/file/mount_points.h"
 
 namespace fencevol {
 namespace {
@@ -125,7 +126,8 @@ Status DestinationImage::create_image(const std::string& path, uint64_t size, bo
   std::error_code error;
   const std::filesystem::file_status status = std::filesystem::status(path, error);
   if (!std::filesystem::exists(status)) {
-    return create_temporary_file(size);
+    return check_location_is_attached(path, "").and_then(
+        [&] { return create_temporary_file(size); });
   }
   if (!std::filesystem::is_regular_file(status) && !std::filesystem::is_block_file(status)) {
     return make_file_type_error(path);

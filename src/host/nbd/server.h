@@ -31,6 +31,8 @@ class Server {
     return state_.pending_reconnects->release_disk(name);
   }
 
+  // False until the epoch has read its client summary.
+  bool is_serving() const { return state_.disks != nullptr; }
   size_t get_connection_count() const { return connections_.size(); }
   size_t get_memory_usage() const { return state_.memory_usage; }
   size_t count_stale_clients();
