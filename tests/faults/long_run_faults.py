@@ -294,10 +294,6 @@ class FaultInjector:
             time.sleep(2)
         self.wait_for_recovery()
         scenario.set_min_copies(1)
-        # An open renews a host's client summary. Between `force` and that, a lost runtime directory
-        # makes every older process stale (docs/nbd.md), which the checker does not excuse.
-        for host in scenario.hosts:
-            scenario.load.read_disks([SHARED_DISK], host)
 
 
 def select_running(nodes: Sequence[Node]) -> list[Node]:

@@ -174,8 +174,7 @@ class TargetOverride {
         if (!needs_override(*status, initial_view, static_cast<TargetId>(target.index))) {
           co_return;
         }
-        cluster_.get_observer().allow_rollback(
-            has_cleared_shard(status->targets[target.index]) ? 0s : copy_time_);
+        cluster_.get_observer().allow_rollback(copy_time_);
         const auto shards = co_await force_primary(cluster_.get_controller_loop(),
                                                    cluster_.get_config(), target.get_name());
         if (shards) {
@@ -185,12 +184,6 @@ class TargetOverride {
       }
       co_await cluster_.sleep(retry_interval);
     }
-  }
-
-  // Only a resync into a full store may drop a copy that it could continue.
-  bool has_cleared_shard(const TargetStatus& target) const {
-    return cluster_.get_history().is_space_limited &&
-           std::ranges::count(target.shards, LogPosition{}, &ShardReport::last_position) != 0;
   }
 
   bool needs_override(const ClusterStatus& status, const View& initial_view,

@@ -121,7 +121,8 @@ void OracleService::run_operation() {
   const uint32_t end = std::min(first + 1 + draw_below(3), options.blocks_per_extent);
   const uint32_t choice = draw_below(20);
   // Without min_copies a service must not read what it has written; see PrimaryLog.
-  if (choice == 0 && pending_read_count_ < 4 && log_.has_min_copies()) {
+  if (choice == 0 && pending_read_count_ < 4 &&
+      (log_.has_min_copies() || is_extent_committed(extent))) {
     read_extent(extent);
   } else if (choice <= 3) {
     zero_blocks({extent, BlockMask::make_range(first, end)});
@@ -155,23 +156,35 @@ void OracleService::zero_blocks(const BlockSet& blocks) {
 void OracleService::append_record(RecordBody body, Bytes data, ShardOracle::Changes changes) {
   const RequestId id{HostId{draw_below(3)}, HostEpoch{1}, draw_below(4), oracle_.take_value()};
   log_.append({{id, id.sequence}}, std::move(body), std::move(data));
+  for (const auto& [block, value] : changes) {
+    last_change_lsns_[block / blocks_per_extent] = log_.get_state().position.lsn;
+  }
   oracle_.record_append(log_.get_state().position, std::move(changes));
+}
+
+bool OracleService::is_extent_committed(ExtentIndex extent) const {
+  const auto change = last_change_lsns_.find(extent);
+  const Lsn lsn = change == last_change_lsns_.end() ? initial_lsn_ : change->second;
+  return lsn <= log_.get_committed_position().lsn;
 }
 
 void OracleService::read_extent(ExtentIndex extent) {
   const BlockSet blocks{extent, BlockMask::make_range(0, oracle_.options.blocks_per_extent)};
   ++pending_read_count_;
-  log_.read(blocks, [this, blocks, first_lsn = log_.get_committed_position().lsn](
-                        const Result<BlockData>& contents) {
-    --pending_read_count_;
-    if (contents) {
-      oracle_.check_read(blocks, *contents, first_lsn, log_.get_committed_position().lsn);
-    } else {
-      const ErrorCode code = contents.error().code;
-      EXPECT_TRUE(code == ErrorCode::corruption || code == ErrorCode::unavailable);
-      ++oracle_.failed_read_count;
-    }
-  });
+  log_.read(
+      blocks, [this, blocks, had_min_copies = log_.has_min_copies(),
+               first_lsn = log_.get_committed_position().lsn](const Result<BlockData>& contents) {
+        --pending_read_count_;
+        if (contents) {
+          if (had_min_copies || is_extent_committed(blocks.extent)) {
+            oracle_.check_read(blocks, *contents, first_lsn, log_.get_committed_position().lsn);
+          }
+        } else {
+          const ErrorCode code = contents.error().code;
+          EXPECT_TRUE(code == ErrorCode::corruption || code == ErrorCode::unavailable);
+          ++oracle_.failed_read_count;
+        }
+      });
 }
 
 }  // namespace fencevol

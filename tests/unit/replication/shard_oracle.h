@@ -84,12 +84,15 @@ class OracleService final : public ShardService {
  private:
   void run_operation();
   void append_record(RecordBody body, Bytes data, ShardOracle::Changes changes);
+  bool is_extent_committed(ExtentIndex extent) const;
   uint32_t draw_below(uint32_t count) { return context_.loop.get_random() % count; }
 
   NodeContext context_;
   ShardOracle& oracle_;
   PrimaryLog& log_;
   const uint64_t initial_quota_ = log_.get_quota();
+  const Lsn initial_lsn_ = log_.get_state().position.lsn;
+  std::map<ExtentIndex, Lsn> last_change_lsns_;
   bool is_paused_ = false;
   size_t pending_read_count_ = 0;
   std::optional<bool> quota_refusal_ = false;
