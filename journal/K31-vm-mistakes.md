@@ -14,4 +14,4 @@ The difference lies in when the guest's memory was captured, which only QEMU kno
 would refuse every correct restore too. Refusing one whose source wrote after its open would refuse every migration under load. A fix needs the launcher to pass the disk's writer revision of the
 time of the capture, which is a new feature.
 
-`test_destination_cannot_write_after_its_source_was_resumed` in `tests/cluster/test_hidden_clients.py` shows the first case, and is expected to fail.
+`tests/known_bugs/test_vm_mistakes.py` has an expected failure for each case.

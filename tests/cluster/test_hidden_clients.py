@@ -7,7 +7,6 @@ import pytest
 
 from clients import connect_handle, open_disk
 from harness import Node
-from test_second_starts import INCOMING, Vm
 
 
 def test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss(cluster):
@@ -29,13 +28,3 @@ def test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss(cluster)
                 handle.flush()
         finally:
             process.kill()
-
-
-@pytest.mark.xfail(strict=True, reason="K31: the requests are those of a correct migration")
-def test_destination_cannot_write_after_its_source_was_resumed(shared_cluster, disk):
-    hosts = shared_cluster.hosts
-    with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as destination:
-        assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-        source.run_monitor_command("cont", {})
-        assert source.run_request("write -f -P 1 4k 4k")
-        assert not destination.run_request("write -f -P 2 4k 4k")

@@ -1,17 +1,19 @@
-"""K59: a target that stalls its clients is not excluded."""
+"""A target that stalls its clients is not excluded."""
 
+import itertools
 import os
+import signal
 import time
 from unittest import mock
 
 import nbd
+import pytest
 
 from clients import connect_handle
 from known_bug import expect_bug, report_bug_if, start_saved_write, wait_for_reply
+from network import Network
 from packet_filter import SERVER_NAMES, create_packet_filter, make_link_settings
 from shim import FaultShim
-
-pytestmark = expect_bug("K59", is_deterministic=False)
 
 # The longest documented delay, for one silent link, is 7 s.
 MAX_STALL = 10
@@ -25,25 +27,19 @@ def connect_to_each_shard(cluster):
     return handles
 
 
-def check_writes_complete(handles, wait):
-    """Saves a write on each handle, and calls `wait` until all are answered or MAX_STALL ends."""
-    requests = [(handle, start_saved_write(handle)) for handle in handles]
-    deadline = time.monotonic() + MAX_STALL
-    while requests and time.monotonic() < deadline:
-        wait()
-        requests = [request for request in requests if not wait_for_reply(*request, timeout=0.02)]
-    report_bug_if(requests, f"{len(requests)} of {len(handles)} writes wait after {MAX_STALL} s")
-
-
+@expect_bug("K59", is_deterministic=False)
 def test_target_that_large_packets_do_not_reach_is_replaced(unstarted_cluster):
     cluster = unstarted_cluster
     with create_packet_filter(mtu=9000) as packet_filter:
         cluster.start_cluster(settings=make_link_settings(["host-0", "host-1"], ["target-1"]))
         handles = connect_to_each_shard(cluster)
         with packet_filter.drop_packets(lambda packet: len(packet) > 1500):
-            check_writes_complete(handles, lambda: time.sleep(0.1))
+            for handle, cookie in [(handle, start_saved_write(handle)) for handle in handles]:
+                is_answered = wait_for_reply(handle, cookie, MAX_STALL)
+                report_bug_if(not is_answered, f"a saved write waits after {MAX_STALL} s")
 
 
+@expect_bug("K59", is_deterministic=False)
 def test_very_slow_target_is_excluded_or_named(unstarted_cluster):
     cluster = unstarted_cluster
     shim = FaultShim(cluster.scratch_directory / "faults", [*SERVER_NAMES, "host-0"])
@@ -59,3 +55,28 @@ def test_very_slow_target_is_excluded_or_named(unstarted_cluster):
     status = cluster.get_status()
     is_named = "target-1" in str(status["warnings"] + status["health_details"])
     report_bug_if(not is_named, "every saved write takes over 200 ms, and `status` shows no cause")
+
+
+@expect_bug("K63", is_deterministic=False)
+@pytest.mark.parametrize("pause_delay", [0.62, 0.64, 0.66, 0.68])
+def test_target_that_has_just_stopped_loses_the_arbitration(unstarted_cluster, pause_delay):
+    """target-0 stops about when both targets ask for the exclusion of their peer."""
+    cluster, names = unstarted_cluster, ["target-0", "target-1"]
+    network = Network(list(itertools.permutations(names)), cluster.config_path)
+    try:
+        cluster.start_cluster(host_count=1, settings=network.settings)
+        time.sleep(1)
+        network.cut_links(names, names)
+        time.sleep(pause_delay)
+        cluster.targets[0].send_signal(signal.SIGSTOP)
+        pause_time_ns = time.time_ns()
+        time.sleep(2)
+        delays_ns = [
+            event["wall_time_ns"] - pause_time_ns
+            for event in cluster.list_events("exclusion")
+            if event["subject"] == "target-1" and event["node"].startswith("monitor")
+        ]
+    finally:
+        network.stop_proxies()
+    is_late = min(delays_ns, default=0) > 10_000_000
+    report_bug_if(is_late, f"target-1 was excluded delays_ns={delays_ns} after its peer stopped")

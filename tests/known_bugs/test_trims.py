@@ -1,0 +1,17 @@
+"""K70: trimmed extents stay mapped, so the volume can be full while the stores are empty."""
+
+import json
+
+from clients import run_qemu_io
+from known_bug import expect_bug, report_bug_if
+
+
+@expect_bug("K70", is_deterministic=True)
+def test_trims_on_two_hosts_free_an_extent(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster()
+    disk = cluster.create_disk()
+    run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 1M", "discard 0 512k")
+    run_qemu_io(cluster.hosts[1], disk, "discard 512k 512k", "read -P 0 0 1M")
+    size = json.loads(cluster.run_cli("disk", "info", disk, "--json"))["allocated_size"]
+    report_bug_if(size != 0, f"allocated_size={size} after the whole disk was trimmed")
