@@ -160,7 +160,8 @@ TEST_F(ResyncSafety, JoinerIsProposedOnlyOnceItReachesTheRequestedFloor) {
   write_blocks(cluster_, 0, 1);
   get_link() = {.min_latency = 30ms, .max_latency = 30ms, .bytes_per_second = mebibyte};
   cluster_.start_target(0);
-  ASSERT_TRUE(cluster_.wait_until([&] { return get_report(0).resync_copied_bytes != 0; }));
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.collect_statistics(1)[data_shard].resync_sent_bytes != 0; }));
   Simulator& simulator = cluster_.get_simulator();
   for (const NodeConfig& monitor : simulator.get_cluster_config().monitors) {
     simulator.get_machine(monitor.name)
