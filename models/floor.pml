@@ -1,6 +1,7 @@
 // Old disks on targets and monitors (I22): the exact floor of a shard with one copy, and cold starts.
 //
-// Checked: whoever commits a record holds every earlier commit (P1, P2).
+// Checked: whoever commits a record holds every earlier commit (P1, P2), and follows every command
+// that has returned (O23); no record gets the position of another one on a disk that may return.
 //
 // Any nodes may reboot together, each with its current disk, a copy from one earlier instant or an
 // empty one. The only restriction is that some disk still knows the newest commit. A target's
@@ -16,6 +17,10 @@
 // variant: IGNORE_ABSENT_TARGET     a cold start waits only for the in-sync targets
 // variant: TRUST_OLD_EXCLUSION      after a cold start, only the epoch of an excluded log matters
 // variant: KEEP_MARKER_PROOFS       markers remain valid after a cold start
+// variant: REUSE_EPOCHS             the epochs after a cold start follow those of its view
+// variant: RETURN_BEFORE_RECORD     a command returns once the monitors have committed its setting
+// variant: IGNORE_LOGGED_SETTING    a cold start compares only epochs
+// variant: CHANGE_UNCONFIRMED_VIEW  a command takes effect during a cold start
 
 #define MAX_LENGTH 2
 #define MAX_VIEW_CHANGES 5
@@ -25,12 +30,14 @@
 #define holds_commits(log) (log.length >= committed % 4 && log.epochs[committed % 4] == committed / 4)
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
-typedef Log { byte length; byte epochs[MAX_LENGTH + 1] };
+typedef Log { byte length; byte epochs[MAX_LENGTH + 1]; bool has_setting };
 
 // A view is packed into one number, with the version in the highest bits.
-#define make_view(version, epoch, primary, is_named, is_alone, is_unconfirmed) \
-  ((version) << 7 | (epoch) << 4 | (primary) << 3 | (is_named) << 2 | (is_alone) << 1 | (is_unconfirmed))
-#define version_of(v) ((v) >> 7)
+#define make_view(version, setting, epoch, primary, is_named, is_alone, is_unconfirmed) \
+  ((version) << 9 | (setting) << 7 | (epoch) << 4 | (primary) << 3 | (is_named) << 2 | \
+   (is_alone) << 1 | (is_unconfirmed))
+#define version_of(v) ((v) >> 9)
+#define setting_of(v) ((v) >> 7 & 3)  // Zero, or the command that has raised the settings' revision.
 #define epoch_of(v) ((v) >> 4 & 7)
 #define primary_of(v) ((v) >> 3 & 1)
 #define is_named(v) ((v) >> 2 & 1)
@@ -56,6 +63,9 @@ Log copied_logs[2];
 Log empty_log;
 
 byte committed;  // The position of the newest acknowledged record.
+bool has_command_returned;
+byte former_positions[2];  // Of the disks that the fault has removed.
+byte highest_epoch;  // Of any view. One more stands for the unique floor of a cold start.
 byte view_change_count;
 byte fault_count;
 
@@ -91,7 +101,23 @@ byte self, index, absent, rebooted, merged_floor;
 #define is_covered_by_view(t) (position_of(logs[t]) / 4 <= epoch_of(view))
 #endif
 
+#ifdef IGNORE_LOGGED_SETTING
+#define is_setting_known(t) true
+#else
+#define is_setting_known(t) (!logs[t].has_setting || setting_of(view) != 0)
+#endif
+
+#ifdef REUSE_EPOCHS
+#define next_epoch (epoch_of(view) + 1)
+#else
+#define next_epoch (highest_epoch + 1)
+#endif
+
+#define is_on_former_disk(t, log) \
+  (former_positions[t] / 4 == position_of(log) / 4 && former_positions[t] >= position_of(log))
+
 inline copy_log(destination, source) {
+  destination.has_setting = source.has_setting;
   destination.length = source.length;
   for (index : 1 .. MAX_LENGTH) {
     destination.epochs[index] = source.epochs[index]
@@ -103,8 +129,16 @@ inline append_record(log, epoch) {
   log.epochs[log.length] = epoch
 }
 
+inline append_as_primary() {
+  append_record(logs[self], epoch_of(adopted[self]));
+  logs[self].has_setting = logs[self].has_setting || setting_of(adopted[self]) != 0;
+  assert(!is_on_former_disk(0, logs[self]) && !is_on_former_disk(1, logs[self]))
+}
+
 inline acknowledge_log(log) {
   assert(holds_commits(log));
+  has_command_returned = has_command_returned || log.has_setting;
+  assert(!has_command_returned || setting_of(view) == 1);
   committed = position_of(log)
 }
 
@@ -124,13 +158,19 @@ inline commit_alone(sole_log) {
 
 inline commit_view(epoch, primary, named, alone, unconfirmed) {
   view_change_count++;
-  view = make_view(version_of(view) + 1, epoch, primary, named, alone, unconfirmed);
+  view = make_view(version_of(view) + 1, setting_of(view), epoch, primary, named, alone, unconfirmed);
+  highest_epoch = max(highest_epoch, epoch_of(view));
   views[1 - absent] = view;
   views[2] = view
 }
 
+inline change_setting(command) {
+  view = view | (command) << 7;
+  commit_view(epoch_of(view), primary_of(view), is_named(view), is_alone(view), is_unconfirmed(view))
+}
+
 inline start_epoch() {
-  commit_view(epoch_of(view) + 1, self, 1, 1, is_unconfirmed(view) || !is_alone(view) && UNCONFIRMED);
+  commit_view(next_epoch, self, 1, 1, is_unconfirmed(view) || !is_alone(view) && UNCONFIRMED);
   is_named_process[self] = true;
   adopted[self] = adopted[self] & ~4  // An earlier view named another process.
 }
@@ -154,7 +194,7 @@ inline change_view() {
      is_proven[self] = true;
      start_epoch()
   :: !is_proven[self] && is_alone(view) && is_named(view) ->
-     commit_view(epoch_of(view) + 1, self, 0, 1, is_unconfirmed(view))
+     commit_view(next_epoch, self, 0, 1, is_unconfirmed(view))
   :: !is_proven[self] && !is_named(view) && views[1 - absent] == views[2] &&
      (!is_unconfirmed(view) || position_of(logs[self]) >= position_of(logs[peer])) ->
      commit_view(epoch_of(view), self, 1, 1, is_unconfirmed(view));
@@ -192,8 +232,10 @@ inline restart_target(t) {
         :: true
         fi;
         is_proven[t] = false;
+        former_positions[t] = position_of(logs[t]);
         copy_log(logs[t], copied_logs[t])
      :: is_proven[t] = false;
+        former_positions[t] = position_of(logs[t]);
         copy_log(logs[t], empty_log)
      fi;
      is_named_process[t] = false;
@@ -246,17 +288,27 @@ inline take_step() {
   :: !is_cold && view_change_count < MAX_VIEW_CHANGES && adopted[self] == view && is_in_sync(self) &&
      position_of(logs[self]) >= majority_floor -> change_view()
   :: is_cold && is_covered_by_view(0) && is_covered_by_view(1) &&
+     is_setting_known(0) && is_setting_known(1) &&
      majority_floor / 4 <= epoch_of(view) -> end_cold_start()
+  :: view_change_count == 0 && copied_views[0] != 0 ->
+#ifdef RETURN_BEFORE_RECORD
+     has_command_returned = true;
+#endif
+     change_setting(1)
+#ifdef CHANGE_UNCONFIRMED_VIEW
+  :: is_cold && setting_of(view) == 0 && (logs[0].has_setting || logs[1].has_setting) ->
+     change_setting(2)
+#endif
 
   :: is_primary(self) && !is_alone(adopted[self]) && logs[self].length < MAX_LENGTH && !is_cold &&
      epoch_of(adopted[peer]) == epoch_of(adopted[self]) &&
      position_of(logs[peer]) == position_of(logs[self]) ->
-     append_record(logs[self], epoch_of(adopted[self]));
+     append_as_primary();
      copy_log(logs[peer], logs[self]);
      is_proven[peer] = true;
      acknowledge_log(logs[self])
   :: is_primary(self) && is_alone(adopted[self]) && logs[self].length < MAX_LENGTH ->
-     append_record(logs[self], epoch_of(adopted[self]));
+     append_as_primary();
      if
      :: majority_accepts(epoch_of(adopted[self])) -> commit_alone(logs[self])
      :: true
@@ -281,7 +333,8 @@ inline take_step() {
 
 init {
   atomic {
-    view = make_view(1, 1, 0, 1, 0, 0);
+    view = make_view(1, 0, 1, 0, 1, 0, 0);
+    highest_epoch = 1;
     for (index : 0 .. 2) {
       views[index] = view
     }

@@ -114,11 +114,11 @@ struct ShardReport {
   Duration resync_duration{};  // Since the start of the running resync.
   // Evidence of old disks (I22).
   bool is_old_copy = false;  // The log lacks a position that this target has acknowledged.
-  std::vector<LoggedHost> unknown_hosts;
-  // `unknown_hosts` is empty to keep the heartbeats small, because no cold start has asked for it.
+  std::vector<LoggedHost> logged_hosts;
+  // `logged_hosts` is empty to keep the heartbeats small, because no cold start has asked for it.
   bool omits_logged_hosts = false;
   uint64_t settings_revision = 0;                   // Of the committed OperatorSettings.
-  std::optional<OperatorSettings> logged_settings;  // The newest. Omitted with `unknown_hosts`.
+  std::optional<OperatorSettings> logged_settings;  // The newest. Omitted with `logged_hosts`.
 };
 
 enum class StoreState : uint8_t {

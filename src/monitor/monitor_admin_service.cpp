@@ -52,9 +52,25 @@ class RequestHandler {
     const Status status = co_await wait_as_leader([this] { return can_propose(); });
     const View& view = monitor_->get_view();
     if (status && monitor_->get_consensus().is_view_unconfirmed()) {
-      co_return make_error(ErrorCode::unavailable, "the cold start has not ended: {}",
-                           find_view_wait_reason(view, monitor_->collect_current_evidence())
-                               .value_or("the view is being confirmed"));
+      const Evidence evidence = monitor_->collect_current_evidence();
+      // A lost view needs an operator, so the command is not repeated.
+      co_return make_error(
+          find_lost_view(view, evidence) ? ErrorCode::busy : ErrorCode::unavailable,
+          "the cold start has not ended: {}",
+          find_view_wait_reason(view, evidence).value_or("the view is being confirmed"));
+    }
+    co_return status;
+  }
+
+  // I22: a command succeeds only once old disks of the monitors cannot undo it unnoticed.
+  Task<Status> wait_for_logged_settings() {
+    const uint64_t revision = monitor_->get_view().settings_revision;
+    const Status status = co_await wait_as_leader(
+        [this, revision] { return monitor_->get_view().logged_settings_revision >= revision; });
+    if (!status && status.error().code == ErrorCode::timeout) {
+      co_return make_error(ErrorCode::timeout,
+                           "the change is in effect, but shard {} has not recorded it",
+                           metadata_shard);
     }
     co_return status;
   }
@@ -91,11 +107,14 @@ class RequestHandler {
       co_return forward_error(revoked);
     }
     const HostIdentity host = *revoked;
-    const Status status = co_await wait_as_leader([this, host] {
+    Status status = co_await wait_as_leader([this, host] {
       monitor_->request_fence(host);
       const HostEntry* entry = monitor_->get_view().find_host(host.host);
       return entry != nullptr && entry->epoch > host.epoch;
     });
+    if (status) {
+      status = co_await wait_for_logged_settings();
+    }
     co_return status.map([host] { return MonitorResponse{get_next(host.epoch)}; });
   }
 
@@ -153,6 +172,9 @@ class RequestHandler {
       changes.push_back(fmt::format("{}: {}", event.subject, event.detail));
     }
     status = co_await commit_decision(std::move(*decision));
+    if (status) {
+      status = co_await wait_for_logged_settings();
+    }
     co_return status.map([&changes] { return MonitorResponse{std::move(changes)}; });
   }
 

@@ -22,8 +22,8 @@ std::optional<std::string> describe_lost_view(const View& view, const Evidence& 
     return std::nullopt;
   }
   const auto host = std::ranges::find_if_not(
-      report.unknown_hosts, [&view](const LoggedHost& logged) { return logged.is_known_to(view); });
-  if (host != report.unknown_hosts.end()) {
+      report.logged_hosts, [&view](const LoggedHost& logged) { return logged.is_known_to(view); });
+  if (host != report.logged_hosts.end()) {
     return fmt::format("records of epoch {} of host number {}, which their view does not show",
                        host->get_newest_epoch(), host->host);
   }
@@ -69,27 +69,6 @@ TargetId find_newest_target(const View& view, const Evidence& evidence, TargetId
     }
   }
   return newest;
-}
-
-// The description starts with the target that the operator is to force.
-std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence) {
-  for (uint32_t index = 0; index < view.targets.size(); ++index) {
-    const TargetId witness{index};
-    if (const auto detail = describe_lost_view(view, evidence, witness)) {
-      const TargetId newest = find_newest_target(view, evidence, witness);
-      return fmt::format("{} has {}", view.get_target(newest).name,
-                         describe_lost_view(view, evidence, newest)
-                             .value_or("the newest logs, and its peer has " + *detail));
-    }
-  }
-  for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
-    if (const ShardEpoch epoch = evidence.floors.get_floor(ShardId{shard}).epoch;
-        epoch > view.shards[shard].epoch) {
-      return fmt::format("a target has served epoch {} of shard {}, and they have {}", epoch, shard,
-                         view.shards[shard].epoch);
-    }
-  }
-  return std::nullopt;
 }
 
 std::optional<TargetId> find_unheard_target(const View& view, const Evidence& evidence) {
@@ -147,6 +126,26 @@ void restore_settings(const OperatorSettings& settings, ViewDraft& draft) {
 }
 
 }  // namespace
+
+std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence) {
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    const TargetId witness{index};
+    if (const auto detail = describe_lost_view(view, evidence, witness)) {
+      const TargetId newest = find_newest_target(view, evidence, witness);
+      return fmt::format("{} has {}", view.get_target(newest).name,
+                         describe_lost_view(view, evidence, newest)
+                             .value_or("the newest logs, and its peer has " + *detail));
+    }
+  }
+  for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
+    if (const ShardEpoch epoch = evidence.floors.get_floor(ShardId{shard}).epoch;
+        epoch > view.shards[shard].epoch) {
+      return fmt::format("a target has served epoch {} of shard {}, and they have {}", epoch, shard,
+                         view.shards[shard].epoch);
+    }
+  }
+  return std::nullopt;
+}
 
 // I22
 std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence) {
@@ -212,7 +211,7 @@ void restore_from_logs(const Evidence& evidence, ViewDraft& draft) {
   const OperatorSettings* newest = nullptr;
   for (const TargetEvidence& target : evidence.targets) {
     for (const ShardReport& report : target.get_reports()) {
-      for (const LoggedHost& logged : report.unknown_hosts) {
+      for (const LoggedHost& logged : report.logged_hosts) {
         fence_unknown_epoch(logged, draft);
       }
       const std::optional<OperatorSettings>& settings = report.logged_settings;

@@ -10,6 +10,10 @@
 
 namespace fencevol {
 
+// Describes the evidence that `view` is old, starting with the target that the operator is to
+// force.
+std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence);
+
 // Returns why `view` may be outdated. The policy then changes nothing, and no shard serves.
 std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence);
 

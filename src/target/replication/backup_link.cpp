@@ -268,7 +268,8 @@ void BackupLink::begin_resync(const ReplicaStatus& status) {
       find_common_lsn(core_.store.get_committed_state(), status.epoch_starts, status.position);
   Lsn base_lsn = std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));
   if (base_lsn < status.committed_lsn || status.resync_cursor || status.needs_full_copy ||
-      status.position.epoch < core_.get_entry().override_epoch) {
+      get_position_at(core_.store.get_committed_state(), common_lsn).epoch <
+          core_.get_entry().override_epoch) {
     // The metadata shard keeps its old blocks during the copy.
     if (common_lsn != 0 && core_.shard != metadata_shard &&
         verification_ != Verification::complete) {

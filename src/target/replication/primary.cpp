@@ -226,7 +226,16 @@ void Primary::update_state() {
     continue_quota_request();
     start_hand_over_if_due();
     update_pause();
+    log_operator_settings();
     continue_hand_over();
+  }
+}
+
+// I22: the record exposes monitors whose disks lack the change.
+void Primary::log_operator_settings() {
+  if (core_.shard == metadata_shard && !is_paused_ &&
+      get_state().settings.revision != core_.view->settings_revision) {
+    append({}, core_.view->get_operator_settings(), {});
   }
 }
 

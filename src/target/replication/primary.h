@@ -68,6 +68,7 @@ class Primary final : public PrimaryLog {
   void acknowledge_commit();
   void update_floor_client();
   void start_service();
+  void log_operator_settings();
   void find_fully_synced_targets();
   bool is_fully_synced(TargetId target) const;
   // Another in-sync target is in sync for every shard, and this one is not.

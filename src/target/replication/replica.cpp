@@ -152,6 +152,11 @@ Status Replica::adopt_sender_view(Sender& sender) {
     return make_error(ErrorCode::stale, "view {} names another machine as this target",
                       view->version);
   }
+  // I22: only the monitors know which of two cold starts they have abandoned.
+  if (view->confirmed_cold_start != core_.view->confirmed_cold_start) {
+    return make_error(ErrorCode::stale, "view {} follows another cold start than view {}",
+                      view->version, core_.view->version);
+  }
   adopt_view(view);
   if (!has_same_generations(*view, *core_.view, sender.target)) {
     return make_error(ErrorCode::stale, "view {} names another machine than view {}", view->version,
@@ -300,12 +305,12 @@ void Replica::publish_report() {
                      .data_capacity_bytes = core_.store.get_data_capacity() * block_size,
                      .resync_copied_bytes = core_.resync_copied_bytes};
   report.is_old_copy = core_.proof.get_state() == DiskState::stale;
-  if (!primary_ && !session_) {
+  report.settings_revision = core_.store.get_committed_state().settings.revision;
+  report.omits_logged_hosts = !core_.member.is_view_unconfirmed();
+  if (!report.omits_logged_hosts) {
+    report.logged_settings = state.settings;
     for (const auto& [host, record] : state.hosts) {
-      const LoggedHost logged{host, record.slot_epoch, record.fenced_epoch};
-      if (!core_.view || !logged.is_known_to(*core_.view)) {
-        report.unknown_hosts.push_back(logged);
-      }
+      report.logged_hosts.push_back({host, record.slot_epoch, record.fenced_epoch});
     }
   }
   if (primary_) {

@@ -76,13 +76,22 @@ TEST_F(Operations, TwoCopiesAreInForceBeforeAnyPrimaryKnows) {
     network.cut_link(monitor->machine, get_target(0).machine);
     network.cut_link(monitor->machine, get_target(1).machine);
   }
-  require_two_copies();
+  config.min_copies = 2;
+  std::optional<bool> is_applied;
+  TaskScope command;
+  command.spawn(apply_config(cluster.get_controller_loop(), config,
+                             DesiredConfig::make_from_config(config), false, 10s),
+                [&is_applied](const auto& changes) { is_applied = changes.has_value(); });
+  simulator.run_for(10ms);
+  ASSERT_EQ(fetch_status().view.min_copies, 2U);
   get_target(1).process->kill_process();
   write_blocks(writer, 0);
   const PendingRequest flush = send_request(writer, OperationKind::flush);
   simulator.run_for(300ms);
+  EXPECT_FALSE(is_applied);  // No log has recorded it.
   network.heal_all_links();
   simulator.run_for(10s);
+  EXPECT_EQ(is_applied, true);
   EXPECT_FALSE(*flush);
   cluster.start_node(get_target(1));
   EXPECT_EQ(wait_for_answer(flush), Outcome::success);

@@ -286,10 +286,10 @@ TEST_F(PolicyTest, ColdStartRefusesAViewThatLacksAnEpochOfALogOrAFloor) {
   for (const LoggedHost& host :
        {LoggedHost{HostId{0}, HostEpoch{2}}, LoggedHost{HostId{0}, HostEpoch{1}, HostEpoch{1}},
         LoggedHost{HostId{3}, HostEpoch{1}}}) {
-    get_report(backup).unknown_hosts = {host};
+    get_report(backup).logged_hosts = {host};
     expect_old_state();
   }
-  get_report(backup).unknown_hosts = {{HostId{0}, HostEpoch{1}}};
+  get_report(backup).logged_hosts = {{HostId{0}, HostEpoch{1}}};
   evidence.floors = {{{ShardEpoch{2}, 101}}};
   expect_old_state();
   evidence.floors = {};

@@ -152,6 +152,17 @@ TEST_F(MonitorAdminTest, StatusShowsAMonitorThatIsCutFromTheOthersAsDown) {
   EXPECT_EQ(fetch_status().monitors[0].state, MonitorState::down);
 }
 
+TEST_F(MonitorAdminTest, HoldSucceedsOnlyOnceTheMetadataShardHasRecordedIt) {
+  get_process("target-0").pause_process();
+  get_process("target-1").pause_process();
+  const HoldChange hold{"host-7", true};
+  EXPECT_FALSE(simulator.run_task(set_host_hold(loop, config, hold, 3s)));
+  EXPECT_FALSE(simulator.run_task(set_host_hold(loop, config, hold, 3s)));
+  get_process("target-0").resume_process();
+  get_process("target-1").resume_process();
+  EXPECT_TRUE(simulator.run_task(set_host_hold(loop, config, hold, 3s)));
+}
+
 TEST_F(MonitorAdminTest, CommandsChangeNoUnconfirmedView) {
   for (const std::string& name : list_node_names()) {
     get_machine(name).cut_power();

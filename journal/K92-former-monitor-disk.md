@@ -1,0 +1,19 @@
+# K92: One monitor with a disk from before a restore overwrites the current ones
+
+Found by the overrides tester, a model.
+
+**How it showed.** That disk had a higher term than the restored cluster, kept its view, and won an election.
+
+**Cause.** A cold start did not raise the term, and a recovery ordered states by term first.
+
+**Fix.** A cold start raises the term to its floor, and a recovery orders states by cold start, version and then
+term. If the clock was set back, the former disk can also have the later cold start. A majority that is in service
+has missed no cold start, so it ignores such a monitor, which then discards its state and floors and recovers as
+with an empty disk.
+
+**What remains.** That last rule needs a majority of the others in service, and a monitor whose marker does not
+prove its disk. A former disk with higher generations still causes one needless cold start.
+
+**Cost.** None.
+
+**Test.** `ColdStartTest.FormerDiskWithAHigherTermCatchesUp` and `FormerDiskWithAColdStartOfItsOwnCatchesUp`.
