@@ -6,3 +6,4 @@
 - **Fix.** That of K12, which waits for the started modifications of every connection, closed or not.
 - **Cost.** See K12.
 - **Test.** `LockRelease.WaitsForTheStartedWriteOfAnotherConnection`, whose other connection is open.
+- **Rerun.** The tester's script resumes its paused third host only after the next grant. That grant now waits for the writes, so this host is fenced; the data is right.

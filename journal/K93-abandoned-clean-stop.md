@@ -8,3 +8,4 @@
 - **Limit.** A flush needs a lease, so 60 s without quorum during a stop still make the clients stale.
 - **Cost.** A stop on slow disks takes as long as the dirty data needs. After an abandoned stop the disk of such a client is not reserved; if it is deleted, the client is refused.
 - **Tests.** `StaleClientTest.FlushedClientSurvivesAStopThatCannotCommit`; `ShutdownTimerTest`. No test of the suite runs a real stop for over 60 s.
+- **Rerun.** The tester's script waits 90 s for the stop, which a correct stop now exceeds. With a longer wait, 1,792 MiB of dirty data took 155 s.

@@ -28,7 +28,7 @@ typedef enum fencevol_status {
   FENCEVOL_ERROR_TIMEOUT = 4,    /* The request is withdrawn. */
   FENCEVOL_ERROR_LOCK_LIMIT = 5, /* The handle holds or waits for 256 locks. */
   FENCEVOL_ERROR_NO_SPACE = 6,
-  FENCEVOL_ERROR_IO = 7,     /* The data is unreadable on both targets. */
+  FENCEVOL_ERROR_IO = 7,     /* The data, or at an open the metadata, cannot be read. */
   FENCEVOL_ERROR_SYSTEM = 8, /* A system call or an allocation failed. */
   /* After one of the following, every call on the handle returns the same status. An operation that
    * was in progress may or may not take effect. */

@@ -85,6 +85,9 @@ class ClientHandshake {
     if (option == nbd::option_go && type == nbd::reply_error_unknown) {
       return {FENCEVOL_ERROR_NOT_FOUND, message};
     }
+    if (option == nbd::option_go && type == nbd::reply_error_unreadable) {
+      return {FENCEVOL_ERROR_IO, message};
+    }
     if (option == nbd::option_go && type == nbd::reply_error_policy) {
       return {FENCEVOL_ERROR_STALE, message};
     }

@@ -11,6 +11,8 @@ namespace fencevol::nbd {
 // in nanoseconds of CLOCK_BOOTTIME.
 inline constexpr uint32_t option_applications = 0x46560001;
 inline constexpr uint32_t reply_host_time = 0x46560001;
+// Replaces reply_error_unknown if the disk may exist, but its metadata cannot be read.
+inline constexpr uint32_t reply_error_unreadable = reply_error_bit | option_applications;
 inline constexpr uint32_t application_protocol_version = 1;
 
 // The `length` of these requests is that of their payload. Each is answered by one chunk_result or

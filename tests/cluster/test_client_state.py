@@ -129,7 +129,8 @@ def test_blocked_read_of_a_command_line_delays_no_other_client(cluster):
                 assert b"attached" in tracer.stderr.readline()
                 blocked_open = executor.submit(Disk, host, disk)
                 wait_until(lambda: path in log_path.read_text(), "the host reads the command line")
-                run_command("qemu-io", "-f", "raw", "-c", "read 0 4k", host.get_uri(disk), timeout=30)
+                uri = host.get_uri(disk)
+                run_command("qemu-io", "-f", "raw", "-c", "read 0 4k", uri, timeout=30)
                 assert not blocked_open.done()
             finally:
                 tracer.kill()

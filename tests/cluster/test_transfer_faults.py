@@ -73,7 +73,8 @@ def test_export_notices_a_change_that_is_undone(cluster, tmp_path, is_shared):
 def test_zeros_that_take_longer_than_the_timeout_are_imported(cluster, tmp_path):
     path = tmp_path / "image"
     path.write_bytes(bytes(40 * MIB) + b"data")
-    command = make_traced_command(cluster, "-P", path, "--inject=pread64:delay_exit=0.15s:when=1..40")
+    injection = "--inject=pread64:delay_exit=0.15s:when=1..40"
+    command = make_traced_command(cluster, "-P", path, injection)
     run_command(*command, "disk", "import", "--raw", "--timeout", "4s", "vm", path)
     with open_disk(cluster.hosts[0], "vm") as handle:
         assert handle.pread(4, 40 * MIB) == b"data"

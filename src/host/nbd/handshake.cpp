@@ -339,8 +339,12 @@ void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {
 
 void Handshake::send_error(const Error& error, std::optional<uint32_t> type) {
   control_.log_client_error(error);
-  send_reply(type.value_or(get_reply_type(error.code)),
-             get_string_bytes(make_printable(error.message)));
+  uint32_t reply_type = type.value_or(get_reply_type(error.code));
+  if (has_application_commands_ && reply_type == reply_error_unknown &&
+      error.code != ErrorCode::not_found) {
+    reply_type = reply_error_unreadable;
+  }
+  send_reply(reply_type, get_string_bytes(make_printable(error.message)));
 }
 
 void Handshake::end_with_error(const Error& error) {

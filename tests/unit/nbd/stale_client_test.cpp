@@ -1,4 +1,5 @@
 // I6 and P7.
+#include "protocol/application_wire.h"
 #include "unit/nbd/server_fixture.h"
 
 namespace fencevol::nbd {
@@ -232,6 +233,23 @@ TEST_F(StaleClientTest, DiskStaysReservedUntilItsHeaderCanBeRead) {
   wait_for_handle_count(1);
   wait_until([&] { return volume.reserved_disk_ids.empty(); });
   EXPECT_FALSE(is_refused());
+}
+
+TEST_F(StaleClientTest, ApplicationIsNotToldThatAnUnreadableDiskDoesNotExist) {
+  open_client();
+  stop_host_cleanly();
+  volume.are_headers_unavailable = true;
+  start_host();
+  TestClient& client = connect_client();
+  client.exchange_greeting();
+  client.run_option(option_structured_reply);
+  const Big32 version{application_protocol_version};
+  const ByteView version_bytes = get_wire_bytes(version);
+  client.run_option(option_applications, Bytes(version_bytes.begin(), version_bytes.end()));
+  EXPECT_EQ(client.run_option(option_go, make_export_query("none")).back().type,
+            reply_error_unknown);
+  EXPECT_EQ(client.run_option(option_go, make_export_query("disk")).back().type,
+            reply_error_unreadable);
 }
 
 TEST_F(StaleClientTest, StopAndStartWaitForAnUnavailableSummary) {
