@@ -9,6 +9,9 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t min_fair_share_blocks = 4;
+// A write needs all its blocks at once, and a shard does not know which writes wait on the others.
+// Credit therefore never takes the space for the largest write, even with every shard's headroom.
+constexpr uint64_t low_watermark_blocks = 2 * blocks_per_extent;
 // A writer can wait for the headroom of an idle shard, which therefore also adjusts between ticks.
 constexpr Duration idle_adjustment_delay = 25ms;
 constexpr Duration refused_quota_retry_delay = 10ms;
@@ -129,14 +132,17 @@ uint64_t SpaceAccount::get_free_blocks() const {
   return is_recovering_ ? 0 : subtract_saturating(log_.get_quota(), get_used_blocks());
 }
 
+uint64_t SpaceAccount::get_available_blocks() const {
+  return log_.get_unassigned_block_count() + get_free_blocks();
+}
+
 // The most credit that one request obtains.
 uint64_t SpaceAccount::get_fair_share() const {
-  return (log_.get_unassigned_block_count() + get_free_blocks()) /
-         (4 * std::max<uint64_t>(credits_.size(), 8));
+  return get_available_blocks() / (4 * std::max<uint64_t>(credits_.size(), 8));
 }
 
 bool SpaceAccount::is_below_low_watermark() const {
-  return get_fair_share() < min_fair_share_blocks;
+  return get_available_blocks() < low_watermark_blocks || get_fair_share() < min_fair_share_blocks;
 }
 
 void SpaceAccount::update_quota() {

@@ -61,6 +61,7 @@ class SpaceAccount {
 
   uint64_t get_used_blocks() const;
   uint64_t get_free_blocks() const;
+  uint64_t get_available_blocks() const;
   uint64_t get_fair_share() const;
   bool is_below_low_watermark() const;
   void update_quota();
