@@ -74,10 +74,9 @@ class MetadataScan {
         geometry_(store.get_geometry()) {}
 
   Task<Status> read_metadata() {
-    for (GroupIndex group = 0; group < geometry_.get_group_count(); ++group) {
-      groups_.try_emplace(group);
-    }
-    Status status = co_await read_bitmaps(&GroupState::first_bitmap);
+    Status status = co_await for_each_index(
+        geometry_.get_group_count(), scan_concurrency,
+        [this](uint64_t index) { return read_bitmap(index, &GroupState::first_bitmap); });
     if (status) {
       status = co_await read_batches(&GroupState::reserved_before);
     }
@@ -92,7 +91,7 @@ class MetadataScan {
       status = co_await read_batches(&GroupState::reserved_after);
     }
     if (status) {
-      status = co_await read_bitmaps(&GroupState::last_bitmap);
+      status = co_await read_last_bitmaps();
     }
     co_return status;
   }
@@ -125,17 +124,21 @@ class MetadataScan {
     return suspicions;
   }
 
-  Task<Status> read_bitmaps(GroupBitmap GroupState::*member) {
+  Task<Status> read_last_bitmaps() {
     auto next = groups_.begin();
     co_return co_await for_each_index(groups_.size(), scan_concurrency, [&](uint64_t) {
-      auto& [index, group] = *next++;
-      return read_bitmap(index, group, member);
+      return read_bitmap((next++)->first, &GroupState::last_bitmap);
     });
   }
 
-  Task<Status> read_bitmap(GroupIndex index, GroupState& group, GroupBitmap GroupState::*member) {
+  Task<Status> read_bitmap(GroupIndex index, GroupBitmap GroupState::*member) {
     const auto bitmap = co_await store_.pin_bitmap(index, LockMode::shared);
     co_return bitmap.map([&](const Pinned<GroupBitmap>& pinned) {
+      if (get_block_version(pinned.pin.get_bytes()) == 0 &&
+          !is_block_damaged(pinned.pin.get_bytes())) {
+        return;
+      }
+      GroupState& group = groups_[index];
       group.*member = pinned.value;
       if (is_block_damaged(pinned.pin.get_bytes())) {
         group.is_bitmap_damaged = true;
@@ -186,14 +189,19 @@ class MetadataScan {
   }
 
   Task<Status> read_maps() {
-    std::vector<BlockIndex> blocks;
+    uint64_t block_count = 0;
     for (const auto& [slot, size] : slot_sizes_) {
-      for (uint64_t offset = 0; offset < size; offset += map_block_span) {
-        blocks.push_back(get_map_block(slot, offset / extent_size));
-      }
+      block_count += divide_round_up(size, map_block_span);
     }
-    co_return co_await for_each_index(blocks.size(), scan_concurrency, [&](uint64_t index) {
-      return store_.run_with_transient_lock<void>(blocks[index], read_map(blocks[index]));
+    auto disk = slot_sizes_.begin();
+    uint64_t offset = 0;
+    co_return co_await for_each_index(block_count, scan_concurrency, [&](uint64_t) {
+      for (; offset >= disk->second; offset = 0) {
+        ++disk;
+      }
+      const BlockIndex block = get_map_block(disk->first, offset / extent_size);
+      offset += map_block_span;
+      return store_.run_with_transient_lock<void>(block, read_map(block));
     });
   }
 
@@ -253,7 +261,7 @@ class MetadataScan {
   Catalog& catalog_;
   Reservations& reservations_;
   VolumeGeometry geometry_;
-  // Gains groups during the scan if the volume has grown.
+  // Only the groups with a bitmap that was ever written, a reservation or a mapping.
   std::map<GroupIndex, GroupState> groups_;
   std::set<uint64_t> disk_ids_;
   std::map<uint32_t, uint64_t> slot_sizes_;
