@@ -122,6 +122,9 @@ Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode)
   Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode);
   if (pin && get_block_state(pin->get_bytes()) == BlockState::lost) {
     transient_locks_.release_lock(block);
+  } else if (mode == LockMode::exclusive && get_block_kind(block) == BlockKind::catalog_page) {
+    // I24: every listing reads the page, and would have this host fenced during a short pause.
+    transient_locks_.schedule_release(block);
   }
   co_return pin;
 }

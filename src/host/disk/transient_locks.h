@@ -1,5 +1,6 @@
 // Releases the locks of metadata blocks that this host does not keep using: allocation bitmaps,
-// which any host can need for a refill or a trim, and the blocks that a scan has read.
+// which any host can need for a refill or a trim, changed catalog pages, and the blocks that a scan
+// has read.
 //
 // A lock that stayed cached would make other hosts wait for the fencing of a host that has nothing
 // to do with their disk.

@@ -13,6 +13,7 @@ constexpr size_t max_pooled_activities = 256;
 constexpr size_t max_direct_extents = 4096;
 // A hold ends early if the lock goes unused for max_hold_time divided by this.
 constexpr int hold_check_count = 8;
+constexpr Duration upgrade_timeout = 20ms;
 
 }  // namespace
 
@@ -26,7 +27,8 @@ LockClient::LockClient(EventLoop& loop, PrimarySender& sender, Delegate& delegat
         for (const ExtentIndex index : std::exchange(scheduled_extents_, {})) {
           process_extent(index);
         }
-      })) {}
+      })),
+      upgrade_timer_(loop.create_timer([this] { mark_overdue_upgrades(); })) {}
 
 LockClient::~LockClient() {
   recency_.clear();
@@ -116,6 +118,9 @@ void LockClient::handle_grant(const LockGrant& grant) {
   }
   extent->rights = extent->rights | grant.added.rights;
   extent->grant_time = loop_.get_time();
+  extent->activity->granted_upgrades |=
+      extent->activity->overdue_upgrades & extent->rights.exclusive;
+  extent->activity->overdue_upgrades -= extent->rights.exclusive;
   if (!extent->is_linked()) {
     recency_.push_back(*extent);
   }
@@ -241,7 +246,7 @@ LockRights LockClient::get_usable_rights(const Extent& extent) {
   const Activity* activity = extent.activity.get();
   return activity == nullptr || (activity->hold_timer && activity->hold_timer->is_pending())
              ? extent.rights
-             : extent.rights - activity->recalled;
+             : extent.rights - (activity->recalled - LockRights{{}, activity->granted_upgrades});
 }
 
 // Ignores the waiters.
@@ -251,11 +256,17 @@ bool LockClient::is_pinnable(const Extent& extent, const BlockSet& blocks, LockM
           !extent.activity->pinned.get_conflicting(mode).intersects(blocks.mask));
 }
 
+bool LockClient::is_queued(const Activity& activity, const LockRights& awaited,
+                           const BlockMask& blocks, LockMode mode) {
+  return awaited.get_conflicting(mode).intersects(
+      mode == LockMode::shared ? blocks - activity.overdue_upgrades : blocks);
+}
+
 LockClient::Extent* LockClient::find_pinnable(const BlockSet& blocks, LockMode mode) {
   Extent* extent = find_extent(blocks.extent);
   if (extent == nullptr || !is_pinnable(*extent, blocks, mode) ||
       (extent->activity &&
-       extent->activity->awaited.get_conflicting(mode).intersects(blocks.mask))) {
+       is_queued(*extent->activity, extent->activity->awaited, blocks.mask, mode))) {
     return nullptr;
   }
   mark_used(*extent);
@@ -267,6 +278,8 @@ void LockClient::add_pin(Extent& extent, const BlockMask& blocks, LockMode mode)
   activity.pinned.add_blocks(blocks, mode);
   if (mode == LockMode::shared) {
     blocks.for_each_block([&](uint32_t offset) { ++activity.shared_pin_counts[offset]; });
+  } else {
+    activity.granted_upgrades -= blocks;
   }
 }
 
@@ -293,7 +306,8 @@ bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
   for (auto waiter = activity.waiters.begin(); waiter != activity.waiters.end(); ++waiter) {
     const PinRequest& request = waiter->request;
     const bool is_first = !awaited.get_conflicting(request.mode).intersects(request.blocks.mask);
-    const bool is_ready = is_first && is_pinnable(extent, request.blocks, request.mode);
+    const bool is_ready = !is_queued(activity, awaited, request.blocks.mask, request.mode) &&
+                          is_pinnable(extent, request.blocks, request.mode);
     if (is_ready || (request.allows_direct && is_direct(request.blocks))) {
       PinResult result{.is_direct = !is_ready};
       if (is_ready) {
@@ -334,6 +348,34 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
   ++request_count_;
   sender_.send_message(activity.requests.emplace_back(LockRequest{
       waiter.request_id, needed.blocks, needed.mode, needed.allows_direct, needed.read_blocks}));
+  // Such a waiter leaves the queue only with its pin, and awaits no data with the grant.
+  if (!needed.allows_direct && needed.read_blocks.is_empty() &&
+      needed.blocks.mask.count_blocks() == 1 && extent.rights.shared.contains(needed.blocks.mask)) {
+    upgrades_.push_back({loop_.get_time() + upgrade_timeout, extent.index, waiter.request_id});
+    upgrade_timer_->start_unless_pending(upgrade_timeout);
+  }
+}
+
+void LockClient::mark_overdue_upgrades() {
+  while (!upgrades_.empty() && upgrades_.front().deadline <= loop_.get_time()) {
+    const Upgrade upgrade = upgrades_.front();
+    upgrades_.pop_front();
+    const Extent* extent = find_extent(upgrade.extent);
+    if (extent == nullptr || !extent->activity) {
+      continue;
+    }
+    Activity& activity = *extent->activity;
+    const auto waiter =
+        std::ranges::find(activity.waiters, upgrade.request_id, &Waiter::request_id);
+    if (waiter != activity.waiters.end()) {
+      increment_counter<"lock.upgrade_overdue">();
+      activity.overdue_upgrades |= waiter->request.blocks.mask - extent->rights.exclusive;
+      process_extent(upgrade.extent);
+    }
+  }
+  if (!upgrades_.empty()) {
+    upgrade_timer_->start(upgrades_.front().deadline - loop_.get_time());
+  }
 }
 
 void LockClient::add_recall(Extent& extent, const LockRights& rights) {
@@ -369,7 +411,7 @@ void LockClient::release_recalled_rights(Extent& extent) {
   }
   const BlockMask still_readable = (extent.rights - activity.recalled).get_readable();
   BlockMask blocks = activity.recalled.get_readable() - activity.pinned.exclusive -
-                     (activity.pinned.shared - still_readable);
+                     (activity.pinned.shared - still_readable) - activity.granted_upgrades;
   // I9: a lock is released or downgraded only after its dirty blocks are committed.
   const WritebackState writeback = delegate_.write_back({extent.index, blocks});
   if (!writeback.uncommitted.is_empty()) {

@@ -3,12 +3,16 @@
 // An operation pins the blocks that it uses. A pin needs the cluster-wide right, and is also a FIFO
 // reader-writer lock within the host. Rights stay after the last pin, until the master recalls them
 // or the host evicts them.
+//
+// Shared pins pass a waiter whose upgrade is overdue, because it may await the fence of a dead
+// host.
 #pragma once
 
 #include <absl/container/btree_set.h>
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <deque>
 #include <list>
 #include <memory>
 
@@ -111,6 +115,9 @@ class LockClient {
     std::list<Waiter> waiters;
     LockRights awaited;  // A superset of what `waiters` ask for.
     std::vector<LockRequest> requests;
+    BlockMask overdue_upgrades;  // Shared pins pass the waiters for these blocks.
+    // Overdue upgrades that are granted. No recall takes them before their waiter has run.
+    BlockMask granted_upgrades;
     LockRights recalled;
     // While it is pending, the recalled rights stay usable: the minimum hold time.
     std::unique_ptr<Timer> hold_timer;
@@ -126,17 +133,28 @@ class LockClient {
     std::unique_ptr<Activity> activity;
   };
 
+  // An exclusive request for one block on which the host has the shared right.
+  struct Upgrade {
+    TimePoint deadline;
+    ExtentIndex extent = 0;
+    uint64_t request_id = 0;
+  };
+
   Extent* find_extent(ExtentIndex index) const;
   Activity& get_activity(Extent& extent);
   void mark_used(Extent& extent);
   static LockRights get_usable_rights(const Extent& extent);
   static bool is_pinnable(const Extent& extent, const BlockSet& blocks, LockMode mode);
+  // Whether `awaited`, which earlier waiters ask for, keeps a request from pinning `blocks`.
+  static bool is_queued(const Activity& activity, const LockRights& awaited,
+                        const BlockMask& blocks, LockMode mode);
   Extent* find_pinnable(const BlockSet& blocks, LockMode mode);
   void add_pin(Extent& extent, const BlockMask& blocks, LockMode mode);
 
   void process_extent(ExtentIndex index, uint64_t granted_id = 0);
   bool run_first_ready_waiter(Extent& extent, uint64_t granted_id);
   void request_lock(Extent& extent, Waiter& waiter);
+  void mark_overdue_upgrades();
   void add_recall(Extent& extent, const LockRights& rights);
   void start_hold(Extent& extent);
   void release_recalled_rights(Extent& extent);
@@ -157,6 +175,8 @@ class LockClient {
   size_t recalled_extent_count_ = 0;
   TimePoint last_release_time_;
   std::unique_ptr<Timer> process_timer_;
+  std::deque<Upgrade> upgrades_;  // Oldest first.
+  std::unique_ptr<Timer> upgrade_timer_;
 };
 
 }  // namespace fencevol
