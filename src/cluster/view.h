@@ -156,6 +156,8 @@ struct View {
   // I22: rises with each change of the OperatorSettings, which the metadata shard's log records.
   uint64_t settings_revision = 0;
   uint64_t logged_settings_revision = 0;  // The newest one whose record is known to be committed.
+  // They were `stopped` at the upgrade from release 0.1.0, which reserved no disks for clients.
+  std::vector<HostId> hosts_stopped_at_upgrade;
 };
 
 struct HostIdentity {

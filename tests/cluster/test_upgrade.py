@@ -17,19 +17,22 @@ def verify_disks(host):
     run_qemu_io(host, "second", "read -P 3 0 3M", "read -P 0 3M 61M")
 
 
-@pytest.mark.parametrize("release, policy", [("0.1.0", "shared"), ("3321fdc", "single-writer")])
-def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release, policy):
-    cluster = unstarted_cluster
+def install_fixture(cluster, name):
     cluster.start_cluster(store_size="32M")
     cluster.cut_power(cluster.nodes)
     for node in cluster.nodes:
         shutil.rmtree(node.directory / "data")
-    shutil.unpack_archive(FIXTURE_DIRECTORY / f"{release}.tar.xz", cluster.directory)
+    shutil.unpack_archive(FIXTURE_DIRECTORY / f"{name}.tar.xz", cluster.directory)
     lines = iter((cluster.directory / "identities").read_text().splitlines())
     config = cluster.config_path.read_text()
     config = re.sub(r"^(cluster_id|address).*", lambda _: next(lines), config, flags=re.MULTILINE)
     cluster.config_path.write_text(config)
 
+
+@pytest.mark.parametrize("release, policy", [("0.1.0", "shared"), ("3321fdc", "single-writer")])
+def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release, policy):
+    cluster = unstarted_cluster
+    install_fixture(cluster, release)
     cluster.reopen_cluster()
     verify_disks(cluster.hosts[0])
     disks = json.loads(cluster.run_cli("disk", "list", "--json"))
@@ -45,3 +48,19 @@ def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release
         node.start_process()
     cluster.run_cli("force", "target-1", "--accept-data-loss")
     verify_disks(cluster.hosts[1])
+
+
+def test_a_host_that_release_0_1_0_stopped_reserves_every_disk(unstarted_cluster):
+    cluster = unstarted_cluster
+    install_fixture(cluster, "0.1.0-stopped")
+    first_host, second_host = cluster.hosts
+    for node in [*cluster.monitors, *cluster.targets, first_host]:
+        node.start_process()
+    cluster.wait_for_state(first_host, "active")
+    assert f"{second_host.name} has stopped" in cluster.run_failing_cli("disk", "delete", "first")
+
+    # Once it has started, it reserves only the disks of its clients.
+    cluster.reopen_cluster()
+    run_qemu_io(second_host, cluster.create_disk(), "read -P 0 0 4k")
+    second_host.stop_process()
+    cluster.run_cli("disk", "delete", "first")

@@ -28,7 +28,7 @@ Task<Status> ClientSummaryStore::save_summary(ClientSummary summary,
   ReservedDiskBlock reserved_disks;
   if (reserved_disk_ids.size() > ReservedDiskBlock::max_disk_count) {
     reserved_disks = {.epoch = identity.epoch, .reserves_all_disks = true};
-  } else if (!reserved_disk_ids.empty()) {
+  } else if (!reserved_disk_ids.empty() || was_stopped_at_upgrade(identity.host)) {
     reserved_disks = {.epoch = identity.epoch, .disk_ids = std::move(reserved_disk_ids)};
   }
   summary_ = std::move(summary);
@@ -108,10 +108,14 @@ void ClientSummaryStore::update_summaries(ClientSummaryBlock& block) const {
 
 Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_id,
                                                      std::vector<ReservingHost>& hosts) {
-  const auto block = co_await store_.read_value<ReservedDiskBlock>(get_reserved_disk_block(host));
+  auto block = co_await store_.read_value<ReservedDiskBlock>(get_reserved_disk_block(host));
   transient_locks_.schedule_release(get_reserved_disk_block(host));
   if (!block) {
     co_return forward_error(block);
+  }
+  // Until that host has written the block, only its own registry names the disks of its clients.
+  if (block->epoch == HostEpoch{} && was_stopped_at_upgrade(host)) {
+    block = ReservedDiskBlock::make_substitute(0);
   }
   if (!block->reserves_all_disks && std::ranges::count(block->disk_ids, disk_id) == 0) {
     co_return {};
@@ -123,6 +127,10 @@ Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_
     hosts.push_back({entry->name, entry->state == HostState::active});
   }
   co_return {};
+}
+
+bool ClientSummaryStore::was_stopped_at_upgrade(HostId host) const {
+  return std::ranges::count(store_.get_volume().get_view().hosts_stopped_at_upgrade, host) != 0;
 }
 
 // An override that is verified without a new volume epoch has discarded no commit.

@@ -36,7 +36,7 @@ struct ReservedDiskBlock {
   }
   bool operator==(const ReservedDiskBlock&) const = default;
 
-  HostEpoch epoch{};                // Of the last write; zero if no disk is reserved.
+  HostEpoch epoch{};                // Of the last write; may be zero if no disk is reserved.
   bool reserves_all_disks = false;  // There are more than max_disk_count.
   std::vector<uint64_t> disk_ids;
 };
@@ -81,6 +81,7 @@ class ClientSummaryStore {
   void update_reserved_disks(ReservedDiskBlock& block) const { block = reserved_disks_; }
   Task<Status> append_if_reserving(HostId host, uint64_t disk_id,
                                    std::vector<ReservingHost>& hosts);
+  bool was_stopped_at_upgrade(HostId host) const;
   ShardEpoch get_override_epoch() const;
   bool may_be_rolled_back(const ClientSummaryBlock& block) const;
 

@@ -76,8 +76,8 @@ std::optional<StoredState> decode_state(uint32_t version, Bytes payload) {
   if (version == state_format_version) {
     return decode<StoredState>(payload);
   }
-  // Version 3 lacks the last two fields of the view.
-  payload.resize(payload.size() + (version == 3 ? 2 * sizeof(uint64_t) : 0));
+  // Version 3 lacks the last three fields of the view: two integers and a vector.
+  payload.resize(payload.size() + (version == 3 ? 2 * sizeof(uint64_t) + sizeof(uint32_t) : 0));
   std::optional<StoredState> state =
       version == 3 ? decode<StoredState>(payload) : decode_state_format_2(payload);
   if (state) {
