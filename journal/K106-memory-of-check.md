@@ -9,8 +9,8 @@ empty disks of 8 TiB it took 1.5 GB and stalled it for 4 s.
 block of every disk.
 
 **Fix.** A group gets its state only if its bitmap was ever written or one of its extents is seen. The map blocks are
-enumerated as they are read.
+enumerated as they are read, and the scan ends when its caller has gone.
 
 **Cost.** None. The duration still grows with the sum of the disks' sizes.
 
-**Tests.** Both `LargeVolume.*` tests fail without the fix, with 313 and 142 MiB.
+**Tests.** `LargeVolume.*`. The two tests of memory fail without the fix, with 313 and 142 MiB.

@@ -16,3 +16,23 @@ up to 256 at once.
 
 **Tests.** `CreditWatermark.CreditNeverTakesTheLastExtentOfAStore` fails without the fix. The tester's script had no
 failure in 66 passes.
+
+## Small trims
+
+**Symptom.** A disk was filled and then trimmed completely, 512 KiB at a time. 72 of 100 writes to a second disk failed,
+with an empty store.
+
+**Cause.** Only a single request that covered an extent freed it.
+
+**Fix.** For each open disk, a host remembers the parts of extents that it has trimmed, less those that it has written
+or reserved since. When they cover an extent, it takes the map block's exclusive lock, reads the extent, and frees it if
+it is all zeros. So the memory only picks the moment, and another host's write in between is safe. Reading the extent
+after every small trim would need no memory, but would free what `NO_HOLE` has reserved.
+
+**Still open.** Trims of one extent on different hosts, or with a close of the disk in between, leave it mapped until
+one series covers it. If another host reserves a range that this one has trimmed, a trim of the rest of the extent ends
+that reservation.
+
+**Cost.** One read of each such extent, and a lookup in each write.
+
+**Tests.** `SmallDiscards.*`, of which two fail without the fix.

@@ -121,7 +121,7 @@ void HostAdminService::start_disk_request(HostAdminRequest request,
           },
           [&](DescribeDiskRequest& query) { disks_->describe_disk(std::move(query.name), finish); },
           [&](ListDisksRequest&) { disks_->list_disks(finish); },
-          [&](CheckMetadataRequest&) { disks_->check_metadata(finish); },
+          [&](CheckMetadataRequest&) { disks_->check_metadata(finish, cancellation); },
           [&](RepairMetadataRequest& repair) {
             disks_->repair_metadata(std::move(repair.options), finish);
           },

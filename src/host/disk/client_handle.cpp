@@ -4,12 +4,6 @@
 #include "base/counters.h"
 
 namespace fencevol {
-namespace {
-
-// Bounds the memory and the journal space that one client's flood of large requests can take.
-constexpr uint32_t max_large_zero_count = 2;
-
-}  // namespace
 
 ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
                            std::unique_ptr<OpenDiskTable::Reference> reference,
@@ -55,6 +49,11 @@ void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status
 
 void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
   const bool is_flush_expected = flush_predictor_.record_write();
+  write_state_.discarded_ranges.remove_range(offset, offset + data.size());
+  if (DiskIo::covers_partial_last_block(info_, offset, data.size())) {
+    run_modification(io_.write_to_end(write_state_, info_, data), std::move(done));
+    return;
+  }
   PinnedExtent extent = permit_.may_write() ? try_pin_range(offset, data.size()) : PinnedExtent{};
   if (extent.pin && !extent.address) {
     extent.pin.unpin();
@@ -83,20 +82,10 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
 }
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
-  Task<Status> task = io_.zero(write_state_, offset, length, deallocate);
-  run_modification(length > extent_size ? run_large_zero(std::move(task)) : std::move(task),
+  run_modification(DiskIo::covers_partial_last_block(info_, offset, length)
+                       ? io_.zero_to_end(write_state_, info_, length, deallocate)
+                       : io_.zero(write_state_, offset, length, deallocate),
                    std::move(done));
-}
-
-Task<Status> ClientHandle::run_large_zero(Task<Status> task) {
-  while (large_zero_count_ == max_large_zero_count) {
-    co_await large_zero_finished_.wait();
-  }
-  ++large_zero_count_;
-  Status status = co_await task;
-  --large_zero_count_;
-  large_zero_finished_.notify_all();
-  co_return status;
 }
 
 void ClientHandle::flush(Callback<Status> done) {

@@ -70,7 +70,6 @@ class ClientHandle final : public DiskHandle {
   template <class Value>
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
   Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
-  Task<Status> run_large_zero(Task<Status> task);
   Task<Status> release_after_modifications(RangeLockId id);
   void finish_close();
   void flush_and_release();
@@ -85,8 +84,6 @@ class ClientHandle final : public DiskHandle {
   RangeLocks locks_{volume_, io_, write_state_};
   FlushPredictor flush_predictor_;
   uint64_t operation_count_ = 0;
-  uint32_t large_zero_count_ = 0;
-  Condition large_zero_finished_;
   bool is_closing_ = false;
   Callback<> on_closed_;
   std::deque<Request> requests_;

@@ -123,7 +123,58 @@ Task<Status> DiskIo::overwrite_lost_range(DiskWriteState& disk, PinnedExtent& ex
   co_return position.map([&disk](JournalPosition end) { disk.mapping_position = end; });
 }
 
+Task<Status> DiskIo::write_to_end(DiskWriteState& disk, const DiskInfo& info, ByteView data) {
+  const ByteView tail = data.last(info.size % block_size);
+  const Status status =
+      co_await write(disk, info.size - data.size(), data.first(data.size() - tail.size()));
+  if (!status) {
+    co_return status;
+  }
+  Bytes block(block_size);
+  std::ranges::copy(tail, block.begin());
+  const uint64_t offset = info.size - tail.size();
+  co_return co_await modify_last_block(info, write(disk, offset, tail), write(disk, offset, block));
+}
+
+Task<Status> DiskIo::zero_to_end(DiskWriteState& disk, const DiskInfo& info, uint64_t length,
+                                 bool deallocate) {
+  const uint64_t tail_length = info.size % block_size;
+  const Status status = co_await zero(disk, info.size - length, length - tail_length, deallocate);
+  if (!status) {
+    co_return status;
+  }
+  const uint64_t offset = info.size - tail_length;
+  co_return co_await modify_last_block(info, zero(disk, offset, tail_length, deallocate),
+                                       zero(disk, offset, block_size, deallocate));
+}
+
+// The rest of the block is another client's data if the disk has grown since `info` was read. The
+// maintenance lock excludes a growth; its holder may wait for this request, so this does not wait.
+Task<Status> DiskIo::modify_last_block(const DiskInfo& info, Task<Status> partial,
+                                       Task<Status> whole) {
+  const Status status = co_await partial;
+  if (status || (status.error().code != ErrorCode::corruption && !is_unavailable(status))) {
+    co_return status;
+  }
+  AdvisoryLockGuard lock;
+  const AdvisoryResource resource{AdvisoryNamespace::disk_maintenance, info.id};
+  if (!co_await lock.acquire(volume_, resource, LockMode::shared, false)) {
+    co_return status;
+  }
+  const Result<CatalogEntry> entry = co_await catalog_.find_entry(info.name);
+  if (!entry || entry->id != info.id || entry->size != info.size) {
+    co_return status;
+  }
+  co_return co_await whole;
+}
+
 Task<Status> DiskIo::zero(DiskWriteState& disk, uint64_t offset, uint64_t length, bool deallocate) {
+  Task<Status> task = zero_range(disk, offset, length, deallocate);
+  return length > extent_size ? disk.large_zero_limiter.run_task(std::move(task)) : std::move(task);
+}
+
+Task<Status> DiskIo::zero_range(DiskWriteState& disk, uint64_t offset, uint64_t length,
+                                bool deallocate) {
   const uint64_t end = offset + length;
   const uint64_t first_extent = divide_round_up(offset, extent_size);
   const uint64_t end_extent = end / extent_size;
@@ -146,6 +197,9 @@ Task<Status> DiskIo::zero_parts(DiskWriteState& disk, uint64_t begin, uint64_t e
 
 Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t length,
                                bool allocate) {
+  if (allocate) {
+    disk.discarded_ranges.remove_range(offset, offset + length);
+  }
   Task<Result<PinnedExtent>> pin_task = allocate
                                             ? map_.pin_mapped_extent(disk, offset / extent_size)
                                             : map_.pin_extent(disk.disk_id, offset / extent_size);
@@ -159,6 +213,13 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
     task = overwrite_lost_range(disk, *extent, offset, length, std::move(task));
   }
   const Status status = co_await task;
+  extent->pin.unpin();
+  if (status && extent->address && !allocate && !disk.is_truncating) {
+    disk.discarded_ranges.add_range(offset, offset + length);
+    if (disk.discarded_ranges.contains_extent(offset / extent_size)) {
+      co_await map_.free_discarded_extent(disk, offset / extent_size);
+    }
+  }
   co_return is_overwrite_undone(status) ? Status{} : status;  // That also leaves zeros.
 }
 

@@ -2,14 +2,15 @@
 // map pin and waits for no other part (I11). The disk and the buffers outlive the tasks.
 #pragma once
 
+#include "host/disk/catalog.h"
 #include "host/disk/extent_map.h"
 
 namespace fencevol {
 
 class DiskIo {
  public:
-  DiskIo(MetadataStore& store, ExtentMap& map)
-      : store_(store), volume_(store.get_volume()), map_(map) {}
+  DiskIo(MetadataStore& store, Catalog& catalog, ExtentMap& map)
+      : store_(store), volume_(store.get_volume()), catalog_(catalog), map_(map) {}
 
   DiskWriteState create_write_state(uint64_t disk_id) {
     return {disk_id, volume_.create_write_group(nullptr)};
@@ -23,7 +24,22 @@ class DiskIo {
                                         AtomicOperation operation);
   void flush(DiskWriteState& disk, Callback<> done);
 
+  // Whether the range covers the disk's last block, and that is shorter than block_size.
+  static bool covers_partial_last_block(const DiskInfo& info, uint64_t offset, uint64_t length) {
+    return offset + length == info.size && info.size % block_size != 0 &&
+           length >= info.size % block_size;
+  }
+  // As write() and zero(), for such a range. They also replace a last block that is unreadable.
+  Task<Status> write_to_end(DiskWriteState& disk, const DiskInfo& info, ByteView data);
+  Task<Status> zero_to_end(DiskWriteState& disk, const DiskInfo& info, uint64_t length,
+                           bool deallocate);
+
  private:
+  // Runs `partial`, which modifies the last block up to `info.size`. If that cannot read the block,
+  // runs `whole`, which also zeroes the rest.
+  Task<Status> modify_last_block(const DiskInfo& info, Task<Status> partial, Task<Status> whole);
+  Task<Status> zero_range(DiskWriteState& disk, uint64_t offset, uint64_t length, bool deallocate);
+
   // These take a range within one extent.
   Task<Status> read_part(uint64_t disk_id, uint64_t offset, MutableByteView output);
   Task<Status> write_part(DiskWriteState& disk, uint64_t offset, ByteView data);
@@ -47,6 +63,7 @@ class DiskIo {
 
   MetadataStore& store_;
   Volume& volume_;
+  Catalog& catalog_;
   ExtentMap& map_;
 };
 

@@ -102,8 +102,8 @@ class DiskManagerImpl final : public DiskManager {
                   std::move(done));
   }
 
-  void check_metadata(Callback<Result<DiskCheckReport>> done) override {
-    start_request(check_metadata(), std::move(done));
+  void check_metadata(Callback<Result<DiskCheckReport>> done, Cancellation cancellation) override {
+    start_request(run_check(std::move(cancellation)), std::move(done));
   }
 
   void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) override {
@@ -225,11 +225,12 @@ class DiskManagerImpl final : public DiskManager {
     co_return disks;
   }
 
-  Task<Result<DiskCheckReport>> check_metadata() {
+  Task<Result<DiskCheckReport>> run_check(Cancellation cancellation) {
     if (const Status status = co_await foreign_data_.recover_volume(); !status) {
       co_return forward_error(status);
     }
-    Result<DiskCheckReport> report = co_await check_disk_metadata(store_, catalog_, reservations_);
+    Result<DiskCheckReport> report =
+        co_await check_disk_metadata(store_, catalog_, reservations_, std::move(cancellation));
     if (!report) {
       co_return report;
     }
@@ -339,7 +340,7 @@ class DiskManagerImpl final : public DiskManager {
   ExtentAllocator allocator_{store_, reservations_};
   ExtentMap map_{store_, allocator_};
   ForeignData foreign_data_{store_, stamps_, catalog_, map_};
-  DiskIo io_{store_, map_};
+  DiskIo io_{store_, catalog_, map_};
   OpenDiskTable open_disks_{store_.get_context().loop, volume_, io_};
   WriterTable writers_{store_.get_context().loop, volume_, catalog_, io_};
   ClientSummaryStore summaries_{store_};

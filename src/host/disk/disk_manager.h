@@ -234,7 +234,8 @@ class DiskManager {
                                    Callback<Status> done) = 0;
 
   // Verifies the catalog, maps, bitmap and reservations against one another.
-  virtual void check_metadata(Callback<Result<DiskCheckReport>> done) = 0;
+  virtual void check_metadata(Callback<Result<DiskCheckReport>> done,
+                              Cancellation cancellation = {}) = 0;
   // Rebuilds damaged blocks, records what is lost, and frees leaked extents. Safe to interrupt.
   virtual void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) = 0;
   // Finds those of `extents` that the cached maps of this host's open disks contain. Takes no lock.

@@ -69,7 +69,8 @@ Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk
 // to the same hole may have taken the volume's last extent.
 Task<Result<PinnedExtent>> ExtentMap::pin_mapped_extent(DiskWriteState& disk,
                                                         uint64_t disk_extent) {
-  for (Status status;; status = co_await try_map_extent(disk, disk_extent)) {
+  for (Status status;;
+       status = co_await disk.allocation_limiter.run_task(try_map_extent(disk, disk_extent))) {
     Result<PinnedExtent> extent = co_await pin_extent(disk.disk_id, disk_extent);
     if (!extent || extent->address) {
       co_return extent;
@@ -170,8 +171,6 @@ Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, u
   co_return {};
 }
 
-// P8: the exclusive map pin excludes every request to these extents, on all hosts, and zeroing
-// supersedes what those requests left in any cache.
 Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64_t begin,
                                                     uint64_t end) {
   Transaction transaction =
@@ -181,12 +180,46 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
   if (!pin) {
     co_return forward_error(pin);
   }
+  co_return co_await free_pinned_extents(disk, transaction, *pin, begin, end);
+}
+
+// An error leaves the extent mapped, which the discard allows.
+Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent) {
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(get_free_transaction_size(1));
+  Result<BlockPin> pin = co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
+                                                          LockMode::exclusive);
+  if (!pin || !disk.discarded_ranges.contains_extent(disk_extent)) {
+    co_return;
+  }
+  disk.discarded_ranges.remove_range(disk_extent * extent_size, (disk_extent + 1) * extent_size);
+  const Result<MapEntry> entry = read_map_entry(*pin, disk_extent);
+  if (!entry || *entry == 0 || is_entry_lost(*entry)) {
+    co_return;
+  }
+  // P6: no host can write to the extent between this read and its unmapping.
+  Bytes data(extent_size);
+  const Status status = co_await await_callback<Status>([&](auto done) {
+    volume_.read(geometry_.get_address(*entry - 1), 0, data, std::move(done));
+  });
+  if (status && std::ranges::count(data, 0) == std::ssize(data)) {
+    increment_counter<"disk.discarded_extent_freed">();
+    static_cast<void>(
+        co_await free_pinned_extents(disk, transaction, *pin, disk_extent, disk_extent + 1));
+  }
+}
+
+// P8: the exclusive map pin excludes every request to these extents, on all hosts, and zeroing
+// supersedes what those requests left in any cache.
+Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
+                                                      Transaction& transaction, BlockPin& pin,
+                                                      uint64_t begin, uint64_t end) {
   std::vector<VolumeExtent> extents;
   std::map<GroupIndex, Pinned<GroupBitmap>> bitmaps;
-  uint64_t next = skip_holes(*pin, begin, end);
+  uint64_t next = skip_holes(pin, begin, end);
   for (size_t count = 0; next < end && count < extents_per_free_transaction;
-       ++count, next = skip_holes(*pin, next + 1, end)) {
-    const Result<MapEntry> entry = read_map_entry(*pin, next);
+       ++count, next = skip_holes(pin, next + 1, end)) {
+    const Result<MapEntry> entry = read_map_entry(pin, next);
     if (!entry) {
       co_return forward_error(entry);
     }
@@ -212,7 +245,7 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
     transaction.write_value(bitmap.pin, bitmap.value);
   }
   const Bytes holes((next - begin) * sizeof(MapEntry));
-  transaction.write_bytes(*pin, get_map_entry_offset(begin), holes);
+  transaction.write_bytes(pin, get_map_entry_offset(begin), holes);
   disk.mapping_position = transaction.finish();
   co_return next;
 }

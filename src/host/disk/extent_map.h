@@ -1,18 +1,28 @@
 // Translates the extents of a disk to extents of the volume, and maps and frees them.
 #pragma once
 
+#include "host/disk/discarded_ranges.h"
 #include "host/disk/disk_manager.h"
 #include "host/disk/extent_allocator.h"
+#include "runtime/loop/task_limiter.h"
 
 namespace fencevol {
 
 // What a flush of one disk commits on this host.
 struct DiskWriteState {
+  // These bound the memory, the journal space and the share of new extents that the requests to one
+  // disk can take, over all its connections.
+  static constexpr size_t max_large_zero_count = 4;
+  static constexpr size_t max_allocation_count = 256;
+
   uint64_t disk_id = 0;
   std::unique_ptr<WriteGroup> group;
   JournalPosition mapping_position = 0;  // The end of the disk's last map transaction.
   // Only zeroes ranges beyond the disk's size, so it may discard a damaged map block or lost data.
   bool is_truncating = false;
+  TaskLimiter large_zero_limiter{max_large_zero_count};
+  TaskLimiter allocation_limiter{max_allocation_count};
+  DiscardedRanges discarded_ranges;
 };
 
 // I21: `pin` keeps the extent from being freed, so it must outlast the volume operation.
@@ -50,6 +60,8 @@ class ExtentMap {
   Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent);
   // Zeroes and frees the mapped extents in [begin, end).
   Task<Status> free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end);
+  // Frees the extent if `disk.discarded_ranges` covers it, unless another host has written to it.
+  Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
   // As DiskHandle::get_allocation().
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t disk_id, uint64_t offset,
                                                           uint64_t length);
@@ -69,6 +81,9 @@ class ExtentMap {
   Task<Status> free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end);
   // Frees as many extents as fit into one transaction. Returns where to continue.
   Task<Result<uint64_t>> free_next_extents(DiskWriteState& disk, uint64_t begin, uint64_t end);
+  // The same, with a transaction of get_free_transaction_size() and the map block's exclusive pin.
+  Task<Result<uint64_t>> free_pinned_extents(DiskWriteState& disk, Transaction& transaction,
+                                             BlockPin& pin, uint64_t begin, uint64_t end);
 
   MetadataStore& store_;
   Volume& volume_;

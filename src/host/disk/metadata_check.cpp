@@ -67,10 +67,12 @@ void add_problem(DiskCheckReport& report, std::string problem) {
 
 class MetadataScan {
  public:
-  MetadataScan(MetadataStore& store, Catalog& catalog, Reservations& reservations)
+  MetadataScan(MetadataStore& store, Catalog& catalog, Reservations& reservations,
+               Cancellation cancellation)
       : store_(store),
         catalog_(catalog),
         reservations_(reservations),
+        cancellation_(std::move(cancellation)),
         geometry_(store.get_geometry()) {}
 
   Task<Status> read_metadata() {
@@ -206,6 +208,9 @@ class MetadataScan {
   }
 
   Task<Status> read_map(BlockIndex block) {
+    if (Status status = cancellation_.check_caller(); !status) {
+      co_return status;
+    }
     const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
     if (!pin) {
       co_return forward_error(pin);
@@ -260,6 +265,7 @@ class MetadataScan {
   MetadataStore& store_;
   Catalog& catalog_;
   Reservations& reservations_;
+  Cancellation cancellation_;
   VolumeGeometry geometry_;
   // Only the groups with a bitmap that was ever written, a reservation or a mapping.
   std::map<GroupIndex, GroupState> groups_;
@@ -274,17 +280,20 @@ class MetadataScan {
 }  // namespace
 
 Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog& catalog,
-                                                  Reservations& reservations) {
-  MetadataScan scan(store, catalog, reservations);
+                                                  Reservations& reservations,
+                                                  Cancellation cancellation) {
+  MetadataScan scan(store, catalog, reservations, std::move(cancellation));
   const Status status = co_await scan.read_metadata();
   co_return status.map([&scan] { return scan.take_findings(); });
 }
 
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
-                                                  Reservations& reservations) {
+                                                  Reservations& reservations,
+                                                  Cancellation cancellation) {
   std::map<VolumeExtent, ExtentSuspicion> suspicions;
   for (uint32_t scan_index = 0; scan_index < max_scan_count; ++scan_index) {
-    Result<MetadataFindings> findings = co_await scan_disk_metadata(store, catalog, reservations);
+    Result<MetadataFindings> findings =
+        co_await scan_disk_metadata(store, catalog, reservations, cancellation);
     if (!findings) {
       co_return forward_error(findings);
     }

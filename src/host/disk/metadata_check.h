@@ -23,11 +23,13 @@ struct MetadataFindings {
 };
 
 Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog& catalog,
-                                                  Reservations& reservations);
+                                                  Reservations& reservations,
+                                                  Cancellation cancellation = {});
 
 // Reports only proven problems. Fails with ErrorCode::busy if concurrent frees keep it from either
 // proving or refuting a suspicion.
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
-                                                  Reservations& reservations);
+                                                  Reservations& reservations,
+                                                  Cancellation cancellation = {});
 
 }  // namespace fencevol

@@ -5,6 +5,8 @@
 namespace fencevol::nbd {
 namespace {
 
+constexpr uint64_t sector_size = 512;
+
 // Returns nothing for an unknown command.
 std::optional<uint16_t> get_valid_flags(uint16_t command) {
   switch (command) {
@@ -70,6 +72,12 @@ Status validate_request(const RequestHeader& header, const NegotiatedFeatures& f
                       header.length.value(), max_payload_size);
   }
   const bool is_write = command == command_write || command == command_write_zeroes;
+  // QEMU rounds the size up to whole sectors, and clips only its reads.
+  const uint64_t rounded_size = divide_round_up(features.disk_size, sector_size) * sector_size;
+  if ((is_write || command == command_trim) && header.offset < features.disk_size &&
+      header.length == rounded_size - header.offset) {
+    return {};
+  }
   return validate_range(header.offset, header.length, features.disk_size,
                         is_write ? ErrorCode::no_space : ErrorCode::invalid_argument);
 }

@@ -294,7 +294,8 @@ void Transmission::submit_operation(OperationIterator operation) {
     return;
   }
   const uint64_t offset = operation->offset;
-  const uint32_t length = operation->length;
+  // validate_request() accepts a modification that reaches to the end of the last sector.
+  const uint32_t length = std::min<uint64_t>(operation->length, features_.disk_size - offset);
   const auto finish = [this, operation](Status status) {
     finish_operation(operation, std::move(status));
   };
@@ -304,7 +305,12 @@ void Transmission::submit_operation(OperationIterator operation) {
                   [this, operation](Status status) { finish_read(operation, std::move(status)); });
       break;
     case command_write:
-      disk_->write(offset, operation->buffer.get_bytes().first(length), finish);
+      if (const ByteView data = operation->buffer.get_bytes().first(operation->length);
+          std::ranges::all_of(data.subspan(length), [](uint8_t byte) { return byte == 0; })) {
+        disk_->write(offset, data.first(length), finish);
+      } else {
+        finish(validate_range(offset, data.size(), features_.disk_size, ErrorCode::no_space));
+      }
       break;
     case command_block_status:
       disk_->get_allocation(offset, length, [this, operation](auto runs) {

@@ -39,5 +39,13 @@ TEST(LargeVolume, ACheckListsNoMapBlocksAhead) {
   EXPECT_LT(measure_check_memory(cluster, 500ms), 64 * mebibyte);
 }
 
+TEST(LargeVolume, ACheckEndsWhenItsCallerHasGone) {
+  DiskCluster cluster({.host_count = 1});
+  ASSERT_TRUE(cluster.create_disks(0, {"a"}, 64 * gibibyte));
+  const auto report = cluster.run_operation<Result<DiskCheckReport>>(
+      [&](auto done) { cluster.get_manager(0).check_metadata(done, {[] { return true; }}); });
+  EXPECT_EQ(get_error_code(report), ErrorCode::timeout);
+}
+
 }  // namespace
 }  // namespace fencevol

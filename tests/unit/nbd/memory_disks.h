@@ -76,7 +76,7 @@ class MemoryDiskManager final : public DiskManager {
     abort();
   }
   void repair_metadata(RepairOptions, Callback<Result<RepairReport>>) override { abort(); }
-  void check_metadata(Callback<Result<DiskCheckReport>>) override { abort(); }
+  void check_metadata(Callback<Result<DiskCheckReport>>, Cancellation) override { abort(); }
   void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
     abort();
   }
