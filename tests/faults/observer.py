@@ -13,6 +13,7 @@ from typing import Any
 from harness import FENCEVOL
 from history import History, HostInterval
 
+MIN_EPOCH_FLOOR_STEP = 1_000_000
 POLL_INTERVAL = 0.15
 # A leader that has lost its majority still answers for up to 400 ms.
 STATUS_AGE_LIMIT = 0.5
@@ -66,7 +67,9 @@ class Observer:
         name, state, epoch = host["name"], host["state"], host["epoch"]
         known_epoch, active_time = self._epochs.get(name, (epoch, -math.inf))
         first_epoch = max(known_epoch, epoch_floor) if epoch >= epoch_floor else known_epoch
-        # The epochs that a forced monitor has skipped never ran.
+        if epoch - first_epoch >= MIN_EPOCH_FLOOR_STEP // 2:
+            first_epoch = epoch  # It is at the floor of an earlier cold start, which no poll saw.
+        # The epochs that a cold start has skipped never ran.
         ended_epochs = list(range(first_epoch, epoch))
         if known_epoch < first_epoch and name in self._started_hosts:
             ended_epochs.insert(0, known_epoch)
