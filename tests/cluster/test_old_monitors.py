@@ -68,7 +68,13 @@ def test_running_targets_expose_a_host_that_joined_after_the_backup(cluster):
 
     exchange_disks(cluster, cluster.monitors)
     start_nodes(cluster.monitors)
-    wait_for_detail(cluster, "most monitors have rebooted")
+
+    # A monitor that still listens for newer views would refuse its disk instead.
+    def has_every_monitor_recovered():
+        monitors = cluster.get_status()["monitors"]
+        return all(monitor["state"] in ("leader", "follower") for monitor in monitors)
+
+    wait_until(has_every_monitor_recovered, "every monitor has made its cold start")
     for node in cluster.targets + old_hosts:
         node.resume_process()
     force_named_target(cluster)
