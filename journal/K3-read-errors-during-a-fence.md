@@ -22,3 +22,6 @@ is enough, where it used to cost up to 1,020 MiB of a disk.
 **Tests.** `UnavailableBlockTest.AFenceWaitsForTheEndOfReadErrors` and two more `AFenceWaits*` tests abort without the
 fix. `AbandonedBlockTest.AFenceThatWaitsCompletes` covers the way out, and
 `test_fence_waits_for_a_journal_block_that_the_peer_may_have` both on real processes. Both testers' scripts pass.
+
+A resync also waits for an unreadable block. No host rewrites the ring of a host without an epoch, so `--allow-degraded`
+makes the primary unmap such a block: `test_degraded_repair_lets_a_resync_pass_an_unreadable_block`.

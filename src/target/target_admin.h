@@ -87,7 +87,8 @@ struct AbandonBlocksResponse {
   bool is_fence_waiting = false;  // Repeat the request until it is false.
 };
 // To the primary of the metadata shard: `blocks`, and the blocks for which a fence waits, count as
-// lost if they are still unavailable. A later primary knows nothing of it.
+// lost if they are still unavailable. A later primary knows nothing of it. Those in the journal of
+// a host without an epoch are unmapped.
 struct AbandonBlocksRequest {
   using Response = AbandonBlocksResponse;
   std::vector<BlockIndex> blocks;

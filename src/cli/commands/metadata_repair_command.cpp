@@ -98,20 +98,34 @@ Status check_blocks_are_available(const std::vector<DamagedBlock>& blocks) {
                     unavailable_blocks.size(), describe_metadata_block(unavailable_blocks.front()));
 }
 
+// Includes obsolete journal blocks, because a resync waits for those too.
+Task<Status> abandon_unavailable_blocks(AdminContext context, const View& view, Duration timeout) {
+  const auto blocks =
+      co_await call_metadata_primary(context, view, FindDamagedBlocksRequest{}, timeout);
+  if (!blocks) {
+    co_return forward_error(blocks);
+  }
+  co_return co_await abandon_blocks(context, view, list_unavailable_blocks(*blocks), timeout);
+}
+
 Task<Status> attempt_repair(AdminContext context, const View& view, const CheckOptions& options,
                             Duration timeout, RepairReport& report) {
-  if (Status status = co_await rewrite_cached_blocks(context, view, timeout, report); !status) {
+  Status status = co_await rewrite_cached_blocks(context, view, timeout, report);
+  if (status && options.allows_degraded) {
+    status = co_await abandon_unavailable_blocks(context, view, timeout);
+  }
+  // A host can rewrite the list of its reserved disks only now.
+  if (status && options.allows_degraded) {
+    status = co_await rewrite_cached_blocks(context, view, timeout, report);
+  }
+  if (!status) {
     co_return status;
   }
   const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
   if (!blocks) {
     co_return forward_error(blocks);
   }
-  Status status = check_blocks_are_available(*blocks);
-  if (!status && options.allows_degraded) {
-    status = co_await abandon_blocks(context, view, list_unavailable_blocks(*blocks), timeout);
-  }
-  if (!status) {
+  if (status = check_blocks_are_available(*blocks); !status && !options.allows_degraded) {
     co_return status;
   }
   const Result<const NodeConfig*> host = co_await find_ready_host(context);

@@ -192,6 +192,8 @@ class ExtentRepair {
       // A deletion or a shrink may have discarded the block.
       if (pin && get_block_version(pin->get_bytes()) == version) {
         status = co_await restore_map(*pin);
+      } else if (pin && is_block_damaged(pin->get_bytes())) {
+        status = make_new_damage_error(block);  // The next repair needs the leaked extents.
       }
       if (!status) {
         co_return status;

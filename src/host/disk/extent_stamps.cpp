@@ -26,7 +26,8 @@ Task<Result<BlockPin>> ExtentStamps::pin_block(StampBlock block, LockMode mode) 
       store_.schedule_lock_release(get_stamp_block(block));
       co_return forward_error(result);
     }
-    const Bytes copy = result.value_or(Bytes(block_size));
+    static_assert(unknown_stamp == UINT64_MAX);
+    const Bytes copy = result.value_or(Bytes(block_size, UINT8_MAX));
     store_.get_journal().replace_block(*pin, ByteView(copy).first(metadata_payload_size));
   }
   store_.schedule_lock_release(get_stamp_block(block));
@@ -81,7 +82,12 @@ Task<Status> ExtentStamps::write_batch_copies(ReservationBatch batch) {
 
 // The pin orders the copies of different versions of the block.
 Task<Status> ExtentStamps::write_data_copy(StampBlock block) {
-  const Result<BlockPin> pin = co_await pin_block(block, LockMode::shared);
+  Result<BlockPin> pin = co_await pin_block(block, LockMode::shared);
+  // The data copy may then be the only one, so it restores the block first.
+  if (pin && is_block_damaged(pin->get_bytes())) {
+    pin->unpin();
+    pin = co_await pin_block(block, LockMode::exclusive);
+  }
   if (!pin) {
     co_return forward_error(pin);
   }

@@ -8,6 +8,9 @@
 
 namespace fencevol {
 
+// Replaces a stamp of which both copies are lost. Its difference from another proves nothing.
+inline constexpr ExtentStamp unknown_stamp = UINT64_MAX;
+
 class ExtentStamps {
  public:
   // The exclusively pinned metadata blocks of one group, by StampBlock::index.
@@ -16,7 +19,7 @@ class ExtentStamps {
   explicit ExtentStamps(MetadataStore& store) : store_(store) {}
 
   // The lock is released soon after the last use. An exclusive pin restores a damaged block from
-  // the data shard's copy, so it requires a recovered volume.
+  // the data shard's copy, so it requires that the foreign data is gone.
   Task<Result<BlockPin>> pin_block(StampBlock block, LockMode mode);
 
   // The steps of a reservation. The caller pins the group's bitmap exclusively for the first two.

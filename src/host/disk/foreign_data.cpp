@@ -251,13 +251,16 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
   MismatchedBlock mismatched{block};
   for (uint32_t bit = begin; bit < end; ++bit) {
     const bool is_free = !group.allocated.test(bit);
-    const bool is_mismatched =
-        is_unreadable || get_stamp(*actual, bit - begin) != get_stamp(expected, bit - begin);
+    const ExtentStamp stamp = get_stamp(expected, bit - begin);
+    const ExtentStamp copy = actual ? get_stamp(*actual, bit - begin) : unknown_stamp;
+    const bool is_mismatched = is_unreadable || stamp != copy;
+    const bool is_unverifiable =
+        is_unreadable || (is_mismatched && (stamp == unknown_stamp || copy == unknown_stamp));
     const VolumeExtent extent = store_.get_geometry().get_extent(block.group, bit);
     if (is_mismatched) {
       mismatched.extents.push_back(extent);
     }
-    if (group.occupied.test(bit) && !is_free && is_unreadable && scan.action == Action::discard) {
+    if (group.occupied.test(bit) && !is_free && is_unverifiable && scan.action == Action::discard) {
       scan.unverifiable_extents.push_back(extent);
     } else if (group.occupied.test(bit) && (is_free || is_mismatched)) {
       foreign_extents.push_back(extent);

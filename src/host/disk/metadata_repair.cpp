@@ -77,6 +77,9 @@ Task<Status> MetadataRepair::rewrite_cached_block(BlockIndex block, RepairReport
     status = co_await store_.get_journal().rewrite_ring_block(block);
   } else if (block == get_reserved_disk_block(volume.get_identity().host)) {
     status = co_await summaries_.restore_reserved_disks();
+    if (is_unavailable(status)) {
+      co_return {};  // It is not cached, so it can be replaced only once it counts as lost.
+    }
   } else {
     if (const BlockPin cached = volume.try_pin_block(block, LockMode::shared);
         !cached || is_block_damaged(cached.get_bytes())) {

@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "cluster/journal_format.h"
 #include "protocol/byte_range.h"
 #include "target/fencing/damage_marks.h"
 
@@ -102,6 +103,21 @@ bool HostFencer::abandon_unavailable_blocks() {
     fence.abandons_unavailable_blocks = !fence.waiting_reason.empty();
   }
   return !get_waiting_reason().empty();
+}
+
+void HostFencer::discard_obsolete_ring_blocks(const View& view,
+                                              std::span<const BlockIndex> blocks) {
+  // I23: the rollback of an unverified log replays the journal of every host.
+  if (is_paused_ || view.is_unverified(shard_)) {
+    return;
+  }
+  for (const BlockIndex block : blocks) {
+    const HostEntry* owner =
+        is_journal_block(block) ? view.find_host(get_ring_owner(block)) : nullptr;
+    if (owner != nullptr && !owner->has_epoch()) {
+      log_.append({}, ZeroBlocks{BlockSet::make_single(block)}, {});
+    }
+  }
 }
 
 void HostFencer::record_earlier_replays(const View& view) {

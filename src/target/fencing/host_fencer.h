@@ -30,6 +30,9 @@ class HostFencer {
   // On an operator's order: each replay that waits takes its unavailable blocks as lost. Returns
   // whether one still waits.
   bool abandon_unavailable_blocks();
+  // Unmaps those of `blocks` that are in the ring of a host without an epoch, which no host
+  // rewrites.
+  void discard_obsolete_ring_blocks(const View& view, std::span<const BlockIndex> blocks);
   // Appends FinishReplay for the fences that a release without that record has completed. Requires
   // that the log is verified.
   void record_earlier_replays(const View& view);

@@ -108,6 +108,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   bool abandon_unavailable_blocks(std::span<const BlockIndex> blocks) override {
     cached_io_.abandon_unavailable_blocks(blocks);
+    fencer_.discard_obsolete_ring_blocks(*view_, blocks);
     return fencer_.abandon_unavailable_blocks();
   }
 

@@ -1,4 +1,5 @@
 // `check --repair --allow-degraded`: the operator gives up blocks that stay unavailable.
+#include "host/disk/client_summary_store.h"
 #include "unit/disk/repair_fixture.h"
 
 namespace fencevol {
@@ -44,6 +45,32 @@ TEST_F(AbandonedBlockTest, ADegradedRepairRewritesAnUnavailableCopyOfStamps) {
   EXPECT_EQ(get_error_code(run_repair(0, {})), ErrorCode::unavailable);
   EXPECT_TRUE(run_repair(0, {.allows_degraded = true}));
   EXPECT_EQ(repair_and_check(), Ranges());
+}
+
+TEST_F(AbandonedBlockTest, OnlyAnObsoleteJournalBlockIsUnmapped) {
+  EXPECT_TRUE(write_extents(open_disk(2, "victim"), 10, 11, 7));
+  flush_disk(*hosts[2]->handles.back());
+  fence_host(1);
+  const std::vector<BlockIndex> blocks{get_ring_begin(HostId{1}), get_ring_begin(HostId{2})};
+  ASSERT_TRUE(logs[0]->get_blocks().contains(blocks[0]));
+  logs[0]->service->abandon_unavailable_blocks(blocks);
+  simulator.run_for(10ms);
+  EXPECT_FALSE(logs[0]->get_blocks().contains(blocks[0]));
+  EXPECT_TRUE(logs[0]->get_blocks().contains(blocks[1]));
+}
+
+TEST_F(AbandonedBlockTest, AHostRewritesItsReservedDisksOnceTheyCountAsLost) {
+  for (const std::vector<uint64_t>& ids : {std::vector{victim_id}, {}}) {
+    ASSERT_TRUE(run_operation<Status>(
+        [&](auto done) { get_manager(1).save_client_summary({}, ids, done); }));
+  }
+  simulator.run_for(50ms);
+  const std::vector<BlockIndex> blocks{get_reserved_disk_block(HostId{1})};
+  logs[0]->unavailable_blocks.insert(blocks.front());
+  EXPECT_TRUE(run_repair(1, {blocks, true}));
+  logs[0]->service->abandon_unavailable_blocks(blocks);
+  EXPECT_TRUE(run_repair(1, {blocks, true}));
+  EXPECT_TRUE(delete_disk(0, "victim"));
 }
 
 // The log of an earlier release has fence records without FinishReplay.

@@ -56,6 +56,7 @@ class DiskCluster {
     return simulator.run_task(await_operation<Value>(std::move(starter)));
   }
 
+  EventLoop& get_loop(size_t host) { return processes_[host]->get_context().loop; }
   DiskManager& get_manager(size_t host) { return *hosts[host]->manager; }
   Status create_disks(size_t host, std::vector<std::string> names, uint64_t size);
   Status delete_disk(size_t host, const std::string& name);

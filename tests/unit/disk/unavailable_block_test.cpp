@@ -277,6 +277,42 @@ TEST_F(UnavailableBlockTest, ALostSuperblockDoesNotRepeatARecovery) {
   EXPECT_EQ(repair_and_check(), Ranges());
 }
 
+TEST_F(UnavailableBlockTest, AnUnavailableSuperblockDoesNotRepeatARecovery) {
+  start_volume_epoch();
+  expect_nothing_is_lost();
+  fail_reads({superblock_index, recovery_record_index});
+  damage_stamp_copy(&MemoryLog::unreadable_blocks);
+  restart_hosts();
+  simulator.run_for(1s);
+  get_log().unavailable_blocks.clear();
+  EXPECT_EQ(read_value(open_disk(2, "victim"), 0), victim_value);
+}
+
+TEST_F(UnavailableBlockTest, ARepairKeepsTheOnlyCopyOfStamps) {
+  simulator.run_for(100ms);
+  lose_block(get_stamp_block({get_victim_group(), 0}));
+  EXPECT_TRUE(run_repair(0, {}));
+  end_read_errors();
+  start_volume_epoch();
+  expect_nothing_is_lost();
+}
+
+TEST_F(UnavailableBlockTest, ARollbackDoesNotTakeRebuiltStampsForProofOfForeignData) {
+  simulator.run_for(100ms);
+  const ShardId shard = VolumeGeometry{4, 0}.get_stamp_extent(get_victim_group()).shard;
+  const MemoryLog::Snapshot snapshot = logs[to_integer(shard)]->take_snapshot();
+  lose_block(get_stamp_block({get_victim_group(), 0}));
+  damage_stamp_copy(&MemoryLog::unreadable_blocks);
+  EXPECT_EQ(repair_and_check(), Ranges());
+  for (size_t host = 0; host < hosts.size(); ++host) {
+    crash_host(host);
+  }
+  logs[to_integer(shard)]->restore_snapshot(snapshot);
+  restart_primary(shard, false);
+  start_volume_epoch();
+  EXPECT_EQ(read_value(open_disk(2, "victim"), 0), std::nullopt);
+}
+
 TEST_F(UnavailableBlockTest, ARepairChangesNoUnavailableBlock) {
   for (const BlockKind kind : {BlockKind::catalog_page, BlockKind::header, BlockKind::slot_pool,
                                BlockKind::bitmap, BlockKind::reservation_batch, BlockKind::map}) {
@@ -308,6 +344,21 @@ TEST_F(UnavailableBlockTest, ARepairThatFindsABitmapDamagedRestoresNoMapAsHoles)
   lose_block(get_bitmap_block(get_victim_group()));
   lose_block(get_victim_map());
   EXPECT_EQ(get_error_code(run_repair(0, {{get_victim_map()}})), ErrorCode::busy);
+  EXPECT_EQ(repair_and_check(), (Ranges{{0, map_block_span}}));
+}
+
+TEST_F(UnavailableBlockTest, AMapThatIsLostAgainDuringItsRepairKeepsTheEvidenceOfItsData) {
+  lose_block(get_victim_map());
+  // The repair reads the leaked extents after its scans, and before it restores the map.
+  const ShardId shard = VolumeGeometry{4, 0}.get_stamp_extent(get_victim_group()).shard;
+  logs[to_integer(shard)]->on_block_read = [this](BlockIndex block) {
+    if (block < first_stamp_extent * blocks_per_extent) {
+      get_log().get_blocks()[get_victim_map()] =
+          make_lost_block(get_log().get_state().position.lsn);
+    }
+  };
+  EXPECT_EQ(get_error_code(run_repair(0, {list_damaged_blocks()})), ErrorCode::busy);
+  logs[to_integer(shard)]->on_block_read = nullptr;
   EXPECT_EQ(repair_and_check(), (Ranges{{0, map_block_span}}));
 }
 
@@ -368,18 +419,22 @@ TEST_F(OverwriteMaskTest, ARangeThatIsReportedAsZeroedReadsAsZeros) {
 TEST_F(OverwriteMaskTest, ZeroingTheLostDataUndoesNoConcurrentWrite) {
   DiskHandle& disk = open_disk(1, "victim");
   const Bytes data(block_size, 9);
-  size_t started_count = 0;
-  bool is_zeroed = false;
-  get_manager(0).repair_metadata({.zeroed_disks = {"victim"}}, [&](const auto& report) {
-    EXPECT_TRUE(report);
-    is_zeroed = true;
-  });
-  while (!is_zeroed) {
-    EXPECT_TRUE(write_bytes(disk, started_count++ * block_size, data));
-  }
-  for (size_t index = 0; index < started_count; ++index) {
-    ASSERT_EQ(read_value(disk, index * block_size), 9) << index;
-  }
+  const auto hold_data_commits = [this](bool is_held) {
+    for (size_t shard = 1; shard < logs.size(); ++shard) {
+      logs[shard]->hold_commits(is_held);
+    }
+  };
+  size_t success_count = 0;
+  const auto count_success = [&](const auto& result) { success_count += result ? 1 : 0; };
+  hold_data_commits(true);
+  disk.write(block_size, data, count_success);
+  simulator.run_for(50ms);
+  get_manager(0).repair_metadata({.is_cache_only = true, .zeroed_disks = {"victim"}},
+                                 count_success);
+  simulator.run_for(200ms);
+  hold_data_commits(false);
+  ASSERT_TRUE(simulator.run_until([&] { return success_count == 2; }));
+  EXPECT_EQ(read_value(disk, block_size), 9);
 }
 
 }  // namespace

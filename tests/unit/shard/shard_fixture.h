@@ -208,8 +208,10 @@ class MemoryLog final : public PrimaryLog {
         unavailable_blocks.erase(write->blocks[index]);
       }
     } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
-      zero->blocks.mask.for_each_block(
-          [&](uint32_t offset) { blocks_.erase(zero->blocks.get_block(offset)); });
+      zero->blocks.mask.for_each_block([&](uint32_t offset) {
+        blocks_.erase(zero->blocks.get_block(offset));
+        unavailable_blocks.erase(zero->blocks.get_block(offset));
+      });
     }
   }
 
