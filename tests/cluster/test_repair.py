@@ -304,6 +304,8 @@ def test_lost_client_blocks_protect_the_disks_of_a_stopped_host(cluster, is_fenc
             cluster.run_cli("host", "fence", host.name)
         else:
             host.start_process()
-            client.wait_for_reconnect()
+            # The lost summary may have listed the client as stale.
+            wait_until(lambda: cluster.list_events("stale_clients"), "the client is stale")
+            assert not client.run_request("read 0 512")
             verify_other_disks(cluster)
     delete_all_disks(cluster)
