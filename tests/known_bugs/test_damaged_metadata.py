@@ -1,12 +1,16 @@
-"""K33: one damaged block of metadata costs intact data."""
+"""K33: one damaged block of metadata, or one torn block, costs intact data."""
+
+import os
+import signal
+
+import nbd
 
 import store_damage
-from clients import QemuClient, run_qemu_io
-from harness import GIB
-from known_bug import expect_bug, report_bug_if
-from test_force import replace_current_target
-
-pytestmark = expect_bug("K33", is_deterministic=True)
+from clients import QemuClient, connect_handle, run_qemu_io
+from harness import GIB, wait_until
+from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
+from store_files import get_store_path, stop_second_target
+from test_force import force_target, replace_current_target
 
 
 def check_data_is_readable(host, disk, command):
@@ -14,6 +18,7 @@ def check_data_is_readable(host, disk, command):
         report_bug_if(not client.run_request(command), f"`{command}` of intact data failed")
 
 
+@expect_bug("K33", is_deterministic=True)
 def test_repair_recovers_the_data_of_a_lost_map_block(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1, volume_size="4G", settings=["target.cache_size=0"])
@@ -27,6 +32,7 @@ def test_repair_recovers_the_data_of_a_lost_map_block(unstarted_cluster):
     check_data_is_readable(host, disk, "read -P 1 700M 64k")
 
 
+@expect_bug("K33", is_deterministic=True)
 def test_rollback_keeps_the_data_of_a_damaged_stamp_block(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1)
@@ -43,3 +49,25 @@ def test_rollback_keeps_the_data_of_a_damaged_stamp_block(unstarted_cluster):
     cluster.run_cli("wait", "--timeout", "100s")
     cluster.run_cli("check", "--repair")
     check_data_is_readable(host, disk, "read -P 1 0 4k")
+
+
+@expect_bug("K33", is_deterministic=False)
+def test_forced_copy_of_a_running_target_serves_a_torn_block(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1)
+    host, target, disk = cluster.hosts[0], cluster.targets[0], cluster.create_disk()
+    stop_second_target(cluster)
+    handle, block, pid = connect_handle(host, disk), os.urandom(BLOCK_SIZE), target.get_pid()
+    handle.pwrite(b"\x01" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)
+    handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+    os.kill(pid, signal.SIGSTOP)
+    # The copy has the header of the last batch, but has read its data block too early.
+    torn_copy = get_store_path(target).read_bytes().replace(block, bytes(BLOCK_SIZE))
+    target.resume_process()
+    cluster.create_disk()
+    cluster.cut_power([target])
+    get_store_path(target).write_bytes(torn_copy)
+    target.start_process()
+    wait_until(lambda: "stale" in str(cluster.get_status()["health_details"]), "it is refused")
+    force_target(cluster, target)
+    check_data_is_readable(host, disk, "read 0 4k")
