@@ -24,7 +24,9 @@ started and has a known position is never dropped.
 batch now needs the monitors' view to open its store, even if it has markers.
 
 **Open.** A read that succeeds but returns zeros or older contents for the whole end of the log looks like an old copy. The known
-position still detects it, but the cut is permanent.
+position still detects it, but the cut is permanent. The same holds if both copies of the first header of the log's last segment are
+overwritten: nothing else names that segment, and searching all free space at each start would take too long. A batch would have to name
+the log's next segment in advance.
 
 **Tests.** `LogEndFault.*`: with the earlier code, 3 or 4 of the 4 seeds of each of the four forms fail. `StoreTest.ReadErrorsDoNotShortenTheLog` runs
 without a known position again. The four scripts pass.

@@ -98,9 +98,11 @@ struct ShardReport {
   bool has_store = true;      // False for StoreState::blank. Such a target adopts no view.
   LogPosition last_position;  // Durable on this target.
   LogPosition committed_position;
+  // A start has dropped a last batch as torn, which may instead have been committed and damaged.
+  bool has_dropped_batch = false;
   // A primary has had records without commit progress for this long; zero otherwise.
   Duration commit_stall{};
-  // The target's own disk has had a write in flight for this long; zero otherwise.
+  // The target's own disk has had a write or a read in flight for this long; zero otherwise.
   Duration disk_stall{};
   std::optional<ShardChange> change;
   FencingReport fencing;

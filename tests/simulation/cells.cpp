@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/checksum.h"
 #include "protocol/geometry.h"
 #include "simulation/simulator/random.h"
 
@@ -13,17 +14,20 @@ namespace {
 constexpr std::array<uint32_t, cells_per_block> cell_offsets{0,    17,   512,  1001,
                                                              2048, 2067, 3072, 3584};
 
-struct CellHeader {
+// Leaves room for the CRC in the smallest cell.
+struct [[gnu::packed]] CellHeader {
   CellValue value;
-  uint32_t disk;
-  CellIndex cell;
+  uint16_t disk;
+  CellIndex cell : 48;
 };
 
 size_t get_cell_size(CellIndex cell) {
   return get_cell_offset(cell + 1) - get_cell_offset(cell);
 }
 
-void fill_cell(const CellHeader& header, MutableByteView output) {
+// Each cell ends with its own CRC32C, so all fully written blocks have the same CRC32C.
+void fill_cell(const CellHeader& header, MutableByteView cell) {
+  const MutableByteView output = cell.first(cell.size() - sizeof(uint32_t));
   std::memcpy(output.data(), &header, sizeof(header));
   uint64_t word = mix_bits(mix_bits(header.cell) + (uint64_t{header.disk} << 32) + header.value);
   size_t offset = sizeof(header);
@@ -31,6 +35,8 @@ void fill_cell(const CellHeader& header, MutableByteView output) {
     std::memcpy(&output[offset], &word, sizeof(word));
   }
   std::memset(output.data() + offset, static_cast<uint8_t>(word | 1), output.size() - offset);
+  const uint32_t crc = compute_crc32c(output);
+  std::memcpy(output.data() + output.size(), &crc, sizeof(crc));
 }
 
 CellValue decode_cell(size_t disk, CellIndex cell, ByteView data) {
@@ -67,7 +73,7 @@ Bytes encode_cells(size_t disk, CellRange range, CellValue value) {
   Bytes data(get_byte_count(range));
   for (CellIndex cell = range.begin; cell < range.end; ++cell) {
     fill_cell(
-        {value, static_cast<uint32_t>(disk), cell},
+        {value, static_cast<uint16_t>(disk), cell},
         MutableByteView(data).subspan(get_byte_count({range.begin, cell}), get_cell_size(cell)));
   }
   return data;

@@ -76,6 +76,29 @@ void flip_bits(FaultContext& context, ClusterNode& node) {
   }
 }
 
+// The stored bytes stay intact.
+Task<> start_targets_with_read_errors(FaultContext& context) {
+  const double probability = context.random.draw_one_of({0.01, 0.1, 0.5});
+  const Duration duration = context.random.draw_duration(100ms, 4s);
+  context.record_fault(
+      "failed_reads_at_start",
+      fmt::format("both targets with probability {} for {} s", probability, format_time(duration)));
+  std::vector<ClusterNode*> nodes;
+  while (ClusterNode* node = context.claim_node(Role::target)) {
+    nodes.push_back(node);
+    node->machine.cut_power();
+    node->machine.get_disk().set_conditions({.read_failure_probability = probability});
+  }
+  for (ClusterNode* node : nodes) {
+    context.cluster.start_node(*node);
+  }
+  co_await context.sleep_until_burst(duration);
+  for (ClusterNode* node : nodes) {
+    node->machine.get_disk().set_conditions({});
+    context.release_node(*node);
+  }
+}
+
 }  // namespace
 
 Task<> slow_down_disk(FaultContext& context) {
@@ -165,7 +188,9 @@ Task<> fail_disk_writes(FaultContext& context) {
                                    format_time(duration)));
   node->may_exit = true;
   node->machine.get_disk().set_conditions(
-      {.write_failure_probability = probability, .sync_failure_probability = probability});
+      {.write_failure_probability = probability,
+       .sync_failure_probability = probability,
+       .caches_failed_writes = node->role == Role::target && context.random.draw_chance(0.5)});
   co_await context.sleep_until_burst(duration);
   node->machine.get_disk().set_conditions({});
   // The node may not have seen the last failure yet.
@@ -220,6 +245,10 @@ Task<> replace_disk(FaultContext& context) {
 Task<> corrupt_disk(FaultContext& context) {
   SimulatedCluster& cluster = context.cluster;
   if (!co_await cluster.wait_until_healthy(5s)) {
+    co_return;
+  }
+  if (context.random.draw_chance(0.3)) {
+    co_await start_targets_with_read_errors(context);
     co_return;
   }
   ClusterNode& node = *context.claim_node(choose_storage_role(context));

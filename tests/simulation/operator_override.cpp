@@ -41,7 +41,10 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
 
 bool may_force_peer(const ClusterStatus& status, TargetId stale) {
   for (size_t shard = 0; shard < status.shards.size(); ++shard) {
-    if (!status.shards[shard].is_serving &&
+    // Such a shard has the peer as its only in-sync target.
+    const bool has_dropped_batch =
+        status.shards[shard].waiting_reason.find("its last batch was torn") != std::string::npos;
+    if (!status.shards[shard].is_serving && !has_dropped_batch &&
         (status.view.shards[shard].in_sync != std::vector{stale} ||
          status.shards[shard].waiting_reason.empty())) {
       return false;

@@ -7,9 +7,16 @@ namespace {
 
 // If the peer has lost its copy, only the hosts can still know of a commit that it took part in.
 std::optional<std::string> find_host_wait_reason(const View& view, const Evidence& evidence,
-                                                 ShardId shard) {
+                                                 ShardId shard, bool has_dropped_batch) {
   for (size_t index = 0; index < view.hosts.size(); ++index) {
     const HostEntry& host = view.hosts[index];
+    if (has_dropped_batch &&
+        (host.state == HostState::fencing || host.state == HostState::stopped)) {
+      return fmt::format(
+          "its last batch was torn or damaged, and neither its peer nor {} can tell whether shard "
+          "{} had committed it",
+          host.name, shard);
+    }
     const HostShardReport* report = evidence.hosts[index].find_report(shard);
     // A host that has adopted the new epoch learns of no further commit of an older one.
     if (host.state == HostState::active &&
@@ -42,7 +49,11 @@ std::optional<std::string> find_shard_wait_reason(const View& view, const Eviden
     }
     if (!peer_report->has_store || peer_report->is_old_copy ||
         peer_report->last_position < commit.position) {
-      return find_host_wait_reason(view, evidence, report.shard);
+      // A peer that lacks only what the target has committed alone has lost nothing.
+      const bool has_lost_records = !peer_report->has_store || peer_report->is_old_copy ||
+                                    evidence.floors.get_floor(report.shard) < commit.position;
+      return find_host_wait_reason(view, evidence, report.shard,
+                                   report.has_dropped_batch && has_lost_records);
     }
   }
   return std::nullopt;

@@ -300,6 +300,7 @@ void Replica::publish_report() {
                      .last_position = get_position_at(
                          state, std::min(core_.store.get_durable_lsn(), state.position.lsn)),
                      .committed_position = core_.store.get_committed_state().position,
+                     .has_dropped_batch = core_.store.get_log_end() == LogEnd::torn,
                      .disk_stall = core_.store.get_disk_stall(),
                      .live_bytes = data_block_count * block_size,
                      .data_capacity_bytes = core_.store.get_data_capacity() * block_size,

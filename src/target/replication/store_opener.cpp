@@ -206,7 +206,8 @@ Status StoreOpener::check_may_create_file() const {
 void StoreOpener::report_failure(const Error& cause) {
   if (cause.code == ErrorCode::corruption) {
     report_fault(Fault::damaged, cause.message,
-                 "it is replaced once another target serves every shard");
+                 "it is replaced once another target serves every shard. If an in-sync one waits "
+                 "for it after a reboot, move this store aside");
   } else if (cause.code == ErrorCode::unavailable) {
     report_fault(Fault::unavailable, cause.message,
                  "check store_path, and erase the store if another target serves every shard");

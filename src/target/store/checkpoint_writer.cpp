@@ -99,13 +99,12 @@ void CheckpointWriter::request_checkpoint() {
 Task<> CheckpointWriter::rewrite_stream() {
   constexpr Duration poll_interval = 2ms;
   for (const StreamPosition old_end = sealed_end_; durable_begin_ < old_end;) {
-    if (!sweep_.is_active) {
+    const bool needs_sweep = sweep_.is_active && begin_ < old_end;
+    if (!needs_sweep && !is_in_progress_) {
       request_checkpoint();
-    } else if (!is_sweep_due() && sealed_chunks_.empty() && !is_in_progress_ && begin_ < old_end) {
+    } else if (needs_sweep && !is_sweep_due() && sealed_chunks_.empty() && !is_in_progress_) {
       sweep_.due_bytes = static_cast<int64_t>(get_max_sweep_backlog(context_.layout));
       timer_->start_unless_pending(sweep_slice_interval);
-    } else if (begin_ >= old_end && !is_in_progress_) {
-      request_checkpoint();
     }
     co_await sleep_for(context_.loop, poll_interval);
   }

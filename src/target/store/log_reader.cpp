@@ -112,6 +112,8 @@ class LogReader {
     }
     if (!status) {
       co_await mark_incomplete_shards(LogEnd::salvaged);
+    } else if (co_await has_batch_from(cursor)) {
+      co_await mark_incomplete_shards(LogEnd::torn);
     }
     co_return cursor.sequence;
   }

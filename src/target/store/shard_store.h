@@ -35,6 +35,7 @@ struct ChangedExtents {
 // What a recovery has dropped from the end of a shard's log. Ascending by severity.
 enum class LogEnd : uint8_t {
   complete,  // Nothing that can have been acknowledged.
+  torn,      // A last batch that was torn, or else damaged after it had been acknowledged.
   salvaged,  // Batches that it could not read or restore, by the operator's order.
 };
 
