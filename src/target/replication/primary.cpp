@@ -105,6 +105,7 @@ void Primary::acknowledge_commit() {
   if (!shipping_.is_log_committed || acknowledged_position_ == get_store_commit()) {
     return;
   }
+  is_only_store_lost_ = floor_client_ && !store_.is_present();
   if (!has_min_copies()) {
     increment_counter<"replication.commit_withheld">();
     return;
@@ -197,6 +198,9 @@ void Primary::on_tick() {
   }
   if (floor_client_) {
     floor_client_->maintain_links(core_.timeouts.get_timeout());
+  }
+  if (is_only_store_lost_) {
+    acknowledge_commit();  // The store may be back before any view has shown its loss.
   }
   for (const auto& link : links_) {
     link->on_tick();

@@ -34,7 +34,9 @@ class Primary final : public PrimaryLog {
 
   const ShardState& get_state() const override { return store_.get_appended_state(); }
   LogPosition get_committed_position() const override { return acknowledged_position_; }
-  bool has_min_copies() const override { return core_.view->has_min_copies(core_.shard); }
+  bool has_min_copies() const override {
+    return !is_only_store_lost_ && core_.view->has_min_copies(core_.shard);
+  }
   Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) override;
   void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override;
   BlockMask get_mapped_blocks(ExtentIndex extent) const override {
@@ -114,6 +116,8 @@ class Primary final : public PrimaryLog {
   std::optional<HandOver> hand_over_;
   TimePoint hand_over_end_time_;
   bool has_tried_final_hand_over_ = false;
+  // As of the last acknowledgement that was due. The view shows it only a heartbeat later.
+  bool is_only_store_lost_ = false;
   bool is_paused_ = false;
   FencingReport fencing_report_;
   std::optional<LifetimeToken> service_lifetime_{std::in_place};

@@ -25,6 +25,9 @@ class GroupShard final : public ShardStore {
   Duration get_write_stall() const override;
   Duration get_read_stall() const override { return context_.file->get_read_stall(); }
   std::optional<Duration> get_space_stall() const override;
+  bool is_present() const override {
+    return !context_.is_overwritten && context_.file->get_file().check_identity();
+  }
   uint64_t get_log_sequence() const override { return log_.get_cursor().sequence; }
   void set_durable_handler(Callback<> on_durable) override;
 

@@ -57,6 +57,8 @@ class ShardStore {
   // Set while uncommitted records, of any shard, fill the store. A log that waits for their space
   // then counts its wait here instead.
   virtual std::optional<Duration> get_space_stall() const = 0;
+  // Whether a restart would find the store now. Blocks for a few system calls.
+  virtual bool is_present() const = 0;
   // Grows with each completed write of the log that the shards of the group share.
   virtual uint64_t get_log_sequence() const = 0;
   // Sets the function that is called after get_durable_lsn() has advanced.

@@ -33,6 +33,23 @@ TEST_P(StoreFault, DeletedOnlyCopyReachesThePeerBeforeItsTargetExits) {
   cluster_.verify_replicas();
 }
 
+TEST_P(StoreFault, NoCommitIsAcknowledgedAfterTheDeletionOfTheOnlyCopy) {
+  const auto get_positions = [&] {
+    std::vector<Lsn> lsns;
+    lsns.reserve(cluster_.get_shard_count());
+    for (size_t shard = 0; shard < cluster_.get_shard_count(); ++shard) {
+      lsns.push_back(cluster_.get_oracle(shard).service->get_log().get_committed_position().lsn);
+    }
+    return lsns;
+  };
+  const std::vector<Lsn> lsns = get_positions();
+  get_disk().erase_files();
+  cluster_.run_for(2s);
+  EXPECT_EQ(get_positions(), lsns);
+  cluster_.start_target(1);
+  EXPECT_TRUE(cluster_.wait_for_commits());
+}
+
 TEST_P(StoreFault, OnlyCopyStartsAfterARebootWithAllUnusedSpaceUnreadable) {
   cluster_.get_machine(0).cut_power();
   FileImage& file = get_disk().get_file(get_disk().list_files().front());
