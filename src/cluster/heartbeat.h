@@ -72,6 +72,8 @@ struct HeartbeatAcknowledgement {
   Duration send_time{};       // Of the heartbeat.
   HostEpoch epoch{};          // Of the heartbeat; zero for a target.
   Duration lease_duration{};  // Counted from send_time. Zero if the lease is not renewed.
+  // The monitor's setting, by which it judges silence. A member sends at least as often.
+  Duration heartbeat_interval = Duration::max();
   // From a waiting monitor: the member's view is newer than its own, and an override would use it.
   bool is_view_requested = false;
   std::optional<uint64_t> accepted_version;  // Of the view, from a monitor that is current.

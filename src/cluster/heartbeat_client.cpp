@@ -53,12 +53,20 @@ void HeartbeatClient::post_view(ServedLoop& served) {
   });
 }
 
+Duration HeartbeatClient::get_tick_interval() const {
+  Duration interval = context_.node.settings.heartbeat_interval;
+  for (const MonitorLink& link : links_) {
+    interval = std::min(interval, link.heartbeat_interval);
+  }
+  return std::max<Duration>(interval, 1ms);
+}
+
 uint32_t HeartbeatClient::count_ticks(Duration duration) const {
-  return std::max<uint32_t>(duration / context_.node.settings.heartbeat_interval, 2);
+  return std::max<uint32_t>(duration / get_tick_interval(), 2);
 }
 
 void HeartbeatClient::run_tick() {
-  timer_->start(context_.node.settings.heartbeat_interval);
+  timer_->start(get_tick_interval());
   const bool was_stuck = std::exchange(is_stuck_, !probe_served_loops());
   if (is_stuck_) {
     if (!was_stuck) {
@@ -93,22 +101,38 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
   if (++link.silent_tick_count > relay_tick_count) {
     link.is_answering = false;
   }
-  // After an outage a new connection is quicker than the retransmission timer of the old one.
+  // The monitor may have another address. Spare streams try only the present one.
   if (link.connection &&
       link.silent_tick_count > count_ticks(context_.node.settings.lease_timeout * 4 / 5)) {
     increment_counter<"membership.monitor_link_timeout">();
     close_link(monitor, {ErrorCode::timeout, "no answer to heartbeats"});
   }
   if (!link.connection) {
-    link.silent_tick_count = 0;
-    link.offered_view_version = 0;
     const std::vector<std::string> addresses = locator_.list_addresses(view_.get(), monitor);
-    link.address = addresses[link.connection_count++ % addresses.size()];
-    link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
-        context_.loop.connect({link.address, heartbeat_channel}),
-        [this, monitor](MonitorMessage& message) { handle_message(monitor, message); },
-        [this, monitor](const Error& error) { close_link(monitor, error); });
+    const std::string& address = addresses[link.connection_count++ % addresses.size()];
+    if (std::exchange(link.address, address) != address) {
+      link.spare_streams =
+          std::make_unique<SpareStreams>(context_.loop, context_.node.settings.heartbeat_interval,
+                                         [this, monitor](std::unique_ptr<Stream> stream) {
+                                           attach_stream(monitor, std::move(stream));
+                                           send_heartbeats();
+                                         });
+    }
+    attach_stream(monitor, context_.loop.connect({link.address, heartbeat_channel}));
+  } else if (link.silent_tick_count > relay_tick_count) {
+    link.spare_streams->start_attempts({link.address, heartbeat_channel});
   }
+}
+
+void HeartbeatClient::attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  link.silent_tick_count = 0;
+  link.offered_view_version = 0;
+  link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
+      std::move(stream),
+      [this, monitor](MonitorMessage& message) { handle_message(monitor, message); },
+      [this, monitor](const Error& error) { close_link(monitor, error); });
+  accepted_versions_.erase_answer(monitor);
 }
 
 void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
@@ -189,6 +213,11 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
                                              const HeartbeatAcknowledgement& acknowledgement) {
   MonitorLink& link = links_[to_integer(monitor)];
   link.silent_tick_count = 0;
+  link.spare_streams->stop_attempts();
+  if (acknowledgement.heartbeat_interval < get_tick_interval()) {
+    timer_->start(acknowledgement.heartbeat_interval);
+  }
+  link.heartbeat_interval = acknowledgement.heartbeat_interval;
   link.is_answering = true;
   link.logged_error.clear();
   const uint32_t bit = 1U << to_integer(monitor);

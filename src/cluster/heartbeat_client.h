@@ -11,6 +11,7 @@
 #include "cluster/monitor_locator.h"
 #include "cluster/renewable_lease.h"
 #include "protocol/connection.h"
+#include "runtime/net/spare_streams.h"
 
 namespace fencevol {
 
@@ -54,11 +55,13 @@ class HeartbeatClient {
 
   struct MonitorLink {
     std::unique_ptr<Connection<MonitorMessage, MemberMessage>> connection;
+    std::unique_ptr<SpareStreams> spare_streams;  // To `address`, while the connection is silent.
     std::string address;
     size_t connection_count = 0;
     // Timeouts count ticks, so that a pause of this process does not expire them.
     uint32_t silent_tick_count = 0;
     bool is_answering = true;
+    Duration heartbeat_interval = Duration::max();  // Of the last acknowledgement.
     uint64_t offered_view_version = 0;
     std::string logged_error;
   };
@@ -66,6 +69,7 @@ class HeartbeatClient {
   void run_tick();
   bool probe_served_loops();
   void maintain_link(MonitorId monitor);
+  void attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream);
   void close_link(MonitorId monitor, const Error& error);
   void close_moved_links();
   void send_heartbeats();
@@ -74,6 +78,8 @@ class HeartbeatClient {
   Status handle_view_update(ViewUpdate update);
   void post_view(ServedLoop& served);  // Requires mutex_.
   void publish_view_if_fresh();        // Requires mutex_.
+  // The shortest of this node's setting and the monitors', which differ during a rolling change.
+  Duration get_tick_interval() const;
   uint32_t count_ticks(Duration duration) const;
 
   const NodeContext context_;  // Of the heartbeat thread.

@@ -197,7 +197,9 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   if (heartbeat.is_urgent && leadership_) {
     schedule_step(true);
   }
-  HeartbeatAcknowledgement acknowledgement{.send_time = heartbeat.send_time};
+  HeartbeatAcknowledgement acknowledgement{
+      .send_time = heartbeat.send_time,
+      .heartbeat_interval = context_.node.settings.heartbeat_interval};
   if (const HostHeartbeat* host = heartbeat.find_host(); host != nullptr && host->identity) {
     acknowledgement.epoch = host->identity->epoch;
   }

@@ -1,6 +1,7 @@
 // The messages between a host and the primary of one shard. docs/locks.md describes the exchanges.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 #include <vector>
 
@@ -15,7 +16,10 @@ namespace fencevol {
 
 // Sessions
 
-inline constexpr Duration ping_interval = 200ms;
+// A host reports its progress in pings, so fence_timeout must cover several.
+constexpr Duration get_ping_interval(Duration fence_timeout) {
+  return std::min<Duration>(200ms, fence_timeout / 3);
+}
 
 struct Hello {
   ClusterId cluster{};
@@ -40,6 +44,9 @@ struct Ping {
 };
 
 struct Pong {};
+
+// Shows that the connection works, while the primary reads no message and so answers no Ping.
+struct PauseNotice {};
 
 // Cache locks
 
@@ -228,7 +235,16 @@ struct HostMessage {
 // A connection belongs to one shard epoch, so these need not name it.
 using PrimaryMessage = std::variant<Welcome, Pong, LockGrant, LockRecall, ReadReply, CommitNotice,
                                     CreditGrant, CreditRecall, DirectReply, AdvisoryReply, Probe,
-                                    ProbeAnswer, MetadataSpaceReply, StallNotice>;
+                                    ProbeAnswer, MetadataSpaceReply, StallNotice, PauseNotice>;
+
+// Whether `message` shows that the primary hears the host. Callbacks and grants go on while only
+// the other direction of the connection works.
+inline bool is_acknowledgement(const PrimaryMessage& message) {
+  return std::holds_alternative<Pong>(message) || std::holds_alternative<Welcome>(message) ||
+         std::holds_alternative<ReadReply>(message) ||
+         std::holds_alternative<CommitNotice>(message) ||
+         std::holds_alternative<DirectReply>(message);
+}
 
 // The host's end of a session. Messages are dropped while it is down; each sender repeats what it
 // still needs when the next session starts.

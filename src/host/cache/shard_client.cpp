@@ -250,7 +250,7 @@ void ShardClient::on_message(const PrimaryMessage& message) {
                 std::holds_alternative<DirectReply>(message);
   std::visit(
       Overloaded{[](const Welcome&) {},  // Handled by the session.
-                 [](const Pong&) {}, [](const StallNotice&) {},
+                 [](const Pong&) {}, [](const StallNotice&) {}, [](const PauseNotice&) {},
                  [&](const LockGrant& grant) {
                    locks_.handle_grant(grant);
                    delegate_.on_grant();

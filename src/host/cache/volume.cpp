@@ -281,8 +281,9 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   bool has_recent_release() const {
     const TimePoint now = context_.loop.get_time();
-    return std::ranges::any_of(shards_, [now](const auto& shard) {
-      return now - shard->get_locks().get_last_release_time() <= ping_interval;
+    return std::ranges::any_of(shards_, [&](const auto& shard) {
+      return now - shard->get_locks().get_last_release_time() <=
+             get_ping_interval(context_.node.settings.fence_timeout);
     });
   }
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration min_retry_delay = 2ms;
 constexpr Duration max_retry_delay = 50ms;
-// A new connection does not wait for TCP's retransmission backoff once an outage is over.
+// A connection is replaced sooner if a spare stream shows that the primary is reachable.
 constexpr Duration connect_timeout = 1s;
 constexpr Duration silence_timeout = 4s;
 
@@ -21,9 +21,16 @@ PrimarySession::PrimarySession(const NodeContext& context, HostIdentity identity
       identity_(identity),
       shard_(shard),
       delegate_(delegate),
-      retry_timer_(context.loop.create_timer([this] { connect(); })),
+      ping_interval_(get_ping_interval(context.node.settings.fence_timeout)),
+      spare_streams_(context.loop, context.node.settings.heartbeat_interval,
+                     [this](std::unique_ptr<Stream> stream) {
+                       if (needs_spare_stream()) {
+                         connect(std::move(stream));
+                       }
+                     }),
+      retry_timer_(context.loop.create_timer([this] { connect(open_stream(*primary_address_)); })),
       ping_timer_(context.loop.create_timer([this] { check_liveness(); })) {
-  ping_timer_->start(ping_interval);
+  ping_timer_->start(ping_interval_);
 }
 
 // I10: closing the connection discards every message of an older shard epoch.
@@ -41,6 +48,7 @@ void PrimarySession::set_view(const View& view) {
   primary_address_ = std::move(address);
   unanswered_ping_count_ = 0;
   retry_delay_ = {};
+  spare_streams_.stop_attempts();
   disconnect();
 }
 
@@ -88,22 +96,23 @@ void PrimarySession::record_committed_position(const LogPosition& position) {
 void PrimarySession::stop() {
   primary_address_.reset();
   standby_streams_.clear();
+  spare_streams_.stop_attempts();
   ping_timer_->cancel();
   disconnect();
 }
 
 HostShardReport PrimarySession::get_report() const {
-  const Duration silence = (unanswered_ping_count_ - 1) * ping_interval;
+  const Duration silence = (unanswered_ping_count_ - 1) * ping_interval_;
   const Duration timeout = context_.node.settings.target_timeout;
   return {epoch_, committed_position_, silence < timeout, silence < timeout / 4};
 }
 
-void PrimarySession::connect() {
+void PrimarySession::connect(std::unique_ptr<Stream> stream) {
+  is_established_ = false;
   has_stall_notice_ = false;
   connection_ping_count_ = 0;
   connection_ = std::make_unique<Connection<PrimaryMessage, HostMessage>>(
-      open_stream(*primary_address_),
-      [this](const PrimaryMessage& message) { handle_message(message); },
+      std::move(stream), [this](const PrimaryMessage& message) { handle_message(message); },
       [this](const Error& error) {
         if (is_established_) {
           log_info("lost the primary of shard {}: {}", shard_, error.message);
@@ -111,7 +120,10 @@ void PrimarySession::connect() {
         disconnect();
       });
   // On a slow link, one reply can take longer than silence_timeout.
-  connection_->set_partial_frame_handler([this] { record_input(); });
+  connection_->set_partial_frame_handler([this] {
+    unanswered_ping_count_ = 0;
+    keep_connection();
+  });
   connection_->send({identity_.epoch, epoch_,
                      Hello{context_.cluster.cluster_id, shard_, identity_.host, ++session_number_,
                            committed_position_}});
@@ -127,13 +139,21 @@ void PrimarySession::disconnect() {
   }
 }
 
-void PrimarySession::record_input() {
-  unanswered_ping_count_ = 0;
+void PrimarySession::keep_connection() {
   connection_ping_count_ = 0;
+  spare_streams_.stop_attempts();
 }
 
 void PrimarySession::handle_message(const PrimaryMessage& message) {
-  record_input();
+  connection_->get_stream().take_input_activity();  // What remains is part of a later message.
+  const bool is_paused = std::holds_alternative<PauseNotice>(message);
+  if (is_paused || is_acknowledgement(message)) {
+    keep_connection();
+  }
+  if (is_paused) {
+    return;
+  }
+  unanswered_ping_count_ = 0;
   if (std::holds_alternative<Pong>(message)) {
     retry_delay_ = {};
   } else if (std::holds_alternative<StallNotice>(message)) {
@@ -148,12 +168,24 @@ void PrimarySession::handle_message(const PrimaryMessage& message) {
   }
 }
 
+// A primary that has accepted the stream but sends no Welcome is paused, so a new one is of no use.
+bool PrimarySession::needs_spare_stream() const {
+  return connection_ && connection_ping_count_ > 1 &&
+         (is_established_ || !connection_->get_stream().is_established());
+}
+
 void PrimarySession::check_liveness() {
-  ping_timer_->start(ping_interval);
+  ping_timer_->start(ping_interval_);
   unanswered_ping_count_ = std::min(unanswered_ping_count_ + 1, 1 << 20);
+  if (is_established_ && connection_->get_stream().take_input_activity()) {
+    keep_connection();
+  }
   const Duration timeout = is_established_ ? silence_timeout : connect_timeout;
-  if (connection_ && connection_ping_count_++ * ping_interval >= timeout) {
+  if (connection_ && connection_ping_count_++ * ping_interval_ >= timeout) {
     disconnect();
+  } else if (connection_ping_count_ * ping_interval_ > context_.node.settings.fence_timeout / 2 &&
+             needs_spare_stream()) {
+    spare_streams_.start_attempts({*primary_address_, get_shard_channel(shard_)});
   }
   send_message(delegate_.make_ping());
   open_standby_streams();

@@ -7,7 +7,7 @@
 #include "cluster/reports.h"
 #include "protocol/connection.h"
 #include "protocol/shard_messages.h"
-#include "runtime/net/idle_stream.h"
+#include "runtime/net/spare_streams.h"
 #include "runtime/node_context.h"
 
 namespace fencevol {
@@ -39,19 +39,21 @@ class PrimarySession final : public PrimarySender {
   HostShardReport get_report() const;
 
  private:
-  void connect();
+  void connect(std::unique_ptr<Stream> stream);
   std::unique_ptr<Stream> open_stream(const std::string& address);
   void set_standby_addresses(const View& view);
   void open_standby_streams();
   void disconnect();
-  void record_input();
+  void keep_connection();
   void handle_message(const PrimaryMessage& message);
+  bool needs_spare_stream() const;
   void check_liveness();
 
   NodeContext context_;
   HostIdentity identity_;
   ShardId shard_;
   Delegate& delegate_;
+  Duration ping_interval_;
   ShardEpoch epoch_{};
   std::optional<std::string> primary_address_;  // Empty while the epoch has no primary.
   LogPosition committed_position_;
@@ -65,6 +67,7 @@ class PrimarySession final : public PrimarySender {
   std::unique_ptr<Connection<PrimaryMessage, HostMessage>> connection_;
   // By address: an idle stream to each in-sync backup, so that its promotion needs no handshake.
   std::map<std::string, std::unique_ptr<IdleStream>> standby_streams_;
+  SpareStreams spare_streams_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> ping_timer_;
 };

@@ -19,19 +19,40 @@ bool is_shard_healthy(const PolicyRound& round, ShardId shard) {
   }
   const ShardReport& report = *find_serving_report(round.view, round.evidence, shard);
   const bool is_paused = report.change && report.change->kind == ShardChangeKind::hand_over;
-  return !is_paused && round.view.has_min_copies(shard) &&
-         report.commit_stall < get_short_outage(round.settings) &&
-         !is_unreachable_for_most_hosts(round, shard);
+  return !is_paused && round.view.has_min_copies(shard);
+}
+
+bool has_stalled_commits(const PolicyRound& round, ShardId shard) {
+  const ShardReport* report = find_serving_report(round.view, round.evidence, shard);
+  return report != nullptr && report->commit_stall >= get_short_outage(round.settings);
+}
+
+// Such a primary is presumably at fault. But if it is not replaced and another host keeps waiting
+// there, the hosts that cannot reach it are the ones that are cut off.
+bool is_primary_unreachable(PolicyRound& round) {
+  bool is_unreachable = false;
+  bool has_waiter = false;
+  for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
+    const ShardReport* report = find_serving_report(round.view, round.evidence, ShardId{index});
+    is_unreachable = is_unreachable || is_unreachable_for_most_hosts(round, ShardId{index});
+    has_waiter = has_waiter || (report != nullptr && !report->fencing.awaited_hosts.empty());
+  }
+  const Duration wait =
+      round.timers.minority_wait.update(is_unreachable && has_waiter, round.evidence.now);
+  return is_unreachable && wait < round.settings.idle_fence_timeout;
 }
 
 }  // namespace
 
 // An ordinary failover is shorter than fence_timeout. It excuses a host that made no progress,
-// but not one that is silent: the new primary waits for that host's reclaim.
+// but not one that is silent: the new primary waits for that host's reclaim. Neither do
+// stalled commits of any length explain a host's silence toward the monitors.
 bool update_outage_timers(PolicyRound& round) {
-  bool is_service_up = true;
+  bool is_service_up = !is_primary_unreachable(round);
+  bool is_stalled = false;
   for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
     is_service_up = is_service_up && is_shard_healthy(round, ShardId{index});
+    is_stalled = is_stalled || has_stalled_commits(round, ShardId{index});
   }
   PolicyTimers& timers = round.timers;
   const TimePoint now = round.evidence.now;
@@ -41,7 +62,7 @@ bool update_outage_timers(PolicyRound& round) {
   if (gap > monitor_pause_threshold) {
     outage = std::max(outage, gap);
   }
-  if (outage >= get_short_outage(round.settings)) {
+  if (is_stalled || outage >= get_short_outage(round.settings)) {
     timers.short_outage_time = now;
   }
   if (outage >= round.settings.fence_timeout) {

@@ -64,8 +64,9 @@ struct PolicyTimers {
         floor_update_time(now) {}
 
   ConditionTimer outage;
-  ConditionTimer verification;  // Of a forced primary's log.
-  ConditionTimer unused_view;   // Of a forced monitor.
+  ConditionTimer minority_wait;  // A host waits at a primary that most hosts cannot reach.
+  ConditionTimer verification;   // Of a forced primary's log.
+  ConditionTimer unused_view;    // Of a forced monitor.
   TimePoint outage_update_time;
   TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
   TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.

@@ -18,6 +18,7 @@ class IdleStream final : StreamHandler {
   // A stream that has received more than max_input_size counts as closed.
   bool is_closed() const { return stream_ == nullptr; }
   bool is_established() const { return !is_closed() && stream_->is_established(); }
+  bool is_connecting() const { return !is_closed() && stream_->is_connecting(); }
   bool has_input() const { return has_input_; }
   // Requires that it is not closed, which it is afterwards. The next handler gets all the input.
   std::unique_ptr<Stream> take_stream();

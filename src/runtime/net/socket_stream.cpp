@@ -141,6 +141,7 @@ void SocketStream::handle_receive(int result, ByteView data) {
     return;
   }
   has_received_since_start_ = true;
+  has_input_activity_ = true;
   if (!receive_.is_pending()) {
     if (data.size() == ReceiveBuffers::buffer_size && reactor_.has_queued_receives() &&
         uses_receive_queue()) {

@@ -28,8 +28,10 @@ class SocketStream final : public Stream {
 
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   bool is_established() const override { return state_ == State::open; }
+  bool is_connecting() const override { return state_ == State::connecting; }
   MutableByteView append_output(size_t size) override;
   size_t get_queued_bytes() const override;
+  bool take_input_activity() override { return std::exchange(has_input_activity_, false); }
   void prioritize_traffic() override;
   void pause_input() override;
   void resume_input() override;
@@ -70,6 +72,7 @@ class SocketStream final : public Stream {
 
   ByteQueue input_;  // Plaintext that the handler has not consumed.
   bool has_unpresented_input_ = false;
+  bool has_input_activity_ = false;
   InputClass input_class_ = InputClass::normal;
   bool is_paused_ = false;
   bool has_peer_hung_up_ = false;

@@ -50,6 +50,8 @@ class Stream {
 
   // The connection is up: the peer has accepted it, and both sides are authenticated.
   virtual bool is_established() const = 0;
+  // The peer's machine has not answered yet.
+  virtual bool is_connecting() const { return !is_established(); }
 
   // Appends `size` bytes to the output, which the caller fills before any other call on the stream.
   // Output is sent in one batch at the end of the loop iteration, or once the connection is up.
@@ -57,6 +59,10 @@ class Stream {
 
   // Output that the operating system has not accepted yet.
   virtual size_t get_queued_bytes() const = 0;
+
+  // Whether anything has arrived since the last call. On a slow link that can be long before
+  // on_data(), which needs a whole TLS record.
+  virtual bool take_input_activity() { return false; }
 
   // While paused, on_data is not called and buffered input is bounded. After resume_input(),
   // unconsumed input is presented again even if nothing more arrives.

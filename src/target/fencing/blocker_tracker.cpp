@@ -4,17 +4,12 @@
 #include <utility>
 
 namespace fencevol {
-namespace {
-
-constexpr Duration max_ping_gap = 3 * ping_interval;
-
-}  // namespace
 
 void BlockerTracker::record_ping(HostId host, const Ping& ping, TimePoint now) {
   PingHistory& history = pings_[host];
   if (!ping.is_established) {
     history.established_since.reset();
-  } else if (!history.established_since || now - history.last_ping_time > max_ping_gap) {
+  } else if (!history.established_since || now - history.last_ping_time > get_max_ping_gap()) {
     history.established_since = now;
   }
   history.last_ping_time = now;
@@ -36,8 +31,9 @@ void BlockerTracker::record_reclaim(HostId host, TimePoint now) {
 bool BlockerTracker::is_established(HostId host, TimePoint now) const {
   const auto found = pings_.find(host);
   return found != pings_.end() && found->second.established_since &&
-         found->second.last_ping_time - *found->second.established_since >= ping_interval / 2 &&
-         now - found->second.last_ping_time <= max_ping_gap;
+         found->second.last_ping_time - *found->second.established_since >=
+             get_ping_interval(fence_timeout_) / 2 &&
+         now - found->second.last_ping_time <= get_max_ping_gap();
 }
 
 std::set<HostId> BlockerTracker::find_awaited_reclaims(const std::set<HostId>& unreclaimed_hosts,

@@ -53,6 +53,8 @@ class BlockerTracker {
     bool has_new_message = false;          // Since the last classify_hosts().
   };
 
+  Duration get_max_ping_gap() const { return 3 * get_ping_interval(fence_timeout_); }
+
   Duration fence_timeout_;
   Duration stall_timeout_;
   std::map<HostId, PingHistory> pings_;

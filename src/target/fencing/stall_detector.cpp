@@ -17,10 +17,17 @@ void StallDetector::start_session(HostId host, TimePoint now) {
   get_history(host).session = {.start_time = now};
 }
 
+void StallDetector::record_partial_message(HostId host, TimePoint now) {
+  Session& session = get_history(host).session;
+  session.has_input = true;
+  session.partial_message_time = session.partial_message_time.value_or(now);
+}
+
 void StallDetector::record_message(HostId host, const HostMessageBody& body) {
   History& history = get_history(host);
   Session& session = history.session;
   session.has_input = true;
+  session.partial_message_time.reset();
   // A duplicate write counts too: its host waits for the commit, or is acknowledged at once.
   std::visit(Overloaded{[&](const WriteRequest&) { record_progress(host); },
                         [&](const ZeroRequest&) { record_progress(host); },
@@ -62,6 +69,10 @@ void StallDetector::end_session(HostId host, size_t host_count, bool is_read_pen
       extend_stall(history.read_stall, duration, host_count, now);
     } else {
       history.read_stall = {};
+    }
+    // The next sessions resend this message, so their stall begins with it.
+    if (session.partial_message_time) {
+      extend_stall(history.resend_stall, now - *session.partial_message_time, host_count, now);
     }
   } else if (!session.has_direct_request && !session.has_progress) {
     extend_stall(history.resend_stall, duration, host_count, now);

@@ -15,7 +15,7 @@ class StallDetector {
   explicit StallDetector(Duration stall_timeout) : stall_timeout_(stall_timeout) {}
 
   void start_session(HostId host, TimePoint now);
-  void record_partial_message(HostId host) { get_history(host).session.has_input = true; }
+  void record_partial_message(HostId host, TimePoint now);
   void record_message(HostId host, const HostMessageBody& body);
   void record_progress(HostId host);
   // `host_count` hosts use the shard. `is_read_pending`: the store has not finished a read for
@@ -32,7 +32,8 @@ class StallDetector {
 
  private:
   struct Session {
-    std::optional<TimePoint> start_time;  // Empty while the host is disconnected.
+    std::optional<TimePoint> start_time;            // Empty while the host is disconnected.
+    std::optional<TimePoint> partial_message_time;  // The start of the message that is arriving.
     bool has_input = false;
     bool has_ping = false;  // The first ping follows the resends.
     bool has_direct_request = false;

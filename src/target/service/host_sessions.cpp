@@ -4,6 +4,11 @@
 #include "base/log.h"
 
 namespace fencevol {
+namespace {
+
+constexpr Duration pause_notice_interval = 100ms;
+
+}  // namespace
 
 void HostSessions::start_accepting() {
   listener_.set_accept_handler([this](auto stream) { accept_stream(std::move(stream)); });
@@ -12,7 +17,7 @@ void HostSessions::start_accepting() {
 void HostSessions::send_message(HostId host, const PrimaryMessage& message) {
   if (to_integer(host) < sessions_.size() && sessions_[to_integer(host)].peer != nullptr) {
     Peer& peer = *sessions_[to_integer(host)].peer;
-    peer.has_new_reply = true;
+    peer.has_new_reply = peer.has_new_reply || is_acknowledgement(message);
     peer.connection->send(message);
   }
 }
@@ -28,7 +33,17 @@ void HostSessions::resume_input() {
     peer.has_new_message = true;
     peer.connection->get_stream().resume_input();
   }
+  pause_timer_->cancel();
   start_accepting();
+}
+
+void HostSessions::send_pause_notices() {
+  pause_timer_->start(pause_notice_interval);
+  for (auto& [id, peer] : peers_) {
+    if (peer.host && peer.connection->get_stream().get_queued_bytes() == 0) {
+      peer.connection->send(PauseNotice{});
+    }
+  }
 }
 
 void HostSessions::check_connections(Duration timeout) {
@@ -36,7 +51,8 @@ void HostSessions::check_connections(Duration timeout) {
   for (auto next = peers_.begin(); next != peers_.end();) {
     auto& [id, peer] = *next++;
     const bool has_new_reply = std::exchange(peer.has_new_reply, false);
-    if (std::exchange(peer.has_new_message, false)) {
+    const bool has_activity = peer.connection->get_stream().take_input_activity();
+    if (std::exchange(peer.has_new_message, false) || has_activity) {
       peer.last_message_time = now;
       if (peer.host && !has_new_reply) {
         peer.connection->send(Pong{});
@@ -67,6 +83,7 @@ void HostSessions::accept_stream(std::unique_ptr<Stream> stream) {
       // A paused stream does not report its close, and hosts keep reconnecting. Until
       // resume_input(), new streams stay with the listener, which frees the closed ones.
       listener_.set_accept_handler(nullptr);
+      pause_timer_->start_unless_pending(pause_notice_interval);
     }
     return is_open;
   });

@@ -35,7 +35,10 @@ class HostSessions final : public HostSender {
   };
 
   HostSessions(EventLoop& loop, HostListener& listener, Delegate& delegate)
-      : loop_(loop), listener_(listener), delegate_(delegate) {}
+      : loop_(loop),
+        listener_(listener),
+        delegate_(delegate),
+        pause_timer_(loop.create_timer([this] { send_pause_notices(); })) {}
   ~HostSessions() { listener_.set_accept_handler(nullptr); }
 
   void start_accepting();
@@ -66,6 +69,8 @@ class HostSessions final : public HostSender {
   Status handle_message(uint64_t peer_id, Peer& peer, HostMessage& message);
   Status start_session(uint64_t peer_id, Peer& peer, const HostMessage& message);
   void close_peer(uint64_t peer_id);
+  // Keeps the hosts from replacing their connections while the input is paused.
+  void send_pause_notices();
 
   EventLoop& loop_;
   HostListener& listener_;
@@ -73,6 +78,7 @@ class HostSessions final : public HostSender {
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 1;
   std::vector<Session> sessions_;  // Indexed by HostId.
+  std::unique_ptr<Timer> pause_timer_;
 };
 
 }  // namespace fencevol

@@ -271,7 +271,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   }
 
   void on_partial_message(HostId host) override {
-    stalls_.record_partial_message(host);
+    stalls_.record_partial_message(host, context_.loop.get_time());
     record_input(host);
   }
 

@@ -46,7 +46,7 @@ TEST(BlockerTracker, OnlyAnotherEstablishedHostWaitsForAReclaim) {
   const TimePoint now(100s);
   BlockerTracker tracker(1500ms, 15s);
   const auto establish_host = [&](HostId host) {
-    tracker.record_ping(host, {.is_established = true}, now - ping_interval);
+    tracker.record_ping(host, {.is_established = true}, now - get_ping_interval(1500ms));
     tracker.record_ping(host, {.is_established = true}, now);
   };
   EXPECT_TRUE(tracker.find_awaited_reclaims(unreclaimed, hosts, now).empty());

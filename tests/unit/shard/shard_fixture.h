@@ -252,8 +252,10 @@ class ShardFixture : public testing::Test {
     view.shards.resize(2, {.primary_incarnation = Incarnation{1}});
     for (NodeConfig& host : config.hosts) {
       host.settings.host = settings;
+      host.settings.fence_timeout = fence_timeout;
       view.hosts.push_back({host.name, host.address, HostState::active, HostEpoch{1}});
     }
+    config.targets[0].settings.fence_timeout = fence_timeout;
     target = &simulator.start_process("target-0");
     for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
       logs.push_back(std::make_unique<MemoryLog>(target->get_context().loop));
@@ -332,6 +334,7 @@ class ShardFixture : public testing::Test {
   MemoryLog& get_data_log() { return *logs[to_integer(data_shard)]; }
 
   Simulator simulator;
+  Duration fence_timeout = Settings{}.fence_timeout;  // Set it before start_cluster().
   View view;
   std::shared_ptr<Lease> lease = std::make_shared<HeldLease>();
   SimulatedProcess* target = nullptr;

@@ -1,0 +1,58 @@
+#include "runtime/net/spare_streams.h"
+
+#include <algorithm>
+
+#include "base/counters.h"
+
+namespace fencevol {
+namespace {
+
+// The earlier attempts stay open, because a handshake takes three round trips.
+constexpr size_t max_attempt_count = 16;
+constexpr int polls_per_interval = 4;
+// A peer whose machine answers is probably slow, and more handshakes would add to its load.
+constexpr int answered_interval_count = 4;
+
+}  // namespace
+
+SpareStreams::SpareStreams(EventLoop& loop, Duration interval, AcceptHandler on_established)
+    : loop_(loop),
+      interval_(interval),
+      on_established_(std::move(on_established)),
+      timer_(loop.create_timer([this] { poll_attempts(); })) {}
+
+void SpareStreams::start_attempts(const Endpoint& endpoint) {
+  endpoint_ = endpoint;
+  timer_->start_unless_pending(0ns);
+}
+
+void SpareStreams::stop_attempts() {
+  if (timer_->is_pending()) {
+    timer_->cancel();
+    attempts_.clear();
+  }
+}
+
+void SpareStreams::poll_attempts() {
+  timer_->start(interval_ / polls_per_interval);
+  const auto established = std::ranges::find_if(attempts_, &IdleStream::is_established);
+  if (established != attempts_.end()) {
+    increment_counter<"network.spare_stream_established">();
+    std::unique_ptr<Stream> stream = established->take_stream();
+    stop_attempts();
+    on_established_(std::move(stream));
+    return;
+  }
+  if (!attempts_.empty() &&
+      loop_.get_time() - last_attempt_time_ <
+          interval_ * (attempts_.back().is_connecting() ? 1 : answered_interval_count)) {
+    return;
+  }
+  if (attempts_.size() == max_attempt_count) {
+    attempts_.pop_front();
+  }
+  attempts_.emplace_back(loop_.connect(endpoint_), [] {});
+  last_attempt_time_ = loop_.get_time();
+}
+
+}  // namespace fencevol
