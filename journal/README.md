@@ -96,3 +96,129 @@ are history; [docs/](../docs/) describes the present.
 - [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
 - [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes
 - [audit-structure](audit-structure.md): The layout, duplicates, dead code and the manual
+
+## Known bugs, by id
+
+- [K0](K0-disk-id-in-repair-tests.md): The repair tests assumed that their disk has id 1
+- [K1](K1-linear-checksum.md): A torn batch passed as written, and showed another disk's data
+- [K2](K2-repair-takes-older-version.md): A repair takes an older version, or a deleted disk's block, from the peer
+- [K3](K3-read-errors-during-a-fence.md): Read errors during a fence overwrote intact metadata
+- [K4](K4-compaction-read-errors.md): Compaction copied the zeros of a failed read
+- [K5](K5-resync-gives-up-unreadable-block.md): A resync stores an unreadable block as beyond repair
+- [K6](K6-substitute-over-an-intact-bitmap.md): A host stored a substitute over an intact bitmap
+- [K7](K7-replay-skips-a-repaired-block.md): A replay skipped a block that the peer then repaired
+- [K8](K8-repair-frees-reserved-extents.md): A repair freed reserved extents
+- [K9](K9-repair-with-an-outdated-view.md): A repair gave up data without `--allow-degraded`
+- [K10](K10-zeroing-without-effect.md): Trim and write-zeroes succeeded without effect
+- [K11](K11-batch-read-twice.md): A host aborted if its batch was unreadable once
+- [K12](K12-late-writes-under-a-lock.md): Writes of a command under `fencevol lock` landed after the next grant
+- [K13](K13-bracketed-names.md): `disk delete '[vm-1]'` deleted `vm-1`
+- [K14](K14-late-disk-changes.md): A `disk delete` or shrink that had timed out took effect later
+- [K15](K15-changing-sources.md): `disk import` and `disk export` missed a change of their source
+- [K16](K16-outdated-reads.md): A takeover ignored some outdated reads
+- [K17](K17-client-state-by-connection.md): State of a client was kept by connection
+- [K18](K18-flash-after-migration.md): After a live migration, a UEFI variable store dropped all changes
+- [K19](K19-salvage-reports-no-loss.md): `force` reported no loss after a salvage that dropped saved writes
+- [K20](K20-newest-target.md): `status` names the stale target to force
+- [K21](K21-full-resync-erases-joiner.md): A full resync erases the joiner first
+- [K22](K22-scrub-misses-structures.md): `scrub` ignored the store's own structures
+- [K23](K23-damaged-last-batch.md): A damaged last batch was silently dropped as torn
+- [K24](K24-repeated-recovery.md): A lost superblock repeated an old rollback's recovery
+- [K25](K25-restart-undoes-repair.md): A restart undid a repair
+- [K26](K26-disks-put-back.md): Putting the monitors' current disks back overwrites them, or is refused
+- [K27](K27-target-by-name.md): `force` and `target drain` select their target by position
+- [K28](K28-forgotten-hold.md): Forced monitors forget a hold
+- [K29](K29-format-and-lost-monitors.md): `format` accepts a node of a live cluster, and is the only remedy for lost monitors
+- [K30](K30-forking-proxy.md): Behind a forking proxy, a flush succeeded after writes were lost
+- [K31](K31-vm-mistakes.md): A restored VM, a resumed source, or two guests behind one daemon overwrite saved data
+- [K32](K32-clock-set-back.md): Safety after old monitor disks depends on the wall clock
+- [K33](K33-cost-of-one-lost-block.md): One lost stamp or map block costs up to 1 GiB of intact data
+- [K34](K34-flush-on-deleted-store.md): Flushes succeeded briefly on a deleted store
+- [K35](K35-connections-without-a-lease.md): A long quorum loss exhausted the targets' descriptors
+- [K36](K36-readers-pass-without-bound.md): A first write to a busy shared disk never returned
+- [K37](K37-unbounded-read-ahead.md): One client's read-aheads took gigabytes on a target
+- [K38](K38-quadratic-lock-queue.md): Deep queues on one hot block caused endless failovers
+- [K39](K39-quadratic-application-locks.md): One client's waiting application locks stalled the volume
+- [K40](K40-large-messages.md): A message above 32 MiB aborted its sender
+- [K40](K40-reclaim-of-many-locks.md): A reclaim of a million application locks aborted the host
+- [K41](K41-metrics-port.md): A caller of the metrics port could take gigabytes
+- [K41](K41-pending-handshakes.md): The limit of pending handshakes applied to each channel
+- [K42](K42-stalled-reads.md): A stalled disk caused no failover while clients only read
+- [K43](K43-hand-over-livelock.md): A small joiner and one dead host stop a shard for good
+- [K44](K44-long-round-trips.md): Within the documented round trip, elections and failovers never finish
+- [K45](K45-starved-writers.md): Flushes starved the write-back, and a flood starved a large write
+- [K45](K45-zeroing-starves-allocation.md): Zeroing starved the first writes to other disks
+- [K46](K46-failing-writes-in-turn.md): On a full store, overlapping writes failed 300 ms apart
+- [K47](K47-isolated-host.md): A host that reached no target counted as ready
+- [K48](K48-failing-standard-streams.md): Commands aborted when their terminal closed or their output was full
+- [K49](K49-lock-timeouts.md): Lock requests outlasted their timeouts
+- [K50](K50-slow-stop.md): A slow metrics client or a blocked log made a stop take 70 s
+- [K51](K51-bursts-of-opens-and-lists.md): Bursts of opens or export lists stalled a host
+- [K52](K52-recovery-in-a-full-store.md): No disk opened after a rollback in a full store
+- [K53](K53-short-cut-fences-host.md): A cut of one second fenced a host after its link was back
+- [K54](K54-outage-of-all-hosts.md): An outage of all hosts' links fenced some of them afterwards
+- [K55](K55-packet-loss.md): Packet loss and repeated resets fenced a host
+- [K56](K56-listing-fences-paused-host.md): `disk list` during a host's pause got it fenced
+- [K57](K57-dead-host-during-resync.md): A dead host was not fenced while a resync ran
+- [K58](K58-resync-stalls-and-restarts.md): A resync stalls saved writes on a busy link, and starts again when it is interrupted
+- [K59](K59-broken-target-is-not-excluded.md): A stopped or very slow target is never excluded
+- [K60](K60-fail-back-to-target-that-cannot-connect.md): If only one target can connect to the other, fail-backs stall writes again and again
+- [K61](K61-short-fence-timeout.md): A fence_timeout below 200 ms fenced healthy hosts
+- [K63](K63-dead-host-delays-direct-mode.md): A dead host delayed direct-mode requests
+- [K64](K64-isolated-monitor.md): `wait` succeeds with an isolated monitor
+- [K65](K65-full-store-refusals.md): A full store refused unaligned trims, growths and repairs
+- [K66](K66-needlessly-stale-clients.md): A healthy VM became stale at a clean restart
+- [K67](K67-removed-host.md): After a host was removed, every lossless `force` fails all VMs
+- [K68](K68-import-of-zeros.md): An import of a mostly empty device failed with a false timeout
+- [K69](K69-alerts.md): Alerts were missing or permanent
+- [K70](K70-enospc-with-free-space.md): `ENOSPC` in a reserved range, and after small trims
+- [K71](K71-partial-last-block.md): A disk's last, partial block could not be restored, or written by QEMU
+- [K72](K72-tenant-data-as-signature.md): A tenant's data passed for a foreign signature
+- [K73](K73-unreadable-store.md): A store that bad sectors make unusable was never replaced
+- [K74](K74-stale-client-lock.md): A stale client was granted a lock, and the fence agent crashed on a byte order mark
+- [K75](K75-contradictions.md): The documents contradict each other, and a disk name can hold U+061C
+- [K76](K76-weakened-tests.md): Tests and checkers were weakened after failures
+- [K77](K77-log-cut-at-start.md): A start cut a log that it could not read
+- [K78](K78-recovery-zeroes-unreadable-disks.md): Read errors during the recovery after a rollback zeroed every disk
+- [K79](K79-unreadable-monitor-slot.md): A monitor takes an unreadable slot as torn
+- [K80](K80-unreadable-header-and-summary.md): A host took an unreadable header or client summary for an answer
+- [K80](K80-unreadable-mask.md): An unreadable mask block discarded restored data
+- [K81](K81-read-fails-while-commit-mark-lags.md): A read fails although the in-sync peer has the block
+- [K82](K82-map-lost-again.md): A repair freed the evidence of a map that it had not restored
+- [K82](K82-repair-on-the-host.md): The host's half of a repair rebuilt whatever it could not read
+- [K83](K83-second-replay.md): A second fence replayed an old journal over repaired metadata
+- [K84](K84-failed-write-in-cache.md): A failed write passed as durable after a restart
+- [K85](K85-truncated-store-feeds-resync.md): A truncated store feeds a resync, which destroys the peer's intact data
+- [K86](K86-override-without-a-replay.md): An override missed a lost replay, and a damaged journal
+- [K87](K87-repeated-shard-epoch.md): A shard epoch is used twice
+- [K88](K88-repeated-host-epoch.md): A host starts an epoch that it has ended
+- [K89](K89-unknown-host.md): A host that joined after the backup is never replayed
+- [K90](K90-logged-settings.md): Old monitor disks undo an operator's change
+- [K91](K91-client-of-lost-epoch.md): A suspended client resumes after a rollback that lost its saved writes
+- [K92](K92-former-monitor-disk.md): One monitor with a disk from before a restore overwrites the current ones
+- [K93](K93-abandoned-clean-stop.md): A clean stop was abandoned after 60 s, whatever its progress
+- [K94](K94-grow-as-root.md): `target grow` as root was refused
+- [K94](K94-monitor-override.md): The upgrade from 0.1.0 repeats an old monitor override
+- [K95](K95-interrupted-send.md): At a lock loss, libfencevol mixed two threads' requests
+- [K96](K96-migration-of-a-second-start.md): A live migration erased the protection against a second start
+- [K97](K97-blocked-command-line.md): One client's memory management blocked the host's event loop
+- [K98](K98-immediate-reopen.md): A process that reopened a disk at once became stale
+- [K99](K99-lock-outlives-process.md): A forked child kept a dead holder's lock
+- [K100](K100-qcow2-magic.md): A read of a sector with the qcow2 magic erased outdated reads
+- [K101](K101-joiner-below-floor.md): A joiner is proposed below the floor, so a redundant pair does not fail over
+- [K102](K102-send-window-leak.md): A host leaked 20 bytes for each saved write
+- [K103](K103-lock-at-a-clean-stop.md): At a clean stop, a lock passed on before the holder's other connection had finished
+- [K104](K104-full-registry.md): One process's stale records filled the registry
+- [K105](K105-repeated-write.md): After a clean restart, QEMU repeated an applied write over newer data
+- [K106](K106-memory-of-check.md): `check` took gigabytes on a large volume or with large thin disks
+- [K107](K107-repair-erases-stamps.md): A repair erased the data shard's stamps
+- [K108](K108-read-errors-repeat-a-recovery.md): Read errors repeated an old rollback's recovery
+- [K110](K110-most-hosts-cut-off.md): If most hosts lost their links to the targets, the others waited without bound
+- [K111](K111-smaller-store-never-rejoins.md): A target with the smaller store never rejoins
+- [K112](K112-fail-back-waits-for-monitors.md): A fail-back pauses a shard for as long as the monitors cannot commit
+- [K114](K114-cut-off-host-blocks-cleanup.md): A cut-off host with the lowest id blocked the cleanup
+- [K115](K115-rolling-heartbeat-interval.md): A rolling change of heartbeat_interval fenced a healthy host
+- [K116](K116-upgrade-drops-reservations.md): After the upgrade from 0.1.0, the disk of a stopped host's VM could be deleted
+- [K117](K117-format-beside-foreign-nodes.md): `format` ignores monitors that answer with another version or key
+- [K118](K118-export-to-dangling-link.md): An export to a dangling link replaced the link
+- [K120](K120-interrupted-monitor-format.md): An interrupted `format` of a monitor cannot be repeated
