@@ -15,7 +15,8 @@ foreach(module ${modules})
 endforeach()
 target_link_libraries(bench_test fencevol_bench)
 target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
-target_link_options(runtime_test PRIVATE LINKER:--wrap=send) # See unit/runtime/send_mock.h.
+# See send_mock.h and name_resolution_test.cpp in unit/runtime.
+target_link_options(runtime_test PRIVATE LINKER:--wrap=send LINKER:--wrap=getaddrinfo)
 
 add_subdirectory(faults)
 add_subdirectory(guest)

@@ -31,7 +31,6 @@ class AddressAnnouncer {
   const MemberRegistry& registry_;
   const Consensus& consensus_;
   TimePoint round_time_;
-  // The name of a dead node may not resolve, which blocks the loop that connects to it.
   EventLoop* loop_ = nullptr;
   size_t next_index_ = 0;
   std::atomic<size_t> pending_count_ = 0;

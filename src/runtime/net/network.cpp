@@ -159,7 +159,8 @@ std::unique_ptr<Stream> Network::connect(Reactor& reactor, const Endpoint& endpo
   const std::string& address =
       found == options_.address_overrides.end() ? endpoint.address : found->second;
   auto stream = std::make_unique<SocketStream>(reactor, address);
-  stream->connect_remote(start_connection(address), tls_.get(), endpoint);
+  stream->connect_remote([this, address] { return start_connection(address); }, tls_.get(),
+                         endpoint);
   return stream;
 }
 
@@ -167,21 +168,8 @@ Result<FileDescriptor> Network::start_connection(const std::string& address) {
   if (!tls_) {
     return make_missing_key_error(address);
   }
-  // Name resolution blocks the loop, so its result is kept for the life of the process.
-  std::unique_lock lock(mutex_);
-  const auto found = resolved_addresses_.find(address);
-  const bool is_known = found != resolved_addresses_.end();
-  lock.unlock();
-  const Result<SocketAddress> resolved = is_known ? found->second : resolve_address(address);
-  if (!resolved) {
-    return forward_error(resolved);
-  }
-  if (!is_known) {
-    lock.lock();
-    resolved_addresses_.emplace(address, *resolved);
-    lock.unlock();
-  }
-  return start_tcp_connection(*resolved, address);
+  return resolver_.find_address(address).and_then(
+      [&](const SocketAddress& resolved) { return start_tcp_connection(resolved, address); });
 }
 
 Result<std::unique_ptr<Listener>> Network::listen(Reactor& reactor, const Endpoint& endpoint,

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "runtime/loop/reactor.h"
-#include "runtime/net/sockets.h"
+#include "runtime/net/name_resolver.h"
 #include "runtime/net/tls.h"
 #include "runtime/system_runtime.h"
 
@@ -28,6 +28,7 @@ class Network {
   class ChannelListener;
   using ChannelKey = std::pair<std::string /*bound address*/, uint32_t /*channel*/>;
 
+  // Fails with ErrorCode::busy while `address` is being resolved.
   Result<FileDescriptor> start_connection(const std::string& address);
   Status bind_port(const std::string& address);
   // Passes `socket` to the listener of `key`, moving to its thread if necessary, or refuses it.
@@ -43,9 +44,9 @@ class Network {
   Reactor& main_reactor_;
   const RuntimeOptions options_;
   const std::unique_ptr<TlsContext> tls_;
+  NameResolver resolver_;
 
   std::mutex mutex_;
-  std::map<std::string, SocketAddress> resolved_addresses_;
   std::map<std::string, std::unique_ptr<Port>> ports_;
   std::map<ChannelKey, ChannelListener*> listeners_;
   std::map<uint64_t, ChannelKey> handshakes_;  // By id, which is the order of arrival.

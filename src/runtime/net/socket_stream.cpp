@@ -20,6 +20,7 @@ constexpr size_t paused_input_limit = 64 * kibibyte;
 // Replies fit. Log records mostly do not, and so never queue behind the replies of a commit.
 constexpr size_t max_offloaded_send_size = 8 * kibibyte;
 constexpr Duration full_backlog_retry_interval = 10ms;
+constexpr Duration name_lookup_poll_interval = 5ms;
 
 Error make_end_of_stream_error(const std::string& peer_name) {
   return {ErrorCode::connection_closed, fmt::format("{} closed the connection", peer_name)};
@@ -44,7 +45,7 @@ SocketStream::SocketStream(Reactor& reactor, std::string peer_name)
       hangup_poll_(reactor.get_ring(), [this](int, ByteView) { handle_hangup(); }),
       writability_poll_(reactor.get_ring(),
                         [this](int, ByteView) { output_timer_.start_in_output_phase(); }),
-      connect_timer_(reactor, [this] { connect_local(); }),
+      connect_timer_(reactor, [this] { std::exchange(retry_connect_, nullptr)(); }),
       delivery_timer_(reactor, [this] { deliver_input(); }),
       receive_timer_(reactor, [this] { start_receiving(ReceiveBuffers::buffer_size); }),
       output_timer_(reactor, [this] { run_output_phase(); }) {}
@@ -54,6 +55,7 @@ void SocketStream::connect_local() {
   if (socket) {
     accept_local(std::move(*socket));
   } else if (socket.error().code == ErrorCode::busy) {
+    retry_connect_ = [this] { connect_local(); };
     connect_timer_.start(full_backlog_retry_interval);
   } else {
     fail_output(std::move(socket.error()));
@@ -67,8 +69,17 @@ void SocketStream::accept_local(FileDescriptor socket) {
   output_timer_.start_in_output_phase();
 }
 
-void SocketStream::connect_remote(Result<FileDescriptor> socket, const TlsContext* tls,
-                                  const Endpoint& endpoint) {
+void SocketStream::connect_remote(Function<Result<FileDescriptor>()> start_connection,
+                                  const TlsContext* tls, const Endpoint& endpoint) {
+  Result<FileDescriptor> socket = start_connection();
+  if (!socket && socket.error().code == ErrorCode::busy) {
+    retry_connect_ = [this, start_connection = std::move(start_connection), tls,
+                      endpoint]() mutable {
+      connect_remote(std::move(start_connection), tls, endpoint);
+    };
+    connect_timer_.start(name_lookup_poll_interval);
+    return;
+  }
   if (!socket) {
     fail_output(std::move(socket.error()));
     return;

@@ -19,8 +19,9 @@ class SocketStream final : public Stream {
   // `peer_name` is the socket's path.
   void connect_local();
   void accept_local(FileDescriptor socket);
-  // A failure in `socket` is reported through on_close(); `tls` is then unused.
-  void connect_remote(Result<FileDescriptor> socket, const TlsContext* tls,
+  // `start_connection` is called again while it fails with ErrorCode::busy. Any other failure is
+  // reported through on_close(); `tls` is then unused.
+  void connect_remote(Function<Result<FileDescriptor>()> start_connection, const TlsContext* tls,
                       const Endpoint& endpoint);
   // The preamble has been read. `on_authenticated` may destroy the stream or replace its handler.
   void accept_remote(FileDescriptor socket, const TlsContext& tls,
@@ -66,6 +67,7 @@ class SocketStream final : public Stream {
   const std::string peer_name_;
   StreamHandler* handler_ = nullptr;
   Callback<> on_authenticated_;
+  Callback<> retry_connect_;  // For `connect_timer_`.
   State state_ = State::connecting;
   uint32_t channel_ = 0;
   FileDescriptor socket_;

@@ -99,14 +99,12 @@ Status bind_and_listen(const FileDescriptor& socket, const SocketAddress& addres
   }
 }
 
-}  // namespace
-
-Result<SocketAddress> resolve_address(const std::string& address) {
+Result<SocketAddress> look_up_address(const std::string& address, int flags) {
   const Result<HostAndPort> parsed = parse_address(address);
   if (!parsed) {
     return forward_error(parsed);
   }
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int result = ::getaddrinfo(parsed->host.c_str(), std::to_string(parsed->port).c_str(),
                                        &hints, &entries);
@@ -118,6 +116,16 @@ Result<SocketAddress> resolve_address(const std::string& address) {
   std::memcpy(&resolved.storage, entries->ai_addr, entries->ai_addrlen);
   ::freeaddrinfo(entries);
   return resolved;
+}
+
+}  // namespace
+
+Result<SocketAddress> resolve_address(const std::string& address) {
+  return look_up_address(address, 0);
+}
+
+Result<SocketAddress> parse_numeric_address(const std::string& address) {
+  return look_up_address(address, AI_NUMERICHOST);
 }
 
 Result<FileDescriptor> listen_on_tcp(const std::string& address) {

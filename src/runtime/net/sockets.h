@@ -18,6 +18,8 @@ struct SocketAddress {
 
 // Resolves HOST:PORT or [IPv6]:PORT. Blocks if HOST is a name.
 Result<SocketAddress> resolve_address(const std::string& address);
+// The same, but fails if HOST is a name.
+Result<SocketAddress> parse_numeric_address(const std::string& address);
 
 Result<FileDescriptor> listen_on_tcp(const std::string& address);
 // Returns a socket whose connection may still be in progress. `name` is for error messages.
