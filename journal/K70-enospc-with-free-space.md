@@ -36,3 +36,17 @@ that reservation.
 **Cost.** One read of each such extent, and a lookup in each write.
 
 **Tests.** `SmallDiscards.*`, of which two fail without the fix.
+
+## A full volume was not reported
+
+**Symptom.** One guest zeroed a thin disk of the volume's size with `NO_HOLE`. Other disks got `ENOSPC`, while `status`
+showed empty stores and no warning.
+
+**Fix.** A host reports that a write has found the volume full, and `status` warns.
+
+**Still open.** The guest can still take every extent, as it could by writing: the sizes of the disks may exceed the
+volume, and there are no quotas. Nothing warns before the first write fails.
+
+**Cost.** One byte in a host's heartbeat.
+
+**Tests.** test_full_volume.py fails without the fix.

@@ -154,6 +154,7 @@ struct HostReport {
   uint64_t dirty_bytes = 0;
   uint64_t cached_bytes = 0;
   uint64_t journal_transaction_count = 0;  // Transactions that are not yet written in place.
+  bool is_volume_full = false;  // A recent write has found every extent of the volume mapped.
 };
 
 }  // namespace fencevol

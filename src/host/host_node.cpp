@@ -120,6 +120,7 @@ class HostNode final : public Node, private HostMemberObserver {
   void publish_report() {
     HostReport report = volume_->get_report();
     report.journal_transaction_count = disks_->get_journal_transaction_count();
+    report.is_volume_full = disks_->is_volume_full();
     member_->set_report(std::move(report));
     report_timer_->start(context_.node.settings.heartbeat_interval / 2);
   }

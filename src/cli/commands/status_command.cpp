@@ -285,6 +285,14 @@ std::vector<std::string> list_cluster_warnings(const ClusterStatus& status) {
                                      target.name, count));
     }
   }
+  for (const HostStatus& host : status.hosts) {
+    if (host.report.is_volume_full) {
+      warnings.push_back(fmt::format(
+          "the volume is full: a write on {} has found no free extent; trim or delete a disk, or "
+          "raise volume_size",
+          host.name));
+    }
+  }
   return warnings;
 }
 

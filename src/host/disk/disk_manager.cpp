@@ -124,6 +124,8 @@ class DiskManagerImpl final : public DiskManager {
     return store_.get_journal().get_transaction_count();
   }
 
+  bool is_volume_full() const override { return allocator_.is_volume_full(); }
+
   void shut_down(Callback<> done) override {
     is_shutting_down_ = true;
     tasks_.spawn(shut_down(), [done = std::move(done)](std::monostate) mutable { done(); });

@@ -242,6 +242,8 @@ class DiskManager {
   virtual void locate_extents(std::vector<ExtentAddress> extents,
                               Callback<Result<ExtentSearchResult>> done) = 0;
   virtual uint64_t get_journal_transaction_count() const = 0;
+  // As HostReport::is_volume_full.
+  virtual bool is_volume_full() const = 0;
 
   // For a clean leave, after every handle is closed: returns the reservations and commits all
   // metadata in place. The manager writes nothing afterwards.

@@ -10,6 +10,8 @@ constexpr uint32_t initial_batch_size = 8;
 constexpr Duration fast_refill_interval = 500ms;
 constexpr Duration idle_pool_timeout = 30s;
 constexpr Duration full_shard_retry_interval = 1s;
+// A guest that has paused at ENOSPC repeats no write, and the report must last for an alert.
+constexpr Duration full_volume_report_duration = 15min;
 // One batch of every host is together at most this fraction of a shard.
 constexpr uint32_t reserved_fraction_divisor = 16;
 constexpr Duration reclaim_backoff_unit = 1ms;
@@ -148,6 +150,7 @@ std::optional<JournalPosition> ExtentAllocator::take_extent(DataShardIndex shard
   const JournalPosition position = transaction.finish();
   ++pools_[batch.index / batches_per_shard].allocated_count;
   reclaim_count_ = 0;
+  full_volume_report_end_ = TimePoint::min();
   request_extents(shard);
   return position;
 }
@@ -236,6 +239,7 @@ Task<Status> ExtentAllocator::reclaim_space() {
   }
   if (scan->is_volume_full) {
     increment_counter<"disk.volume_full">();
+    full_volume_report_end_ = loop_.get_time() + full_volume_report_duration;
     reclaim_count_ = 0;
     co_return make_error(ErrorCode::no_space, "all {} extents of the volume are allocated",
                          store_.get_geometry().extent_count);

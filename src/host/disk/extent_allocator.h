@@ -32,6 +32,9 @@ class ExtentAllocator {
   std::optional<JournalPosition> try_allocate_extent(DataShardIndex shard, Transaction& transaction,
                                                      Callback<VolumeExtent> write_mapping);
 
+  // Whether wait_for_extent() has recently found the volume full, with no allocation since.
+  bool is_volume_full() const { return loop_.get_time() < full_volume_report_end_; }
+
   // Replaces the large batches of pools that are no longer used by small ones.
   void shrink_idle_pools();
 
@@ -77,6 +80,7 @@ class ExtentAllocator {
   std::vector<Pool> pools_;
   bool is_reclaiming_ = false;
   uint32_t reclaim_count_ = 0;  // Since the last allocation.
+  TimePoint full_volume_report_end_ = TimePoint::min();
   uint64_t last_task_id_ = 0;
   Failure last_failure_;
   Condition task_finished_;

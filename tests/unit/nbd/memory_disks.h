@@ -81,6 +81,7 @@ class MemoryDiskManager final : public DiskManager {
     abort();
   }
   uint64_t get_journal_transaction_count() const override { abort(); }
+  bool is_volume_full() const override { abort(); }
   void shut_down(Callback<>) override { abort(); }
 
  private:
