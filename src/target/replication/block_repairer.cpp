@@ -161,7 +161,10 @@ void BlockRepairer::take_copies(TargetId peer, const FetchedBlocks& copies,
   copies.mapped.for_each_block([&](uint32_t offset) {
     const ByteView data = remaining.first(block_size);
     remaining = remaining.subspan(block_size);
-    const bool is_current = proven.current.test(offset);
+    // The positions cannot prove every equal copy, and a resync would overwrite one that is
+    // refused.
+    const bool is_current = proven.current.test(offset) ||
+                            core_.store.has_keyed_checksum_of(missing.get_block(offset), data);
     if (is_current ? core_.store.repair_block(missing.get_block(offset), data)
                    : proven.valid.test(offset)) {
       recovered.blocks[offset].assign(data.begin(), data.end());

@@ -1,5 +1,6 @@
 // Proves from log positions that a peer's copy of a block has the version of this replica's (P2).
-// Equal checksums prove nothing: all blocks that end with their own CRC32C have the same one.
+// The CRC32C of an older store proves nothing: all blocks that end with their own have the same
+// one. A lost block has no checksum.
 //
 // There are two proofs:
 //

@@ -12,7 +12,6 @@ Task<Status> verify_extent(ReplicaCore& core, BlockRepairer& repairer, ExtentInd
   ShardStore& store = core.store;
   BlockSet blocks{extent, store.get_mapped_blocks(extent)};
   while (true) {
-    blocks.mask -= store.get_changed_blocks(extent, common_lsn);
     blocks.mask = co_await find_corrupt_blocks(store, blocks);
     if (blocks.mask.is_empty()) {
       co_return {};
@@ -21,6 +20,8 @@ Task<Status> verify_extent(ReplicaCore& core, BlockRepairer& repairer, ExtentInd
       repairer.read_blocks(
           blocks, [done](const RepairedRead& result) { done(result.missing - result.unreadable); });
     });
+    // The change tracking is a superset, so even the changed blocks have had one attempt.
+    blocks.mask -= store.get_changed_blocks(extent, common_lsn);
     co_await await_callback([&](auto done) { store.wait_until_durable(std::move(done)); });
     co_await sleep_for(core.context.loop, core.timeouts.get_tick_interval());
   }

@@ -229,6 +229,12 @@ BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
   return contents_.get_index().get_extent(extent).get_mapped_mask();
 }
 
+bool GroupShard::has_keyed_checksum_of(BlockIndex block, ByteView data) const {
+  const auto stored = contents_.get_index().find_block(block);
+  return stored && stored->location != no_location &&
+         stored->checksum == context_.checksums.compute_checksum(data);
+}
+
 bool GroupShard::repair_block(BlockIndex block, ByteView data) {
   const auto stored = contents_.get_index().find_block(block);
   if (!stored || data.size() != block_size ||

@@ -80,6 +80,21 @@ TEST_F(BlockVersion, BlockOfAnExtentThatWasBusyAtTheExclusionIsRepairedFromAJoin
   cluster_.verify_replicas();
 }
 
+TEST_F(BlockVersion, ResyncKeepsTheIntactCopyOfAPrimaryThatFailedBeforeItsCommitMark) {
+  OracleService& service = get_service(cluster_);
+  service.write_blocks({block});
+  const Lsn lsn = service.get_log().get_state().position.lsn;
+  ASSERT_TRUE(
+      cluster_.wait_until([&] { return service.get_log().get_committed_position().lsn >= lsn; }));
+  cluster_.kill_target(1);
+  write_blocks(cluster_, block + 1, 1);
+  cluster_.corrupt_block(0, data_shard, block);
+  cluster_.start_target(1);
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+  EXPECT_EQ(read_block(cluster_, block), std::nullopt);
+  cluster_.verify_replicas();
+}
+
 TEST_F(BlockVersion, ReadErrorOnEitherTargetIsNotCorruption) {
   for (const size_t target : {0, 1}) {
     write_blocks(cluster_, block, 1);
