@@ -164,6 +164,7 @@ are history; [docs/](../docs/) describes the present.
 - [K59](K59-broken-target-is-not-excluded.md): A stopped or very slow target is never excluded
 - [K60](K60-fail-back-to-target-that-cannot-connect.md): If only one target can connect to the other, fail-backs stall writes again and again
 - [K61](K61-short-fence-timeout.md): A fence_timeout below 200 ms fenced healthy hosts
+- [K62](K62-changed-address.md): A target whose name got a new address never rejoined
 - [K63](K63-dead-host-delays-direct-mode.md): A dead host delayed direct-mode requests
 - [K64](K64-isolated-monitor.md): `wait` succeeds with an isolated monitor
 - [K65](K65-full-store-refusals.md): A full store refused unaligned trims, growths and repairs
@@ -222,3 +223,4 @@ are history; [docs/](../docs/) describes the present.
 - [K117](K117-format-beside-foreign-nodes.md): `format` ignores monitors that answer with another version or key
 - [K118](K118-export-to-dangling-link.md): An export to a dangling link replaced the link
 - [K120](K120-interrupted-monitor-format.md): An interrupted `format` of a monitor cannot be repeated
+- [K122](K122-resync-overwrites-unproven-copy.md): A resync overwrote the peer's intact copy of a block as lost
