@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 import store_damage
-from clients import QemuClient, open_disk, run_qemu_io
+from clients import QemuClient, assert_refused_after_reconnect, open_disk, run_qemu_io
 from harness import FENCEVOL, KIB, MIB, run_command, wait_until
 from store_damage import corrupt_blocks
 
@@ -306,6 +306,6 @@ def test_lost_client_blocks_protect_the_disks_of_a_stopped_host(cluster, is_fenc
             host.start_process()
             # The lost summary may have listed the client as stale.
             wait_until(lambda: cluster.list_events("stale_clients"), "the client is stale")
-            assert not client.run_request("read 0 512")
+            assert_refused_after_reconnect(client, host)
             verify_other_disks(cluster)
     delete_all_disks(cluster)
