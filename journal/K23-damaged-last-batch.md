@@ -15,6 +15,7 @@ that had committed alone (seed 35), although the floors cover those commits.
 
 **Cost.** A power cut that really tears a batch and also destroys the peer's disk now needs `force`. The simulated operator forces in that case.
 
-**Open.** A last batch whose header was overwritten beyond recognition looks like one that was never started.
+**Open.** A last batch whose header was overwritten beyond recognition looks like one that was never started. So does the last segment if both copies of its
+first header are, which loses all of its batches above the floor. `test_erased_last_header_is_noticed` in `tests/known_bugs` shows both.
 
 **Test.** `DamagedLastBatch.WaitsForAnOverrideIfNoHostRemembersTheCommit` fails without the report.

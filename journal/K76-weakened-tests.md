@@ -20,5 +20,4 @@ Found by a model that read the history of the tests.
 - The simulator still pauses a target before it copies its disk. Without that it finds the torn block of K33, which is open.
 - The simulated operator still knows the floor's epoch at the time of a fault.
 - The quota test with a paused thread, put back as it was, fails in its setup: the shard that it examines gets no primary. That was not traced.
-- The simulator has no fault of repeated resets. On real processes the blocked waiter of K55 is an expected failure. The fence of a slow host did not
-  show there, in 8 settings with resets every 50 to 500 ms.
+- The simulator has no fault of repeated resets. On real processes an expected failure of K55 shows the blocked waiter, and sometimes the fence of the slow host.

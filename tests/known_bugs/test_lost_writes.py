@@ -7,24 +7,34 @@ import signal
 from unittest import mock
 
 import nbd
+import pytest
 
-from clients import connect_handle, run_qemu_io
-from harness import run_command, wait_until
+from clients import connect_handle, open_disk, read_range, run_qemu_io
+from harness import MIB, run_command, wait_until
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
+from network import Network
 from packet_filter import SERVER_NAMES
+from proxy import Conditions
 from shim import FaultShim
-from store_files import get_store_path, write_bytes_at
-from test_force import force_target
+from store_files import get_store_path, stop_second_target, write_bytes_at
+from test_force import force_target, replace_current_target
 from test_old_disks import start_nodes
+
+SEGMENT_SIZE = 64 * BLOCK_SIZE
 
 
 @expect_bug("K23", is_deterministic=False)
-def test_erased_header_of_the_last_batch_is_noticed(unstarted_cluster):
+@pytest.mark.parametrize("damaged_part", ["batch", "segment"])
+def test_erased_last_header_is_noticed(unstarted_cluster, damaged_part):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1)
     host, (target, peer), disk = cluster.hosts[0], cluster.targets, cluster.create_disk()
     handle, block = connect_handle(host, disk), b"\x5a" * BLOCK_SIZE
     handle.pwrite(b"\x01" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)
+    if damaged_part == "segment":
+        # The last segment starts above the monitors' floor, which lags by up to 5 s.
+        for _ in range(5):
+            handle.pwrite(b"\x02" * (SEGMENT_SIZE // 4), MIB, nbd.CMD_FLAG_FUA)
     pids = [node.get_pid() for node in cluster.targets + cluster.monitors]
     handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
     # The next batch, with the commit marks, would follow after 20 ms.
@@ -34,7 +44,11 @@ def test_erased_header_of_the_last_batch_is_noticed(unstarted_cluster):
 
     shutil.rmtree(peer.directory / "data")
     path = get_store_path(target)
-    write_bytes_at(path, path.read_bytes().index(block) - BLOCK_SIZE, bytes(BLOCK_SIZE))
+    offset = path.read_bytes().index(block)
+    if damaged_part == "batch":
+        write_bytes_at(path, offset - BLOCK_SIZE, bytes(BLOCK_SIZE))
+    else:
+        write_bytes_at(path, offset - offset % SEGMENT_SIZE, bytes(2 * BLOCK_SIZE))
     start_nodes(cluster.nodes)
     if cluster.try_cli("wait", "--timeout", "15s").returncode == 0:
         read = ["qemu-io", "-f", "raw", "-c", "read -P 1 0 4k", host.get_uri(disk)]
@@ -83,3 +97,35 @@ def test_status_does_not_name_a_discarded_log_after_the_clock_was_set_back(unsta
     cluster.try_cli("wait", "--timeout", "6s")
     details = get_health_details(cluster)
     report_bug_if(re.search("state is old: target-0 has", details), details)
+
+
+@expect_bug("K21", is_deterministic=False)
+def test_joiner_keeps_its_data_during_the_resync_after_an_override(unstarted_cluster):
+    cluster, size = unstarted_cluster, 16 * MIB
+    network = Network([("target-1", "target-0")], cluster.config_path)
+    try:
+        cluster.start_cluster(host_count=1, settings=[*network.settings, "data_shard_count=1"])
+        host, (joiner, source), disk = cluster.hosts[0], cluster.targets, cluster.create_disk()
+        run_qemu_io(host, disk, f"write -P 1 0 {size}")
+        host.restart_process()
+        cluster.wait_for_health("redundant")
+        stop_second_target(cluster)
+        run_qemu_io(host, disk, f"write -P 2 {size} 4k")
+        replace_current_target(cluster)
+        run_qemu_io(host, disk, "read -P 1 0 4k")
+
+        network.set_conditions(Conditions(bytes_per_second=2 * MIB))
+        joiner.start_process()
+
+        def is_copying():
+            status = cluster.get_node_status(joiner)
+            return status["resync_copied_bytes"] > MIB or status["state"] == "in_sync"
+
+        wait_until(is_copying, "target-0 has received a part of the data")
+        source.kill_process()
+    finally:
+        network.stop_proxies()
+    force_target(cluster, joiner)
+    with open_disk(host, disk) as handle:
+        lost_size = size - read_range(handle, 0, size).count(1)
+    report_bug_if(lost_size, f"{lost_size} bytes that both targets had saved are lost")

@@ -90,3 +90,4 @@ def test_resets_of_all_hosts_do_not_block_a_waiter(unstarted_cluster, networks):
     except nbd.Error:
         check_no_fence(cluster)
         raise
+    check_no_fence(cluster)

@@ -5,9 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from clients import connect_handle
 from harness import FENCEVOL, KIB, MIB, run_command, wait_until
-from known_bug import expect_bug, report_bug_if, start_saved_write, wait_for_reply
+from known_bug import expect_bug, report_bug_if
 from loop_device import attach_loop_device
 from store_files import create_sparse_file, get_store_path, stop_second_target, write_bytes_at
 
@@ -27,16 +26,6 @@ def is_store_accepted(cluster, target):
         f"{target.name} has exited or joined",
     )
     return target.get_pid() is not None
-
-
-@expect_bug("K34", is_deterministic=False)
-def test_no_write_is_saved_on_a_deleted_store(cluster):
-    handle = connect_handle(cluster.hosts[0], cluster.create_disk())
-    handle.pwrite(b"data", 0)
-    handle.flush()
-    get_store_path(cluster.targets[0]).unlink()
-    is_saved = wait_for_reply(handle, start_saved_write(handle), timeout=3)
-    report_bug_if(is_saved, "a FUA write succeeded, although a crash of target-0 would lose it")
 
 
 @expect_bug("K34", is_deterministic=True)
