@@ -1,4 +1,4 @@
-"""K33: one damaged block of metadata, or one torn block, costs intact data."""
+"""Damaged blocks of metadata, or one torn block, cost intact data."""
 
 import os
 import signal
@@ -71,3 +71,28 @@ def test_forced_copy_of_a_running_target_serves_a_torn_block(unstarted_cluster):
     wait_until(lambda: "stale" in str(cluster.get_status()["health_details"]), "it is refused")
     force_target(cluster, target)
     check_data_is_readable(host, disk, "read 0 4k")
+
+
+@expect_bug("K24", is_deterministic=True)
+def test_lost_records_of_a_recovery_do_not_repeat_it(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=["target.cache_size=0"])
+    host = cluster.hosts[0]
+    stop_second_target(cluster)
+    cluster.create_disk()
+    replace_current_target(cluster)
+    cluster.targets[0].start_process()
+    cluster.run_cli("wait", "--timeout", "100s")
+    volume_epoch, disk = cluster.get_status()["volume_epoch"], cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 4M")
+    host.stop_process()
+
+    def is_recovery_record(block):
+        return store_damage.unpack_payload(block, "<Q", 8) == (volume_epoch,)
+
+    for is_selected in (store_damage.is_superblock, is_recovery_record, store_damage.is_stamp_copy):
+        store_damage.corrupt_blocks(cluster.targets, is_selected)
+    host.start_process()
+    cluster.run_cli("wait", "--timeout", "100s")
+    cluster.run_cli("check", "--repair")
+    check_data_is_readable(host, disk, "read -P 1 0 4M")
