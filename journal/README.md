@@ -166,6 +166,7 @@ are history; [docs/](../docs/) describes the present.
 - [K61](K61-short-fence-timeout.md): A fence_timeout below 200 ms fenced healthy hosts
 - [K62](K62-changed-address.md): A target whose name got a new address never rejoined
 - [K63](K63-dead-host-delays-direct-mode.md): A dead host delayed direct-mode requests
+- [K63](K63-dead-target-wins-arbitration.md): A target that has just died wins the arbitration
 - [K64](K64-isolated-monitor.md): `wait` succeeds with an isolated monitor
 - [K65](K65-full-store-refusals.md): A full store refused unaligned trims, growths and repairs
 - [K66](K66-needlessly-stale-clients.md): A healthy VM became stale at a clean restart
@@ -224,3 +225,4 @@ are history; [docs/](../docs/) describes the present.
 - [K118](K118-export-to-dangling-link.md): An export to a dangling link replaced the link
 - [K120](K120-interrupted-monitor-format.md): An interrupted `format` of a monitor cannot be repeated
 - [K122](K122-resync-overwrites-unproven-copy.md): A resync overwrote the peer's intact copy of a block as lost
+- [K128](K128-fenced-stopped-host.md): After a stopped host was fenced or held, every lossless `force` fails all VMs

@@ -120,10 +120,30 @@ void HostFencer::discard_obsolete_ring_blocks(const View& view,
   }
 }
 
-void HostFencer::record_earlier_replays(const View& view) {
-  if (shard_ != metadata_shard || is_paused_) {
+void HostFencer::append_missing_records(const View& view) {
+  // I23: in an unverified log, the records would pass for evidence that it is complete.
+  if (is_paused_ || view.is_unverified(shard_)) {
     return;
   }
+  record_fences_of_stopped_hosts(view);
+  if (shard_ == metadata_shard) {
+    record_earlier_replays(view);
+  }
+}
+
+void HostFencer::record_fences_of_stopped_hosts(const View& view) {
+  for (uint32_t index = 0; index < view.hosts.size(); ++index) {
+    const HostEntry& entry = view.hosts[index];
+    const FenceHost record{HostId{index}, entry.get_last_started_epoch()};
+    if (entry.state == HostState::fenced && record.epoch != HostEpoch{} &&
+        !log_.get_state().is_fenced(record.host, record.epoch)) {
+      before_append_();
+      log_.append({}, record, {});
+    }
+  }
+}
+
+void HostFencer::record_earlier_replays(const View& view) {
   std::vector<FinishReplay> records;
   for (const auto& [host, record] : log_.get_state().hosts) {
     // A rollback leaves each host `fencing` until this log has its replay.

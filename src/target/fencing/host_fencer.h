@@ -33,9 +33,9 @@ class HostFencer {
   // Unmaps those of `blocks` that are in the ring of a host without an epoch, which no host
   // rewrites.
   void discard_obsolete_ring_blocks(const View& view, std::span<const BlockIndex> blocks);
-  // Appends FinishReplay for the fences that a release without that record has completed. Requires
-  // that the log is verified.
-  void record_earlier_replays(const View& view);
+  // Appends the records by which LogVerifier knows that the log has every write of a `fenced` host.
+  // A host that was `stopped` becomes `fenced` without them, and old releases had no FinishReplay.
+  void append_missing_records(const View& view);
 
   void set_paused(bool is_paused);
   void on_commit() { changed_.notify_all(); }
@@ -50,6 +50,8 @@ class HostFencer {
     TaskScope task;
   };
 
+  void record_fences_of_stopped_hosts(const View& view);
+  void record_earlier_replays(const View& view);
   Task<> fence_host(HostIdentity host, std::string host_name);
   Task<> replay_host_journal(HostIdentity host, std::string host_name);
   // Returns the number of blocks that it has marked as damaged, and adds its counts to `total`. A

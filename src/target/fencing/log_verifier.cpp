@@ -43,10 +43,12 @@ void LogVerifier::fill_report(const View& view, FencingReport& report) const {
     const HostEntry& entry = view.hosts[index];
     const HostId host{index};
     if (entry.state != HostState::active) {
-      const HostEpoch last_epoch{to_integer(entry.epoch) - 1};
-      report.is_log_verified &= entry.state == HostState::fenced &&
-                                state.is_fenced(host, last_epoch) &&
-                                (shard_ != metadata_shard || state.is_replayed(host, last_epoch));
+      const HostEpoch last_epoch = entry.get_last_started_epoch();
+      const bool has_all_writes =
+          last_epoch == HostEpoch{} ||
+          (state.is_fenced(host, last_epoch) &&
+           (shard_ != metadata_shard || state.is_replayed(host, last_epoch)));
+      report.is_log_verified &= entry.state == HostState::fenced && has_all_writes;
       continue;
     }
     const auto found = comparisons_.find(host);

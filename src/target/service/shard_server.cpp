@@ -150,9 +150,6 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   void start_serving() {
     sessions_.start_accepting();
     on_view(view_);
-    if (!view_->is_unverified(shard_)) {
-      fencer_.record_earlier_replays(*view_);
-    }
     last_tick_time_ = context_.loop.get_time();
     run_tick();
   }
@@ -420,6 +417,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     } else {
       metadata_space_.run_maintenance();
     }
+    fencer_.append_missing_records(*view_);
     send_report();
     tick_timer_->start(tick_interval);
   }
