@@ -1,5 +1,7 @@
 #include "simulation/operator_override.h"
 
+#include "base/log.h"
+
 namespace fencevol {
 namespace {
 
@@ -23,6 +25,11 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
   }
   const std::string& name = cluster.get_node(Role::target, to_integer(target)).get_name();
   context.record_fault(target == stale ? "operator_override_old_disk" : "operator_override", name);
+  for (const ShardStatus& shard : status->shards) {
+    if (!shard.is_serving) {
+      log_info("reason for the override: {}", shard.waiting_reason);
+    }
+  }
   cluster.get_observer().allow_rollback(never);
   const auto shards =
       co_await force_primary(cluster.get_controller_loop(), cluster.get_config(), name);
@@ -41,8 +48,8 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
 
 bool may_force_peer(const ClusterStatus& status, TargetId stale) {
   for (size_t shard = 0; shard < status.shards.size(); ++shard) {
-    // Such a shard has the peer as its only in-sync target.
     const bool has_dropped_batch =
+        status.view.shards[shard].in_sync == std::vector{get_peer(stale)} &&
         status.shards[shard].waiting_reason.find("its last batch was torn") != std::string::npos;
     if (!status.shards[shard].is_serving && !has_dropped_batch &&
         (status.view.shards[shard].in_sync != std::vector{stale} ||
