@@ -60,9 +60,9 @@ class LateExclusion : public testing::TestWithParam<size_t> {
   }
 
   // Target 0 then runs with `old_disk_`, and target 1 is down.
-  void cut_power_and_commit_exclusion() {
+  void cut_power_and_commit_exclusion(PowerLossMode peer_mode = PowerLossMode::any) {
     cluster_.get_machine(0).cut_power();
-    cluster_.get_machine(1).cut_power();
+    cluster_.get_machine(1).cut_power(peer_mode);
     cluster_.get_disk(0).set_conditions({});
     cluster_.get_disk(0).restore_snapshot(old_disk_);
     cluster_.set_follower_disk_conditions({});
@@ -72,21 +72,35 @@ class LateExclusion : public testing::TestWithParam<size_t> {
     ASSERT_EQ(get_oracle().service, nullptr);
   }
 
+  // The power fails at the commit, so no commit mark is durable.
+  void verify_recovery_of_last_commit(PowerLossMode peer_mode) {
+    const Lsn committed_lsn = get_oracle().get_committed_lsn();
+    get_oracle().service->write_blocks({0});
+    ASSERT_TRUE(cluster_.get_simulator().run_until(
+        [&] { return get_oracle().get_committed_lsn() > committed_lsn; }));
+    ASSERT_NO_FATAL_FAILURE(cut_power_and_commit_exclusion(peer_mode));
+    cluster_.start_target(1);
+    cluster_.verify_replicas();
+  }
+
   LateExclusionCluster cluster_{/*seed=*/1, /*excluded_target=*/1};
   const DiskSnapshot old_disk_ = cluster_.get_disk(0).take_snapshot();
 };
 
 TEST_P(LateExclusion, CommitThatAnOldCopyLacksIsRecoveredFromTheExcludedPeer) {
-  const Lsn committed_lsn = get_oracle().get_committed_lsn();
-  get_oracle().service->write_blocks({0});
-  // The power fails at the commit, so no commit mark is durable. The next test covers that case.
-  ASSERT_TRUE(cluster_.get_simulator().run_until(
-      [&] { return get_oracle().get_committed_lsn() > committed_lsn; }));
-  const DiskSnapshot peer_disk = cluster_.get_disk(1).take_snapshot();
-  ASSERT_NO_FATAL_FAILURE(cut_power_and_commit_exclusion());
-  cluster_.get_disk(1).restore_snapshot(peer_disk);
-  cluster_.start_target(1);
-  cluster_.verify_replicas();
+  verify_recovery_of_last_commit(PowerLossMode::keep_all);
+}
+
+TEST_P(LateExclusion, CommitIsRecoveredFromAnExcludedPeerThatDropsUnsyncedWrites) {
+  verify_recovery_of_last_commit(PowerLossMode::drop_all);
+}
+
+TEST_P(LateExclusion, CommitIsRecoveredFromAnExcludedPeerThatTearsPages) {
+  verify_recovery_of_last_commit(PowerLossMode::tear_pages);
+}
+
+TEST_P(LateExclusion, CommitIsRecoveredFromAnExcludedPeerThatTearsSectors) {
+  verify_recovery_of_last_commit(PowerLossMode::tear_sectors);
 }
 
 // The current disk of target 0 could have later commits still, so only an operator may replace it.
