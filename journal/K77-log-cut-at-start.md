@@ -17,7 +17,8 @@ position, which is only a lower bound:
 floor of the only in-sync target. An end is in doubt if a block that can hold the next batch is unreadable, or holds a header with flipped
 bits, which no torn write leaves. Such an end is accepted only if the log reaches exact positions. Otherwise the store stays closed and
 unchanged, and is read again. From 5 s on, a peer that serves, or an in-sync peer that has opened its own store, also ends the doubt. Without
-that rule one bad sector would have needed `force` after a power cut, because the peer waits for this target. A batch that was visibly
+that rule one bad sector would have needed `force` after a power cut, because the peer waits for this target.
+([K123](K123-bad-sector-blocks-cold-start.md) has narrowed that rule.) A batch that was visibly
 started and has a known position is never dropped.
 
 **Cost.** A damaged end of the log delays the start by 5 s. If both targets have one after a reboot, the volume waits for `force`. A target with a torn

@@ -33,6 +33,8 @@ struct PeerHello {
 // Answered by ReplicaStatus.
 struct PeerProbe {
   Sender sender;
+  // The receiver needs and adopts no view, so only the position and a stale disk are meaningful.
+  bool is_position_query = false;
 };
 
 // Answered by FetchedBlocks.

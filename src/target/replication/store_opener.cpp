@@ -141,6 +141,8 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
   }
   const ViewPointer view = view_;
   const TargetId self = member_.get_target_id();
+  const bool may_use_peer =
+      first_failure_time_ && context_.loop.get_time() - *first_failure_time_ >= min_retry_time;
   KnownPositions known{DurablePositions(get_shard_count())};
   for (uint32_t index = 0; index < std::min(get_shard_count(), view->shards.size()); ++index) {
     const ShardId shard{index};
@@ -149,7 +151,7 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
     const auto marked = marker ? marker->read_position() : std::nullopt;
     const bool is_sole_copy =
         entry.in_sync == std::vector{self} && entry.unconfirmed_exclusions.empty();
-    const bool is_covered = !entry.is_replica(self) || co_await is_covered_by_peer(shard);
+    const bool is_covered = !entry.is_replica(self) || (may_use_peer && is_served_by_peer(shard));
     if (!is_covered) {
       known.positions[index] =
           std::max(marked ? marked->position : LogPosition{},
@@ -159,20 +161,23 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
         (marked && marked->generation == view->get_target(self).generation)) {
       known.exact_shards.insert(shard);
     }
+    if (may_use_peer && !is_covered) {
+      if (const std::optional<LogPosition> position = co_await query_peer_position(shard)) {
+        known.peer_positions[shard] = *position;
+      }
+    }
   }
   co_return known;
 }
 
-Task<bool> StoreOpener::is_covered_by_peer(ShardId shard) {
-  if (!first_failure_time_ || context_.loop.get_time() - *first_failure_time_ < min_retry_time) {
-    co_return false;
-  }
-  if (std::ranges::any_of(absent_replicas_, [&](const auto& replica) {
-        return replica->get_shard() == shard && replica->is_replaceable();
-      })) {
-    co_return true;
-  }
-  // After a power cut, an in-sync peer has no proof either, and waits for this target.
+bool StoreOpener::is_served_by_peer(ShardId shard) const {
+  return std::ranges::any_of(absent_replicas_, [&](const auto& replica) {
+    return replica->get_shard() == shard && replica->is_replaceable();
+  });
+}
+
+// After a power cut, an in-sync peer has no proof either, and waits for this target.
+Task<std::optional<LogPosition>> StoreOpener::query_peer_position(ShardId shard) {
   const ViewPointer view = view_;
   const ShardEntry& entry = view->get_shard(shard);
   const Sender sender{member_.get_target_id(), member_.get_incarnation(), *view};
@@ -181,13 +186,14 @@ Task<bool> StoreOpener::is_covered_by_peer(ShardId shard) {
       continue;
     }
     const Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
-        context_.loop, get_peer_endpoint(*view, shard, peer), PeerProbe{sender}, probe_timeout);
-    if (status && status->revision == entry.revision && status->position.lsn != 0 &&
+        context_.loop, get_peer_endpoint(*view, shard, peer),
+        PeerProbe{.sender = sender, .is_position_query = true}, probe_timeout);
+    if (status && status->position.lsn != 0 &&
         (status->disk == DiskState::unproven || status->disk == DiskState::proven)) {
-      co_return true;
+      co_return status->position;
     }
   }
-  co_return false;
+  co_return std::nullopt;
 }
 
 // A missing file is a lost store only in an empty data directory.
@@ -211,9 +217,10 @@ void StoreOpener::report_failure(const Error& cause) {
   } else if (cause.code == ErrorCode::unavailable) {
     report_fault(Fault::unavailable, cause.message,
                  "check store_path, and erase the store if another target serves every shard");
-  } else if (cause.code == ErrorCode::stale) {
+  } else if (cause.code == ErrorCode::stale || cause.code == ErrorCode::io_error) {
     report_fault(Fault::unavailable, cause.message,
-                 "it is opened once that batch is intact, or another target has the log");
+                 "it is read again until it opens. If the fault lasts, and the disk of an in-sync "
+                 "peer is no old copy, stop this target, move this store aside, and start it");
   } else if (cause.code != ErrorCode::not_found) {
     report_fault(Fault::unavailable, cause.message, "correct that, and the target opens it");
   } else if (const Status status = check_may_create_file();

@@ -38,8 +38,10 @@ class StoreOpener {
   Task<OpenResult> open_existing_store(bool accepts_data_loss);
   Task<Status> load_parameters(bool accepts_data_loss);
   Task<KnownPositions> find_durable_positions();
-  // Whether another target has shown that it holds every committed record of `shard`.
-  Task<bool> is_covered_by_peer(ShardId shard);
+  // Whether another target serves `shard` without this one.
+  bool is_served_by_peer(ShardId shard) const;
+  // Returns where the log of an in-sync peer ends, unless its disk is blank or known to be stale.
+  Task<std::optional<LogPosition>> query_peer_position(ShardId shard);
   Task<OpenResult> replace_store(Error cause);
   Status check_may_create_file() const;
   void report_failure(const Error& cause);

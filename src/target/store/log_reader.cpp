@@ -72,6 +72,14 @@ bool is_complete(const ShardContents& shard, const KnownPositions& known) {
   return known.exact_shards.contains(shard.get_shard()) && has_known_records(shard, known);
 }
 
+// Whether the peer has every record that is known to have been durable or committed here.
+bool is_peer_up_to_date(const ShardContents& shard, const KnownPositions& known) {
+  const auto peer = known.peer_positions.find(shard.get_shard());
+  return peer != known.peer_positions.end() &&
+         peer->second >= std::max(shard.get_committed_state().position,
+                                  get_durable_position(known.positions, shard.get_shard()));
+}
+
 class LogReader {
  public:
   LogReader(GroupContext& context, GroupContents& contents, LogSegments log_segments,
@@ -112,7 +120,7 @@ class LogReader {
     }
     if (!status) {
       co_await mark_incomplete_shards(LogEnd::salvaged);
-    } else if (co_await has_batch_from(cursor)) {
+    } else if (is_end_left_to_peer_ || co_await has_batch_from(cursor)) {
       co_await mark_incomplete_shards(LogEnd::torn);
     }
     co_return cursor.sequence;
@@ -138,16 +146,23 @@ class LogReader {
     if (co_await has_damaged_header(cursor) || (is_started && !unreadable_locations_.empty()) ||
         unreadable_locations_.contains(cursor.location)) {
       doubt = make_damage_error(ErrorCode::stale, "may have been acknowledged");
-    } else if (std::ranges::any_of(log_segments_.unreadable_segments, [&](SegmentIndex segment) {
-                 return context_.segments.get_state(segment) == SegmentState::unowned;
-               })) {
+    } else if (has_unreadable_segment()) {
       doubt = log_segments_.read_status;
     }
     if (doubt && (!is_started || has_torn_data)) {
       co_return {};
     }
     const KnownPositions known = co_await query_positions();
+    // A torn write can leave one bad block, so such an end is dropped like a torn batch. Wider
+    // damage can hide the commit marks that would show that the peer's disk is an old copy.
+    const bool is_damage_confined =
+        !has_unreadable_segment() && co_await count_damaged_blocks(cursor) <= 1;
     for (const ShardContents& shard : contents_) {
+      if (is_damage_confined && is_peer_up_to_date(shard, known)) {
+        increment_counter<"store.log_end_left_to_peer">();
+        is_end_left_to_peer_ = true;
+        continue;
+      }
       if (!doubt && !is_complete(shard, known)) {
         increment_counter<"store.log_end_unknown">();
         co_return doubt;
@@ -160,6 +175,28 @@ class LogReader {
       increment_counter<"store.unreadable_block_ignored">();
     }
     co_return {};
+  }
+
+  // Whether the log can continue in a segment whose headers are both unreadable.
+  bool has_unreadable_segment() const {
+    return std::ranges::any_of(log_segments_.unreadable_segments, [&](SegmentIndex segment) {
+      return context_.segments.get_state(segment) == SegmentState::unowned;
+    });
+  }
+
+  // Counts the blocks from `cursor` on that are unreadable or hold a header with flipped bits.
+  Task<size_t> count_damaged_blocks(LogCursor cursor) {
+    size_t count = 0;
+    for (const Location start : get_possible_starts(cursor)) {
+      const ByteView bytes = co_await read_to_segment_end(start);
+      for (size_t offset = 0; offset < bytes.size(); offset += block_size) {
+        if (unreadable_locations_.contains(start + offset / block_size) ||
+            has_damaged_batch_header(bytes.subspan(offset), context_.nonce)) {
+          ++count;
+        }
+      }
+    }
+    co_return count;
   }
 
   Task<bool> has_damaged_header(LogCursor cursor) {
@@ -391,6 +428,7 @@ class LogReader {
   LogSegments log_segments_;
   std::set<Location> unreadable_locations_;  // In any read of the replay.
   std::optional<KnownPositions> known_positions_;
+  bool is_end_left_to_peer_ = false;
   const StoreRecoveryOptions options_;
   AlignedBuffer buffer_;
   std::optional<SegmentIndex> buffered_segment_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -76,6 +77,8 @@ struct KnownPositions {
   // The shards that need no record after their position: the target has acknowledged none, or
   // another target has them all.
   std::set<ShardId> exact_shards;
+  // Where the log of an in-sync peer ends. Its disk may be an old copy.
+  std::map<ShardId, LogPosition> peer_positions;
 };
 
 using DurablePositionQuery = std::function<void(Callback<KnownPositions> done)>;

@@ -101,14 +101,52 @@ TEST_P(LogEndFault, ReadErrorsOnBothTargetsAfterAPowerCut) {
   cluster_.verify_replicas();
 }
 
-TEST_P(LogEndFault, PermanentReadErrorsOnOneTargetAfterAPowerCut) {
+// The peer could be an old copy, as in the next test.
+TEST_P(LogEndFault, PermanentReadErrorsOnOneTargetWaitUntilItsStoreIsMovedAside) {
   commit_last_records();
   cut_power();
   make_log_end_unreadable(0);
   cluster_.start_target(0);
   cluster_.start_target(1);
-  ASSERT_TRUE(cluster_.wait_until_healthy()) << cluster_.describe_state();
-  cluster_.verify_blocks();
+  ASSERT_FALSE(cluster_.wait_for_commits(20s));
+  cluster_.kill_target(0);
+  cluster_.get_machine(0).get_disk().erase_files();
+  cluster_.start_target(0);
+  cluster_.verify_replicas();
+}
+
+TEST_P(LogEndFault, PeerWithAnOldDiskDoesNotCutAnUnreadableLog) {
+  commit_last_records();
+  cut_power();
+  get_file(1) = old_files_.at(1);
+  make_log_end_unreadable(0);
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.run_for(20s);
+  EXPECT_FALSE(cluster_.get_replicas(0).get_store_statistics());
+  get_file(0).make_all_readable();
+  cluster_.verify_replicas();
+}
+
+TEST_P(LogEndFault, PeerWithAnOldDiskDoesNotCutTheLastBatch) {
+  commit_last_records();
+  cut_power();
+  get_file(1) = old_files_.at(1);
+  get_file(0).make_unreadable(list_last_headers(0).back());
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.run_for(20s);
+  get_file(0).make_all_readable();
+  cluster_.verify_replicas();
+}
+
+TEST_P(LogEndFault, UnreadableLastHeaderAfterAPowerCut) {
+  commit_last_records();
+  cut_power();
+  get_file(0).make_unreadable(list_last_headers(0).back());
+  cluster_.start_target(0);
+  cluster_.start_target(1);
+  cluster_.verify_replicas();
 }
 
 TEST_P(LogEndFault, ExcludedTargetKeepsItsAcknowledgedRecords) {
