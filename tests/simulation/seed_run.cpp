@@ -158,8 +158,17 @@ class SeedRun {
   }
 
   Task<Status> run_faults(FaultProfile profile, Duration duration) {
+    TaskScope scope;
+    scope.spawn(recover_after_delay(duration + recovery_timeout));
     co_await inject_faults(faults_, profile, duration);
     co_return Status{};
+  }
+
+  // `config apply` returns only once the metadata shard has logged its change. If that shard needs
+  // an override, the last fault cannot end before the operator's recovery.
+  Task<> recover_after_delay(Duration delay) {
+    co_await cluster_.sleep(delay);
+    static_cast<void>(co_await recover_with_overrides(faults_, recovery_timeout));
   }
 
   Task<Status> recover_cluster() {
