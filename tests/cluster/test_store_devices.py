@@ -55,12 +55,13 @@ def assert_content_is_refused(cluster, target, expected_text):
     path, copy = get_store_path(target), cluster.scratch_directory / "copy"
     run_command("cp", path, copy)
     assert expected_text in start_refusing_target(cluster, target)
-    # While a monitor answers, `format` is refused before it examines the store.
-    for monitor in cluster.monitors:
-        monitor.kill_process()
+    # While a monitor or a target answers, `format` is refused before it examines the store.
+    other_nodes = [*cluster.monitors, cluster.targets[0]]
+    for node in other_nodes:
+        node.kill_process()
     assert expected_text in cluster.run_failing_cli("format", target.name)
-    for monitor in cluster.monitors:
-        monitor.start_process()
+    for node in other_nodes:
+        node.start_process()
     cluster.run_failing_cli("target", "grow", target.name)
     assert filecmp.cmp(path, copy, shallow=False), expected_text
 
