@@ -34,6 +34,7 @@ class ExtentStamps {
   Task<Result<Bytes>> read_data_copy(StampBlock block);
   // On an operator's order: until `repair` ends, a data copy that is unavailable counts as lost.
   Task<Status> run_degraded_repair(Task<Status> repair);
+  bool is_in_degraded_repair() const { return degraded_repair_count_ != 0; }
 
  private:
   Task<Status> add_block_pin(StampBlock block, BlockPins& pins);

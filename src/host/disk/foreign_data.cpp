@@ -232,6 +232,10 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
     is_in_use = group.allocated.test(bit) || group.occupied.test(bit);
   }
   if (!is_in_use) {
+    // A resync waits for an unavailable block, even if nothing needs its stamps.
+    if (stamps_.is_in_degraded_repair() && !co_await stamps_.read_data_copy(block)) {
+      scan.mismatched_blocks.push_back({block});
+    }
     co_return {};
   }
   const Result<BlockPin> pin = co_await stamps_.pin_block(block, LockMode::shared);

@@ -47,6 +47,18 @@ TEST_F(AbandonedBlockTest, ADegradedRepairRewritesAnUnavailableCopyOfStamps) {
   EXPECT_EQ(repair_and_check(), Ranges());
 }
 
+TEST_F(AbandonedBlockTest, ADegradedRepairRewritesUnavailableStampsOfFreeExtents) {
+  const ExtentAddress address = VolumeGeometry{4, 0}.get_stamp_extent(0);
+  const BlockIndex block = address.extent * blocks_per_extent + stamp_blocks_per_group - 1;
+  MemoryLog& log = *logs[to_integer(address.shard)];
+  log.unavailable_blocks.insert(block);
+  EXPECT_TRUE(run_repair(0, {}));
+  EXPECT_TRUE(log.unavailable_blocks.contains(block));
+  EXPECT_TRUE(run_repair(0, {.allows_degraded = true}));
+  EXPECT_FALSE(log.unavailable_blocks.contains(block));
+  EXPECT_EQ(repair_and_check(), Ranges());
+}
+
 TEST_F(AbandonedBlockTest, OnlyAnObsoleteJournalBlockIsUnmapped) {
   EXPECT_TRUE(write_extents(open_disk(2, "victim"), 10, 11, 7));
   flush_disk(*hosts[2]->handles.back());
