@@ -226,3 +226,4 @@ are history; [docs/](../docs/) describes the present.
 - [K120](K120-interrupted-monitor-format.md): An interrupted `format` of a monitor cannot be repeated
 - [K122](K122-resync-overwrites-unproven-copy.md): A resync overwrote the peer's intact copy of a block as lost
 - [K128](K128-fenced-stopped-host.md): After a stopped host was fenced or held, every lossless `force` fails all VMs
+- [K140](K140-abandoned-view-blocks-cold-start.md): A member with an abandoned view stops a cold start, and `force` has no effect

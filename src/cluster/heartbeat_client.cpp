@@ -127,7 +127,7 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
 void HeartbeatClient::attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream) {
   MonitorLink& link = links_[to_integer(monitor)];
   link.silent_tick_count = 0;
-  link.offered_view_version = 0;
+  link.offered_view_id = {};
   link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
       std::move(stream),
       [this, monitor](MonitorMessage& message) { handle_message(monitor, message); },
@@ -223,8 +223,8 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   const uint32_t bit = 1U << to_integer(monitor);
   unconfirmed_monitors_ =
       (unconfirmed_monitors_ & ~bit) | (acknowledgement.is_view_unconfirmed ? bit : 0);
-  if (acknowledgement.is_view_requested && view_ && view_->version > link.offered_view_version) {
-    link.offered_view_version = view_->version;
+  if (acknowledgement.is_view_requested && view_ && view_->get_id() > link.offered_view_id) {
+    link.offered_view_id = view_->get_id();
     link.connection->send(*view_);
   }
   const std::scoped_lock lock(mutex_);

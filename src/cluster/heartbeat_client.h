@@ -62,7 +62,7 @@ class HeartbeatClient {
     uint32_t silent_tick_count = 0;
     bool is_answering = true;
     Duration heartbeat_interval = Duration::max();  // Of the last acknowledgement.
-    uint64_t offered_view_version = 0;
+    ViewId offered_view_id;
     std::string logged_error;
   };
 

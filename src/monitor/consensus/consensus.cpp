@@ -385,7 +385,7 @@ Status Consensus::force_recovery(const ViewPointer& member_view, Duration wall_t
   if (!is_collecting_reports()) {
     return make_error(ErrorCode::invalid_argument, "the monitor is not waiting");
   }
-  if (member_view && member_view->version > state_.view->version) {
+  if (member_view && member_view->get_id() > state_.view->get_id()) {
     state_.view = member_view;
   }
   if (state_.view->version == 0) {

@@ -19,7 +19,7 @@ class MemberViews {
       : listening_end_(start_time + lease_timeout) {}
 
   void record_heartbeat(const Heartbeat& heartbeat) {
-    newest_version_ = std::max(newest_version_, heartbeat.view_version);
+    newest_id_ = std::max(newest_id_, heartbeat.get_view_id());
     if (const TargetHeartbeat* target = heartbeat.find_target()) {
       has_used_log_ =
           has_used_log_ || std::ranges::any_of(target->shards, &ShardReport::has_records);
@@ -31,11 +31,12 @@ class MemberViews {
   bool is_offer_needed(const Heartbeat& heartbeat, const View& accepted, TimePoint now) const {
     // An ordinary recovery is over by then, and needs no view from a member.
     return now > listening_end_ &&
-           heartbeat.view_version > std::max(accepted.version, offered_ ? offered_->version : 0);
+           heartbeat.get_view_id() >
+               std::max(accepted.get_id(), offered_ ? offered_->get_id() : ViewId{});
   }
 
   void record_offer(View view) {
-    if (!offered_ || view.version > offered_->version) {
+    if (!offered_ || view.get_id() > offered_->get_id()) {
       offered_ = std::make_shared<const View>(std::move(view));
     }
   }
@@ -44,18 +45,20 @@ class MemberViews {
 
   // Whether the members have had their time, and none has a newer view than `accepted`.
   bool is_confirmed(const View& accepted, TimePoint now) const {
-    return now >= listening_end_ && newest_version_ <= accepted.version;
+    return now >= listening_end_ && newest_id_ <= accepted.get_id();
   }
   // Returns nothing if `accepted` is confirmed or empty.
   std::optional<std::string> find_wait_reason(const View& accepted, TimePoint now) const {
     if (accepted.version == 0 || is_confirmed(accepted, now)) {
       return std::nullopt;
     }
-    if (newest_version_ <= accepted.version) {
+    if (newest_id_ <= accepted.get_id()) {
       return "it listens for a host or target with a newer view";
     }
-    return fmt::format("the monitors' disks are old: they have view {}, and a member has {}",
-                       accepted.version, newest_version_);
+    return fmt::format(
+        "the monitors' disks are old: they have view {}, and a member has {}{}", accepted.version,
+        newest_id_.version,
+        newest_id_.cold_start == accepted.confirmed_cold_start ? "" : " of a later cold start");
   }
   // Null if there is none. The running members have made their offers by get_offer_deadline().
   const ViewPointer& get_offered_view() const { return offered_; }
@@ -63,7 +66,7 @@ class MemberViews {
 
  private:
   const TimePoint listening_end_;
-  uint64_t newest_version_ = 0;
+  ViewId newest_id_;
   bool has_used_log_ = false;
   ViewPointer offered_;
 };

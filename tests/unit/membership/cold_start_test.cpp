@@ -74,6 +74,33 @@ class ColdStartTest : public testing::TestWithParam<int>, protected TestCluster 
     simulator.run_for(1s);
   }
 
+  // Leaves host-0 paused with an abandoned view whose version exceeds that of the monitors.
+  void abandon_view_of_paused_host() {
+    for (size_t count = 0; count < 10; ++count) {
+      restart_host();
+    }
+    const uint64_t abandoned_version = get_view().version;
+    get_process("host-0").pause_process();
+    for (const std::string& name : list_node_names()) {
+      if (name != "host-0") {
+        get_machine(name).cut_power();
+      }
+    }
+    checker = {};
+    step_clocks();
+    start_monitors(backup);
+    start_nodes({"target-0", "target-1", "host-1", "host-2"});
+    ASSERT_TRUE(wait_until([this] { return get_host("host-1").has_lease(); }));
+    ASSERT_TRUE(wait_until([this] { return get_entry("host-0").state == HostState::fenced; }));
+    ASSERT_LT(get_view().version, abandoned_version);
+  }
+
+  void cut_power_of_monitors() {
+    for (const NodeConfig& monitor : config.monitors) {
+      get_machine(monitor.name).cut_power();
+    }
+  }
+
   void expect_catching_up(const DiskSnapshot& former_disk) {
     const View view = get_view();
     get_machine("monitor-0").cut_power();
@@ -176,6 +203,27 @@ TEST_P(ColdStartTest, HostWithAnAbandonedViewRejoins) {
   EXPECT_TRUE(get_host("host-0").has_lease());
   EXPECT_EQ(get_host("host-0").fence_count, 1U);
   EXPECT_EQ(get_host("host-1").fence_count, 0U);
+}
+
+TEST_P(ColdStartTest, HostWithAnAbandonedViewDoesNotBlockALaterColdStart) {
+  ASSERT_NO_FATAL_FAILURE(abandon_view_of_paused_host());
+  cut_power_of_monitors();
+  get_process("host-0").resume_process();
+  start_nodes({"monitor-0", "monitor-1", "monitor-2"});
+  ASSERT_TRUE(wait_until([this] { return is_healthy(); }));
+  EXPECT_EQ(get_host("host-0").fence_count, 1U);
+  EXPECT_EQ(get_host("host-1").fence_count, 0U);
+}
+
+TEST_P(ColdStartTest, ForcedMonitorDoesNotAdoptAnAbandonedView) {
+  ASSERT_NO_FATAL_FAILURE(abandon_view_of_paused_host());
+  const ViewId id = get_view().get_id();
+  cut_power_of_monitors();
+  get_process("host-0").resume_process();
+  start_node("monitor-0");
+  simulator.run_for(5s);
+  ASSERT_TRUE(find_monitor("monitor-0")->force_recovery());
+  EXPECT_EQ(find_monitor("monitor-0")->get_consensus().get_accepted_view()->get_id(), id);
 }
 
 TEST_P(ColdStartTest, HostDoesNotRestartAnEpochThatALostViewHasEnded) {
