@@ -63,7 +63,7 @@ struct WriterState {
   uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
   ReadSet reads;               // Until `has_written`.
   uint64_t open_revision = 0;  // WriterRecord::revision at the first open; zero if it is unknown.
-  // A migration's destination that found several VMs, so that any writer may not be its source.
+  // A migration's destination that found several clients, so that a writer may not be its source.
   bool has_ambiguous_source = false;
 };
 
@@ -105,6 +105,9 @@ class DiskHandle {
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
   // Call it before the writes that make up one request for the whole disk.
   virtual void prepare_full_overwrite() {}
+  // The release of a lock calls `barrier`, which completes when the modifying request that the
+  // client has begun needs no further call of this handle.
+  virtual void set_submission_barrier(Function<void(Callback<>)> /*barrier*/) {}
   // Makes the range read as zeros. If `deallocate` is set, extents that it covers are freed;
   // otherwise they are allocated.
   virtual void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) = 0;

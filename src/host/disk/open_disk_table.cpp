@@ -29,9 +29,23 @@ Task<> OpenDiskTable::Reference::wait_for_open_lock() {
   disk_->locked.notify_all();
 }
 
+void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
+  const Countdown countdown(disk_->clients.size() + 1, [this, done = std::move(done)]() mutable {
+    wait_for_submitted_modifications(std::move(done));
+  });
+  for (Client& client : disk_->clients) {
+    if (client.submission_barrier) {
+      client.submission_barrier(countdown);
+    } else {
+      countdown();
+    }
+  }
+  countdown();
+}
+
 // A client that is being killed can start further requests during the first wait. Once its
 // predicate has returned true it starts none, even from the input that its socket still holds.
-void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
+void OpenDiskTable::Reference::wait_for_submitted_modifications(Callback<> done) {
   disk_->modifications.wait_for_modifications([disk = disk_, done = std::move(done)]() mutable {
     for (Client& client : disk->clients) {
       if (client.is_closed) {

@@ -11,7 +11,8 @@ namespace fencevol {
 
 class OpenDiskTable {
   struct Client {
-    Function<bool()> is_closed;  // Null until the open has completed.
+    Function<bool()> is_closed;                     // Null until the open has completed.
+    Function<void(Callback<>)> submission_barrier;  // May be null.
     std::vector<Callback<>> release_waiters;
   };
 
@@ -41,6 +42,10 @@ class OpenDiskTable {
     // Completes when the modifications that any client of this host has started have ended, and its
     // disconnected clients can start no more.
     void wait_for_modifications(Callback<> done);
+    // As DiskHandle::set_submission_barrier().
+    void set_submission_barrier(Function<void(Callback<>)> barrier) {
+      client_->submission_barrier = std::move(barrier);
+    }
     // While `is_closed` returns true, probes of the disk wait for release().
     void set_closed_predicate(Function<bool()> is_closed) {
       client_->is_closed = std::move(is_closed);
@@ -51,6 +56,7 @@ class OpenDiskTable {
     void release();
 
    private:
+    void wait_for_submitted_modifications(Callback<> done);
     void remove_client();
 
     OpenDiskTable& table_;

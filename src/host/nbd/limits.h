@@ -30,6 +30,8 @@ struct Limits {
   Duration handshake_timeout = 30s;
   // How long, in all, a closing connection waits for the client to send or to read.
   Duration close_timeout = 2s;
+  // How long a modifying request may make no progress while the release of a lock waits for it.
+  Duration submission_timeout = 2s;
 
   // The server derives these two from the node's settings. A lock's holder is told a time that is
   // `promise_margin` before the end of the lease, which leaves it that long to stop its work.

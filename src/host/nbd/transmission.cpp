@@ -60,7 +60,11 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
       recorder_(recorder),
       limits_(limits),
       features_(features),
-      disk_(disk) {
+      disk_(disk),
+      submission_timer_(loop.create_timer([this] { on_submission_timer(); })) {
+  if (disk != nullptr) {
+    disk->set_submission_barrier([this](Callback<> done) { wait_for_submission(std::move(done)); });
+  }
   if (features.has_application_commands) {
     applications_ =
         std::make_unique<ApplicationSession>(loop, control, socket, recorder, limits, disk);
@@ -71,6 +75,10 @@ size_t Transmission::consume_input(ByteView data) {
   ByteView input = data;
   is_blocked_ = false;
   while (current_request_ ? continue_request(input) : start_request(input)) {
+  }
+  // A waiter can close any connection, so it runs from the event loop.
+  if (!submission_waiters_.empty() && !has_unsubmitted_modification()) {
+    submission_timer_->start(0s);
   }
   return data.size() - input.size();
 }
@@ -101,6 +109,8 @@ void Transmission::abort_requests() {
 
 void Transmission::fail_requests() {
   disk_ = nullptr;
+  submission_waiters_.clear();
+  submission_timer_->cancel();
   if (applications_) {
     applications_->fail_requests();
   }
@@ -123,7 +133,7 @@ bool Transmission::start_request(ByteView& input) {
   if (is_stopped_) {
     return false;
   }
-  if (requests_.size() >= limits_.max_requests_per_connection ||
+  if (requests_.size() >= limits_.max_requests_per_connection || !submission_waiters_.empty() ||
       exclusive_read_ != ExclusiveRead::none || !socket_.can_charge(operation_overhead)) {
     return block_input();
   }
@@ -267,6 +277,58 @@ bool Transmission::skip_failed_request(ByteView& input) {
 bool Transmission::block_input() {
   is_blocked_ = true;
   return false;
+}
+
+bool Transmission::has_unsubmitted_modification() const {
+  return current_request_ && modifies_disk((*current_request_)->command) &&
+         (receiving_operation_ || !(*current_request_)->error);
+}
+
+void Transmission::wait_for_submission(Callback<> done) {
+  if (!has_unsubmitted_modification()) {
+    done();
+    return;
+  }
+  increment_counter<"nbd.release_waited_for_submission">();
+  if (submission_waiters_.empty()) {
+    start_submission_timeout();
+  }
+  submission_waiters_.push_back(std::move(done));
+}
+
+void Transmission::start_submission_timeout() {
+  unsubmitted_length_ = (*current_request_)->length;
+  submission_timer_->start(limits_.submission_timeout);
+}
+
+// A running operation may wait for the cluster without limit; only a stalled client is timed out.
+void Transmission::on_submission_timer() {
+  if (has_unsubmitted_modification()) {
+    const bool has_running_operation = operations_.size() > (receiving_operation_ ? 1 : 0);
+    if (has_running_operation || (*current_request_)->length != unsubmitted_length_) {
+      start_submission_timeout();
+      return;
+    }
+    increment_counter<"nbd.submission_timeout">();
+    fail_current_request(
+        {ErrorCode::timeout,
+         fmt::format("the request made no progress for {} ms while a lock's release waited for it",
+                     limits_.submission_timeout / 1ms)});
+  }
+  control_.schedule_progress();
+  for (Callback<>& waiter : std::exchange(submission_waiters_, {})) {
+    waiter();
+  }
+}
+
+// The remainder of its payload is skipped.
+void Transmission::fail_current_request(Error error) {
+  Request& request = **current_request_;
+  request.error = std::move(error);
+  if (receiving_operation_) {
+    request.length += (*receiving_operation_)->length - received_length_;
+    finish_operation(*std::exchange(receiving_operation_, std::nullopt), {});
+  }
 }
 
 OperationIterator Transmission::create_operation(RequestIterator request, uint32_t length,

@@ -63,7 +63,10 @@ class Transmission {
   size_t consume_input(ByteView data);
   bool is_accepting_input() const { return !is_blocked_ && (!is_stopped_ || current_request_); }
   // No request is in progress, so the disk can be closed.
-  bool is_idle() const { return requests_.empty() && (!applications_ || applications_->is_idle()); }
+  bool is_idle() const {
+    return requests_.empty() && submission_waiters_.empty() &&
+           (!applications_ || applications_->is_idle());
+  }
   // See ApplicationSession.
   TimePoint get_promise_end() const {
     return applications_ ? applications_->get_promise_end() : TimePoint{};
@@ -92,6 +95,13 @@ class Transmission {
   bool skip_failed_request(ByteView& input);
   bool block_input();
 
+  bool has_unsubmitted_modification() const;
+  // As the barrier of DiskHandle::set_submission_barrier().
+  void wait_for_submission(Callback<> done);
+  void start_submission_timeout();
+  void on_submission_timer();
+  void fail_current_request(Error error);
+
   OperationIterator create_operation(RequestIterator request, uint32_t length, size_t memory);
   void submit_operation(OperationIterator operation);
   void submit_flush(RequestIterator request);
@@ -116,6 +126,10 @@ class Transmission {
   // Its write operation that is not submitted yet, because only `received_length_` has arrived.
   std::optional<OperationIterator> receiving_operation_;
   uint32_t received_length_ = 0;
+  // They wait for the current request. No other one starts until they have been called.
+  std::vector<Callback<>> submission_waiters_;
+  const std::unique_ptr<Timer> submission_timer_;
+  uint32_t unsubmitted_length_ = 0;  // Request::length at the start of that timer.
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;
   bool has_queued_modification_reply_ = false;
   bool is_blocked_ = false;  // Until an operation finishes or the output drains.
