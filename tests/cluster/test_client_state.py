@@ -108,6 +108,29 @@ def test_migration_keeps_the_protection_against_a_second_start(shared_cluster, d
         assert not destination.run_request("write -f -P 2 4k 4k")
 
 
+def test_migration_keeps_the_protection_against_an_older_program(shared_cluster, disk):
+    hosts = shared_cluster.hosts
+    with open_disk(hosts[0], disk) as older, Vm(hosts[1], disk) as source:
+        assert source.run_request("read 4k 4k")
+        with Vm(hosts[2], disk, *INCOMING) as destination:
+            assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
+            older.pwrite(b"data", 4096, nbd.CMD_FLAG_FUA)
+            assert not destination.run_request("write -f -P 2 4k 4k")
+        assert older.pread(4, 4096) == b"data"
+
+
+def test_shared_write_before_the_reads_does_not_count_after_a_change(shared_cluster, shared_disk):
+    hosts = shared_cluster.hosts
+    backup_path = shared_cluster.scratch_directory / f"{shared_disk}.img"
+    shared_cluster.run_cli("disk", "export", shared_disk, backup_path)
+    with open_disk(hosts[1], shared_disk) as reader:
+        run_qemu_io(hosts[0], shared_disk, "write -P 1 0 1M")
+        for index in range(20):
+            assert reader.pread(1, index * 4096) == b"\1"
+        shared_cluster.run_cli("disk", "set", shared_disk, "--single-writer")
+        reader.pwrite(b"data", 0)
+
+
 def test_process_that_reopens_at_once_is_a_new_client(host, disk):
     with Disk(host, disk) as first_handle, QemuClient(host, disk, 0) as writer:
         assert writer.run_request("write 0 8M")  # The close must flush it.

@@ -25,14 +25,15 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
       gate_->record_.policy == DiskPolicy::single_writer) {
     const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
     if (!has_writer) {
-      state_->has_ambiguous_source =
-          co_await gate_->claims_.has_several_older_claims(ClaimKind::vm, state_->open_number);
+      state_->has_ambiguous_source = co_await has_several_possible_sources();
     }
   }
   update_staleness();
   // Also under the shared policy, which can change while the client is idle.
   if (traits.is_vm) {
     add_claim(ClaimKind::vm);
+  } else if (traits.may_be_migration) {
+    add_claim(ClaimKind::unknown_program);
   }
   if (state_->has_written != 0) {
     add_claim(ClaimKind::writer);
@@ -40,11 +41,23 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
   co_return {};
 }
 
+Task<bool> WriterPermit::has_several_possible_sources() {
+  ClientClaims& claims = gate_->claims_;
+  const uint64_t open_number = state_->open_number;
+  const bool has_vm = co_await claims.has_older_claim(ClaimKind::vm, open_number);
+  const bool has_program = co_await claims.has_older_claim(ClaimKind::unknown_program, open_number);
+  if (has_vm == has_program) {
+    co_return has_vm;
+  }
+  const ClaimKind kind = has_vm ? ClaimKind::vm : ClaimKind::unknown_program;
+  co_return co_await claims.has_several_older_claims(kind, open_number);
+}
+
 Task<Status> WriterPermit::check_claims() {
   if (traits_.may_be_migration || state_->has_written != 0) {
     co_return {};
   }
-  for (const ClaimKind kind : claim_kinds) {
+  for (const ClaimKind kind : {ClaimKind::writer, ClaimKind::vm}) {
     const bool is_in_use = co_await has_blocking_claim(kind);
     if (is_in_use && state_->has_written == 0) {
       increment_counter<"disk.write_to_claimed_disk_refused">();

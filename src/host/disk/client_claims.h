@@ -13,8 +13,9 @@
 
 namespace fencevol {
 
-enum class ClaimKind : uint8_t { writer, vm };
-constexpr std::array claim_kinds{ClaimKind::writer, ClaimKind::vm};
+// `unknown_program` is of a client that is no VM, and whose first write can displace one.
+enum class ClaimKind : uint8_t { writer, vm, unknown_program };
+constexpr std::array claim_kinds{ClaimKind::writer, ClaimKind::vm, ClaimKind::unknown_program};
 
 // The claims of this host's clients on one disk.
 class ClientClaims {

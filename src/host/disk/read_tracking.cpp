@@ -44,16 +44,29 @@ void WriterPermit::prepare_full_overwrite() {
 // As in acquire(), the wait does not count as an operation.
 Task<Status> WriterPermit::ensure_read_barrier() {
   Status status;
-  while (status && is_tracking_reads() && state_->reads.barrier_revision == 0) {
+  while (status && state_->has_written == 0 && state_->reads.barrier_revision == 0) {
+    Task<Status> update = is_tracking_reads() ? commit_read_barrier() : set_shared_read_barrier();
     finish_operation();
-    status = co_await run_header_update(commit_read_barrier());
+    status = co_await run_header_update(std::move(update));
     start_operation();
   }
-  // The shared policy needs no commit: a change of the policy revokes every permission to write.
-  if (status && state_->has_written == 0 && state_->reads.barrier_revision == 0) {
+  co_return status;
+}
+
+// The shared policy needs no commit: a change of the policy revokes every permission to write.
+// Its grants are not announced, so only the header tells whether one precedes the barrier. If the
+// header is unreadable the known revision is used, which can only refuse more takeovers.
+Task<Status> WriterPermit::set_shared_read_barrier() {
+  if (gate_->record_.needs_shared_grant()) {
+    const Result<DiskHeader> header = co_await gate_->table_.catalog_.read_header(gate_->disk_id_);
+    if (header) {
+      gate_->apply_record(header->writer);
+    }
+  }
+  if (!is_tracking_reads() && state_->reads.barrier_revision == 0) {
     state_->reads.barrier_revision = std::max<uint64_t>(gate_->record_.revision, 1);
   }
-  co_return status;
+  co_return {};
 }
 
 Task<Status> WriterPermit::commit_read_barrier() {

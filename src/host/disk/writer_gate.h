@@ -130,6 +130,7 @@ class WriterPermit {
   // In client_admission.cpp.
   // Makes the client stale if its first write would displace a client that it may not displace.
   Task<Status> check_claims();
+  Task<bool> has_several_possible_sources();
   Task<bool> has_blocking_claim(ClaimKind kind);
   void add_claim(ClaimKind kind);
 
@@ -139,6 +140,7 @@ class WriterPermit {
   bool is_tracking_reads() const;
   bool try_record_read(uint64_t offset, ByteView content);
   Task<Status> commit_read_barrier();
+  Task<Status> set_shared_read_barrier();
   // Makes the client stale if its ReadSet is out of date.
   Task<Status> validate_reads();
   Task<Result<bool>> are_reads_current(const ReadSet& reads);
