@@ -225,5 +225,11 @@ are history; [docs/](../docs/) describes the present.
 - [K118](K118-export-to-dangling-link.md): An export to a dangling link replaced the link
 - [K120](K120-interrupted-monitor-format.md): An interrupted `format` of a monitor cannot be repeated
 - [K122](K122-resync-overwrites-unproven-copy.md): A resync overwrote the peer's intact copy of a block as lost
+- [K123](K123-bad-sector-blocks-cold-start.md): One bad sector at the end of a log blocked a cold start
+- [K124](K124-remainder-of-a-write.md): The remainder of a holder's large write landed after the next grant
+- [K125](K125-migration-and-older-program.md): A migration erased a VM's reads if the older client was no VM
+- [K126](K126-barrier-of-a-shared-disk.md): `disk set --single-writer` made a VM stale whose reads were current
+- [K127](K127-open-after-a-holders-exit.md): After a lock holder's exit, opens wait for a live client's writes
 - [K128](K128-fenced-stopped-host.md): After a stopped host was fenced or held, every lossless `force` fails all VMs
+- [K130](K130-unavailable-stamps-of-free-extents.md): One bad sector in unused stamps kept the pair degraded
 - [K140](K140-abandoned-view-blocks-cold-start.md): A member with an abandoned view stops a cold start, and `force` has no effect
