@@ -24,8 +24,9 @@ SEGMENT_SIZE = 64 * BLOCK_SIZE
 
 
 @expect_bug("K23", is_deterministic=False)
-@pytest.mark.parametrize("damaged_part", ["batch", "segment"])
+@pytest.mark.parametrize("damaged_part", ["batch", "segment", "bit"])
 def test_erased_last_header_is_noticed(unstarted_cluster, damaged_part):
+    """The peer is blank, or after one flipped bit has an old disk that lacks only that batch."""
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1)
     host, (target, peer), disk = cluster.hosts[0], cluster.targets, cluster.create_disk()
@@ -42,13 +43,20 @@ def test_erased_last_header_is_noticed(unstarted_cluster, damaged_part):
         os.kill(pid, signal.SIGSTOP)
     cluster.cut_power(cluster.nodes)
 
-    shutil.rmtree(peer.directory / "data")
-    path = get_store_path(target)
-    offset = path.read_bytes().index(block)
-    if damaged_part == "batch":
-        write_bytes_at(path, offset - BLOCK_SIZE, bytes(BLOCK_SIZE))
+    path, peer_path = get_store_path(target), get_store_path(peer)
+    store = path.read_bytes()
+    header_offset = store.index(block) - BLOCK_SIZE
+    if damaged_part == "bit":
+        write_bytes_at(path, header_offset + 20, bytes([store[header_offset + 20] ^ 1]))
+        peer_offset = peer_path.read_bytes().index(block) - BLOCK_SIZE
+        write_bytes_at(peer_path, peer_offset, bytes(4 * BLOCK_SIZE))
     else:
-        write_bytes_at(path, offset - offset % SEGMENT_SIZE, bytes(2 * BLOCK_SIZE))
+        shutil.rmtree(peer.directory / "data")
+        if damaged_part == "batch":
+            write_bytes_at(path, header_offset, bytes(BLOCK_SIZE))
+        else:
+            segment_offset = store.index(block) // SEGMENT_SIZE * SEGMENT_SIZE
+            write_bytes_at(path, segment_offset, bytes(2 * BLOCK_SIZE))
     start_nodes(cluster.nodes)
     if cluster.try_cli("wait", "--timeout", "15s").returncode == 0:
         read = ["qemu-io", "-f", "raw", "-c", "read -P 1 0 4k", host.get_uri(disk)]
