@@ -233,3 +233,5 @@ are history; [docs/](../docs/) describes the present.
 - [K128](K128-fenced-stopped-host.md): After a stopped host was fenced or held, every lossless `force` fails all VMs
 - [K130](K130-unavailable-stamps-of-free-extents.md): One bad sector in unused stamps kept the pair degraded
 - [K140](K140-abandoned-view-blocks-cold-start.md): A member with an abandoned view stops a cold start, and `force` has no effect
+- [K141](K141-former-machine-ends-cold-start.md): A target's former machine ends a cold start, and saved writes revert
+- [K142](K142-apply-calls-moved-target-running.md): After a power cut, `config apply` says that a dead machine is still running

@@ -89,8 +89,11 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
   const TargetHeartbeat* other =
       registry_.find_other_process(target->target, heartbeat.incarnation, now);
   // A monitor that has just started may have heard the second machine first.
-  const auto is_named = [&](const TargetHeartbeat& process) {
-    return index < entries.size() && entries[index].boot_id == process.boot_id;
+  const auto rank_process = [&](const TargetHeartbeat& process) {
+    const bool has_entry = index < entries.size();
+    return std::pair(has_entry && entries[index].address == process.address &&
+                         context_.cluster.targets[index].address == process.address,
+                     has_entry && entries[index].boot_id == process.boot_id);
   };
   // I16: a view on an old disk must not keep out the target that would expose it. No address can
   // be applied until a cold start has ended, which needs the target.
@@ -100,7 +103,7 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
   if (!may_have_moved && index < entries.size() && entries[index].address != target->address) {
     increment_counter<"membership.target_address_rejected">();
     conflict = describe_address_conflict(name, target->address, entries[index].address);
-  } else if (other != nullptr && (is_named(*other) || !is_named(*target))) {
+  } else if (other != nullptr && rank_process(*other) >= rank_process(*target)) {
     increment_counter<"membership.second_target_rejected">();
     conflict = describe_process_conflict(name);
   } else {

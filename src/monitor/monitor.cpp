@@ -167,6 +167,10 @@ void Monitor::request_fence(HostIdentity host) {
   }
 }
 
+void Monitor::accept_target_addresses(std::vector<TargetEntry> targets) {
+  requested_targets_ = {consensus_.get_generations().cold_start, std::move(targets)};
+}
+
 void Monitor::propose_decision(Decision decision) {
   track_leadership();
   publish_committed_view();
@@ -397,6 +401,15 @@ Evidence Monitor::collect_current_evidence() {
     }
   }
   Evidence evidence = collect_evidence(get_view(), registry_, observations, peers_.size(), now);
+  const bool is_request_current =
+      requested_targets_.cold_start == consensus_.get_generations().cold_start &&
+      requested_targets_.entries.size() == evidence.targets.size();
+  for (size_t index = 0; index < evidence.targets.size(); ++index) {
+    const TargetHeartbeat* target = evidence.targets[index].find_heartbeat();
+    evidence.targets[index].has_unknown_address =
+        target != nullptr && target->address != get_view().targets[index].address &&
+        !(is_request_current && target->address == requested_targets_.entries[index].address);
+  }
   evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
   evidence.wall_time = context_.loop.get_wall_time();
   evidence.cold_start = consensus_.get_generations().cold_start;

@@ -39,6 +39,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
 
   // Holds until the epoch ends or this monitor stops leading.
   void request_fence(HostIdentity host);
+  // Lets the targets at these addresses end the current cold start, which `config apply` awaits.
+  void accept_target_addresses(std::vector<TargetEntry> targets);
   // Requires Consensus::can_propose().
   void propose_decision(Decision decision);
   // A waiting monitor has collected the views of the running members by this time.
@@ -51,6 +53,11 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
     std::vector<std::string> conflicts;
     std::optional<ConsensusStatus> sent_status;  // Reset to have the state sent again.
     bool is_heard = false;                       // On the current connection.
+  };
+
+  struct RequestedTargets {
+    Generation cold_start;
+    std::vector<TargetEntry> entries;
   };
 
   Monitor(const NodeContext& context, MonitorIdentity identity, std::unique_ptr<StateFile> file,
@@ -93,6 +100,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   std::vector<PeerRecord> peers_;  // Indexed by MonitorId.
   std::optional<Leadership> leadership_;
   MemberViews member_views_;
+  RequestedTargets requested_targets_;
   MonitorLocator locator_;
   AddressAnnouncer announcer_;
   bool is_policy_due_ = false;

@@ -153,6 +153,10 @@ class RequestHandler {
   }
 
   Response handle_request(ReconfigureRequest request) {
+    if (const auto* change = std::get_if<ConfigChange>(&request.change);
+        change != nullptr && change->desired.cluster_id == monitor_->get_view().cluster_id) {
+      monitor_->accept_target_addresses(change->desired.targets);
+    }
     Status status = co_await wait_for_confirmed_view();
     if (!status) {
       co_return forward_error(status);

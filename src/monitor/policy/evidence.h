@@ -48,6 +48,10 @@ struct TargetEvidence : MemberEvidence {
   std::span<const ShardReport> get_reports() const;
   const ShardReport* find_report(ShardId shard) const;
   Duration get_disk_stall() const;
+
+  // I22: neither the view nor the operator has named its address, so it may be a former machine of
+  // the target. Its logs can show that the view is old, but not that it is current.
+  bool has_unknown_address = false;
 };
 
 // Its pointers are valid until the registry changes.

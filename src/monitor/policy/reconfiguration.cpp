@@ -101,7 +101,9 @@ class Reconfiguration {
       if (address == entry.address) {
         continue;
       }
-      if (evidence.targets[index].is_recent) {
+      // During a cold start, the monitors hear the target at its new address.
+      if (const TargetEvidence& target = evidence.targets[index];
+          target.is_recent && target.find_heartbeat()->address != address) {
         return make_running_error(entry.name, entry.address);
       }
       increment_counter<"membership.target_moved">();

@@ -75,7 +75,8 @@ std::optional<TargetId> find_unheard_target(const View& view, const Evidence& ev
   for (uint32_t shard = 0; shard < view.shards.size(); ++shard) {
     for (const TargetId replica : view.shards[shard].replicas) {
       const ShardReport* report = evidence.find_recent_report(replica, ShardId{shard});
-      if (report == nullptr || report->omits_logged_hosts) {
+      if (report == nullptr || report->omits_logged_hosts ||
+          evidence.get_target(replica).has_unknown_address) {
         return replica;
       }
     }
@@ -151,11 +152,17 @@ std::optional<std::string> find_lost_view(const View& view, const Evidence& evid
 std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence) {
   const std::optional<TargetId> target =
       evidence.is_cold_start(view) ? find_unheard_target(view, evidence) : std::nullopt;
-  const std::string absence =
+  std::string absence =
       target ? fmt::format(
                    "{0} may hold newer data than they know of; waiting for {0} to compare logs",
                    view.get_target(*target).name)
              : "";
+  if (target && evidence.get_target(*target).is_recent &&
+      evidence.get_target(*target).has_unknown_address) {
+    absence += fmt::format(" at {}; if it has moved to {}, run `fencevol config apply`",
+                           view.get_target(*target).address,
+                           evidence.get_target(*target).find_heartbeat()->address);
+  }
   if (const std::optional<std::string> detail = find_lost_view(view, evidence)) {
     return "the monitors' state is old: " + *detail + (target ? "; also " + absence : "");
   }
