@@ -15,7 +15,9 @@ file have displaces one at another address, so a former machine does not keep th
 Trusting the address in the monitor's file was not enough: that file may be as old as the move, and then names the former machine.
 
 **What remains.** If the monitors' disks are older than the move, their view names the former machine, as an old copy of the
-target's disk would. That is the case of old disks on all monitors and a target.
+target's disk would. A saved write then reverts without `force`, which `tests/known_bugs/test_moved_targets.py` showed in 20 of 20 runs.
+This is not fixed, and no fix was built. The next to try: let a move raise `settings_revision`, so that the peer's log exposes the old view. `config apply`
+must then not wait for that record, because the moved target may be the only one that can write it.
 
 **Cost.** A target that is replaced at a new address during a cold start ends it only once `config apply` runs, which the
 move needs anyway.

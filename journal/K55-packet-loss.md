@@ -8,7 +8,8 @@ block a lock's waiters, or fence a slow host.
 **Cause.** For the loss, that of [K53](K53-short-cut-fences-host.md): three losses of one segment are a silence of 1.4 s. For the resets, a new
 session repeats each message from its start.
 
-**Fix, partial.** With K53's fix the script lost 20% of 53,431 packets in 120 s without a fence, in one run. That makes such a fence rare, not impossible.
+**Fix, partial.** With K53's fix the script lost 20% of 53,431 packets in 120 s without a fence, in one run. At 35% the host was still fenced in about half of the runs of the
+expected failure `test_packet_loss_fences_nobody`.
 The resets are open: they need sessions that resume within a message.
 
 `Reconnect.AHolderWhoseWriteNeverArrivesIsReported` failed after K53's change, with 18.5 s against its bound of 18 s. Fifteen sessions of one second reached

@@ -13,7 +13,7 @@ takes a higher revision in a log as a lost view, and `force` adopts the newest r
 without an epoch raises the revision too; the record does not name that host, so `force` revokes the clients of all
 such hosts. In the log, the size is always as new as the metadata that uses it.
 
-**What remains.** Drains and addresses are not recorded; losing them loses no data. A change that only the lost
+**What remains.** Drains and addresses are not recorded. A lost address can lose data: see K141. A change that only the lost
 monitors and an absent target had cannot be restored.
 
 **Cost.** Such a command takes one more commit and one more view, and times out while the metadata shard does not

@@ -215,14 +215,17 @@ are history; [docs/](../docs/) describes the present.
 - [K106](K106-memory-of-check.md): `check` took gigabytes on a large volume or with large thin disks
 - [K107](K107-repair-erases-stamps.md): A repair erased the data shard's stamps
 - [K108](K108-read-errors-repeat-a-recovery.md): Read errors repeated an old rollback's recovery
+- [K109](K109-truncated-store-ends-drain.md): A truncated store ended its peer's drain and destroyed the peer's data
 - [K110](K110-most-hosts-cut-off.md): If most hosts lost their links to the targets, the others waited without bound
 - [K111](K111-smaller-store-never-rejoins.md): A target with the smaller store never rejoins
 - [K112](K112-fail-back-waits-for-monitors.md): A fail-back pauses a shard for as long as the monitors cannot commit
+- [K113](K113-stalled-reads-under-writes.md): A disk that stalled only reads caused no failover, also under writes
 - [K114](K114-cut-off-host-blocks-cleanup.md): A cut-off host with the lowest id blocked the cleanup
 - [K115](K115-rolling-heartbeat-interval.md): A rolling change of heartbeat_interval fenced a healthy host
 - [K116](K116-upgrade-drops-reservations.md): After the upgrade from 0.1.0, the disk of a stopped host's VM could be deleted
 - [K117](K117-format-beside-foreign-nodes.md): `format` ignores monitors that answer with another version or key
 - [K118](K118-export-to-dangling-link.md): An export to a dangling link replaced the link
+- [K119](K119-former-lease-timeout.md): A lease_timeout that was once longer delays fences for good
 - [K120](K120-interrupted-monitor-format.md): An interrupted `format` of a monitor cannot be repeated
 - [K122](K122-resync-overwrites-unproven-copy.md): A resync overwrote the peer's intact copy of a block as lost
 - [K123](K123-bad-sector-blocks-cold-start.md): One bad sector at the end of a log blocked a cold start
