@@ -11,3 +11,5 @@ share for each channel would have refused the simultaneous connections of many h
 ClientHello at 128 KiB, 1,024 handshakes still take up to about 220 MiB.
 
 **Test.** `NetworkTest.AllChannelsShareTheLimitOfPendingHandshakes`.
+
+**What remains.** A thread that gets no CPU closes its oldest handshakes late. On an overloaded machine the script once saw 3,781 of them, with 664 MiB.

@@ -11,3 +11,6 @@ Found by the reports tester, a model.
 **Cost.** None.
 
 **Test.** `MonitorAdminTest.StatusShowsAMonitorThatIsCutFromTheOthersAsDown`.
+
+**`scrub`.** It succeeded for a target that was cut off and excluded, because that target judged by its own outdated view. The command now compares
+with the monitors' view after the scrub, and fails without a quorum. The test is `test_scrub_fails_for_a_target_that_does_not_know_of_its_exclusion`.

@@ -238,3 +238,6 @@ are history; [docs/](../docs/) describes the present.
 - [K140](K140-abandoned-view-blocks-cold-start.md): A member with an abandoned view stops a cold start, and `force` has no effect
 - [K141](K141-former-machine-ends-cold-start.md): A target's former machine ends a cold start, and saved writes revert
 - [K142](K142-apply-calls-moved-target-running.md): After a power cut, `config apply` says that a dead machine is still running
+- [K143](K143-slow-write-taken-for-stalled.md): Another client's unlock failed the write of a slow client
+- [K144](K144-shared-read-awaits-paused-host.md): After an export of a shared disk, a read got a briefly paused host fenced
+- [K145](K145-partial-trim-after-a-concurrent-write.md): On a full store, a trim of part of a block still got ENOSPC

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import errno
 import signal
+import time
 
 import pytest
 
@@ -70,3 +71,15 @@ def test_stalled_write_fails_and_the_lock_passes_on(cluster):
             assert writer.receive_error() == 0
             assert next_holder.read_bytes(LAST_OFFSET, 1) == b"B"
     assert cluster.list_events("fencing") == []
+
+
+def test_slow_write_succeeds_while_a_release_waits_for_it(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    with Disk(host, disk) as holder, RawClient(host) as writer:
+        holder.acquire_lock(0, LENGTH)
+        start_partial_write(writer, host, disk)
+        holder.close_handle()
+        for offset in range(0, len(REMAINDER), 32):
+            writer.socket.sendall(REMAINDER[offset:offset + 32])
+            time.sleep(0.04)
+        assert writer.receive_error() == 0

@@ -41,6 +41,16 @@ def test_minority_with_the_leader_a_target_and_a_host(proxied_scenario, directio
     scenario.check_promises(may_fence=scenario.hosts[:1])
 
 
+def test_scrub_fails_for_a_target_that_does_not_know_of_its_exclusion(proxied_scenario):
+    scenario = proxied_scenario
+    target = scenario.targets[1]
+    cut_between(scenario, [target], [node for node in scenario.nodes if node != target], "both")
+    scenario.cluster.wait_for_exclusion(target)
+    result = scenario.cluster.try_cli("scrub")
+    assert result.returncode == 1
+    assert f"{target.name}: shard 0 is not in sync" in result.stdout + result.stderr
+
+
 @pytest.mark.parametrize("direction", DIRECTIONS)
 def test_target_from_target(proxied_scenario, direction):
     scenario = proxied_scenario

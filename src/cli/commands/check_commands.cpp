@@ -226,9 +226,21 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
 
 Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {
   const auto responses = co_await call_each_target(context, ScrubRequest{}, timeout);
+  // A target that is cut off does not know of its exclusion.
+  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  const bool has_quorum = status && status->has_quorum;
+  const auto is_excluded = [&](const std::string& name, ShardId shard) {
+    return has_quorum && to_integer(shard) < status->view.shards.size() &&
+           std::ranges::none_of(status->view.get_shard(shard).in_sync, [&](TargetId target) {
+             return status->view.get_target(target).name == name;
+           });
+  };
   Table table{{"TARGET", "SHARD", "VERIFIED BLOCKS", "REPAIRED", "UNREPAIRED"}};
   Json replicas = Json::array();
   std::vector<std::string> problems;
+  if (!has_quorum) {
+    problems.emplace_back("no majority of the monitors confirms that the targets are in sync");
+  }
   for (size_t index = 0; index < responses.size(); ++index) {
     const std::string& name = context.cluster.targets[index].name;
     if (!responses[index]) {
@@ -245,7 +257,7 @@ Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration t
                           {"verified_block_count", report.verified_block_count},
                           {"repaired_block_count", report.repaired_block_count},
                           {"unrepaired_block_count", report.unrepaired_block_count}});
-      if (!report.is_complete) {
+      if (!report.is_complete || is_excluded(name, report.shard)) {
         problems.push_back(fmt::format("{}: shard {} is not in sync", name, report.shard));
       }
       if (report.unrepaired_block_count != 0) {

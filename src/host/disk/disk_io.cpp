@@ -260,7 +260,11 @@ Task<Status> DiskIo::write_zeros(DiskWriteState& disk, ExtentAddress extent, uin
   Bytes current(zeros.size());
   const Status read_status = co_await await_callback<Status>(
       [&](auto done) { volume_.read(extent, begin, current, std::move(done)); });
-  co_return read_status&& std::ranges::equal(current, zeros) ? Status{} : status;
+  if (!read_status || std::ranges::equal(current, zeros)) {
+    co_return read_status ? Status{} : status;
+  }
+  // Another write has filled the block since, so this is now an overwrite.
+  co_return co_await write_bytes(disk, extent, begin, zeros);
 }
 
 Task<Result<uint64_t>> DiskIo::execute_atomic(DiskWriteState& disk, uint64_t offset,

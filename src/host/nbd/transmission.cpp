@@ -296,8 +296,13 @@ void Transmission::wait_for_submission(Callback<> done) {
   submission_waiters_.push_back(std::move(done));
 }
 
+uint32_t Transmission::get_remaining_length() const {
+  return (*current_request_)->length +
+         (receiving_operation_ ? (*receiving_operation_)->length - received_length_ : 0);
+}
+
 void Transmission::start_submission_timeout() {
-  unsubmitted_length_ = (*current_request_)->length;
+  unsubmitted_length_ = get_remaining_length();
   submission_timer_->start(limits_.submission_timeout);
 }
 
@@ -305,7 +310,7 @@ void Transmission::start_submission_timeout() {
 void Transmission::on_submission_timer() {
   if (has_unsubmitted_modification()) {
     const bool has_running_operation = operations_.size() > (receiving_operation_ ? 1 : 0);
-    if (has_running_operation || (*current_request_)->length != unsubmitted_length_) {
+    if (has_running_operation || get_remaining_length() != unsubmitted_length_) {
       start_submission_timeout();
       return;
     }
@@ -325,8 +330,8 @@ void Transmission::on_submission_timer() {
 void Transmission::fail_current_request(Error error) {
   Request& request = **current_request_;
   request.error = std::move(error);
+  request.length = get_remaining_length();
   if (receiving_operation_) {
-    request.length += (*receiving_operation_)->length - received_length_;
     finish_operation(*std::exchange(receiving_operation_, std::nullopt), {});
   }
 }

@@ -96,6 +96,7 @@ class Transmission {
   bool block_input();
 
   bool has_unsubmitted_modification() const;
+  uint32_t get_remaining_length() const;  // Of the current request, and not yet received.
   // As the barrier of DiskHandle::set_submission_barrier().
   void wait_for_submission(Callback<> done);
   void start_submission_timeout();
@@ -129,7 +130,7 @@ class Transmission {
   // They wait for the current request. No other one starts until they have been called.
   std::vector<Callback<>> submission_waiters_;
   const std::unique_ptr<Timer> submission_timer_;
-  uint32_t unsubmitted_length_ = 0;  // Request::length at the start of that timer.
+  uint32_t unsubmitted_length_ = 0;  // get_remaining_length() at the start of that timer.
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;
   bool has_queued_modification_reply_ = false;
   bool is_blocked_ = false;  // Until an operation finishes or the output drains.
