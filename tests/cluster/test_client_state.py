@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -129,6 +130,22 @@ def test_shared_write_before_the_reads_does_not_count_after_a_change(shared_clus
             assert reader.pread(1, index * 4096) == b"\1"
         shared_cluster.run_cli("disk", "set", shared_disk, "--single-writer")
         reader.pwrite(b"data", 0)
+
+
+def test_reads_after_an_export_do_not_wait_for_a_paused_shared_writer(cluster):
+    hosts, disk = cluster.hosts, cluster.create_disk(is_shared=True)
+    with open_disk(hosts[0], disk) as writer:
+        writer.pwrite(b"data", 0, nbd.CMD_FLAG_FUA)
+        cluster.run_cli("disk", "export", disk, cluster.scratch_directory / "image")
+        with open_disk(hosts[1], disk) as reader:
+            reader.pread(1, 8 << 20)
+            writer.pwrite(b"more", 0, nbd.CMD_FLAG_FUA)
+            time.sleep(2)  # The host releases idle metadata locks after 20 ms.
+            hosts[0].pause_process()
+            for index in range(200):
+                assert reader.pread(1, (8 << 20) + index * 8192) == b"\0"
+            hosts[0].resume_process()
+            assert cluster.list_events("fencing") == []
 
 
 def test_process_that_reopens_at_once_is_a_new_client(host, disk):

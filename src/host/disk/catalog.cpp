@@ -374,6 +374,8 @@ Task<Result<WriterRecord>> Catalog::record_shared_writer(uint64_t disk_id) {
       writer.older_grant_revision = writer.grant_revision = ++writer.revision;
     }
   });
+  // The readers on other hosts need the header, and must not wait for this host.
+  store_.schedule_lock_release(get_header_block(get_disk_slot(disk_id)));
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }
 
