@@ -241,3 +241,4 @@ are history; [docs/](../docs/) describes the present.
 - [K143](K143-slow-write-taken-for-stalled.md): Another client's unlock failed the write of a slow client
 - [K144](K144-shared-read-awaits-paused-host.md): After an export of a shared disk, a read got a briefly paused host fenced
 - [K145](K145-partial-trim-after-a-concurrent-write.md): On a full store, a trim of part of a block still got ENOSPC
+- [K146](K146-bad-block-at-the-end-of-both-logs.md): One bad block at the end of each target's log stops all I/O after a power cut

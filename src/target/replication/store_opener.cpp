@@ -219,8 +219,9 @@ void StoreOpener::report_failure(const Error& cause) {
                  "check store_path, and erase the store if another target serves every shard");
   } else if (cause.code == ErrorCode::stale || cause.code == ErrorCode::io_error) {
     report_fault(Fault::unavailable, cause.message,
-                 "it is read again until it opens. If the fault lasts, and the disk of an in-sync "
-                 "peer is no old copy, stop this target, move this store aside, and start it");
+                 "it is read again until it opens. If the fault lasts, and an in-sync peer has "
+                 "opened a store that is no old copy, stop this target, move this store aside, and "
+                 "start it. If neither target opens its store, keep both, and force one");
   } else if (cause.code != ErrorCode::not_found) {
     report_fault(Fault::unavailable, cause.message, "correct that, and the target opens it");
   } else if (const Status status = check_may_create_file();
