@@ -10,6 +10,8 @@ them all.
 
 **Fix.** The limits are for each disk, and first in, first out: 4 large zeroings, and 256 tasks that wait for an extent.
 
+**What remains.** On a later commit the script's longest unrelated write took 3.8 s, in two runs, against its bound of 2 s. The cause is not traced.
+
 **Cost.** The large trims of a disk's connections queue behind each other.
 
 **Tests.** `ZeroingFlood.*` counts the wake-ups, and fails without the fix.

@@ -242,3 +242,4 @@ are history; [docs/](../docs/) describes the present.
 - [K144](K144-shared-read-awaits-paused-host.md): After an export of a shared disk, a read got a briefly paused host fenced
 - [K145](K145-partial-trim-after-a-concurrent-write.md): On a full store, a trim of part of a block still got ENOSPC
 - [K146](K146-bad-block-at-the-end-of-both-logs.md): One bad block at the end of each target's log stops all I/O after a power cut
+- [K147](K147-fence-while-waiting-for-a-client.md): A host was fenced while an open waited for one of its slow clients

@@ -24,6 +24,12 @@ def start_partial_write(client, host, disk):
         wait_until(lambda: observer.pread(1, 0) == b"A", "the first part is applied")
 
 
+def send_remainder_slowly(client):
+    for offset in range(0, len(REMAINDER), 32):
+        client.socket.sendall(REMAINDER[offset:offset + 32])
+        time.sleep(0.04)
+
+
 def write_under_lock(handle):
     handle.acquire_lock(0, LENGTH, timeout_ms=int(DEFAULT_TIMEOUT * 1000))
     handle.write_bytes(LAST_OFFSET, b"B")
@@ -79,7 +85,22 @@ def test_slow_write_succeeds_while_a_release_waits_for_it(cluster):
         holder.acquire_lock(0, LENGTH)
         start_partial_write(writer, host, disk)
         holder.close_handle()
-        for offset in range(0, len(REMAINDER), 32):
-            writer.socket.sendall(REMAINDER[offset:offset + 32])
-            time.sleep(0.04)
+        send_remainder_slowly(writer)
+        assert writer.receive_error() == 0
+
+
+def test_host_is_not_fenced_while_an_open_waits_for_its_slow_client(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    with (
+        Disk(host, disk) as holder,
+        RawClient(host) as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        holder.acquire_lock(0, LENGTH)
+        start_partial_write(writer, host, disk)
+        holder.close_handle()
+        opening = executor.submit(Disk, cluster.hosts[1], disk)
+        send_remainder_slowly(writer)
+        opening.result().close_handle()
+        assert cluster.list_events("fencing") == []
         assert writer.receive_error() == 0

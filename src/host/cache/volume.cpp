@@ -262,9 +262,11 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   // A delayed answer to a recall is excused only while the host waits for a primary that it can
   // reach.
+  std::shared_ptr<void> start_client_wait() override { return client_wait_token_; }
+
   Ping make_ping() override {
     bool has_recalls = false;
-    bool is_waiting = false;
+    bool is_waiting = client_wait_token_.use_count() > 1;
     bool is_stuck = false;
     for (const auto& shard : shards_) {
       has_recalls |= shard->get_locks().has_pending_recalls();
@@ -376,6 +378,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
   bool is_closed_ = false;
   bool is_evicting_locks_ = false;
   size_t unanswered_probe_count_ = 0;
+  const std::shared_ptr<void> client_wait_token_ = std::make_shared<char>();
   BlockCache cache_;
   FloodDetector flood_detector_;
   std::optional<DirtyBudget> budget_;

@@ -30,9 +30,12 @@ Task<> OpenDiskTable::Reference::wait_for_open_lock() {
 }
 
 void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
-  const Countdown countdown(disk_->clients.size() + 1, [this, done = std::move(done)]() mutable {
-    wait_for_submitted_modifications(std::move(done));
-  });
+  const Countdown countdown(
+      disk_->clients.size() + 1,
+      [this, token = table_.volume_.start_client_wait(), done = std::move(done)]() mutable {
+        token.reset();
+        wait_for_submitted_modifications(std::move(done));
+      });
   for (Client& client : disk_->clients) {
     if (client.submission_barrier) {
       client.submission_barrier(countdown);
