@@ -8,9 +8,23 @@ block a lock's waiters, or fence a slow host.
 **Cause.** For the loss, that of [K53](K53-short-cut-fences-host.md): three losses of one segment are a silence of 1.4 s. For the resets, a new
 session repeats each message from its start.
 
-**Fix, partial.** With K53's fix the script lost 20% of 53,431 packets in 120 s without a fence, in one run. At 35% the host was still fenced in about half of the runs of the
-expected failure `test_packet_loss_fences_nobody`.
-The resets are open: they need sessions that resume within a message.
+**Fix, partial.** With K53's fix the script lost 20% of 53,431 packets in 120 s without a fence, in one run. At 35% the host was still fenced, always for
+"no progress": it held its lease, and one of its connections was in TCP's backoff. Runs of 25 s at 35%, with a shared disk that three hosts write:
+
+| Version | Runs with a fence |
+|---|--:|
+| With K53's fix only | 3 of 4 |
+| And `TCP_THIN_LINEAR_TIMEOUTS`, which has no effect in the initial slow start, or with four segments in flight | 4 of 28 |
+| And a host that reaches the same target on another shard has until `idle_fence_timeout` | 0 of 24 |
+
+**Cost.** The waiters for a holder with one silent connection wait up to 15 s instead of 1.5 s. A cut silences every shard of a target, so it is detected as fast as before.
+
+**What remains.** At 50% the host was fenced in 6 of 12 runs; `test_packet_loss_fences_nobody` is an expected failure at 60%. No rule removes that for every rate: 1.5 s in which
+each packet to a target happens to be lost are the same execution as a cut, which must end in a fence by then.
+The resets are open and no fix was built: they need sessions that resume within a message.
+
+**Tests.** `PolicyTest.HostWithOneSilentConnectionIsFencedOnlyAfterTheIdleTimeout` and `HostHasTheFenceTimeoutToProgressAfterItsConnectionReturns` fail without the rule.
+The socket option has no test of its own, because its effect depends on the kernel's congestion control.
 
 `Reconnect.AHolderWhoseWriteNeverArrivesIsReported` failed after K53's change, with 18.5 s against its bound of 18 s. Fifteen sessions of one second reached
 `idle_fence_timeout` or just missed it, depending on the latency of two resets. The stall was measured too short: it now begins with the

@@ -47,7 +47,7 @@ def test_packet_loss_fences_nobody(unstarted_cluster):
         for host in cluster.hosts:
             stack.enter_context(write_random_blocks(host, disk))
         deadline = time.monotonic() + 25
-        with packet_filter.drop_packets(lambda _: random.random() < 0.35):
+        with packet_filter.drop_packets(lambda _: random.random() < 0.6):
             while time.monotonic() < deadline:
                 time.sleep(0.5)
                 check_no_fence(cluster)

@@ -74,6 +74,9 @@ class HostRules {
   void apply_to_host(uint32_t index) {
     const HostEntry& entry = view_.hosts[index];
     const Heartbeat* successor = take_successor(entry);
+    if (update_packet_loss_timers(index)) {
+      fence_reports_[index].unresponsive_shard.reset();
+    }
     switch (entry.state) {
       case HostState::active:
         if (is_leave_requested(index)) {
@@ -100,6 +103,29 @@ class HostRules {
         }
         break;
     }
+  }
+
+  // Lost packets can silence one TCP connection for seconds, whereas a cut silences all connections
+  // to a target. Returns whether packet loss explains that the host is unresponsive.
+  bool update_packet_loss_timers(uint32_t index) {
+    const HostEvidence& host = evidence_.hosts[index];
+    HostTimers& timers = round_.timers.hosts[index];
+    std::map<TargetId, bool> is_target_reachable;
+    for (uint32_t shard = 0; shard < view_.shards.size(); ++shard) {
+      const HostShardReport* report = host.find_report(ShardId{shard});
+      const bool is_reachable = report != nullptr && report->is_reachable;
+      is_target_reachable[view_.shards[shard].primary] |= is_reachable;
+      if (!is_reachable) {
+        timers.unreachable_time = evidence_.now;
+      }
+    }
+    const Duration unresponsive_duration = timers.unresponsive.update(
+        fence_reports_[index].unresponsive_shard.has_value(), evidence_.now);
+    return host.has_lease() && timers.unreachable_time &&
+           evidence_.now - *timers.unreachable_time < settings_.fence_timeout &&
+           std::ranges::all_of(is_target_reachable,
+                               [](const auto& entry) { return entry.second; }) &&
+           unresponsive_duration + settings_.fence_timeout < settings_.idle_fence_timeout;
   }
 
   // Removes the joiners with the entry's name, and returns the one for its next epoch, if any.

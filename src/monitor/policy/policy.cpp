@@ -155,6 +155,7 @@ std::vector<ShardId> select_newest_shards(const View& view, const Evidence& evid
 std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
                                          const Settings& settings, PolicyTimers& timers) {
   timers.join_times.resize(view.hosts.size());
+  timers.hosts.resize(view.hosts.size());
   timers.shards.resize(view.shards.size());
   timers.backoffs.resize(view.targets.size());
   PolicyRound round{view, evidence, settings, timers};

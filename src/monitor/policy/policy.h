@@ -49,6 +49,11 @@ struct ShardTimers {
   std::optional<TimePoint> common_stall_time;  // When all in-sync disks last stalled at once.
 };
 
+struct HostTimers {
+  ConditionTimer unresponsive;
+  std::optional<TimePoint> unreachable_time;  // When the host last could not reach some primary.
+};
+
 // Keeps shards from returning at once to a target that most hosts could not reach.
 struct TargetBackoff {
   TimePoint end_time;
@@ -72,6 +77,7 @@ struct PolicyTimers {
   TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.
   TimePoint floor_update_time;
   std::vector<TimePoint> join_times;  // Indexed by HostId; zero for a join before this term.
+  std::vector<HostTimers> hosts;      // Indexed by HostId.
   std::vector<ShardTimers> shards;
   std::vector<TargetBackoff> backoffs;  // Indexed by TargetId.
 };

@@ -35,6 +35,8 @@ Result<FileDescriptor> create_socket(int family) {
   if (family != AF_UNIX) {
     set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    // Without it, three losses of one segment silence a connection for nearly fence_timeout.
+    set_socket_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
     // Releases idle connections whose peer has lost power. Failure detection does not rely on it.
     set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 120);

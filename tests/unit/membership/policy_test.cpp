@@ -171,6 +171,32 @@ TEST_F(PolicyTest, UnresponsiveHostIsExcusedWhileAnyShardStalls) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
+TEST_F(PolicyTest, HostWithOneSilentConnectionIsFencedOnlyAfterTheIdleTimeout) {
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  get_host(0).report.shards[0].is_reachable = false;
+  EXPECT_FALSE(run_policy(13400ms));
+  ASSERT_TRUE(run_policy(200ms));
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
+TEST_F(PolicyTest, HostHasTheFenceTimeoutToProgressAfterItsConnectionReturns) {
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  get_host(0).report.shards[0].is_reachable = false;
+  EXPECT_FALSE(run_policy(1s));
+  get_host(0).report.shards[0].is_reachable = true;
+  EXPECT_FALSE(run_policy(1400ms));
+  ASSERT_TRUE(run_policy(200ms));
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
+TEST_F(PolicyTest, UnresponsiveHostThatReachesNoShardOfATargetIsFencedAtOnce) {
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  get_host(0).report.shards[0].is_reachable = false;
+  get_host(0).report.shards[1].is_reachable = false;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
 TEST_F(PolicyTest, UnresponsiveHostIsExcusedAfterALongHandOver) {
   get_report(primary).fencing.unresponsive_hosts = {first_host};
   get_reports(primary)[1].change = ShardChange{.kind = ShardChangeKind::hand_over};
