@@ -9,9 +9,9 @@ became lost data.
 
 **Fix.** A second block, the recovery record, is written in the same transaction. Either one proves the recovery, and
 restores the other. A volume of an earlier release gains it at its first open. If both are lost, the recovery still runs
-again.
+again, which costs no data while each block of stamps or its [mirror](K33-cost-of-one-lost-block.md) is readable.
 
 **Cost.** One more metadata block after a rollback.
 
 **Tests.** `UnavailableBlockTest.ALostSuperblockDoesNotRepeatARecovery` fails without the fix. The tester's script
-passes.
+passes. `test_lost_records_of_a_recovery_lose_no_data` damages both records and a block of stamps.

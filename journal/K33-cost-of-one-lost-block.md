@@ -1,16 +1,29 @@
-# K33: One lost stamp or map block costs up to 1 GiB of intact data
+# K33: One lost stamp or map block cost up to 1 GiB of intact data
 
-Found by reviews, all by models. **Still open; no change of the format was tried.**
+Found by reviews, all by models. This entry covers maps and stamps, not the torn block of a copied disk.
 
-**What has changed.** Both losses used to follow from one unreadable copy while the peer was absent. They now need a block
-that is corrupt on every target, or the operator's `--allow-degraded` ([K6](K6-substitute-over-an-intact-bitmap.md),
-[K78](K78-recovery-zeroes-unreadable-disks.md)).
+**Symptom.** With one map block damaged on both targets, 1,020 MiB failed with `EIO`, and `check --repair` freed them. With one
+stamp block damaged on a forced target, the rollback made up to 510 MiB lost data.
 
-**What a fix needs.** The data of such an extent is intact, but nothing else names its owner, and a guess could expose one
-disk's data to another.
+**Cause.** Nothing else names an extent's owner. Stamps and maps do not overlap: a stamp is a random number for a whole
+reservation, chosen before the extent has a disk.
 
-- A map block needs a second copy that is not in the same batch of the log, or each extent needs a record of its disk and
-  offset. Either adds a block to every first write and every trim, and to the write intents and the replay.
-- A stamp block needs a second copy in each of its two shards, because a rollback compares one shard with the other.
+**Options.**
 
-Neither is impossible. Both change the metadata format, and must cover the extents that exist already.
+| Option | Result |
+|---|---|
+| An owner for each extent, beside its stamp | Every first write and trim would lock a block that the hosts of a group share |
+| A second map block that hosts lock and journal | Twice the pins and deltas in every first write, and two blocks that a lost journal can leave unequal |
+| **The primary adds a mirror to the record that writes the block** | Chosen. Locks, journal and replay are unchanged, and a stored mirror is always current |
+
+**Fix.** Maps and both copies of stamps have [mirrors](../docs/repair.md#mirrors). In a data shard the host writes the mirror first, so no data
+exists under a stamp that the mirror lacks, and a resync treats a mirror that arrives alone like its block. A full store creates no
+mirror, and unmaps one that an uncommitted record may have created. `check --repair` adds the mirrors of existing blocks.
+
+**Cost.** One more block in each write of a map or stamp block, and one more commit in each refill of a reservation, which runs ahead
+of need. Their time was not measured. 20 KiB more of a store for each GiB in use. A required feature in the superblock.
+
+**What remains.** A block and its mirror are neighbours in the store's log until compaction, so damage of both on both targets
+costs what one block did before. Mappings that only a lost journal block held are still lost.
+
+**Tests.** test_mirrors.py has the former expected failures. `MirrorTest.*` covers the replay, full stores and older volumes.

@@ -16,6 +16,9 @@ enum class BlockState : uint8_t {
   lost,        // It had no intact copy. The payload is zeros.
   // It cannot be read now, but a copy may exist. Never stored, and never in a host's cache.
   unavailable,
+  // Only in a DamagedBlock. The contents are intact; see cluster/metadata_mirror.h.
+  single_copy,  // Either the block or its mirror cannot be read.
+  unmirrored,   // It has no mirror yet, which is no damage.
 };
 
 // Names the host epoch whose journal may hold changes that the block lacks; all zeros if none does.

@@ -23,6 +23,8 @@ inline constexpr uint32_t stamp_blocks_per_group =
 // The last extents of a data shard hold the stamps: one extent for each group, in its first blocks.
 inline constexpr ExtentIndex stamp_extent_count = ExtentIndex{1} << 17;
 inline constexpr ExtentIndex first_stamp_extent = max_extent_count - stamp_extent_count;
+// Each of those blocks has a mirror this many blocks later; see host/disk/extent_stamps.h.
+inline constexpr uint32_t stamp_mirror_offset = blocks_per_extent / 2;
 
 constexpr bool is_stamp_extent(ExtentIndex extent) {
   return extent >= first_stamp_extent;
@@ -33,7 +35,7 @@ constexpr uint64_t subtract_stamp_blocks(uint64_t block_count, size_t shard_coun
   const uint64_t stamp_block_count =
       shard_count + divide_round_up(block_count * stamp_blocks_per_group,
                                     uint64_t{extents_per_group} * blocks_per_extent);
-  return block_count - std::min(block_count, stamp_block_count);
+  return block_count - std::min(block_count, 2 * stamp_block_count);  // With their mirrors.
 }
 
 inline ExtentStamp get_stamp(ByteView stamps, uint32_t index) {

@@ -7,6 +7,7 @@ from harness import Node
 
 BLOCK_SIZE = 4096
 PAYLOAD_OFFSET = 16
+INVERTED_BYTES = bytes(reversed(range(256)))
 
 BlockPredicate = Callable[[bytes], bool]
 
@@ -21,6 +22,16 @@ def corrupt_blocks(targets: Iterable[Node], is_selected: BlockPredicate) -> None
             for index, block in selected:
                 file.seek((index + 1) * BLOCK_SIZE - 1)
                 file.write(bytes([block[-1] ^ 0x80]))
+
+
+def include_mirror(is_selected: BlockPredicate) -> BlockPredicate:
+    """Also matches the mirror of a map or stamp block, which has inverted bits."""
+
+    def is_copy(block: bytes) -> bool:
+        is_mirror = block.count(0xFF) > BLOCK_SIZE // 4
+        return is_selected(block.translate(INVERTED_BYTES) if is_mirror else block)
+
+    return is_copy
 
 
 def unpack_payload(block: bytes, layout: str, used_size: int) -> tuple[int, ...] | None:

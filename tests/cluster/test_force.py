@@ -143,7 +143,7 @@ def test_unreadable_stamps_never_turn_saved_data_into_zeros(cluster, is_selected
     cluster.targets[1].stop_process()
     cluster.wait_for_exclusion(cluster.targets[1])
     run_qemu_io(host, disk, "write -P 2 4k 4k")
-    store_damage.corrupt_blocks(cluster.targets[1:], is_selected)
+    store_damage.corrupt_blocks(cluster.targets[1:], store_damage.include_mirror(is_selected))
     if loses_page:
         store_damage.corrupt_blocks(cluster.targets[1:], store_damage.match_catalog_page(disk))
     replace_current_target(cluster)

@@ -13,7 +13,7 @@ from store_damage import corrupt_blocks
 MAP_SPAN = 1020 * MIB
 VICTIM_SIZE = MAP_SPAN + 4 * MIB
 DATA_OFFSET = 700 * MIB
-IS_VICTIM_MAP = store_damage.match_map_block(DATA_OFFSET // MIB)
+IS_VICTIM_MAP = store_damage.include_mirror(store_damage.match_map_block(DATA_OFFSET // MIB))
 
 
 @pytest.fixture
@@ -108,7 +108,7 @@ def kill_host_and_corrupt_journal(cluster, is_selected):
         ("catalog page", store_damage.match_catalog_page("victim")),
         ("disk header", None),
         ("bitmap", store_damage.is_bitmap),
-        ("extent stamps", store_damage.is_stamp_block),
+        ("extent stamps", store_damage.include_mirror(store_damage.is_stamp_block)),
         ("reservation batch", store_damage.is_reservation_batch),
     ],
 )

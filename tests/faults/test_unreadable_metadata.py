@@ -49,4 +49,5 @@ def test_degraded_repair_lets_a_resync_pass_an_unreadable_block(unstarted_scenar
     repair = [FENCEVOL, "--config", cluster.config_path, "check", "--repair", "--allow-degraded"]
     run_command(*repair, check=False)  # It also fails if the resync has not ended by then.
     cluster.wait_for_health("redundant")
-    assert ("lost data" in cluster.run_cli("check")) == (find_block is find_map_block)
+    assert "lost data" not in cluster.run_cli("check")
+    run_qemu_io(cluster.hosts[0], disk, f"read -P 1 {DATA_EXTENT}M 4k")

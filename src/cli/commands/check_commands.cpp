@@ -61,6 +61,8 @@ std::pair<const char*, const char*> describe_block_state(BlockState state) {
       return {"incomplete", "may lack changes of a lost journal block"};
     case BlockState::unavailable:
       return {"unavailable", "cannot be read, but a target may have an intact copy"};
+    case BlockState::single_copy:
+      return {"single_copy", "is intact, but one of its two copies cannot be read"};
     default:
       return {"lost", "has no intact copy"};
   }

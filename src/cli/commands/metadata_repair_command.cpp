@@ -12,6 +12,23 @@ constexpr Duration rewrite_timeout = 1min;
 constexpr Duration fence_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 1s;
 
+// The damaged blocks, and those that lack their mirror.
+Task<Result<std::vector<DamagedBlock>>> fetch_repairable_blocks(AdminContext context,
+                                                                const View& view,
+                                                                Duration timeout) {
+  auto blocks = co_await call_metadata_primary(context, view, FindDamagedBlocksRequest{}, timeout);
+  if (blocks) {
+    std::erase_if(*blocks, [&view](const DamagedBlock& damaged) {
+      if (!is_journal_block(damaged.block)) {
+        return false;
+      }
+      const HostEntry* owner = view.find_host(get_ring_owner(damaged.block));
+      return owner == nullptr || owner->state != HostState::active;
+    });
+  }
+  co_return blocks;
+}
+
 RepairMetadataRequest make_repair_request(const std::vector<DamagedBlock>& blocks) {
   RepairMetadataRequest request;
   std::ranges::transform(blocks, std::back_inserter(request.options.damaged_blocks),
@@ -121,7 +138,7 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
   if (!status) {
     co_return status;
   }
-  const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
+  const auto blocks = co_await fetch_repairable_blocks(context, view, timeout);
   if (!blocks) {
     co_return forward_error(blocks);
   }
@@ -154,15 +171,10 @@ Status check_no_fence_waits(const ClusterStatus& status) {
 
 Task<Result<std::vector<DamagedBlock>>> fetch_damaged_blocks(AdminContext context, const View& view,
                                                              Duration timeout) {
-  auto blocks = co_await call_metadata_primary(context, view, FindDamagedBlocksRequest{}, timeout);
+  auto blocks = co_await fetch_repairable_blocks(context, view, timeout);
   if (blocks) {
-    std::erase_if(*blocks, [&view](const DamagedBlock& damaged) {
-      if (!is_journal_block(damaged.block)) {
-        return false;
-      }
-      const HostEntry* owner = view.find_host(get_ring_owner(damaged.block));
-      return owner == nullptr || owner->state != HostState::active;
-    });
+    std::erase_if(*blocks,
+                  [](const DamagedBlock& block) { return block.state == BlockState::unmirrored; });
   }
   co_return blocks;
 }

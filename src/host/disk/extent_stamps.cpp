@@ -21,7 +21,7 @@ std::vector<StampBlock> list_stamp_blocks(const ReservationBatch& batch) {
 Task<Result<BlockPin>> ExtentStamps::pin_block(StampBlock block, LockMode mode) {
   Result<BlockPin> pin = co_await store_.pin_block(get_stamp_block(block), mode);
   if (pin && mode == LockMode::exclusive && is_block_damaged(pin->get_bytes())) {
-    const Result<Bytes> result = co_await read_data_copy(block);
+    const Result<Bytes> result = (co_await read_data_copy(block)).stamps;
     if (is_unavailable(result)) {
       store_.schedule_lock_release(get_stamp_block(block));
       co_return forward_error(result);
@@ -95,17 +95,33 @@ Task<Status> ExtentStamps::write_data_copy(StampBlock block) {
   co_await store_.get_journal().commit(last_reservation_position_);
   DirectWrite write{Bytes(block_size)};
   std::ranges::copy(get_block_payload(pin->get_bytes()), write.data.begin());
-  Task<Result<Bytes>> access = access_data_copy(block, std::move(write));
-  const Result<Bytes> result = co_await access;
+  DirectWrite mirror_write{invert_bits(write.data)};
+  Task<Result<Bytes>> access =
+      access_data_copy(block, stamp_mirror_offset, std::move(mirror_write));
+  Result<Bytes> result = co_await access;
+  // I18: a full store refuses only a mirror that is not stored.
+  if (result || result.error().code == ErrorCode::no_space) {
+    access = access_data_copy(block, 0, std::move(write));
+    result = co_await access;
+  }
   co_return result.map([](const Bytes&) {});
 }
 
-Task<Result<Bytes>> ExtentStamps::read_data_copy(StampBlock block) {
-  Task<Result<Bytes>> access = access_data_copy(block, DirectRead{});
-  Result<Bytes> result = co_await access;
-  if (is_unavailable(result) && degraded_repair_count_ != 0) {
-    result.error().code = ErrorCode::corruption;
+Task<DataStamps> ExtentStamps::read_data_copy(StampBlock block) {
+  Task<Result<Bytes>> access = access_data_copy(block, 0, DirectRead{});
+  Result<Bytes> stamps = co_await access;
+  access = access_data_copy(block, stamp_mirror_offset, DirectRead{});
+  const Result<Bytes> mirror = co_await access;
+  DataStamps result{.has_unreadable_block = !stamps || !mirror,
+                    .is_mirrored = stamps && mirror && *stamps == invert_bits(*mirror)};
+  // A mirror that was never written is all zeros.
+  if (!stamps && (mirror ? *mirror != Bytes(block_size) : is_unavailable(mirror))) {
+    stamps = mirror.map(invert_bits);
   }
+  if (is_unavailable(stamps) && degraded_repair_count_ != 0) {
+    stamps.error().code = ErrorCode::corruption;
+  }
+  result.stamps = std::move(stamps);
   co_return result;
 }
 
@@ -116,9 +132,10 @@ Task<Status> ExtentStamps::run_degraded_repair(Task<Status> repair) {
   co_return status;
 }
 
-Task<Result<Bytes>> ExtentStamps::access_data_copy(StampBlock block, DirectOperation operation) {
+Task<Result<Bytes>> ExtentStamps::access_data_copy(StampBlock block, uint32_t offset,
+                                                   DirectOperation operation) {
   const ExtentAddress extent = store_.get_geometry().get_stamp_extent(block.group);
-  const ByteRange range{block.index * block_size, block_size};
+  const ByteRange range{(offset + block.index) * block_size, block_size};
   co_return co_await await_callback<Result<Bytes>>([&](auto done) {
     store_.get_volume().execute_direct(extent, range, std::move(operation), std::move(done));
   });

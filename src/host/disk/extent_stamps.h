@@ -1,5 +1,8 @@
 // Reads and writes the two copies of the extents' stamps: one in the metadata shard, and one in the
 // data shard (I23). They are equal for an extent only if both shards reflect the same reservation.
+//
+// The data shard's copy has a mirror, with inverted bits, which is written first. So no data is
+// ever written under a stamp that a stored mirror lacks.
 #pragma once
 
 #include <map>
@@ -10,6 +13,13 @@ namespace fencevol {
 
 // Replaces a stamp of which both copies are lost. Its difference from another proves nothing.
 inline constexpr ExtentStamp unknown_stamp = UINT64_MAX;
+
+// What a data shard stores for one block of stamps.
+struct DataStamps {
+  Result<Bytes> stamps;  // From the mirror if the block cannot be read.
+  bool has_unreadable_block = false;
+  bool is_mirrored = false;  // The block and its mirror are readable, and agree.
+};
 
 class ExtentStamps {
  public:
@@ -31,14 +41,16 @@ class ExtentStamps {
 
   // Completes when the data shard has committed the metadata's stamps.
   Task<Status> write_data_copy(StampBlock block);
-  Task<Result<Bytes>> read_data_copy(StampBlock block);
+  Task<DataStamps> read_data_copy(StampBlock block);
   // On an operator's order: until `repair` ends, a data copy that is unavailable counts as lost.
   Task<Status> run_degraded_repair(Task<Status> repair);
   bool is_in_degraded_repair() const { return degraded_repair_count_ != 0; }
 
  private:
   Task<Status> add_block_pin(StampBlock block, BlockPins& pins);
-  Task<Result<Bytes>> access_data_copy(StampBlock block, DirectOperation operation);
+  // `offset` is zero, or stamp_mirror_offset for the mirror.
+  Task<Result<Bytes>> access_data_copy(StampBlock block, uint32_t offset,
+                                       DirectOperation operation);
 
   MetadataStore& store_;
   JournalPosition last_reservation_position_ = 0;

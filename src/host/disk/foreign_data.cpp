@@ -169,6 +169,12 @@ Task<Result<std::vector<std::string>>> ForeignData::list_problems() {
   add_problem(problems, scan.free_extents, "are free but hold data");
   add_problem(problems, scan.mismatched_extents,
               "hold data whose stamp is unreadable or differs from that of their reservation");
+  if (scan.single_copy_count != 0) {
+    problems.push_back(
+        fmt::format("{} blocks of stamps in the data shards are intact, but one of their two "
+                    "copies cannot be read",
+                    scan.single_copy_count));
+  }
   co_return problems;
 }
 
@@ -233,8 +239,11 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
   }
   if (!is_in_use) {
     // A resync waits for an unavailable block, even if nothing needs its stamps.
-    if (stamps_.is_in_degraded_repair() && !co_await stamps_.read_data_copy(block)) {
-      scan.mismatched_blocks.push_back({block});
+    if (stamps_.is_in_degraded_repair()) {
+      if (const DataStamps copy = co_await stamps_.read_data_copy(block);
+          copy.has_unreadable_block) {
+        scan.mismatched_blocks.push_back({block});
+      }
     }
     co_return {};
   }
@@ -244,7 +253,8 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
   }
   const ByteView expected = get_block_payload(pin->get_bytes());
   // An unreadable copy proves nothing about the owner of the data.
-  const Result<Bytes> actual = co_await stamps_.read_data_copy(block);
+  const DataStamps data_copy = co_await stamps_.read_data_copy(block);
+  const Result<Bytes>& actual = data_copy.stamps;
   if (is_unavailable(actual)) {
     co_return make_error(ErrorCode::unavailable,
                          "{}; `fencevol check --repair --allow-degraded` gives these stamps up",
@@ -271,7 +281,8 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
       (is_free ? scan.free_extents : scan.mismatched_extents).push_back(extent);
     }
   }
-  if (!mismatched.extents.empty()) {
+  scan.single_copy_count += actual && data_copy.has_unreadable_block ? 1 : 0;
+  if (!mismatched.extents.empty() || !data_copy.is_mirrored) {
     scan.mismatched_blocks.push_back(std::move(mismatched));
   }
   if (scan.action == Action::discard) {

@@ -34,9 +34,11 @@ class ForeignData {
 
   struct Scan {
     Action action{};
-    std::vector<VolumeExtent> free_extents;        // They hold data.
-    std::vector<VolumeExtent> mismatched_extents;  // They hold data, and their stamps differ.
-    std::vector<MismatchedBlock> mismatched_blocks;
+    std::vector<VolumeExtent> free_extents;          // They hold data.
+    std::vector<VolumeExtent> mismatched_extents;    // They hold data, and their stamps differ.
+    std::vector<MismatchedBlock> mismatched_blocks;  // Also those that lack a current mirror.
+    size_t single_copy_count =
+        0;  // Blocks of which either the data copy or its mirror is unreadable.
     // Only for Action::discard. They hold data, and a copy of their stamp is unreadable.
     std::vector<VolumeExtent> unverifiable_extents;
   };

@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "cluster/journal_format.h"
 #include "cluster/metadata_block.h"
+#include "cluster/metadata_mirror.h"
 #include "host/disk/disk_manager.h"
 #include "protocol/stamp_table.h"
 
@@ -267,7 +268,9 @@ static_assert(stamps_per_block * sizeof(ExtentStamp) == metadata_payload_size);
 static_assert(stamp_extent_count * extents_per_group >= max_volume_extent_count);
 static_assert(map_blocks_per_slot * entries_per_map_block >= max_volume_extent_count);
 static_assert(map_region_begin + disk_slot_count * map_blocks_per_slot <= mask_region_begin);
-static_assert(mask_region_begin + disk_slot_count * mask_blocks_per_slot <= max_block_count);
+static_assert(mask_region_begin + disk_slot_count * mask_blocks_per_slot <= mirror_offset);
+static_assert(mirrored_region_begin == stamp_region_begin &&
+              mirrored_region_end == map_region_begin + disk_slot_count * map_blocks_per_slot);
 
 // `batch_index` is below batches_per_shard times the number of data shards.
 constexpr BlockIndex get_batch_block(HostId host, uint32_t batch_index) {

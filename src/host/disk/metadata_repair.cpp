@@ -20,6 +20,19 @@ Task<Status> store_substitute(MetadataStore& store, BlockIndex block) {
   return discard_value(store.pin_value<Value>(block, LockMode::exclusive));
 }
 
+// Restores both the block and its mirror. Returns false, and writes nothing, if neither is intact.
+Task<Result<bool>> rewrite_intact_block(MetadataStore& store, BlockIndex block) {
+  Result<BlockPin> pin = co_await store.pin_block(block, LockMode::exclusive);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  if (is_block_damaged(pin->get_bytes())) {
+    co_return false;
+  }
+  store.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
+  co_return true;
+}
+
 }  // namespace
 
 // An exclusive pin replaces a damaged block of these kinds.
@@ -109,10 +122,15 @@ Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& dam
   if (status) {
     status = co_await foreign_data_.recover_volume();
   }
+  size_t rewritten_count = 0;
   if (status) {
     status = co_await for_each_index(damaged_blocks.size(), 1, [&](uint64_t index) {
-      return prepare_block(damaged_blocks[index], map_blocks, report);
+      return prepare_block(damaged_blocks[index], map_blocks, rewritten_count, report);
     });
+  }
+  if (rewritten_count != 0) {
+    report.actions.push_back(
+        fmt::format("rewrote {} blocks of maps or stamps with their mirrors", rewritten_count));
   }
   if (status) {
     status = co_await foreign_data_.restore_recovery_records();
@@ -145,7 +163,15 @@ Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& dam
 }
 
 Task<Status> MetadataRepair::prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,
-                                           RepairReport& report) {
+                                           size_t& rewritten_count, RepairReport& report) {
+  if (is_mirrored_block(block)) {
+    const Result<bool> is_intact =
+        co_await store_.run_with_transient_lock(block, rewrite_intact_block(store_, block));
+    if (!is_intact || *is_intact) {
+      rewritten_count += is_intact ? 1 : 0;
+      co_return is_intact ? Status{} : forward_error(is_intact);
+    }
+  }
   const BlockKind kind = get_block_kind(block);
   if (kind == BlockKind::map) {
     map_blocks.push_back(block);

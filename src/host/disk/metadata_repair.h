@@ -30,9 +30,10 @@ class MetadataRepair {
   Task<Status> rewrite_cached_block(BlockIndex block, RepairReport& report);
   Task<Status> rebuild_metadata(const std::vector<BlockIndex>& damaged_blocks,
                                 RepairReport& report);
-  // Adds a map block to `map_blocks`, leaves others to CatalogRepair, and resets the rest.
+  // Rewrites a mirrored block that is intact. Otherwise adds a map block to `map_blocks`, leaves
+  // others to CatalogRepair, and resets the rest.
   Task<Status> prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,
-                             RepairReport& report);
+                             size_t& rewritten_count, RepairReport& report);
   Task<Status> reset_block(BlockIndex block);
   Task<Status> mark_all_unwritten_maps(std::vector<BlockIndex>& map_blocks);
   Task<Status> mark_unwritten_maps(CatalogEntry entry, std::vector<BlockIndex>& map_blocks);

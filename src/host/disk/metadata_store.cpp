@@ -7,7 +7,8 @@ namespace {
 
 constexpr uint64_t superblock_magic = 0x4b5349444c4f5646;  // "FVOLDISK"
 constexpr uint32_t metadata_format_version = 1;
-constexpr uint64_t known_required_features = 0;
+constexpr uint64_t mirror_feature = 1;  // A write that ignores a mirror would leave it out of date.
+constexpr uint64_t known_required_features = mirror_feature;
 constexpr Duration superblock_retry_interval = 200ms;
 
 }  // namespace
@@ -60,6 +61,7 @@ VolumeSuperblock MetadataStore::make_superblock() const {
   return {.magic = superblock_magic,
           .format_version = metadata_format_version,
           .cluster_id = view.cluster_id,
+          .required_features = known_required_features,
           .data_shard_count = get_geometry().shard_count,
           .host_count = std::min<uint32_t>(view.hosts.size(), max_host_count)};
 }
@@ -81,11 +83,13 @@ Task<Result<Status>> MetadataStore::open_superblock() {
       superblock = make_superblock();
     }
     const Status status = validate_superblock(superblock);
-    if (!status || (is_stored && to_integer(volume_.get_identity().host) < superblock.host_count)) {
+    if (!status || (is_stored && to_integer(volume_.get_identity().host) < superblock.host_count &&
+                    superblock.required_features == known_required_features)) {
       co_return Result<Status>(tl::in_place, status);
     }
     if (mode == LockMode::exclusive) {
-      superblock.host_count = make_superblock().host_count;
+      superblock.host_count = std::max(superblock.host_count, make_superblock().host_count);
+      superblock.required_features = known_required_features;
       transaction.write_value(pinned->pin, superblock);
       transaction.finish();
     }

@@ -1,13 +1,41 @@
 #include "target/fencing/block_scan.h"
 
 #include <algorithm>
+#include <map>
 
+#include "cluster/metadata_mirror.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
 namespace {
 
 constexpr size_t extent_concurrency = 16;
+// Bounds the size of the response.
+constexpr size_t max_unmirrored_count = 65536;
+
+struct CopyState {
+  BlockState state{};
+  bool is_readable = false;
+};
+
+struct CopyStates {
+  CopyState original;
+  std::optional<CopyState> mirror;
+};
+
+BlockState combine_states(const CopyStates& copies) {
+  const auto& [original, mirror] = copies;
+  if (!mirror) {
+    return original.state == BlockState::intact ? BlockState::unmirrored : original.state;
+  }
+  if (!original.is_readable && !mirror->is_readable) {
+    return original.state == BlockState::unavailable ? original.state : mirror->state;
+  }
+  const BlockState state = original.is_readable ? original.state : mirror->state;
+  return state == BlockState::intact && original.is_readable != mirror->is_readable
+             ? BlockState::single_copy
+             : state;
+}
 
 bool is_block_error(const Error& error) {
   return error.code == ErrorCode::corruption || error.code == ErrorCode::unavailable;
@@ -65,14 +93,27 @@ Task<Status> scan_blocks(MetadataReader& reader, std::vector<BlockSet> blocks,
 
 Task<Result<std::vector<DamagedBlock>>> find_damaged_blocks(MetadataReader& reader,
                                                             std::vector<BlockSet> blocks) {
-  std::vector<DamagedBlock> damaged_blocks;
-  const auto add_if_damaged = [&damaged_blocks](BlockIndex block, ByteView data) {
-    if (is_block_damaged(data)) {
-      damaged_blocks.push_back({block, get_block_state(data)});
+  std::map<BlockIndex, CopyStates> states;
+  const auto add_state = [&states](BlockIndex block, ByteView data) {
+    // A block that was read has a version, and a mirror has inverted bits.
+    const CopyState state{get_block_state(data), get_block_version(data) != 0};
+    if (is_mirror_block(block)) {
+      states[block - mirror_offset].mirror =
+          state.is_readable ? CopyState{get_block_state(invert_bits(data)), true} : state;
+    } else if (is_mirrored_block(block) || is_block_damaged(data)) {
+      states[block].original = state;
     }
   };
-  const Status status = co_await scan_blocks(reader, std::move(blocks), add_if_damaged);
-  std::ranges::sort(damaged_blocks, {}, &DamagedBlock::block);
+  const Status status = co_await scan_blocks(reader, std::move(blocks), add_state);
+  std::vector<DamagedBlock> damaged_blocks;
+  size_t unmirrored_count = 0;
+  for (const auto& [block, copies] : states) {
+    const BlockState state = combine_states(copies);
+    if (state == BlockState::unmirrored ? ++unmirrored_count <= max_unmirrored_count
+                                        : state != BlockState::intact) {
+      damaged_blocks.push_back({block, state});
+    }
+  }
   co_return status.map([&damaged_blocks] { return std::move(damaged_blocks); });
 }
 

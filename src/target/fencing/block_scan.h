@@ -25,7 +25,7 @@ Task<Result<Bytes>> read_available_blocks(MetadataReader& reader, BlockSet block
 Task<Status> scan_blocks(MetadataReader& reader, std::vector<BlockSet> blocks,
                          Callback<BlockIndex, ByteView> visit);
 
-// Returns those of `blocks` that are not intact, ascending.
+// Returns those of `blocks` that are not intact, ascending. A block and its mirror count as one.
 Task<Result<std::vector<DamagedBlock>>> find_damaged_blocks(MetadataReader& reader,
                                                             std::vector<BlockSet> blocks);
 

@@ -3,8 +3,10 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "cluster/journal_format.h"
+#include "cluster/metadata_mirror.h"
 #include "protocol/byte_range.h"
 #include "target/fencing/damage_marks.h"
+#include "target/fencing/mirrored_io.h"
 
 namespace fencevol {
 namespace {
@@ -20,7 +22,7 @@ class CollectingStorage final : public ReplayStorage {
 
   Task<Result<Bytes>> read_blocks(BlockSet blocks) override {
     Result<Bytes> result = co_await await_callback<Result<Bytes>>([&](auto done) {
-      log_.read(blocks, [mask = blocks.mask, done](const Result<BlockData>& contents) {
+      read_with_mirror(log_, blocks, [mask = blocks.mask, done](const Result<BlockData>& contents) {
         done(contents.map([&](const BlockData& data) { return expand_blocks(data, mask); }));
       });
     });
@@ -242,6 +244,8 @@ Task<Result<size_t>> HostFencer::attempt_replay(HostIdentity host, ReplaySummary
   std::vector<BlockSet> stored_blocks;
   if (summary.is_truncated) {
     stored_blocks = log_.list_mapped_blocks();
+    std::erase_if(stored_blocks,
+                  [](const BlockSet& blocks) { return is_mirror_block(blocks.get_block(0)); });
   }
   Result<std::map<BlockIndex, Bytes>> marks = co_await make_damage_marks(
       storage, std::move(stored_blocks), host, summary, log_.get_state().position.lsn);
@@ -276,7 +280,7 @@ void HostFencer::append_writes(const std::map<BlockIndex, Bytes>& blocks) {
       data.insert(data.end(), next->second.begin(), next->second.end());
     }
     on_host_write(body.blocks);
-    log_.append({}, std::move(body), std::move(data));
+    append_with_mirrors(log_, {}, body.blocks, data);
   }
 }
 

@@ -11,7 +11,7 @@ namespace {
 template <class Visitor>
 void for_each_stamped_extent(ExtentIndex stamp_extent, uint32_t offset, Visitor visit) {
   const ExtentIndex group_begin = (stamp_extent - first_stamp_extent) * extents_per_group;
-  const uint32_t begin = offset * stamps_per_block;
+  const uint32_t begin = offset % stamp_mirror_offset * stamps_per_block;
   for (uint32_t bit = begin; bit < std::min(begin + stamps_per_block, extents_per_group); ++bit) {
     visit(group_begin + bit, bit - begin);
   }
@@ -32,6 +32,9 @@ std::vector<ExtentIndex> list_rewritten_extents(const ShardStore& store,
       }
     });
   });
+  // A block and its mirror describe the same extents.
+  std::ranges::sort(extents);
+  extents.erase(std::ranges::unique(extents).begin(), extents.end());
   return extents;
 }
 
@@ -46,6 +49,10 @@ std::vector<ExtentIndex> list_restamped_extents(const CopyBlocks& copy,
     const ByteView old_block = ByteView(old_blocks).subspan(position);
     const ByteView new_block = ByteView(new_blocks).subspan(position);
     position += block_size;
+    // A mirror decides only if it arrives without its block.
+    if (offset >= stamp_mirror_offset && copy.blocks.mask.test(offset - stamp_mirror_offset)) {
+      return;
+    }
     for_each_stamped_extent(copy.blocks.extent, offset, [&](ExtentIndex extent, uint32_t index) {
       if ((unreadable.test(offset) || get_stamp(old_block, index) != get_stamp(new_block, index)) &&
           std::ranges::binary_search(copy.rewritten_extents, extent)) {

@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "cluster/journal_format.h"
 #include "cluster/metadata_block.h"
+#include "target/fencing/mirrored_io.h"
 
 namespace fencevol {
 
@@ -26,21 +27,21 @@ Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
     return {};
   }
   // A host can pin the image of a lost metadata block, and so replace it.
-  log_.read(request.blocks,
-            [this, send_reply, blocks = request.blocks](const Result<BlockData>& contents) {
-              blocks.mask.for_each_block([&](uint32_t offset) {
-                const BlockIndex block = blocks.get_block(offset);
-                if (contents) {
-                  abandoned_blocks_.erase(block);
-                }
-                if (contents || !is_block_lost(block, contents.error())) {
-                  send_reply(contents);
-                  return;
-                }
-                const Bytes image = make_lost_block(log_.get_state().position.lsn);
-                send_reply(BlockData{blocks.mask, image});
-              });
-            });
+  read_with_mirror(log_, request.blocks,
+                   [this, send_reply, blocks = request.blocks](const Result<BlockData>& contents) {
+                     blocks.mask.for_each_block([&](uint32_t offset) {
+                       const BlockIndex block = blocks.get_block(offset);
+                       if (contents) {
+                         abandoned_blocks_.erase(block);
+                       }
+                       if (contents || !is_block_lost(block, contents.error())) {
+                         send_reply(contents);
+                         return;
+                       }
+                       const Bytes image = make_lost_block(log_.get_state().position.lsn);
+                       send_reply(BlockData{blocks.mask, image});
+                     });
+                   });
   return {};
 }
 
@@ -116,12 +117,14 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
     return make_error(ErrorCode::protocol_violation,
                       "write {} of host {} exceeds the quota of {} blocks", sequence, host.host,
                       log_.get_quota());
-  } else if (is_covered_by_locks(host.host, body)) {
-    log_.append({{id}}, std::move(body), Bytes(data.begin(), data.end()));
-  } else {
+  } else if (!is_covered_by_locks(host.host, body)) {
     return make_error(ErrorCode::protocol_violation,
                       "write {} of host {} is not covered by an exclusive lock", sequence,
                       host.host);
+  } else if (write != nullptr && space_ == nullptr) {
+    append_with_mirrors(log_, {{id}}, write->blocks, data);
+  } else {
+    log_.append({{id}}, std::move(body), Bytes(data.begin(), data.end()));
   }
   const uint64_t block_count = data.size() / block_size;
   if (space_ != nullptr) {

@@ -12,7 +12,7 @@ class AbandonedBlockTest : public testing::Test, public RepairFixture {};
 TEST_F(AbandonedBlockTest, AFenceThatWaitsCompletes) {
   EXPECT_TRUE(write_extents(open_disk(1, "victim"), 10, 14, 7));
   flush_disk(*hosts[1]->handles.back());
-  logs[0]->unavailable_blocks.insert(get_map_block(victim_id, 0));
+  make_block_unavailable(get_map_block(victim_id, 0));
   EXPECT_FALSE(logs[0]->service->abandon_unavailable_blocks({}));
   start_fence(1);
   simulator.run_for(2s);
@@ -28,7 +28,7 @@ TEST_F(AbandonedBlockTest, TheOrderEndsOnceTheBlockIsReadable) {
   logs[0]->service->abandon_unavailable_blocks(blocks);
   EXPECT_EQ(read_value(open_disk(2, "victim"), 0), victim_value);
   restart_hosts();
-  logs[0]->unavailable_blocks.insert(blocks.front());
+  make_block_unavailable(blocks.front());
   EXPECT_EQ(get_error_code(run_repair(0, {blocks})), ErrorCode::unavailable);
   logs[0]->service->abandon_unavailable_blocks(blocks);
   EXPECT_TRUE(run_repair(0, {blocks}));
@@ -38,8 +38,8 @@ TEST_F(AbandonedBlockTest, TheOrderEndsOnceTheBlockIsReadable) {
 TEST_F(AbandonedBlockTest, ADegradedRepairRewritesAnUnavailableCopyOfStamps) {
   for (GroupIndex group = 0; group < 4; ++group) {
     const ExtentAddress address = VolumeGeometry{4, 0}.get_stamp_extent(group);
-    if (MemoryLog& log = *logs[to_integer(address.shard)]; log.count_data_blocks() != 0) {
-      log.unavailable_blocks.insert(address.extent * blocks_per_extent);
+    if (logs[to_integer(address.shard)]->count_data_blocks() != 0) {
+      damage_stamp_copy({group, 0}, &MemoryLog::unavailable_blocks);
     }
   }
   EXPECT_EQ(get_error_code(run_repair(0, {})), ErrorCode::unavailable);

@@ -181,7 +181,7 @@ TEST(FullStoreTest, ARepairNeedsNoSpaceForTheStampsOfEmptyExtents) {
 
 TEST(FullStoreTest, APartialBlockWithoutDataIsTrimmed) {
   MixedShards cluster;
-  cluster.logs[1]->capacity = 2;  // The stamps, and one block.
+  cluster.logs[1]->capacity = 3;  // The stamps, their mirror, and one block.
   DiskHandle& disk = cluster.create_and_open_disk(0, "disk", disk_size);
   EXPECT_TRUE(cluster.write_extents(disk, 0, 1, 1));
   cluster.flush_disk(disk);

@@ -54,8 +54,8 @@ class RandomReadErrors : public RepairFixture {
     if (choice < 3) {
       const double probability = random_.draw_chance(0.2) ? 1 : 0.1;
       for (const auto& [block, data] : logs[0]->get_blocks()) {
-        if (random_.draw_chance(probability)) {
-          get_failing_blocks().insert(block);
+        if (!is_mirror_block(block) && random_.draw_chance(probability)) {
+          get_failing_blocks().insert({block, get_mirror_block(block)});
         }
       }
     } else if (choice < 6) {

@@ -32,6 +32,23 @@ void RepairFixture::restart_hosts() {
 void RepairFixture::lose_block(BlockIndex block) {
   ASSERT_TRUE(logs[0]->get_blocks().contains(block)) << describe_metadata_block(block);
   logs[0]->unreadable_blocks.insert(block);
+  if (is_mirrored_block(block)) {
+    logs[0]->unreadable_blocks.insert(get_mirror_block(block));
+  }
+}
+
+void RepairFixture::make_block_unavailable(BlockIndex block) {
+  logs[0]->unavailable_blocks.insert(block);
+  if (is_mirrored_block(block)) {
+    logs[0]->unavailable_blocks.insert(get_mirror_block(block));
+  }
+}
+
+void RepairFixture::damage_stamp_copy(StampBlock block,
+                                      std::set<BlockIndex> MemoryLog::*damaged_blocks) {
+  const ExtentAddress address = VolumeGeometry{4, 0}.get_stamp_extent(block.group);
+  const BlockIndex index = address.extent * blocks_per_extent + block.index;
+  (*logs[to_integer(address.shard)].*damaged_blocks).insert({index, index + stamp_mirror_offset});
 }
 
 void RepairFixture::lose_journal(size_t host) {
@@ -45,7 +62,7 @@ void RepairFixture::lose_journal(size_t host) {
 std::vector<BlockIndex> RepairFixture::list_stored_blocks(BlockKind kind) {
   std::vector<BlockIndex> blocks;
   for (const auto& [block, data] : logs[0]->get_blocks()) {
-    if (get_block_kind(block) == kind) {
+    if (!is_mirror_block(block) && get_block_kind(block) == kind) {
       blocks.push_back(block);
     }
   }
@@ -53,13 +70,13 @@ std::vector<BlockIndex> RepairFixture::list_stored_blocks(BlockKind kind) {
 }
 
 std::vector<BlockIndex> RepairFixture::list_damaged_blocks() {
-  std::vector<BlockIndex> blocks;
+  std::set<BlockIndex> blocks;
   for (const auto& [block, data] : logs[0]->get_blocks()) {
     if (logs[0]->unreadable_blocks.contains(block) || is_block_damaged(data)) {
-      blocks.push_back(block);
+      blocks.insert(is_mirror_block(block) ? block - mirror_offset : block);
     }
   }
-  return blocks;
+  return {blocks.begin(), blocks.end()};
 }
 
 Result<RepairReport> RepairFixture::run_repair(size_t host, const RepairOptions& options) {

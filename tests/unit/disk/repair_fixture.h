@@ -17,8 +17,10 @@ class RepairFixture : public DiskCluster {
   explicit RepairFixture(uint64_t seed = 1);
 
   void restart_hosts();
-  // Requires that `block` is stored.
+  // Requires that `block` is stored. These three also affect its mirror.
   void lose_block(BlockIndex block);
+  void make_block_unavailable(BlockIndex block);
+  void damage_stamp_copy(StampBlock block, std::set<BlockIndex> MemoryLog::*damaged_blocks);
   void lose_journal(size_t host);
   std::vector<BlockIndex> list_stored_blocks(BlockKind kind);
   std::vector<BlockIndex> list_damaged_blocks();

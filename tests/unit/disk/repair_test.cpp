@@ -186,8 +186,7 @@ TEST_F(RepairTest, ACachedCopyRestoresAMapBlockWithoutLoss) {
 
 TEST_F(RepairTest, AnUnreadableCopyOfStampsInADataShardIsRewritten) {
   const GroupIndex group = get_victim_bitmap_block(*this) - bitmap_region_begin;
-  const ExtentAddress address = VolumeGeometry{4, 0}.get_stamp_extent(group);
-  logs[to_integer(address.shard)]->unreadable_blocks.insert(address.extent * blocks_per_extent);
+  damage_stamp_copy({group, 0}, &MemoryLog::unreadable_blocks);
   EXPECT_EQ(check_metadata(0).problems.size(), 1);
   EXPECT_EQ(repair_and_check(), Ranges{});
   EXPECT_EQ(read_value(open_disk(2, "victim"), 0), victim_value);
@@ -265,7 +264,7 @@ TEST_F(RepairTest, TheCopyOfAnEntryIsAddedAndFollowsEveryChange) {
 
 TEST_F(RepairTest, TheLossOfAllBlocksButTheMapsLosesNoData) {
   for (const auto& [block, data] : logs[0]->get_blocks()) {
-    if (get_block_kind(block) != BlockKind::map) {
+    if (!is_mirror_block(block) && get_block_kind(block) != BlockKind::map) {
       lose_block(block);
     }
   }

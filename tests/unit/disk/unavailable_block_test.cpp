@@ -21,12 +21,13 @@ class UnavailableBlockTest : public testing::Test, public RepairFixture {
 
   // Makes the data shard's copy of the victim's stamps an element of `blocks`.
   void damage_stamp_copy(std::set<BlockIndex> MemoryLog::*blocks) {
-    const ExtentAddress address = VolumeGeometry{4, 0}.get_stamp_extent(get_victim_group());
-    (*logs[to_integer(address.shard)].*blocks).insert(address.extent * blocks_per_extent);
+    RepairFixture::damage_stamp_copy({get_victim_group(), 0}, blocks);
   }
 
   void fail_reads(const Blocks& blocks) {
-    get_log().unavailable_blocks.insert(blocks.begin(), blocks.end());
+    for (const BlockIndex block : blocks) {
+      make_block_unavailable(block);
+    }
   }
 
   void fail_all_reads() {
