@@ -127,6 +127,14 @@ def test_unknown_names_are_reported(shared_cluster):
     assert "host-99" in run_failing_command(*start, "host-99")
 
 
+@pytest.mark.parametrize(
+    "command", ["host fence", "host unfence", "target drain", "target undrain", "target grow"]
+)
+def test_second_node_name_is_a_usage_error(shared_cluster, command):
+    result = shared_cluster.try_cli(*command.split(), "node-a", "node-b")
+    assert result.returncode == 2 and "node-b" in result.stderr
+
+
 def test_open_disk_cannot_be_deleted_or_shrunk(shared_cluster, disk):
     with open_disk(shared_cluster.hosts[2], disk) as handle:
         for command in (["delete", disk], ["resize", disk, "--size", "1M", "--shrink"]):

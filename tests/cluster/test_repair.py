@@ -176,6 +176,32 @@ def test_export_salvages_the_readable_ranges(cluster):
     assert head == bytes(4 * KIB) + b"\6" * 4 * KIB + bytes(4 * KIB)
 
 
+@pytest.mark.parametrize("is_map_damaged", [False, True])
+def test_export_salvages_around_an_unavailable_block(cluster, is_map_damaged):
+    survivor, absent = cluster.targets
+    run_qemu_io(cluster.hosts[1], "victim", f"write -P 9 {DATA_OFFSET} 4k")
+    for host in cluster.hosts:
+        host.restart_process()
+    absent.stop_process()
+    cluster.wait_for_exclusion(absent)
+    corrupt_blocks([survivor], IS_VICTIM_MAP if is_map_damaged else (b"\x09" * 4 * KIB).__eq__)
+    image = cluster.scratch_directory / "image"
+    command = ["disk", "export", "victim", image, "--quiet"]
+    assert "--salvage" in cluster.run_failing_cli(*command) and not image.exists()
+
+    result = run_command(FENCEVOL, "--config", cluster.config_path, *command, "--salvage")
+    offset, length = (0, MAP_SPAN) if is_map_damaged else (DATA_OFFSET, 4 * KIB)
+    assert result.stderr.count("unreadable") == 1
+    assert f"offset {offset}, length {length}\n" in result.stderr
+    with image.open("rb") as file:
+        file.seek(offset + length)
+        assert file.read(60 * KIB) == b"\1" * 60 * KIB
+
+    absent.start_process()
+    cluster.wait_for_health("redundant")
+    run_qemu_io(cluster.hosts[0], "victim", f"read -P 9 {DATA_OFFSET} 4k")
+
+
 def test_repair_restores_blocks_from_the_cache_of_a_host(cluster):
     with QemuClient(cluster.hosts[1], "victim", reconnect_delay=0) as client:
         assert client.run_request(f"write -f -P 7 {DATA_OFFSET} 4k")

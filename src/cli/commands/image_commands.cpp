@@ -221,7 +221,11 @@ class Transfer {
   Task<Status> export_piece(const DestinationImage* image, ImageRange piece) {
     const Result<Bytes> data = co_await client_.run_command(
         TransferRead{piece.offset, static_cast<uint32_t>(piece.length)});
-    if (!data && data.error().code == ErrorCode::corruption) {
+    if (Status status = check_interruption(); !status) {
+      co_return status;
+    }
+    if (!data && (data.error().code == ErrorCode::corruption ||
+                  data.error().code == ErrorCode::unavailable)) {
       co_return co_await salvage_piece(image, piece, data.error());
     }
     if (!data) {

@@ -32,7 +32,14 @@ class NodeGroup final : public CommandGroup {
                                         : role == NodeRole::target ? ", or maintain one"
                                                                    : ""),
                             [this, role] { return run_configured_node(role); });
-      command.add_option("NODE", name_, "The node's name in the configuration");
+      const CLI::Option* node =
+          command.add_option("NODE", name_, "The node's name in the configuration");
+      // CLI11 passes a subcommand's surplus argument to NODE, which would hide it.
+      command.callback([&command, node] {
+        if (!command.get_subcommands().empty() && !node->empty()) {
+          throw CLI::ExtrasError({node->as<std::string>()});
+        }
+      });
       line_.add_set_option(command);
     }
     add_fence_commands(*line_.get_root().get_subcommand("host"));

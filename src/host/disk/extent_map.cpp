@@ -258,15 +258,19 @@ Task<Result<std::vector<AllocationRun>>> ExtentMap::get_allocation(uint64_t disk
   while (offset < end) {
     const BlockIndex block = get_map_block(disk_id, offset / extent_size);
     const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
-    if (!pin) {
+    if (!pin && !is_unavailable(pin)) {
       co_return forward_error(pin);
     }
     while (offset < end && get_map_block(disk_id, offset / extent_size) == block) {
-      const MapEntry entry = get_map_entry(pin->get_bytes(), offset / extent_size);
-      const bool is_allocated = entry != 0;
-      const bool is_lost = is_entry_lost(entry) &&
-                           co_await read_lost_blocks(store_, *pin, disk_id, offset / extent_size) ==
-                               BlockMask::make_full();
+      bool is_allocated = true;
+      bool is_lost = true;
+      if (pin) {
+        const MapEntry entry = get_map_entry(pin->get_bytes(), offset / extent_size);
+        is_allocated = entry != 0;
+        is_lost = is_entry_lost(entry) &&
+                  co_await read_lost_blocks(store_, *pin, disk_id, offset / extent_size) ==
+                      BlockMask::make_full();
+      }
       if (runs.empty() || runs.back().is_allocated != is_allocated ||
           runs.back().is_lost != is_lost) {
         runs.push_back({0, is_allocated, is_lost});
