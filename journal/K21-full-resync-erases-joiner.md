@@ -15,12 +15,19 @@ the copy lost data that was saved in sync, and every disk if its store was full.
 
 For the third case I first let the resync wait for space. In 23 of 600 simulator seeds a full store then never became redundant.
 
-**What remains.** After an override, a data shard is still cleared before its copy, so forcing that joiner during the copy keeps only what it has
-received. The operator has accepted the loss of that copy by then. A joiner that crashes while it writes the metadata from memory has none until the next resync.
+Two windows remained after those fixes, and are closed too.
 
-**Cost.** A full copy after an override reads the shard twice. The third case needs memory for the metadata shard, twice while it is written. The protocol between the targets changes.
+| Window | Fix |
+|---|---|
+| After an override, a data shard was still cleared before its copy | The joiner drops only its log (`ShardStore::drop_history`). The source compares the lists of mapped blocks, and then overwrites the rest. The kept blocks are dated to LSN 1, because an LSN of the discarded log would look like an unfinished resync for as long as it is ahead of the new log |
+| A crash while the metadata was written from memory left none | The new copy is saved in `data_directory` first, and a start completes the replacement (`staging_file.h`) |
+
+The discard of a stamp block now also drops the extents whose stamps it changes, as a new stamp block does.
+
+**Cost.** A full copy after an override reads the shard twice. The third case needs memory for the metadata shard, about four times while it is written, and that much once in `data_directory`; without that space the pair stays degraded. The protocol between the targets changes, and store format 3 has a new log entry and checkpoint operation.
 
 **Scripts.** `known_05_forced_joiner_discards_data.py` waits for 2 MiB of a full copy that no longer happens.
 
 **Tests.** `ResyncSafety.UntrackedDiscardsCostTheJoinerNoOtherBlock`, `ResyncSafety.SourceRepairsItsBlocksBeforeAFullCopy` and
 `MetadataResync.AFullStoreKeepsTheOldCopyUntilItHasReceivedTheNewOne` in `replication_test`. The last replaces `AFullStoreDropsTheOldCopy`, which asserted the bug.
+`ResyncAfterOverride.*`, `MetadataReplacement.*` and `tests/faults/test_repeated_force.py` cover the two windows.

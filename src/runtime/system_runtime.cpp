@@ -138,6 +138,7 @@ class UringRuntime final : public SystemRuntime {
   Status create_file(const std::string& path, uint64_t size) override {
     return create_zeroed_file(path, size);
   }
+  Status remove_file(const std::string& path) override { return remove_file_durably(path); }
   Status check_file_location(const std::string& path,
                              const std::string& mount_point) const override {
     return check_location_is_attached(path, mount_point);

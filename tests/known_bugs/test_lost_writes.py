@@ -9,15 +9,13 @@ from unittest import mock
 import nbd
 import pytest
 
-from clients import connect_handle, open_disk, read_range, run_qemu_io
+from clients import connect_handle, run_qemu_io
 from harness import MIB, run_command, wait_until
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
-from network import Network
 from packet_filter import SERVER_NAMES
-from proxy import Conditions
 from shim import FaultShim
-from store_files import get_store_path, stop_second_target, write_bytes_at
-from test_force import force_target, replace_current_target
+from store_files import get_store_path, write_bytes_at
+from test_force import force_target
 from test_old_disks import start_nodes
 
 SEGMENT_SIZE = 64 * BLOCK_SIZE
@@ -105,35 +103,3 @@ def test_status_does_not_name_a_discarded_log_after_the_clock_was_set_back(unsta
     cluster.try_cli("wait", "--timeout", "6s")
     details = get_health_details(cluster)
     report_bug_if(re.search("state is old: target-0 has", details), details)
-
-
-@expect_bug("K21", is_deterministic=False)
-def test_joiner_keeps_its_data_during_the_resync_after_an_override(unstarted_cluster):
-    cluster, size = unstarted_cluster, 16 * MIB
-    network = Network([("target-1", "target-0")], cluster.config_path)
-    try:
-        cluster.start_cluster(host_count=1, settings=[*network.settings, "data_shard_count=1"])
-        host, (joiner, source), disk = cluster.hosts[0], cluster.targets, cluster.create_disk()
-        run_qemu_io(host, disk, f"write -P 1 0 {size}")
-        host.restart_process()
-        cluster.wait_for_health("redundant")
-        stop_second_target(cluster)
-        run_qemu_io(host, disk, f"write -P 2 {size} 4k")
-        replace_current_target(cluster)
-        run_qemu_io(host, disk, "read -P 1 0 4k")
-
-        network.set_conditions(Conditions(bytes_per_second=2 * MIB))
-        joiner.start_process()
-
-        def is_copying():
-            status = cluster.get_node_status(joiner)
-            return status["resync_copied_bytes"] > MIB or status["state"] == "in_sync"
-
-        wait_until(is_copying, "target-0 has received a part of the data")
-        source.kill_process()
-    finally:
-        network.stop_proxies()
-    force_target(cluster, joiner)
-    with open_disk(host, disk) as handle:
-        lost_size = size - read_range(handle, 0, size).count(1)
-    report_bug_if(lost_size, f"{lost_size} bytes that both targets had saved are lost")

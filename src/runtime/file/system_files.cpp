@@ -137,6 +137,13 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
   return status ? sync_directory(directory) : status;
 }
 
+Status remove_file_durably(const std::string& path) {
+  if (::unlink(path.c_str()) != 0) {
+    return errno == ENOENT ? Status() : make_system_error("cannot remove", path);
+  }
+  return sync_directory(get_parent_directory(path));
+}
+
 Status extend_file(const std::string& path, uint64_t size) {
   return get_file_size(path)
       .and_then([&](uint64_t old_size) {

@@ -31,6 +31,9 @@ Status lock_exclusively(const FileDescriptor& file, const std::string& path);
 // Implements Runtime::create_file(). The extents are allocated but unwritten.
 Status create_zeroed_file(const std::string& path, uint64_t size);
 
+// Implements Runtime::remove_file().
+Status remove_file_durably(const std::string& path);
+
 // Appends zeros to a regular file until it has `size` bytes.
 Status extend_file(const std::string& path, uint64_t size);
 // Returns the size of a regular file or a block device.

@@ -89,6 +89,8 @@ class Runtime {
   // Durably creates a zero-filled, preallocated file and its parent directories. Fails with
   // ErrorCode::already_exists if `path` exists.
   virtual Status create_file(const std::string& path, uint64_t size) = 0;
+  // Durably removes the name of a file, if it exists.
+  virtual Status remove_file(const std::string& path) = 0;
   // Fails if `path`, which does not exist, may yet appear: it is a dangling link, a device, or
   // below `mount_point` while that is not mounted.
   virtual Status check_file_location(const std::string& /*path*/,

@@ -283,9 +283,10 @@ void BackupLink::begin_resync(const ReplicaStatus& status) {
   core_.record_event("resync", peer_,
                      fmt::format("from LSN {} to {}; its log ends at {}", base_lsn,
                                  get_committed_lsn(), format_position(status.position)));
-  // I15: a joiner that begins empty lacks no discard.
+  // I15: a full copy of the metadata is staged from empty, so it lacks no discard.
+  const bool begins_empty = base_lsn == 0 && core_.shard == metadata_shard;
   start_copy(BeginResync{base_lsn}, {.base_lsn = base_lsn,
-                                     .discard_lsn = base_lsn != 0 ? base_lsn : get_committed_lsn(),
+                                     .discard_lsn = begins_empty ? get_committed_lsn() : base_lsn,
                                      .stamp_lsn = base_lsn});
 }
 

@@ -123,7 +123,7 @@ class BackupLink {
   size_t in_sync_count_ = 0;  // Of all shards, at the last tick.
   TimePoint next_resync_time_;
   Duration resync_delay_{};  // Doubles with each resync that ends without progress.
-  Verification verification_ = Verification::none;  // Of this copy, before the peer drops its own.
+  Verification verification_ = Verification::none;  // Of this copy, before it replaces the peer's.
   TaskScope tasks_;
 };
 

@@ -199,7 +199,7 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
       core.staged_copy.emplace(store_, base_lsn == 0 ? full_mode : incremental);
       core.must_stage_in_memory = false;
     } else if (base_lsn == 0) {
-      store_.clear();
+      store_.drop_history();
     }
     store_.reserve_joiner_quota(0);  // The quota of the outdated copy backs no credit.
     resume_requests();
@@ -385,21 +385,27 @@ Status BackupSession::install_state(const ShardState& state) {
   return {};
 }
 
-// It completes even if the session ends. An empty shard is a prefix of the log too.
+// It completes even if the session ends.
 void BackupSession::replace_copy_from_memory(const ShardState& state) {
   is_suspended_ = true;
   core_.is_truncating = true;
-  store_.clear();
-  store_.wait_until_durable([this, &core = core_, state, lifetime = lifetime_.get_observer()] {
-    core.staged_copy->publish_blocks(state);
-    core.staged_copy.reset();
-    core.is_truncating = false;
-    core.schedule_update();
-    if (!lifetime.expired()) {
-      stream_when_durable();
-      resume_requests();
-    }
-  });
+  MemoryBlocks blocks = core_.staged_copy->take_memory_blocks();
+  core_.staged_copy.reset();
+  core_.tasks.spawn(
+      replace_through_file(core_.context, store_, state, std::move(blocks)),
+      [this, &core = core_, lifetime = lifetime_.get_observer()](const Status& status) {
+        core.is_truncating = false;
+        core.schedule_update();
+        if (lifetime.expired()) {
+          return;
+        }
+        if (!status) {
+          error_ = status.error();
+          return;
+        }
+        stream_when_durable();
+        resume_requests();
+      });
 }
 
 void BackupSession::stream_when_durable() {

@@ -1,4 +1,4 @@
-// Precedes the order that makes a joiner drop its copy of a shard.
+// Precedes a full copy, after which no log position proves the version of a joiner's block.
 #pragma once
 
 #include "target/replication/block_repairer.h"

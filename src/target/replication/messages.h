@@ -47,7 +47,8 @@ struct FetchBlocks {
 // The receiver has every committed record, and its log is a prefix of the primary's.
 struct ResumeStreaming {};
 
-// The receiver drops its records after `base_lsn`; with 0, its whole copy.
+// The receiver drops its records after `base_lsn`; with 0, its whole log. It keeps its blocks until
+// the copy replaces or discards them.
 struct BeginResync {
   Lsn base_lsn = 0;
 };

@@ -38,6 +38,15 @@ Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
     }
   });
   tick_timer_->start({});
+  if (shard == metadata_shard) {
+    core_.is_truncating = true;
+    core_.tasks.spawn(resume_replacement(context, store), [this](const Status& status) {
+      if (!status) {
+        log_warning("cannot resume the replacement of the metadata: {}", status.error().message);
+      }
+      core_.is_truncating = false;
+    });
+  }
 }
 
 Status Replica::start_listening() {

@@ -68,6 +68,7 @@ struct ReplicaCore {
   TimePoint resync_start_time;
   bool is_truncating = false;  // No role may start until a truncation or a clear completes.
   bool is_stopping = false;
+  TaskScope tasks;  // Those that outlive a session.
 };
 
 }  // namespace fencevol

@@ -53,7 +53,7 @@ ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, BacklogLi
 }
 
 bool ResyncSource::has_untracked_discards() const {
-  return cursor_.discard_lsn < core_.store.get_oldest_tracked_lsn();
+  return cursor_.discard_lsn == 0 || cursor_.discard_lsn < core_.store.get_oldest_tracked_lsn();
 }
 
 void ResyncSource::start_pass(Pass pass) {
@@ -344,7 +344,7 @@ void ResyncSource::send_blocks(CopyBlocks message, uint64_t& byte_count) {
                            core_.store.get_live_block_count());
   message.progress = sent_;
   // In the data pass, an extent's discard is forwarded before its next stamp.
-  if (pass_ == Pass::stamps && is_stamp_extent(message.blocks.extent)) {
+  if (pass_ != Pass::data && is_stamp_extent(message.blocks.extent)) {
     message.rewritten_extents = list_rewritten_extents(
         core_.store, message.blocks, [this](ExtentIndex extent) { return get_base_lsn(extent); });
   }

@@ -6,9 +6,9 @@
 // while it has no block that the source lacks (I18). Only committed data is sent, so the next
 // resync from the same base covers an interrupted one.
 //
-// If the store no longer tracks the discards, the first pass compares the joiner's list of mapped
-// blocks with its own. Between the two passes, a short one sends the stamps, so no data precedes
-// its stamp (I23).
+// If the store no longer tracks the discards, or the logs have no common base, the first pass
+// compares the joiner's list of mapped blocks with its own. Between the two passes, a short one
+// sends the stamps, so no data precedes its stamp (I23).
 //
 // The joiner keeps a ResyncCursor, from which a later session continues. If the joiner lags, the
 // same session does so, which ends the forwarding. The next passes send, of the extents that were

@@ -56,12 +56,6 @@ void StagedCopy::stage_blocks(const CopyBlocks& copy) {
 }
 
 void StagedCopy::publish_blocks(const ShardState& state) {
-  for (const auto& [block, data] : memory_blocks_) {
-    const auto [extent, mask] = BlockSet::make_single(block);
-    const BlockMask lost = data.empty() ? mask : BlockMask{};
-    store_.install_blocks({first_staging_extent + extent, mask}, {mask - lost, data}, lost,
-                          state.position.lsn);
-  }
   store_.publish_staged_blocks({state, mode_ != Mode::incremental, discarded_blocks_});
 }
 

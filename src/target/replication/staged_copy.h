@@ -3,14 +3,13 @@
 // Metadata blocks of different ages would contradict each other, so they are staged beside the old
 // copy, and replace it together with the state. An override thus always finds a prefix of the log.
 //
-// A store without room for both collects a full copy in memory, and drops the old one only once
-// that is complete.
+// A store without room for both collects a full copy in memory; see staging_file.h.
 #pragma once
 
 #include <map>
 
 #include "target/replication/messages.h"
-#include "target/store/shard_store.h"
+#include "target/replication/staging_file.h"
 
 namespace fencevol {
 
@@ -28,8 +27,9 @@ class StagedCopy {
   // Returns a superset of the staged blocks.
   std::vector<BlockSet> list_staged_blocks() const;
   void stage_blocks(const CopyBlocks& copy);
-  // If is_in_memory(), the store must be empty.
+  // Unless is_in_memory().
   void publish_blocks(const ShardState& state);
+  MemoryBlocks take_memory_blocks() { return std::move(memory_blocks_); }
 
   // A restart drops the staged blocks, so their cursor is not stored.
   std::optional<ResyncCursor> cursor;
@@ -44,7 +44,7 @@ class StagedCopy {
   uint64_t staged_block_count_ = 0;
   std::map<ExtentIndex, BlockMask> staged_blocks_;
   std::map<ExtentIndex, BlockMask> discarded_blocks_;  // Of the old copy.
-  std::map<BlockIndex, Bytes> memory_blocks_;          // Empty for a lost block.
+  MemoryBlocks memory_blocks_;
 };
 
 }  // namespace fencevol

@@ -45,6 +45,9 @@ struct CommitRecord {
 
 struct ClearShard {};
 
+// See ShardStore::drop_history().
+struct DropHistory {};
+
 // Removes the staging extents, and leaves no tombstones.
 struct DropStagedBlocks {};
 
@@ -77,7 +80,7 @@ struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
                ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks, ShardState,
-               ShardFlags, ReplaceCopy>
+               ShardFlags, ReplaceCopy, DropHistory>
       body;
 };
 

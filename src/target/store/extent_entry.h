@@ -46,6 +46,8 @@ class ExtentEntry {
 
   // Precedes the modifications of the record at `lsn`. Forgets changes that every replica has.
   void begin_change(Lsn lsn, Lsn change_floor);
+  // Dates every block to the first LSN of a log.
+  void drop_history() { base_lsn_ = max_lsn_ = std::min<Lsn>(max_lsn_, 1); }
   void map_block(uint32_t offset, StoredBlock block);
   void unmap_blocks(const BlockMask& mask);
   // The block is mapped. This is not a change.

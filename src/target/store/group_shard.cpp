@@ -38,7 +38,8 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
     if (const auto* state = std::get_if<ShardState>(&body); !state || !state->resync_cursor) {
       joiner_quota_.reset();
     }
-  } else if (std::holds_alternative<ClearEntry>(body)) {
+  } else if (std::holds_alternative<ClearEntry>(body) ||
+             std::holds_alternative<DropHistoryEntry>(body)) {
     --pending_state_count_;
   }
   contents_.apply_entry(std::move(body), std::move(blocks));

@@ -65,6 +65,7 @@ class GroupShard final : public ShardStore {
   void install_state(const ShardState& state) override { replace_state(state, state); }
   void publish_staged_blocks(const StagedPublication& publication) override;
   void clear() override { replace_state({}, ClearEntry{}); }
+  void drop_history() override { replace_state({}, DropHistoryEntry{}); }
   void wait_until_durable(Callback<> done) override { log_.wait_until_durable(std::move(done)); }
 
  private:

@@ -29,6 +29,9 @@ struct InstallEntry {
 
 struct ClearEntry {};
 
+// See ShardStore::drop_history().
+struct DropHistoryEntry {};
+
 // Takes effect only if the block is still at `corrupt_location` with the checksum of the new copy.
 // Format version 3 writes it only for a lost block.
 struct RepairEntry {
@@ -46,7 +49,7 @@ struct VersionRepairEntry {
 using LogEntryBody =
     std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1, ClearEntry,
                  RepairEntry, ShardStateVersion2, StagedPublicationVersion2, ShardState,
-                 StagedPublication, VersionRepairEntry>;
+                 StagedPublication, VersionRepairEntry, DropHistoryEntry>;
 
 struct LogEntry {
   ShardId shard{};

@@ -37,6 +37,7 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
         publish_staged_blocks(publication.convert_to_publication());
       },
       [&](const ClearEntry& /*entry*/) { perform_operation(ClearShard{}); },
+      [&](const DropHistoryEntry& /*entry*/) { perform_operation(DropHistory{}); },
       [&](const VersionRepairEntry& entry) {
         const std::optional<StoredBlock> stored = index_.find_block(entry.block);
         if (stored && stored->location != no_location &&
@@ -241,6 +242,13 @@ void ShardContents::drop_tombstone(ExtentIndex extent) {
   index_.replace_extent(extent, {});
 }
 
+void ShardContents::reset_log() {
+  truncate(0);
+  state_ = {};
+  change_floor_ = 0;
+  oldest_tracked_lsn_ = 0;
+}
+
 void ShardContents::apply_operation(const CheckpointOperation& operation) {
   const Overloaded visitor{
       [&](const MapBlock& map) { index_.map_block(map.block, map.stored, map.lsn, change_floor_); },
@@ -251,11 +259,12 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
       [&](const ReplaceCopy& copy) { index_.replace_copy(copy.block, copy.stored); },
       [&](const CommitRecord& commit) { state_.apply_record(commit.header); },
       [&](const ClearShard& /*clear*/) {
-        truncate(0);
+        reset_log();
         index_.clear();
-        state_ = {};
-        change_floor_ = 0;
-        oldest_tracked_lsn_ = 0;
+      },
+      [&](const DropHistory& /*drop*/) {
+        reset_log();
+        index_.drop_history();
       },
       [&](const DropStagedBlocks& /*drop*/) {
         for (const ExtentIndex extent : list_staging_extents()) {
@@ -290,6 +299,7 @@ void ShardContents::load_operation(const CheckpointOperation& operation) {
     if (const std::optional<ExtentIndex> extent = find_extent(operation)) {
       deferred_changes_.apply_extent_changes(*extent);
     } else if (std::holds_alternative<ClearShard>(operation.body) ||
+               std::holds_alternative<DropHistory>(operation.body) ||
                std::holds_alternative<DropStagedBlocks>(operation.body)) {
       deferred_changes_.apply_all_changes();
     }

@@ -68,6 +68,7 @@ class ShardContents {
   // Does not call `on_operation`.
   void drop_tombstone(ExtentIndex extent);
   // Applies an operation of the checkpoint stream without calling `on_operation`.
+  void reset_log();
   void apply_operation(const CheckpointOperation& operation);
   // The same, except that the index may reflect the operation only after finish_loading().
   void load_operation(const CheckpointOperation& operation);

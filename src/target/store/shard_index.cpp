@@ -117,6 +117,12 @@ void ShardIndex::clear() {
   tombstone_count_ = 0;
 }
 
+void ShardIndex::drop_history() {
+  for (const auto& [page_index, page] : pages_) {
+    std::ranges::for_each(page->entries, &ExtentEntry::drop_history);
+  }
+}
+
 ExtentEntry& ShardIndex::get_or_create_extent(ExtentIndex extent) {
   std::unique_ptr<Page>& page = pages_[extent / extents_per_page];
   if (!page) {

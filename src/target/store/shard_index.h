@@ -62,6 +62,8 @@ class ShardIndex {
   // Removes the extent's entry if `entry` is not present.
   void replace_extent(ExtentIndex extent, ExtentEntry entry);
   void clear();
+  // Calls ExtentEntry::drop_history() for every extent.
+  void drop_history();
 
  private:
   static constexpr ExtentIndex extents_per_page = 64;

@@ -114,7 +114,7 @@ class ShardStore {
   // Declares that every replica, in sync or not, has the records up to `lsn`.
   virtual void set_change_floor(Lsn lsn) = 0;
   // Discards up to this LSN may have been forgotten, so a replica whose base position is lower
-  // must clear() and copy from LSN 0. It rises at install_state(), and when the shard has too many
+  // must compare its mapped blocks. It rises at install_state(), and when the shard has too many
   // tombstones; check it again at the end of each listing.
   virtual Lsn get_oldest_tracked_lsn() const = 0;
   // Returns a superset of the extents that committed records after `lsn` changed. With `lsn` 0
@@ -140,6 +140,8 @@ class ShardStore {
   virtual void publish_staged_blocks(const StagedPublication& publication) = 0;
   // Drops every block and resets the state to that of a newly formatted shard.
   virtual void clear() = 0;
+  // The same, but keeps the blocks. They then count as changed by LSN 1, whichever log follows.
+  virtual void drop_history() = 0;
   // Calls `done` once everything passed to the store so far is durable.
   virtual void wait_until_durable(Callback<> done) = 0;
 };

@@ -54,6 +54,7 @@ class SimulatedDisk {
   // The following functions are for the other classes of the simulator.
 
   Status create_file(const std::string& path, uint64_t size);
+  void remove_file(const std::string& path) { files_.erase(path); }
   Result<std::unique_ptr<File>> open_file(SimulatedLoop& loop, const std::string& path);
   // Each write of `process` that is in flight is dropped, or becomes an unsynced write.
   void abort_operations(const SimulatedProcess& process);

@@ -40,6 +40,14 @@ Status SimulatedProcess::create_file(const std::string& path, uint64_t size) {
   return machine_.get_disk().create_file(path, size);
 }
 
+Status SimulatedProcess::remove_file(const std::string& path) {
+  if (!is_alive_) {
+    return make_error(ErrorCode::unavailable, "process {} has ended", name_);
+  }
+  machine_.get_disk().remove_file(path);
+  return {};
+}
+
 Result<std::unique_ptr<VolatileRegion>> SimulatedProcess::map_volatile_region(
     const std::string& path, size_t size) {
   mapped_paths_.insert(path);

@@ -21,6 +21,7 @@ class SimulatedProcess final : public Runtime {
   SimulatedLoop& get_main_loop() override { return *loops_.front(); }
   SimulatedLoop& create_loop(const std::string& thread_name) override;
   Status create_file(const std::string& path, uint64_t size) override;
+  Status remove_file(const std::string& path) override;
   Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                               size_t size) override;
   bool is_process_alive(const ProcessIdentity& process) const override;

@@ -119,6 +119,60 @@ TEST_F(ResyncSafety, SourceRepairsItsBlocksBeforeAFullCopy) {
   cluster_.verify_replicas();
 }
 
+// Both targets have saved half of the extents. Target 0 has a longer log, which is discarded.
+class ResyncAfterOverride : public ResyncSafety {
+ protected:
+  static constexpr uint64_t common_block_count = extent_count / 2 * blocks_per_extent;
+
+  void SetUp() override {
+    write_blocks(cluster_, 0, common_block_count);
+    cluster_.run_for(1s);
+    cluster_.kill_target(1);
+    ASSERT_TRUE(cluster_.wait_until([&] { return !is_in_sync(); }));
+    write_blocks(cluster_, common_block_count - 1, 2 * blocks_per_extent);
+    cluster_.get_machine(0).cut_power();
+    force_target(1);
+    get_service(cluster_).zero_blocks({1, BlockMask::make_single(0)});
+    wait_for_last_commit(cluster_);
+  }
+
+  void force_target(size_t target) {
+    cluster_.start_target(target);
+    cluster_.run_for(2s);
+    cluster_.get_oracle(0).allow_data_loss();
+    cluster_.get_oracle(data_shard).allow_data_loss();
+    cluster_.force_primary(target);
+  }
+
+  void interrupt_copy() {
+    get_link().bytes_per_second = mebibyte;
+    cluster_.start_target(0);
+    ASSERT_TRUE(cluster_.wait_until([&] { return get_report(0).resync_copied_bytes > mebibyte; }));
+    cluster_.get_machine(0).cut_power();
+    get_link() = {};
+  }
+};
+
+TEST_F(ResyncAfterOverride, JoinerKeepsTheCommonBlocksDuringTheCopy) {
+  interrupt_copy();
+  cluster_.get_machine(1).cut_power();
+  cluster_.start_target(0);
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_report(0).live_bytes, (common_block_count - 1) * block_size);
+}
+
+TEST_F(ResyncAfterOverride, JoinerKeepsNoBlockAndNoLsnOfTheDiscardedLog) {
+  interrupt_copy();
+  cluster_.start_target(0);
+  cluster_.verify_replicas();
+  cluster_.kill_target(1);
+  cluster_.kill_target(0);
+  cluster_.start_target(0);
+  const PrimaryLog& log = get_service(cluster_).get_log();
+  EXPECT_FALSE(log.has_changes_after(log.get_state().position.lsn));
+  cluster_.verify_blocks();
+}
+
 TEST_F(ResyncSafety, KeepsItsProgressWhenTheJoinerPauses) {
   expect_progress_despite([&] {
     cluster_.get_process(0).pause_process();

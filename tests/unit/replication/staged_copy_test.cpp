@@ -100,6 +100,37 @@ TEST_F(MetadataResync, AFullStoreKeepsTheOldCopyUntilItHasReceivedTheNewOne) {
   EXPECT_EQ(get_counter("replication.metadata_staged_in_memory"), staged_count + 1);
 }
 
+// The parameter is the time from the drop of the old copy to the power cut.
+class MetadataReplacement : public MetadataResync, public testing::WithParamInterface<Duration> {};
+
+TEST_P(MetadataReplacement, APowerCutInAFullStoreLeavesACompleteCopy) {
+  constexpr uint64_t block_count = 4 * blocks_per_extent;
+  write_metadata(block_count);
+  obtain_quota(cluster, data_shard, UINT32_MAX);
+  exclude_target(1);
+  write_metadata(block_count);
+  const uint64_t last_value = oracle.get_value(0, oracle.get_committed_lsn());
+  cluster.get_machine(1).get_disk().set_conditions({.min_latency = 120ms, .max_latency = 120ms});
+  cluster.start_target(1);
+  ASSERT_TRUE(cluster.wait_until([&] {
+    const std::vector<ReplicaStatistics> shards = cluster.collect_statistics(1);
+    return !shards.empty() && shards[0].report.revision != 0 &&
+           shards[0].report.committed_position.lsn == 0;
+  }));
+  cluster.run_for(GetParam());
+  cluster.get_machine(0).cut_power();
+  cluster.get_machine(1).cut_power();
+  cluster.get_machine(1).get_disk().set_conditions({});
+  cluster.start_target(1);
+  force_target(1);
+  cluster.verify_blocks();
+  const uint64_t value = oracle.get_value(0, oracle.get_committed_lsn());
+  EXPECT_TRUE(value == 1 || value == last_value) << value;
+  EXPECT_EQ(cluster.get_machine(1).get_disk().list_files().size(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, MetadataReplacement, testing::Values(0ms, 100ms, 200ms, 400ms, 800ms));
+
 TEST_F(MetadataResync, ACopyKeepsItsProgressWhenTheLinkBreaks) {
   exclude_target(1);
   write_metadata(4 * blocks_per_extent);

@@ -1,0 +1,24 @@
+// Replaces a joiner's metadata shard in a store that has no room for the old and the new copy.
+//
+// The new copy is saved in the data directory before the old one is dropped, and that file is
+// removed once the store has the new one. One of the copies is thus durable at every instant (I23).
+#pragma once
+
+#include <map>
+
+#include "runtime/loop/task.h"
+#include "runtime/node_context.h"
+#include "target/store/shard_store.h"
+
+namespace fencevol {
+
+using MemoryBlocks = std::map<BlockIndex, Bytes>;  // Empty for a lost block.
+
+// Returns once the new copy is durable in `store`. If it cannot be saved first, the old one stays.
+Task<Status> replace_through_file(NodeContext context, ShardStore& store, ShardState state,
+                                  MemoryBlocks blocks);
+
+// Completes a replacement that a crash has interrupted. Does not suspend if there is none.
+Task<Status> resume_replacement(NodeContext context, ShardStore& store);
+
+}  // namespace fencevol
