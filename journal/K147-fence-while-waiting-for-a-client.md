@@ -9,6 +9,6 @@ to a primary as progress, and had none while it waited for its client.
 
 **Fix.** That wait counts as progress. It ends when the request is complete, or when the client has stalled for 2 to 4 s.
 
-**Cost.** For as long as a client keeps sending such a request, its host counts as making progress on everything, unless it cannot reach a primary.
+[K204](K204-promise-waits-fence-host.md) has replaced this by a rule for every wait of a probe.
 
 **Test.** `test_host_is_not_fenced_while_an_open_waits_for_its_slow_client`.

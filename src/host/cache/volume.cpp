@@ -262,11 +262,9 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   // A delayed answer to a recall is excused only while the host waits for a primary that it can
   // reach.
-  std::shared_ptr<void> start_client_wait() override { return client_wait_token_; }
-
   Ping make_ping() override {
     bool has_recalls = false;
-    bool is_waiting = client_wait_token_.use_count() > 1;
+    bool is_waiting = false;
     bool is_stuck = false;
     for (const auto& shard : shards_) {
       has_recalls |= shard->get_locks().has_pending_recalls();
@@ -276,9 +274,10 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     }
     const Duration held_duration = lease_->get_held_duration(context_.loop.get_time());
     const bool has_pending_reply = has_recalls || unanswered_probe_count_ > 0;
+    // The answer to a probe waits only for primaries, and for clients with a timeout.
+    const bool is_moving = !has_recalls || is_waiting || has_recent_release();
     return {.is_established = held_duration >= context_.node.settings.fence_timeout,
-            .is_progressing =
-                !has_pending_reply || (!is_stuck && (is_waiting || has_recent_release()))};
+            .is_progressing = !has_pending_reply || (!is_stuck && is_moving)};
   }
 
   bool has_recent_release() const {
@@ -378,7 +377,6 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
   bool is_closed_ = false;
   bool is_evicting_locks_ = false;
   size_t unanswered_probe_count_ = 0;
-  const std::shared_ptr<void> client_wait_token_ = std::make_shared<char>();
   BlockCache cache_;
   FloodDetector flood_detector_;
   std::optional<DirtyBudget> budget_;

@@ -158,9 +158,6 @@ class Volume {
   virtual void probe_holders(const AdvisoryResource& resource, Callback<> done) = 0;
   // This host answers a probe once `handler` has called its second argument.
   virtual void set_probe_handler(Callback<const AdvisoryResource&, Callback<>> handler) = 0;
-  // While the result exists, the primaries are told that this host is making progress. The caller
-  // waits for a client's input, and fails that client's request if it stalls.
-  virtual std::shared_ptr<void> start_client_wait() = 0;
 };
 
 std::unique_ptr<Volume> create_volume(const NodeContext& context, HostIdentity identity,

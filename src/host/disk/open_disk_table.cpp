@@ -1,9 +1,23 @@
 #include "host/disk/open_disk_table.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/counters.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
+namespace {
+
+Callback<> combine_callbacks(std::vector<Callback<>> callbacks) {
+  return [callbacks = std::move(callbacks)]() mutable {
+    for (Callback<>& callback : callbacks) {
+      callback();
+    }
+  };
+}
+
+}  // namespace
 
 OpenDiskTable::Reference::Reference(OpenDiskTable& table, const DiskInfo& info)
     : table_(table),
@@ -30,33 +44,9 @@ Task<> OpenDiskTable::Reference::wait_for_open_lock() {
 }
 
 void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
-  const Countdown countdown(
-      disk_->clients.size() + 1,
-      [this, token = table_.volume_.start_client_wait(), done = std::move(done)]() mutable {
-        token.reset();
-        wait_for_submitted_modifications(std::move(done));
-      });
-  for (Client& client : disk_->clients) {
-    if (client.submission_barrier) {
-      client.submission_barrier(countdown);
-    } else {
-      countdown();
-    }
-  }
-  countdown();
-}
-
-// A client that is being killed can start further requests during the first wait. Once its
-// predicate has returned true it starts none, even from the input that its socket still holds.
-void OpenDiskTable::Reference::wait_for_submitted_modifications(Callback<> done) {
-  disk_->modifications.wait_for_modifications([disk = disk_, done = std::move(done)]() mutable {
-    for (Client& client : disk->clients) {
-      if (client.is_closed) {
-        client.is_closed();
-      }
-    }
-    disk->modifications.wait_for_modifications(std::move(done));
-  });
+  client_->modification_waiters.push_back(std::move(done));
+  table_.releasing_disks_.insert(disk_->info.id);
+  table_.scan_timer_->start_unless_pending(0s);
 }
 
 // The last release destroys the write group with its flush callbacks, so a release completes too.
@@ -115,12 +105,48 @@ void OpenDiskTable::wait_for_closed_clients(uint64_t disk_id, Callback<> done) {
 
 void OpenDiskTable::scan_clients() {
   for (auto& [disk_id, waiters] : std::exchange(scan_waiters_, {})) {
-    wait_for_releases(disk_id, [callbacks = std::move(waiters)]() mutable {
-      for (Callback<>& callback : callbacks) {
-        callback();
-      }
-    });
+    wait_for_releases(disk_id, combine_callbacks(std::move(waiters)));
   }
+  for (const uint64_t disk_id : std::exchange(releasing_disks_, {})) {
+    if (const auto disk = disks_.find(disk_id); disk != disks_.end()) {
+      wait_for_submissions(disk->second);
+    }
+  }
+}
+
+void OpenDiskTable::wait_for_submissions(OpenDisk& disk) {
+  std::vector<Callback<>> waiters;
+  for (Client& client : disk.clients) {
+    std::ranges::move(std::exchange(client.modification_waiters, {}), std::back_inserter(waiters));
+  }
+  if (waiters.empty()) {
+    return;
+  }
+  const Countdown countdown(disk.clients.size() + 1,
+                            [&disk, done = combine_callbacks(std::move(waiters))]() mutable {
+                              wait_for_submitted_modifications(disk, std::move(done));
+                            });
+  for (Client& client : disk.clients) {
+    if (client.submission_barrier) {
+      client.submission_barrier(countdown);
+    } else {
+      countdown();
+    }
+  }
+  countdown();
+}
+
+// A client that is being killed can start further requests during the first wait. Once its
+// predicate has returned true it starts none, even from the input that its socket still holds.
+void OpenDiskTable::wait_for_submitted_modifications(OpenDisk& disk, Callback<> done) {
+  disk.modifications.wait_for_modifications([&disk, done = std::move(done)]() mutable {
+    for (Client& client : disk.clients) {
+      if (client.is_closed) {
+        client.is_closed();
+      }
+    }
+    disk.modifications.wait_for_modifications(std::move(done));
+  });
 }
 
 void OpenDiskTable::wait_for_releases(uint64_t disk_id, Callback<> done) {

@@ -3,6 +3,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "host/disk/disk_io.h"
 #include "host/disk/modification_tracker.h"
@@ -14,6 +15,7 @@ class OpenDiskTable {
     Function<bool()> is_closed;                     // Null until the open has completed.
     Function<void(Callback<>)> submission_barrier;  // May be null.
     std::vector<Callback<>> release_waiters;
+    std::vector<Callback<>> modification_waiters;  // Until the next scan.
   };
 
   struct OpenDisk {
@@ -40,7 +42,7 @@ class OpenDiskTable {
     DiskWriteState& get_write_state() const { return disk_->write_state; }
     ModificationTracker& get_modifications() const { return disk_->modifications; }
     // Completes when the modifications that any client of this host has started have ended, and its
-    // disconnected clients can start no more.
+    // disconnected clients can start no more. The calls of one batch of events share a scan.
     void wait_for_modifications(Callback<> done);
     // As DiskHandle::set_submission_barrier().
     void set_submission_barrier(Function<void(Callback<>)> barrier) {
@@ -56,7 +58,6 @@ class OpenDiskTable {
     void release();
 
    private:
-    void wait_for_submitted_modifications(Callback<> done);
     void remove_client();
 
     OpenDiskTable& table_;
@@ -77,11 +78,14 @@ class OpenDiskTable {
  private:
   void scan_clients();
   void wait_for_releases(uint64_t disk_id, Callback<> done);
+  static void wait_for_submissions(OpenDisk& disk);
+  static void wait_for_submitted_modifications(OpenDisk& disk, Callback<> done);
 
   Volume& volume_;
   DiskIo& io_;
   std::map<uint64_t, OpenDisk> disks_;
   std::map<uint64_t, std::vector<Callback<>>> scan_waiters_;  // By disk id.
+  std::set<uint64_t> releasing_disks_;  // Their clients have modification_waiters.
   const std::unique_ptr<Timer> scan_timer_;
 };
 
