@@ -10,11 +10,19 @@ listing waited for them, and a host that is awaited is fenced after `fence_timeo
 **Fix.** A host releases a catalog page 20 to 40 ms after its last exclusive use, as it does a bitmap. Opens of
 unrelated disks no longer wait for it either.
 
-**Still open.** `disk info` of a disk that the paused host has opened or extended, and `check`, read headers and map
-blocks that it holds, and still get it fenced. So does a `disk create` in a page that it has read. A lock request that
-makes nobody awaited was considered and not built: the host's other requests queue behind it and would need to promote
-it, and `check` would take `idle_fence_timeout` after each crash.
+The same holds for shared locks of pages, for slot pools, freed headers and the superblock, which `disk create` or a new host needs.
 
-**Cost.** One write in place for each change of the catalog, and a fetch of the page at its next use.
+`disk info` and `check` read headers and map blocks that a host has good reason to keep. Their lock requests are *passive*: the holder is
+called back, but the primary does not report it as awaited. Another host's request for the block counts as before, and a host promotes
+its own passive request once an ordinary pin waits behind it. Reading without a lock was rejected, because it misses the mappings that
+only a journal holds.
 
-**Tests.** `UnreachableHost.AListingDoesNotWaitForTheCreatorOfADisk` fails without the fix. The tester's script passes.
+**Not changed.** A trim that frees an extent of a shared disk needs the map block's exclusive lock, as a first write does. It is a client's
+I/O that waits for that host, which is what `fence_timeout` is for.
+
+**Cost.** One write in place for each change of the catalog, and a fetch of the page at each open after 20 ms without one. After a host's crash,
+an inspection waits for up to `idle_fence_timeout`, and a `check` meanwhile keeps one catalog page from being changed. One new message. A lost
+catalog page is rebuilt from the headers, and no longer from a cache.
+
+**Tests.** `UnreachableHost.AListingDoesNotWaitForTheCreatorOfADisk`, `ACreationDoesNotWaitForItsPageOrItsFreeSlot`,
+`OnlyARequestBehindAnInspectionMakesItAwaited` and test_paused_host.py fail without the fixes.

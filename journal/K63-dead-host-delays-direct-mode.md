@@ -12,10 +12,10 @@ lock blocked, and the host's later shared pins queued behind that waiter.
 After the grant they queue again. The waiter may then have to wait for those that passed, so no recall takes the block
 before it has run; otherwise it could lose each grant.
 
-**Still open.** If the master recalls the shared lock too, as when two live hosts upgrade the same block, the host has
-nothing to pass with.
+When two live hosts upgrade the same block, the master recalls the shared lock of the second. Its passing pins then request
+that lock again, which the master grants past the blocked waiters.
 
-**Cost.** A recall can wait for the requests that have passed.
+**Cost.** A recall can wait for the requests that have passed. The second host fetches the map block again for each request until the fence.
 
 **Tests.** `UnreachableHost.AFirstWriteThatWaitsForItDelaysNoOtherRequest` fails without the fix.
-`APassedFirstWriteKeepsItsGrantUntilItRuns` covers the recall. In the tester's script the longest write took 21 ms.
+`APassedFirstWriteKeepsItsGrantUntilItRuns` covers the recall, and `FirstWritesOfTwoHostsDelayNoOtherRequest` the second host. In the tester's script the longest write took 21 ms.

@@ -29,13 +29,16 @@ or reserved since. When they cover an extent, it takes the map block's exclusive
 it is all zeros. So the memory only picks the moment, and another host's write in between is safe. Reading the extent
 after every small trim would need no memory, but would free what `NO_HOLE` has reserved.
 
-**Still open.** Trims of one extent on different hosts, or with a close of the disk in between, leave it mapped until
-one series covers it. If another host reserves a range that this one has trimmed, a trim of the rest of the extent ends
-that reservation.
+At first the memory also outlasted another host's `NO_HOLE`, whose reservation then ended. A remembered range now counts only
+while the host has released no lock of that extent, which any other host's request needs.
+
+**Still open.** Trims of one extent on different hosts, or with a close of the disk or another host's use of the extent in
+between, leave it mapped until one series covers it. An empty extent with a reservation and one without are stored alike, so a fix
+must record each reservation or each trim in the metadata, under a lock that the disk's hosts share. That was not built.
 
 **Cost.** One read of each such extent, and a lookup in each write.
 
-**Tests.** `SmallDiscards.*`, of which two fail without the fix.
+**Tests.** `SmallDiscards.*`, of which three fail without the fixes.
 
 ## A full volume was not reported
 

@@ -65,7 +65,14 @@ struct LockRequest {
   BlockSet blocks;
   LockMode mode{};
   bool allows_direct = false;
-  BlockMask read_blocks;  // If not empty, a ReadReply with the same `id` follows the grant.
+  BlockMask read_blocks;    // If not empty, a ReadReply with the same `id` follows the grant.
+  bool is_passive = false;  // I24: it calls holders back, but gets none of them fenced.
+};
+
+// The LockRequest with `id`, if it still waits, is no longer passive.
+struct PromoteLockRequest {
+  ExtentIndex extent = 0;
+  uint64_t id = 0;
 };
 
 struct LockGrant {
@@ -223,7 +230,7 @@ using HostMessageBody =
     std::variant<Hello, Ping, ReclaimLocks, ReclaimDone, LockRequest, LockRelease, ReadRequest,
                  WriteRequest, ZeroRequest, CreditRequest, CreditReturn, DirectRequest,
                  AdvisoryRequest, AdvisoryRelease, Probe, ProbeAnswer, MetadataSpaceRequest,
-                 ReclaimAdvisoryLocks>;
+                 ReclaimAdvisoryLocks, PromoteLockRequest>;
 
 // I4: every request carries both epochs.
 struct HostMessage {

@@ -130,6 +130,23 @@ def test_repair_rebuilds_a_lost_block_without_loss(cluster, kind, is_selected):
     delete_all_disks(cluster)
 
 
+def test_open_disk_stays_open_after_the_loss_of_its_header_and_catalog_page(cluster):
+    disk_id = get_victim_id(cluster)
+    with open_disk(cluster.hosts[1], "victim") as handle:
+        # The open by host-0 takes the header from the cache of host-1.
+        run_qemu_io(cluster.hosts[0], "victim", "read 0 4k")
+        cluster.hosts[0].restart_process()
+        corrupt_blocks(cluster.targets, store_damage.match_header(disk_id))
+        corrupt_blocks(cluster.targets, store_damage.match_catalog_page("victim"))
+        assert repair_metadata(cluster) == []
+        disks = json.loads(cluster.run_cli("disk", "list", "--json"))
+        (name,) = {disk["name"] for disk in disks} - {"other"}
+        assert "is open" in cluster.run_failing_cli("disk", "delete", name)
+        with pytest.raises(nbd.Error):
+            handle.pwrite(b"\7" * 4 * KIB, DATA_OFFSET)
+    run_qemu_io(cluster.hosts[0], name, f"read -P 1 {DATA_OFFSET} 64k")
+
+
 def test_lost_map_block_loses_only_its_range(cluster):
     corrupt_blocks(cluster.targets, IS_VICTIM_MAP)
     verify_other_disks(cluster)

@@ -10,7 +10,6 @@ import nbd
 import pytest
 
 from clients import connect_handle
-from harness import MIB
 from known_bug import expect_bug, report_bug_if, start_saved_write, wait_for_reply
 from network import Network
 from packet_filter import SERVER_NAMES, create_packet_filter, make_link_settings
@@ -81,21 +80,3 @@ def test_target_that_has_just_stopped_loses_the_arbitration(unstarted_cluster, p
         network.stop_proxies()
     is_late = min(delays_ns, default=0) > 10_000_000
     report_bug_if(is_late, f"target-1 was excluded delays_ns={delays_ns} after its peer stopped")
-
-
-@expect_bug("K63", is_deterministic=False)
-def test_dead_host_delays_no_overwrite_while_two_hosts_allocate(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=3, settings=["fence_timeout=30s"])
-    disk = cluster.create_disk(is_shared=True)
-    overwriter = connect_handle(cluster.hosts[0], disk)
-    overwriter.pwrite(b"data", 0, nbd.CMD_FLAG_FUA)
-    handles = [connect_handle(host, disk) for host in cluster.hosts]
-    for handle in handles:
-        handle.pread(4, MIB)  # The host keeps a shared lock of the map block.
-    cluster.hosts[2].kill_process()
-    for index in (1, 0):
-        start_saved_write(handles[index], (2 + index) * MIB)
-        time.sleep(0.5)
-    is_answered = wait_for_reply(overwriter, start_saved_write(overwriter), timeout=5)
-    report_bug_if(not is_answered, "an overwrite waits for the fence of a host that never used it")

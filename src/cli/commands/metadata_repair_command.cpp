@@ -47,17 +47,14 @@ Task<Status> send_repair_request(EventLoop& loop, std::string name, std::string 
   co_return add_error_context(name, response.map([&report](const RepairReport& value) {
     std::ranges::copy(value.actions, std::back_inserter(report.actions));
     std::ranges::copy(value.zeroed_data, std::back_inserter(report.zeroed_data));
+    std::ranges::copy(value.open_disk_ids, std::back_inserter(report.open_disk_ids));
   }));
 }
 
-// A host's cache can hold the last intact copy of a block, which the rebuild would discard.
-Task<Status> rewrite_cached_blocks(AdminContext context, const View& view, Duration timeout,
-                                   RepairReport& report) {
-  const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
-  if (!blocks || blocks->empty()) {
-    co_return blocks ? Status{} : forward_error(blocks);
-  }
-  RepairMetadataRequest request = make_repair_request(*blocks);
+Task<Status> send_cache_requests(AdminContext context, const View& view,
+                                 std::vector<DamagedBlock> blocks, Duration timeout,
+                                 RepairReport& report) {
+  RepairMetadataRequest request = make_repair_request(blocks);
   request.options.is_cache_only = true;
   std::vector<Task<Status>> calls;
   for (const HostEntry& host : view.hosts) {
@@ -67,6 +64,16 @@ Task<Status> rewrite_cached_blocks(AdminContext context, const View& view, Durat
     }
   }
   co_return co_await run_concurrently(std::move(calls));
+}
+
+// A host's cache can hold the last intact copy of a block, which the rebuild would discard.
+Task<Status> rewrite_cached_blocks(AdminContext context, const View& view, Duration timeout,
+                                   RepairReport& report) {
+  const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
+  if (!blocks || blocks->empty()) {
+    co_return blocks ? Status{} : forward_error(blocks);
+  }
+  co_return co_await send_cache_requests(context, view, *blocks, timeout, report);
 }
 
 // Returns when no fence waits for an unavailable block.
@@ -145,6 +152,16 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
   if (status = check_blocks_are_available(*blocks); !status && !options.allows_degraded) {
     co_return status;
   }
+  // A disk whose header is damaged cannot be opened, so the hosts' answers stay complete.
+  RepairReport answers;
+  const auto is_header = [](const DamagedBlock& damaged) {
+    return get_block_kind(damaged.block) == BlockKind::header;
+  };
+  if (std::ranges::any_of(*blocks, is_header)) {
+    if (status = co_await send_cache_requests(context, view, {}, timeout, answers); !status) {
+      co_return status;
+    }
+  }
   const Result<const NodeConfig*> host = co_await find_ready_host(context);
   if (!host) {
     co_return forward_error(host);
@@ -152,6 +169,7 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
   RepairMetadataRequest request = make_repair_request(*blocks);
   request.options.zeroed_disks = options.zeroed_disks;
   request.options.allows_degraded = options.allows_degraded;
+  request.options.open_disk_ids = std::move(answers.open_disk_ids);
   co_return co_await send_repair_request(context.loop, (*host)->name, (*host)->address, request,
                                          timeout, report);
 }

@@ -165,9 +165,10 @@ void ShardClient::execute_direct(ExtentIndex extent, ByteRange range, DirectOper
                            });
 }
 
-void ShardClient::pin_block(BlockIndex block, LockMode mode, Callback<Result<CachedBlock*>> done) {
+void ShardClient::pin_block(BlockIndex block, LockMode mode, bool is_passive,
+                            Callback<Result<CachedBlock*>> done) {
   const BlockSet blocks = BlockSet::make_single(block);
-  const PinRequest request{blocks, mode, false, loader_.get_missing_blocks(blocks)};
+  const PinRequest request{blocks, mode, false, loader_.get_missing_blocks(blocks), is_passive};
   locks_.pin(request, [this, block, request, done = std::move(done)](PinResult result) mutable {
     loader_.load_and_pin_blocks(
         request.blocks, {result.read_id, request.read_blocks},

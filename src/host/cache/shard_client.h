@@ -39,7 +39,8 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
                       Callback<Result<Bytes>> done);
 
   // Both pin the lock and the cached block.
-  void pin_block(BlockIndex block, LockMode mode, Callback<Result<CachedBlock*>> done);
+  void pin_block(BlockIndex block, LockMode mode, bool is_passive,
+                 Callback<Result<CachedBlock*>> done);
   CachedBlock* try_pin_block(BlockIndex block, LockMode mode);
   void unpin_block(BlockIndex block, LockMode mode);
   void mark_dirty(BlockIndex block, GroupWrites& group);

@@ -181,10 +181,11 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
         .execute_direct(extent.extent, range, std::move(operation), std::move(done));
   }
 
-  void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done) override {
+  void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done,
+                 bool is_passive) override {
     get_shard(metadata_shard)
         .pin_block(
-            block, mode,
+            block, mode, is_passive,
             [this, mode, done = std::move(done)](const Result<CachedBlock*>& pinned) mutable {
               done(pinned.map([&](CachedBlock* cached) { return make_pin(*cached, mode); }));
             });
@@ -205,6 +206,10 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   bool try_release_lock(ExtentAddress extent, const BlockMask& blocks) override {
     return get_shard(extent.shard).get_locks().try_release_lock({extent.extent, blocks});
+  }
+
+  uint64_t get_lock_generation(ExtentAddress extent, const BlockMask& blocks) override {
+    return get_shard(extent.shard).get_locks().get_lock_generation({extent.extent, blocks});
   }
 
   AdvisoryLockId acquire_advisory_lock(const AdvisoryLock& lock, bool wait,

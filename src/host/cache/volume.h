@@ -132,8 +132,9 @@ class Volume {
                               Callback<Result<Bytes>> done) = 0;
 
   // The metadata shard. A block that was never written is all zeros, and the primary replaces
-  // one that has no intact copy by an image that says so.
-  virtual void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done) = 0;
+  // one that has no intact copy by an image that says so. See LockRequest for `is_passive`.
+  virtual void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done,
+                         bool is_passive = false) = 0;
   // Returns an empty pin unless pin_block() would complete at once.
   virtual BlockPin try_pin_block(BlockIndex block, LockMode mode) = 0;
   // Sends the dirty `blocks` at once, as one atomic write. They belong to a group with a journal,
@@ -146,6 +147,9 @@ class Volume {
   // Any shard. Starts to release the lock on `blocks` as after a callback. Returns false, and does
   // nothing, while a request for one of them awaits its grant.
   virtual bool try_release_lock(ExtentAddress extent, const BlockMask& blocks) = 0;
+  // Returns zero unless the host has the exclusive lock on `blocks`. If two calls for an extent
+  // return the same other value, no other host has modified the first call's blocks in between.
+  virtual uint64_t get_lock_generation(ExtentAddress extent, const BlockMask& blocks) = 0;
 
   // Advisory locks, granted in FIFO order. `done` receives false only if `wait` is false and the
   // lock is taken; it never runs inside the call. Otherwise the caller must release the identifier,

@@ -307,6 +307,8 @@ Task<Result<JournalPosition>> Catalog::erase_entry(BlockIndex block, uint64_t di
   transaction.write_value(pool->pin, pool->value);
   transaction.write_value(page->pin, page->value);
   transaction.write_value(header->pin, free_header);
+  // I24: the host that reuses the slot must not wait for this one.
+  store_.schedule_lock_release(get_header_block(disk_id));
   co_return transaction.finish();
 }
 

@@ -76,6 +76,11 @@ Task<Result<std::optional<CatalogRepair::UsedSlot>>> CatalogRepair::read_slot(ui
   if (block.state == BlockState::lost) {
     // Each reuse of the slot took a record of the shard's log, so this generation is new.
     used.header.id = block.version / versions_per_lsn * disk_slot_count + slot;
+    // P8: a client uses the slot's map blocks, and only its id keeps the slot from being reused.
+    if (const auto open = std::ranges::find(open_disk_ids_, slot, get_disk_slot);
+        open != open_disk_ids_.end()) {
+      used.header = {.id = *open, .is_in_use = true};
+    }
   }
   co_return used;
 }

@@ -12,11 +12,12 @@ namespace fencevol {
 class CatalogRepair {
  public:
   // It fails with ErrorCode::busy if it meets a damaged block that is not among `damaged_blocks`.
-  CatalogRepair(MetadataStore& store, Catalog& catalog, std::span<const BlockIndex> damaged_blocks,
+  CatalogRepair(MetadataStore& store, Catalog& catalog, const RepairOptions& options,
                 RepairReport& report)
       : store_(store),
         catalog_(catalog),
-        damaged_blocks_(damaged_blocks.begin(), damaged_blocks.end()),
+        damaged_blocks_(options.damaged_blocks.begin(), options.damaged_blocks.end()),
+        open_disk_ids_(options.open_disk_ids),
         report_(report) {}
 
   // Afterwards, every page is intact and every disk is in the catalog.
@@ -32,7 +33,8 @@ class CatalogRepair {
   struct UsedSlot {
     uint32_t slot = 0;
     BlockState state{};
-    DiskHeader header;  // Has a new id, and is not in use, if the block is lost.
+    // If the block is lost: has a new id, and is not in use, unless the slot's disk is open.
+    DiskHeader header;
     CatalogEntry entry_copy;
   };
 
@@ -57,6 +59,7 @@ class CatalogRepair {
   MetadataStore& store_;
   Catalog& catalog_;
   std::set<BlockIndex> damaged_blocks_;  // Those that are not frozen yet.
+  std::vector<uint64_t> open_disk_ids_;
   std::map<BlockIndex, uint64_t> frozen_versions_;
   RepairReport& report_;
   std::vector<uint64_t> rebuilt_disk_ids_;

@@ -215,8 +215,10 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
   const Status status = co_await task;
   extent->pin.unpin();
   if (status && extent->address && !allocate && !disk.is_truncating) {
-    disk.discarded_ranges.add_range(offset, offset + length);
-    if (disk.discarded_ranges.contains_extent(offset / extent_size)) {
+    const uint64_t generation =
+        volume_.get_lock_generation(*extent->address, BlockMask::make_covering(begin, length));
+    disk.discarded_ranges.add_range(offset, offset + length, generation);
+    if (disk.discarded_ranges.contains_extent(offset / extent_size, generation)) {
       co_await map_.free_discarded_extent(disk, offset / extent_size);
     }
   }

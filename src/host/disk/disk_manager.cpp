@@ -17,6 +17,18 @@ DiskInfo get_disk_info(const CatalogEntry& entry) {
   return {entry.id, entry.name, entry.size};
 }
 
+// The readers of the commands that change nothing, on a passive store.
+struct Inspection {
+  MetadataStore store;
+  ExtentAllocator& allocator;
+  Catalog catalog{store};
+  ExtentStamps stamps{store};
+  Reservations reservations{store, stamps};
+  ExtentMap map{store, allocator};
+  ForeignData foreign_data{store, stamps, catalog, map};
+  ClientSummaryStore summaries{store};
+};
+
 class DiskManagerImpl final : public DiskManager {
  public:
   DiskManagerImpl(const NodeContext& context, Volume& volume)
@@ -111,7 +123,7 @@ class DiskManagerImpl final : public DiskManager {
       done(RepairReport{});  // It caches nothing yet, and its start may wait for this repair.
       return;
     }
-    start_request(repair_.run_repair(std::move(options)), std::move(done));
+    start_request(run_repair(std::move(options)), std::move(done));
   }
 
   void locate_extents(std::vector<ExtentAddress> extents,
@@ -212,7 +224,7 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   Task<Result<std::vector<DiskInfo>>> list_disks() {
-    const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+    const Result<std::vector<CatalogEntry>> entries = co_await inspection_.catalog.list_entries();
     if (!entries) {
       co_return forward_error(entries);
     }
@@ -231,16 +243,26 @@ class DiskManagerImpl final : public DiskManager {
     if (const Status status = co_await foreign_data_.recover_volume(); !status) {
       co_return forward_error(status);
     }
-    Result<DiskCheckReport> report =
-        co_await check_disk_metadata(store_, catalog_, reservations_, std::move(cancellation));
+    Result<DiskCheckReport> report = co_await check_disk_metadata(
+        inspection_.store, inspection_.catalog, inspection_.reservations, std::move(cancellation));
     if (!report) {
       co_return report;
     }
-    const Result<std::vector<std::string>> problems = co_await foreign_data_.list_problems();
+    const Result<std::vector<std::string>> problems =
+        co_await inspection_.foreign_data.list_problems();
     if (!problems) {
       co_return forward_error(problems);
     }
     report->problems.insert(report->problems.end(), problems->begin(), problems->end());
+    co_return report;
+  }
+
+  Task<Result<RepairReport>> run_repair(RepairOptions options) {
+    Result<RepairReport> report = co_await repair_.run_repair(options);
+    if (report && options.is_cache_only) {
+      std::ranges::transform(open_disks_.list_disks(), std::back_inserter(report->open_disk_ids),
+                             &DiskInfo::id);
+    }
     co_return report;
   }
 
@@ -267,16 +289,16 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   Task<Result<DiskDescription>> describe_disk(std::string name) {
-    const Result<DiskInfo> disk = co_await find_disk(std::move(name));
+    const Result<CatalogEntry> disk = co_await inspection_.catalog.find_entry(std::move(name));
     if (!disk) {
       co_return forward_error(disk);
     }
     const Result<uint64_t> allocated_size =
-        co_await map_.count_allocated_bytes(disk->id, disk->size);
+        co_await inspection_.map.count_allocated_bytes(disk->id, disk->size);
     if (!allocated_size) {
       co_return forward_error(allocated_size);
     }
-    const auto reserving_hosts = co_await summaries_.list_reserving_hosts(disk->id);
+    const auto reserving_hosts = co_await inspection_.summaries.list_reserving_hosts(disk->id);
     if (!reserving_hosts) {
       co_return forward_error(reserving_hosts);
     }
@@ -285,10 +307,10 @@ class DiskManagerImpl final : public DiskManager {
                            &ReservingHost::name);
     // Read last: it fails if the map blocks may have belonged to the slot's next disk.
     const Result<DiskHeader> last_header = co_await store_.run_with_transient_lock(
-        get_header_block(disk->id), catalog_.read_header(disk->id));
+        get_header_block(disk->id), inspection_.catalog.read_header(disk->id));
     co_return last_header.map([&](const DiskHeader& header) {
       const HostEntry* host = volume_.get_view().find_host(header.writer.host);
-      return DiskDescription{*disk, header.writer.policy, *allocated_size,
+      return DiskDescription{get_disk_info(*disk), header.writer.policy, *allocated_size,
                              header.writer.open_number != 0 && host != nullptr ? host->name : "",
                              suspended_hosts};
     });
@@ -350,6 +372,7 @@ class DiskManagerImpl final : public DiskManager {
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
                          foreign_data_, summaries_, maintenance_,  writers_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
+  Inspection inspection_{store_.make_passive_store(), allocator_};
 
   std::optional<Status> open_status_;
   bool is_shutting_down_ = false;

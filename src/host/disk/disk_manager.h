@@ -174,11 +174,14 @@ struct RepairOptions {
   std::vector<std::string> zeroed_disks;  // The lost data of these disks becomes zeros.
   // A data shard's copy of a stamp block counts as lost if it is unavailable.
   bool allows_degraded = false;
+  // Those of every host. A disk whose id is lost keeps it if it is open.
+  std::vector<uint64_t> open_disk_ids;
 };
 
 struct RepairReport {
   std::vector<std::string> actions;
   std::vector<LostData> zeroed_data;
+  std::vector<uint64_t> open_disk_ids;  // Of this host, for RepairOptions::is_cache_only.
 };
 
 struct ExtentLocation {

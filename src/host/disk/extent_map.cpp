@@ -189,14 +189,19 @@ Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_exte
       co_await store_.get_journal().start_transaction(get_free_transaction_size(1));
   Result<BlockPin> pin = co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
                                                           LockMode::exclusive);
-  if (!pin || !disk.discarded_ranges.contains_extent(disk_extent)) {
+  if (!pin) {
     co_return;
   }
-  disk.discarded_ranges.remove_range(disk_extent * extent_size, (disk_extent + 1) * extent_size);
   const Result<MapEntry> entry = read_map_entry(*pin, disk_extent);
   if (!entry || *entry == 0 || is_entry_lost(*entry)) {
     co_return;
   }
+  const uint64_t generation =
+      volume_.get_lock_generation(geometry_.get_address(*entry - 1), BlockMask::make_full());
+  if (!disk.discarded_ranges.contains_extent(disk_extent, generation)) {
+    co_return;
+  }
+  disk.discarded_ranges.remove_range(disk_extent * extent_size, (disk_extent + 1) * extent_size);
   // P6: no host can write to the extent between this read and its unmapping.
   Bytes data(extent_size);
   const Status status = co_await await_callback<Status>([&](auto done) {

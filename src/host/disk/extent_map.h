@@ -60,7 +60,7 @@ class ExtentMap {
   Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent);
   // Zeroes and frees the mapped extents in [begin, end).
   Task<Status> free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end);
-  // Frees the extent if `disk.discarded_ranges` covers it, unless another host has written to it.
+  // Frees the extent if `disk.discarded_ranges` still covers it, and it reads as zeros.
   Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
   // As DiskHandle::get_allocation().
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t disk_id, uint64_t offset,

@@ -65,7 +65,7 @@ Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options) {
       return rewrite_cached_block(options.damaged_blocks[index], report);
     });
   } else {
-    Task<Status> rebuild = rebuild_metadata(options.damaged_blocks, report);
+    Task<Status> rebuild = rebuild_metadata(options, report);
     if (options.allows_degraded) {
       rebuild = stamps_.run_degraded_repair(std::move(rebuild));
     }
@@ -111,11 +111,11 @@ Task<Status> MetadataRepair::rewrite_cached_block(BlockIndex block, RepairReport
 }
 
 // The creation lock of all buckets also excludes other repairs.
-Task<Status> MetadataRepair::rebuild_metadata(const std::vector<BlockIndex>& damaged_blocks,
-                                              RepairReport& report) {
+Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options, RepairReport& report) {
+  const std::vector<BlockIndex>& damaged_blocks = options.damaged_blocks;
   AdvisoryLockGuard lock;
   co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
-  CatalogRepair catalog_repair(store_, catalog_, damaged_blocks, report);
+  CatalogRepair catalog_repair(store_, catalog_, options, report);
   std::vector<BlockIndex> map_blocks;
   Status status = co_await catalog_repair.repair_pages();
   // The recovery can need the whole catalog.

@@ -28,8 +28,7 @@ class MetadataRepair {
 
  private:
   Task<Status> rewrite_cached_block(BlockIndex block, RepairReport& report);
-  Task<Status> rebuild_metadata(const std::vector<BlockIndex>& damaged_blocks,
-                                RepairReport& report);
+  Task<Status> rebuild_metadata(const RepairOptions& options, RepairReport& report);
   // Rewrites a mirrored block that is intact. Otherwise adds a map block to `map_blocks`, leaves
   // others to CatalogRepair, and resets the rest.
   Task<Status> prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,

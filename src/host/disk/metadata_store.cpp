@@ -42,7 +42,7 @@ Task<Status> MetadataStore::open(const bool& is_cancelled) {
     co_return make_error(ErrorCode::invalid_argument, "data shard count is {}, expected 1 to {}",
                          shard_count, max_data_shard_count);
   }
-  if (Status status = co_await journal_.open(); !status) {
+  if (Status status = co_await journal_->open(); !status) {
     co_return status;
   }
   Result<Status> status = co_await open_superblock();
@@ -69,7 +69,7 @@ VolumeSuperblock MetadataStore::make_superblock() const {
 Task<Result<Status>> MetadataStore::open_superblock() {
   for (const LockMode mode : {LockMode::shared, LockMode::exclusive}) {
     Transaction transaction =
-        co_await journal_.start_transaction(get_transaction_size(1, sizeof(VolumeSuperblock)));
+        co_await journal_->start_transaction(get_transaction_size(1, sizeof(VolumeSuperblock)));
     Result<Pinned<VolumeSuperblock>> pinned =
         co_await pin_value<VolumeSuperblock>(superblock_index, mode);
     if (!pinned) {
@@ -123,12 +123,14 @@ Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) co
 
 // The image of a lost block does not stay cached, because a target can return with an intact copy.
 Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode) {
-  Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode);
+  Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode, is_passive_);
   if (pin && get_block_state(pin->get_bytes()) == BlockState::lost) {
-    transient_locks_.release_lock(block);
-  } else if (mode == LockMode::exclusive && get_block_kind(block) == BlockKind::catalog_page) {
-    // I24: every listing reads the page, and would have this host fenced during a short pause.
-    transient_locks_.schedule_release(block);
+    transient_locks_->release_lock(block);
+  } else if (const BlockKind kind = get_block_kind(block); kind == BlockKind::catalog_page ||
+                                                           kind == BlockKind::slot_pool ||
+                                                           kind == BlockKind::superblock) {
+    // I24: commands for unrelated disks would have this host fenced during a short pause.
+    transient_locks_->schedule_release(block);
   }
   co_return pin;
 }
@@ -144,8 +146,8 @@ Task<Result<BlockPin>> MetadataStore::pin_intact_block(BlockIndex block, LockMod
 Task<Result<BlockPin>> MetadataStore::freeze_damaged_block(BlockIndex block) {
   Result<BlockPin> pin = co_await pin_block(block, LockMode::exclusive);
   if (pin && is_block_damaged(pin->get_bytes())) {
-    journal_.replace_block(*pin, get_block_payload(pin->get_bytes()),
-                           get_block_state(pin->get_bytes()));
+    journal_->replace_block(*pin, get_block_payload(pin->get_bytes()),
+                            get_block_state(pin->get_bytes()));
   }
   co_return pin;
 }
@@ -161,12 +163,12 @@ Status MetadataStore::check_is_intact(const BlockPin& pin) {
 Task<Result<Pinned<GroupBitmap>>> MetadataStore::pin_bitmap(GroupIndex group, LockMode mode) {
   const BlockIndex block = get_bitmap_block(group);
   // Before the wait too, because the lock is also granted if this task is cancelled.
-  const bool is_first_use = transient_locks_.schedule_release(block);
+  const bool is_first_use = transient_locks_->schedule_release(block);
   auto bitmap = co_await pin_value<GroupBitmap>(block, mode);
   if (is_first_use && mode == LockMode::shared && bitmap && bitmap->value.is_full()) {
-    transient_locks_.cancel_release(block);
+    transient_locks_->cancel_release(block);
   } else {
-    transient_locks_.schedule_release(block);
+    transient_locks_->schedule_release(block);
   }
   co_return bitmap;
 }

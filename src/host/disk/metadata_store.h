@@ -58,8 +58,15 @@ class MetadataStore {
   MetadataStore(const NodeContext& context, Volume& volume)
       : context_(context),
         volume_(volume),
-        journal_(context, volume),
-        transient_locks_(context.loop, volume) {}
+        journal_(std::make_shared<Journal>(context, volume)),
+        transient_locks_(std::make_shared<TransientLocks>(context.loop, volume)) {}
+
+  // I24: returns the same store for an inspection, whose waits for locks get no host fenced.
+  MetadataStore make_passive_store() const {
+    MetadataStore store = *this;
+    store.is_passive_ = true;
+    return store;
+  }
 
   // Opens the journal, verifies or initializes the superblock, and registers this host in it.
   // Waits while the superblock is unavailable, unless `is_cancelled` becomes true.
@@ -67,8 +74,8 @@ class MetadataStore {
 
   const NodeContext& get_context() const { return context_; }
   Volume& get_volume() const { return volume_; }
-  Journal& get_journal() { return journal_; }
-  const Journal& get_journal() const { return journal_; }
+  Journal& get_journal() { return *journal_; }
+  const Journal& get_journal() const { return *journal_; }
   VolumeGeometry get_geometry() const;
 
   // The block may be damaged; see is_block_damaged(). Every read can fail; see is_unavailable().
@@ -119,7 +126,7 @@ class MetadataStore {
   // As Journal::replace_block().
   template <class Value>
   void replace_value(BlockPin& pin, const Value& value) {
-    journal_.replace_block(pin, encode(value));
+    journal_->replace_block(pin, encode(value));
   }
 
   // Returns a copy, which may be out of date as soon as the caller suspends.
@@ -140,7 +147,7 @@ class MetadataStore {
     const bool was_cached = static_cast<bool>(volume_.try_pin_block(block, LockMode::shared));
     Result<Value> result = co_await task;
     if (!was_cached) {
-      transient_locks_.release_lock(block);
+      transient_locks_->release_lock(block);
     }
     co_return result;
   }
@@ -154,7 +161,7 @@ class MetadataStore {
   // The lock is released soon after the last use. A shared lock on a full bitmap stays cached,
   // because each search of a nearly full volume would otherwise fetch all of them.
   Task<Result<Pinned<GroupBitmap>>> pin_bitmap(GroupIndex group, LockMode mode);
-  void schedule_lock_release(BlockIndex block) { transient_locks_.schedule_release(block); }
+  void schedule_lock_release(BlockIndex block) { transient_locks_->schedule_release(block); }
 
   // I18: fails with ErrorCode::no_space if the exclusively pinned block was never written and the
   // stores have no space for it.
@@ -184,8 +191,9 @@ class MetadataStore {
 
   NodeContext context_;
   Volume& volume_;
-  Journal journal_;
-  TransientLocks transient_locks_;
+  std::shared_ptr<Journal> journal_;
+  std::shared_ptr<TransientLocks> transient_locks_;
+  bool is_passive_ = false;
 };
 
 }  // namespace fencevol

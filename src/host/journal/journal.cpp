@@ -305,12 +305,13 @@ void Journal::record_checkpoint(JournalPosition position, uint64_t transaction_c
   schedule_checkpoint();
 }
 
-Task<Result<BlockPin>> pin_metadata_block(Volume& volume, BlockIndex block, LockMode mode) {
+Task<Result<BlockPin>> pin_metadata_block(Volume& volume, BlockIndex block, LockMode mode,
+                                          bool is_passive) {
   if (BlockPin pin = volume.try_pin_block(block, mode)) {
     co_return pin;
   }
   co_return co_await await_callback<Result<BlockPin>>(
-      [&](auto done) { volume.pin_block(block, mode, std::move(done)); });
+      [&](auto done) { volume.pin_block(block, mode, std::move(done), is_passive); });
 }
 
 }  // namespace fencevol

@@ -138,6 +138,7 @@ class Journal {
 };
 
 // Awaitable form of Volume::pin_block().
-Task<Result<BlockPin>> pin_metadata_block(Volume& volume, BlockIndex block, LockMode mode);
+Task<Result<BlockPin>> pin_metadata_block(Volume& volume, BlockIndex block, LockMode mode,
+                                          bool is_passive = false);
 
 }  // namespace fencevol

@@ -59,10 +59,14 @@ void LockClient::pin(const PinRequest& request, Callback<PinResult> done) {
   if (!extent) {
     extent = std::make_unique<Extent>();
     extent->index = request.blocks.extent;
+    extent->generation = ++last_generation_;
   }
   Activity& activity = get_activity(*extent);
   Waiter& waiter = activity.waiters.emplace_back(Waiter{request, std::move(done)});
-  if (!activity.awaited.get_conflicting(request.mode).intersects(request.blocks.mask)) {
+  if (!request.is_passive) {
+    promote_requests(activity, request.blocks.mask);
+  }
+  if (!is_queued(activity, activity.awaited, request.blocks.mask, request.mode)) {
     request_lock(*extent, waiter);
   }
   activity.awaited.add_blocks(request.blocks.mask, request.mode);
@@ -218,6 +222,12 @@ bool LockClient::try_release_lock(const BlockSet& blocks) {
   return true;
 }
 
+uint64_t LockClient::get_lock_generation(const BlockSet& blocks) const {
+  const Extent* extent = find_extent(blocks.extent);
+  return extent != nullptr && extent->rights.exclusive.contains(blocks.mask) ? extent->generation
+                                                                             : 0;
+}
+
 LockClient::Extent* LockClient::find_extent(ExtentIndex index) const {
   const auto found = extents_.find(index);
   return found == extents_.end() ? nullptr : found->second.get();
@@ -305,9 +315,8 @@ bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
   LockRights awaited;
   for (auto waiter = activity.waiters.begin(); waiter != activity.waiters.end(); ++waiter) {
     const PinRequest& request = waiter->request;
-    const bool is_first = !awaited.get_conflicting(request.mode).intersects(request.blocks.mask);
-    const bool is_ready = !is_queued(activity, awaited, request.blocks.mask, request.mode) &&
-                          is_pinnable(extent, request.blocks, request.mode);
+    const bool is_first = !is_queued(activity, awaited, request.blocks.mask, request.mode);
+    const bool is_ready = is_first && is_pinnable(extent, request.blocks, request.mode);
     if (is_ready || (request.allows_direct && is_direct(request.blocks))) {
       PinResult result{.is_direct = !is_ready};
       if (is_ready) {
@@ -336,7 +345,9 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
   Activity& activity = *extent.activity;
   const PinRequest& needed = waiter.request;
   const auto covers_waiter = [&](const LockRequest& request) {
-    return request.mode >= needed.mode && request.blocks.mask.contains(needed.blocks.mask);
+    const BlockMask passed = request.mode > needed.mode ? activity.overdue_upgrades : BlockMask{};
+    return request.mode >= needed.mode &&
+           (request.blocks.mask - passed).contains(needed.blocks.mask);
   };
   if ((activity.pinned.get_conflicting(needed.mode) | activity.recalled.get_readable())
           .intersects(needed.blocks.mask) ||
@@ -346,13 +357,28 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
   }
   waiter.request_id = delegate_.allocate_request_id();
   ++request_count_;
-  sender_.send_message(activity.requests.emplace_back(LockRequest{
-      waiter.request_id, needed.blocks, needed.mode, needed.allows_direct, needed.read_blocks}));
-  // Such a waiter leaves the queue only with its pin, and awaits no data with the grant.
-  if (!needed.allows_direct && needed.read_blocks.is_empty() &&
-      needed.blocks.mask.count_blocks() == 1 && extent.rights.shared.contains(needed.blocks.mask)) {
+  const bool is_passive =
+      needed.is_passive && std::ranges::all_of(activity.waiters, [&](const Waiter& other) {
+        return other.request.is_passive ||
+               !other.request.blocks.mask.intersects(needed.blocks.mask);
+      });
+  sender_.send_message(activity.requests.emplace_back(LockRequest{waiter.request_id, needed.blocks,
+                                                                  needed.mode, needed.allows_direct,
+                                                                  needed.read_blocks, is_passive}));
+  // Such a waiter leaves the queue only with its pin.
+  if (needed.mode == LockMode::exclusive && !needed.allows_direct &&
+      needed.blocks.mask.count_blocks() == 1 &&
+      (!options_.has_widened_grants || extent.rights.shared.contains(needed.blocks.mask))) {
     upgrades_.push_back({loop_.get_time() + upgrade_timeout, extent.index, waiter.request_id});
     upgrade_timer_->start_unless_pending(upgrade_timeout);
+  }
+}
+
+void LockClient::promote_requests(Activity& activity, const BlockMask& blocks) {
+  for (LockRequest& request : activity.requests) {
+    if (request.blocks.mask.intersects(blocks) && std::exchange(request.is_passive, false)) {
+      sender_.send_message(PromoteLockRequest{request.blocks.extent, request.id});
+    }
   }
 }
 
@@ -424,6 +450,7 @@ void LockClient::release_recalled_rights(Extent& extent) {
   const LockRights released = activity.recalled & LockRights{blocks, blocks};
   delegate_.drop_blocks({extent.index, blocks - still_readable});
   extent.rights = extent.rights - released;
+  extent.generation = ++last_generation_;
   activity.recalled = activity.recalled - released;
   recalled_extent_count_ -= activity.recalled.is_empty() ? 1 : 0;
   last_release_time_ = loop_.get_time();

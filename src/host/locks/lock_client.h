@@ -5,7 +5,7 @@
 // or the host evicts them.
 //
 // Shared pins pass a waiter whose upgrade is overdue, because it may await the fence of a dead
-// host.
+// host. They request the shared right themselves if the host lacks it.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -25,7 +25,8 @@ struct PinRequest {
   BlockSet blocks;
   LockMode mode{};
   bool allows_direct = false;
-  BlockMask read_blocks;  // The blocks whose data a grant should carry.
+  BlockMask read_blocks;    // The blocks whose data a grant should carry.
+  bool is_passive = false;  // As LockRequest::is_passive, while no other kind of pin waits with it.
 };
 
 struct PinResult {
@@ -89,6 +90,8 @@ class LockClient {
   void evict_locks(size_t count, uint64_t mark);
   // As Volume::try_release_lock().
   bool try_release_lock(const BlockSet& blocks);
+  // As Volume::get_lock_generation().
+  uint64_t get_lock_generation(const BlockSet& blocks) const;
   // Excludes the locks that are being evicted.
   size_t get_lock_count() const { return recency_.size(); }
   // Includes the allocator's header and each lock's share of the hash table.
@@ -130,10 +133,11 @@ class LockClient {
     LockRights rights;
     TimePoint grant_time;
     uint64_t last_use = 0;
+    uint64_t generation = 0;  // Changes with each release.
     std::unique_ptr<Activity> activity;
   };
 
-  // An exclusive request for one block on which the host has the shared right.
+  // An exclusive request for one block of metadata, or on which the host has the shared right.
   struct Upgrade {
     TimePoint deadline;
     ExtentIndex extent = 0;
@@ -154,6 +158,7 @@ class LockClient {
   void process_extent(ExtentIndex index, uint64_t granted_id = 0);
   bool run_first_ready_waiter(Extent& extent, uint64_t granted_id);
   void request_lock(Extent& extent, Waiter& waiter);
+  void promote_requests(Activity& activity, const BlockMask& blocks);
   void mark_overdue_upgrades();
   void add_recall(Extent& extent, const LockRights& rights);
   void start_hold(Extent& extent);
@@ -171,6 +176,7 @@ class LockClient {
   std::vector<std::unique_ptr<Activity>> activity_pool_;
   std::vector<ExtentIndex> scheduled_extents_;
   uint64_t use_count_ = 0;
+  uint64_t last_generation_ = 0;
   size_t request_count_ = 0;
   size_t recalled_extent_count_ = 0;
   TimePoint last_release_time_;

@@ -49,6 +49,14 @@ void LockMaster::request_lock(HostId host, const LockRequest& request) {
   enqueue_waiter({host, request, nullptr});
 }
 
+void LockMaster::promote_request(HostId host, const PromoteLockRequest& promotion) {
+  if (const auto found = queues_.find(promotion.extent); found != queues_.end()) {
+    for (Waiter& waiter : found->second.waiters) {
+      waiter.request.is_passive &= waiter.host != host || waiter.request.id != promotion.id;
+    }
+  }
+}
+
 void LockMaster::request_direct(HostId host, const BlockSet& blocks, LockMode mode,
                                 Function<bool()> execute) {
   sampler_.record_direct_operation(blocks);
@@ -116,7 +124,9 @@ void LockMaster::for_each_blocker(BlockerVisitor visit) const {
     }
     std::map<HostId, BlockMask> requested_blocks;
     for (const Waiter& waiter : queue.waiters) {
-      requested_blocks[waiter.host] |= waiter.request.blocks.mask;
+      if (!waiter.request.is_passive) {
+        requested_blocks[waiter.host] |= waiter.request.blocks.mask;
+      }
     }
     for (const PendingRecall& recall : queue.recalls) {
       for (const auto& [host, blocks] : requested_blocks) {
@@ -190,8 +200,9 @@ void LockMaster::process_queue(ExtentIndex extent) {
       queue.shared_blocks |= request.blocks.mask;
     }
     if (is_first) {
-      waiter->recall_time = std::min(waiter->recall_time, loop_.get_time());
       recall_conflicting_rights(*waiter, queue);
+      // After the callbacks, so that none of their send times exceeds it.
+      waiter->recall_time = std::min(waiter->recall_time, loop_.get_time());
     } else if (request.mode == LockMode::shared && !queue.recalls.empty()) {
       slow_holder_timer_->start_unless_pending(slow_holder_timeout);
     }

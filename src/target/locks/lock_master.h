@@ -44,6 +44,7 @@ class LockMaster {
   void set_suspended(bool is_suspended);
 
   void request_lock(HostId host, const LockRequest& request);
+  void promote_request(HostId host, const PromoteLockRequest& promotion);
   // Calls `execute` once no host, `host` included, holds a right that conflicts with `mode`. If it
   // returns false it keeps its position in the queue, and is called again after retry_extent().
   void request_direct(HostId host, const BlockSet& blocks, LockMode mode, Function<bool()> execute);

@@ -300,6 +300,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
             },
             [&](const ReclaimDone& reclaim) { finish_reclaim(host, reclaim); },
             [&](const LockRequest& request) { status = request_lock(host, request); },
+            [&](const PromoteLockRequest& promotion) { locks_.promote_request(host, promotion); },
             [&](const LockRelease& release) { locks_.release_lock(host, release.lock); },
             [&](const ReadRequest& request) { status = cached_io_.handle_read(host, request); },
             [&](WriteRequest& request) {

@@ -58,5 +58,15 @@ TEST_F(SmallDiscards, KeepARangeThatWasReservedInBetween) {
   EXPECT_EQ(count_mapped_extents(), 4);
 }
 
+TEST_F(SmallDiscards, KeepARangeThatAnotherHostHasReservedInBetween) {
+  discard_range(0, half_size);
+  ASSERT_TRUE(cluster.zero_range(cluster.open_disk(1, "a"), block_size, block_size, false));
+  cluster.read_bytes(disk, 0, half_size);
+  discard_range(half_size, half_size);
+  EXPECT_EQ(count_mapped_extents(), 4);
+  discard_range(0, half_size);
+  EXPECT_EQ(count_mapped_extents(), 3);
+}
+
 }  // namespace
 }  // namespace fencevol

@@ -38,6 +38,57 @@ TEST_F(UnreachableHost, AListingDoesNotWaitForTheCreatorOfADisk) {
   EXPECT_EQ((**disks)->size(), 2);
 }
 
+TEST_F(UnreachableHost, ACreationDoesNotWaitForItsPageOrItsFreeSlot) {
+  ASSERT_TRUE(cluster.create_disks(1, {"a"}, gibibyte));
+  ASSERT_TRUE(cluster.delete_disk(0, "a"));
+  cluster.list_disks(0);
+  cluster.simulator.run_for(100ms);
+  cluster.crash_host(0);
+  EXPECT_TRUE(succeeds_soon(start_operation([&](auto done) {
+    cluster.get_manager(1).create_disks({"b"}, gibibyte, DiskPolicy::shared, done);
+  })));
+}
+
+TEST_F(UnreachableHost, OnlyARequestBehindAnInspectionMakesItAwaited) {
+  DiskHandle& disk = cluster.create_and_open_disk(1, "a", gibibyte);
+  ASSERT_TRUE(cluster.write_extents(cluster.open_disk(0, "a"), 0, 1, 1));
+  cluster.simulator.run_for(3s);
+  cluster.crash_host(0);
+  const auto description = start_operation<Result<DiskDescription>>(
+      [&](auto done) { cluster.get_manager(1).describe_disk("a", done); });
+  const auto report = start_operation<Result<DiskCheckReport>>(
+      [&](auto done) { cluster.get_manager(2).check_metadata(done); });
+  cluster.simulator.run_for(3s);
+  EXPECT_FALSE(description->has_value() || report->has_value());
+  EXPECT_TRUE(cluster.logs[0]->report.awaited_hosts.empty());
+
+  Bytes output(block_size);
+  const auto read = start_operation([&](auto done) { disk.read(0, output, done); });
+  cluster.simulator.run_for(200ms);
+  EXPECT_EQ(cluster.logs[0]->report.awaited_hosts.size(), 1);
+  cluster.fence_host(0);
+  EXPECT_TRUE(succeeds_soon(read) && succeeds_soon(description) && succeeds_soon(report));
+}
+
+TEST_F(UnreachableHost, FirstWritesOfTwoHostsDelayNoOtherRequest) {
+  DiskHandle& disk = cluster.create_and_open_disk(1, "a", gibibyte);
+  DiskHandle& other = cluster.open_disk(2, "a");
+  ASSERT_TRUE(cluster.write_extents(disk, 0, 2, 1));
+  cluster.read_bytes(cluster.open_disk(0, "a"), 5 * extent_size, block_size);
+  cluster.read_bytes(other, 5 * extent_size, block_size);
+  cluster.crash_host(0);
+
+  const auto first_write = start_write(other, 2 * extent_size);
+  cluster.simulator.run_for(50ms);
+  const auto second_write = start_write(disk, 3 * extent_size);
+  cluster.simulator.run_for(5ms);
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(succeeds_soon(start_write(disk, 0)));
+  }
+  cluster.fence_host(0);
+  EXPECT_TRUE(succeeds_soon(first_write) && succeeds_soon(second_write));
+}
+
 TEST_F(UnreachableHost, AFirstWriteThatWaitsForItDelaysNoOtherRequest) {
   DiskHandle& disk = cluster.create_and_open_disk(1, "a", gibibyte);
   ASSERT_TRUE(cluster.write_extents(disk, 0, 2, 1));

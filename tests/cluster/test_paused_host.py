@@ -1,0 +1,35 @@
+"""Commands that change none of its disks do not get a paused host fenced."""
+
+import contextlib
+import subprocess
+import time
+
+from clients import open_disk
+from harness import FENCEVOL, MIB
+
+PAUSE_DURATION = 4  # Well above fence_timeout.
+
+
+def test_commands_do_not_get_a_paused_host_fenced(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["idle_fence_timeout=10min"])
+    host, disk = cluster.hosts[1], cluster.create_disk()
+    commands = [["disk", "info", disk], ["disk", "list"], ["check"]]
+    with open_disk(host, disk) as handle, contextlib.ExitStack() as stack:
+        handle.pwrite(b"data", 0)
+        handle.flush()
+        host.pause_process()
+        processes = [
+            stack.enter_context(
+                subprocess.Popen(
+                    [FENCEVOL, "--config", cluster.config_path, *command], stdout=subprocess.DEVNULL
+                )
+            )
+            for command in commands
+        ]
+        time.sleep(PAUSE_DURATION)
+        host.resume_process()
+        assert [process.wait() for process in processes] == [0] * len(commands)
+        assert cluster.list_events("fencing") == []
+        handle.pwrite(b"more", MIB)
+        handle.flush()
