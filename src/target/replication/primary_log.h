@@ -46,6 +46,9 @@ class PrimaryLog {
   virtual uint64_t get_quota() const = 0;
   // An estimate of what a raise could obtain beyond the quota and the live blocks.
   virtual uint64_t get_unassigned_block_count() const = 0;
+  // Whether credit, uncommitted writes and headroom of the data shards hold much of the store. That
+  // space is then about to be freed or filled, so a refused quota does not show a full store.
+  virtual bool has_unsettled_space() const = 0;
   // Changes the quota toward `block_count`, and then calls ShardService::on_quota_answer(). Does
   // nothing while paused, or while an earlier request is unanswered.
   virtual void request_quota(uint64_t block_count) = 0;

@@ -3,6 +3,7 @@
 // A lowering is one record. A raise is two: the first reserves the space in every store, and the
 // second grants as much of it as the stores had left when they acknowledged the first. Of two
 // shards that compete for the same space, each store thus shows the earlier one to the later one.
+#include <numeric>
 #include <set>
 
 #include "base/counters.h"
@@ -70,6 +71,13 @@ uint64_t Primary::get_joiner_capacity_deficit() const {
 // The service derives headroom and credit from this, which must not keep a joiner out.
 uint64_t Primary::get_unassigned_block_count() const {
   return subtract_saturating(get_obtainable_block_count(), get_joiner_capacity_deficit());
+}
+
+// In a full store, each shard can keep a part of the space for one waiting write.
+bool Primary::has_unsettled_space() const {
+  const auto& quotas = core_.conditions.unused_quotas;
+  return std::accumulate(quotas.begin() + 1, quotas.end(), uint64_t{0}) >
+         quotas.size() * blocks_per_extent;
 }
 
 bool Primary::has_space_for(const WriteBlocks& write) const {

@@ -309,6 +309,11 @@ void Replica::publish_report() {
       core_.shard,
       !core_.view || (core_.is_self_in_sync() && core_.get_disk_state() == DiskState::stale));
   core_.conditions.live_block_counts[to_integer(core_.shard)] = core_.store.get_live_block_count();
+  core_.conditions.unused_quotas[to_integer(core_.shard)] =
+      core_.view && core_.is_self_in_sync()
+          ? subtract_saturating(core_.store.get_committed_state().quota.granted_count,
+                                core_.store.get_live_block_count())
+          : 0;
   const ShardState& state = core_.store.get_appended_state();
   const uint64_t data_block_count =
       core_.store.get_live_block_count() - core_.store.get_stamp_block_count();

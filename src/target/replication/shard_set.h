@@ -32,7 +32,10 @@ class ShardSet {
 
 struct ShardConditions {
   explicit ShardConditions(size_t shard_count)
-      : stale(shard_count, true), lagging(shard_count, false), live_block_counts(shard_count) {}
+      : stale(shard_count, true),
+        lagging(shard_count, false),
+        live_block_counts(shard_count),
+        unused_quotas(shard_count) {}
 
   uint64_t count_live_data_blocks() const {
     return std::accumulate(live_block_counts.begin() + 1, live_block_counts.end(), uint64_t{0});
@@ -45,6 +48,8 @@ struct ShardConditions {
   // The sources of resyncs that take turns (backlog_limiter.h).
   ShardSet lagging;
   std::vector<std::atomic<uint64_t>> live_block_counts;  // At each shard's last report.
+  // Likewise: the quota beyond the live blocks, or 0 unless this target is in sync.
+  std::vector<std::atomic<uint64_t>> unused_quotas;
 };
 
 }  // namespace fencevol

@@ -33,7 +33,7 @@ class SpaceAccount {
   // Calls `done`, never inside the call: with true once `block_count` is free, and with false if
   // the store is full.
   void wait_for_space(HostId host, uint64_t block_count, Callback<bool> done);
-  // Counts the calls of rebalance_quota() that followed a refused quota.
+  // Counts the calls of rebalance_quota() that followed a refused quota of a full store.
   uint64_t get_refusal_count() const { return refusal_count_; }
   // Whether a write of at most `block_count` has failed, with all its refusals after the
   // get_refusal_count() of `start_count`. A write that has waited behind it needs none of its own.
