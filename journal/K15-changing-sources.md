@@ -8,7 +8,13 @@
   - The import reads its source a second time, a device after dropping its page cache, and compares digests. Both digests use the keyed checksum with a random key.
   - The export commits a read barrier before and after its reads, and compares the header's `grant_revision`. So that this works for shared disks, the first write after a barrier
     or a change of the policy now commits a grant there too. The second read stays, for changes without a write.
-- **Limit.** An import still misses a change that is undone between its reads, without a new modification time. A foreign device offers nothing else to observe.
-- **Cost.** An import reads its source twice. An export fails after any write, also one of unchanged data. A shared disk's first write after an export or a `disk set` costs one commit
+  - An import missed a change that was undone between its reads. It now compares the change time, which cannot be set back, after writing out the file's dirty pages, so that
+    the next store to a mapping changes it. On tmpfs no store does, so the import fails if the file is or was open for writing; a read lease and inotify tell. For a device it
+    compares the kernel's counts of written and discarded sectors.
+- **Limit.** No fix is possible for a device that is written behind this kernel, by another machine or through a loop device's file. Take a source that holds the torn image all
+  the time, and one that changes and changes back in step with the reads: every read and every counter gives the same result, and the first must be imported. Further reads only
+  make it less likely. On tmpfs, a user other than the owner or root is not told of a writer that stays. `tests/known_bugs/test_foreign_writers.py` is an expected failure.
+- **Cost.** An import reads its source twice, and fails after a `chmod` or rename of it, or for an idle writer on tmpfs. An export fails after any write, also one of unchanged data. A shared disk's first write after an export or a `disk set` costs one commit
   on each host. No stored format changes.
-- **Tests.** `test_import_notices_a_change_without_a_new_modification_time` and `test_export_notices_a_change_that_is_undone` in `tests/cluster/test_transfer_faults.py`.
+- **Tests.** `test_import_notices_a_change_without_a_new_modification_time` and `test_export_notices_a_change_that_is_undone` in `tests/cluster/test_transfer_faults.py`;
+  `tests/cluster/test_undone_changes.py`.

@@ -56,13 +56,17 @@ Result<SourceImage> SourceImage::open_image(const std::string& path) {
       !(S_ISREG(attributes.st_mode) || S_ISBLK(attributes.st_mode))) {
     return make_file_type_error(path);
   }
+  Result<WriteDetector> detector = WriteDetector::start_detector(*file, path);
+  if (!detector) {
+    return forward_error(detector);
+  }
   return get_file_size(*file, path).map([&](uint64_t size) {
     SourceImage image;
     image.path_ = path;
     image.file_ = std::move(*file);
     image.size_ = size;
     image.is_device_ = S_ISBLK(attributes.st_mode);
-    image.modification_time_ = attributes.st_mtim;
+    image.write_detector_ = std::move(*detector);
     return image;
   });
 }
@@ -103,15 +107,7 @@ Status SourceImage::drop_device_cache() const {
 }
 
 Status SourceImage::check_unchanged() const {
-  struct stat attributes {};
-  if (::fstat(file_.get(), &attributes) != 0) {
-    return make_system_error("cannot read the attributes of", path_);
-  }
-  if (attributes.st_mtim.tv_sec != modification_time_.tv_sec ||
-      attributes.st_mtim.tv_nsec != modification_time_.tv_nsec) {
-    return make_error(ErrorCode::busy, "the file changed during the import; stop its writer first");
-  }
-  return {};
+  return write_detector_.check_unchanged(file_, path_);
 }
 
 DestinationImage::~DestinationImage() {

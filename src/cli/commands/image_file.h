@@ -1,11 +1,11 @@
 // Raw disk images in files and block devices. All calls block.
 #pragma once
 
-#include <ctime>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/posix.h"
+#include "cli/commands/write_detector.h"
 
 namespace fencevol {
 
@@ -28,8 +28,7 @@ class SourceImage {
   Result<Bytes> read_range(ImageRange range) const;
   // Makes later reads of a device reach its storage, which another machine may have written.
   Status drop_device_cache() const;
-  // Fails if the modification time has changed since open_image(). Writes through a mapping or
-  // through another path to a device do not change it.
+  // Fails if a WriteDetector has seen a write since open_image().
   Status check_unchanged() const;
 
  private:
@@ -37,7 +36,7 @@ class SourceImage {
   FileDescriptor file_;
   uint64_t size_ = 0;
   bool is_device_ = false;
-  timespec modification_time_{};
+  WriteDetector write_detector_;
 };
 
 // A file is written under a temporary name, which commit() renames and destruction removes.

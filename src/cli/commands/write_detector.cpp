@@ -1,0 +1,121 @@
+#include "cli/commands/write_detector.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <poll.h>
+#include <sys/inotify.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/time.h"
+
+namespace fencevol {
+namespace {
+
+// Exceeds the resolution of the kernel's file times.
+constexpr Duration timestamp_delay = 20ms;
+
+// Among the fields of /sys/dev/block/MAJOR:MINOR/stat.
+constexpr size_t written_sectors_index = 6;
+constexpr size_t discarded_sectors_index = 13;
+
+bool is_memory_file(const FileDescriptor& file) {
+  struct stat attributes {};
+  struct statfs file_system {};
+  return ::fstat(file.get(), &attributes) == 0 && S_ISREG(attributes.st_mode) &&
+         ::fstatfs(file.get(), &file_system) == 0 &&
+         (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC ||
+          file_system.f_type == HUGETLBFS_MAGIC);
+}
+
+// The kernel refuses a read lease while the file is open for writing. It tells only the file's
+// owner and root. The signal for a broken lease is one that is ignored by default.
+bool has_writer(const FileDescriptor& file) {
+  if (::fcntl(file.get(), F_SETSIG, SIGURG) != 0 || ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) {
+    return errno == EAGAIN;
+  }
+  ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  return false;
+}
+
+// Read-only file systems have no fdatasync().
+Status write_dirty_pages(const FileDescriptor& file, const std::string& path) {
+  if (::fdatasync(file.get()) != 0 && errno != EINVAL && errno != EROFS) {
+    return make_system_error("cannot write the dirty pages of", path);
+  }
+  return {};
+}
+
+}  // namespace
+
+// A store to a mapping changes the file's times only if the page is clean.
+Result<WriteDetector> WriteDetector::start_detector(const FileDescriptor& file,
+                                                    const std::string& path) {
+  WriteDetector detector;
+  if (is_memory_file(file)) {
+    detector.close_events_ = FileDescriptor(::inotify_init1(IN_CLOEXEC));
+    if (!detector.close_events_ ||
+        ::inotify_add_watch(detector.close_events_.get(), path.c_str(), IN_CLOSE_WRITE) < 0) {
+      return make_system_error("cannot watch", path);
+    }
+  }
+  return read_counters(file, path)
+      .and_then([&](const Counters& counters) {
+        detector.counters_ = counters;
+        std::this_thread::sleep_for(timestamp_delay);
+        return write_dirty_pages(file, path);
+      })
+      .map([&] { return std::move(detector); });
+}
+
+Status WriteDetector::check_unchanged(const FileDescriptor& file, const std::string& path) const {
+  const Result<Counters> counters = read_counters(file, path);
+  if (!counters) {
+    return forward_error(counters);
+  }
+  if (*counters != counters_) {
+    return make_error(ErrorCode::busy, "the file changed during the import; stop its writer first");
+  }
+  pollfd events{close_events_.get(), POLLIN};
+  if (close_events_ && (has_writer(file) || ::poll(&events, 1, 0) != 0)) {
+    return make_error(ErrorCode::busy,
+                      "the file is in memory and was open for writing, so it may have changed "
+                      "during the import; stop its writer first");
+  }
+  return {};
+}
+
+// Unlike the modification time, the time of the last change cannot be set back. That of a device's
+// node is changed by udev.
+Result<WriteDetector::Counters> WriteDetector::read_counters(const FileDescriptor& file,
+                                                             const std::string& path) {
+  struct stat attributes {};
+  if (::fstat(file.get(), &attributes) != 0) {
+    return make_system_error("cannot read the attributes of", path);
+  }
+  if (!S_ISBLK(attributes.st_mode)) {
+    return Counters{attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec};
+  }
+  if (const Status status = write_dirty_pages(file, path); !status) {
+    return forward_error(status);
+  }
+  Counters counters{attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec};
+  const Result<std::string> text = read_text_file(fmt::format(
+      "/sys/dev/block/{}:{}/stat", major(attributes.st_rdev), minor(attributes.st_rdev)));
+  const std::vector<std::string> fields = absl::StrSplit(text.value_or(""), ' ', absl::SkipEmpty());
+  if (fields.size() > discarded_sectors_index &&
+      !(absl::SimpleAtoi(fields[written_sectors_index], &counters[2]) &&
+        absl::SimpleAtoi(fields[discarded_sectors_index], &counters[3]))) {
+    return make_error(ErrorCode::io_error, "the statistics of {} have an unknown format", path);
+  }
+  return counters;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,81 @@
+"""The source of an import changes, and changes back before the import reads it again."""
+
+import contextlib
+import mmap
+import os
+import signal
+import stat
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import MIB, wait_until
+from loop_device import attach_loop_device
+from test_transfer_faults import make_traced_command
+
+
+def import_with_undone_change(cluster, source, write_byte):
+    """Returns the errors of an import whose passes each see an old first and a new last byte."""
+    log_path = cluster.scratch_directory / "strace.log"
+    log_path.touch()
+    options = ["-P", source, "--trace=pread64", "--inject=pread64:signal=SIGSTOP", "-o", log_path]
+    command = [*make_traced_command(cluster, *options), "disk", "import", "--raw", "vm", source]
+
+    def count_stops():
+        """Only the first thread reads the source, so the log starts with its id."""
+        lines = log_path.read_text().splitlines()
+        stops = [line for line in lines if "stopped by SIGSTOP" in line]
+        return sum(line.split()[0] == lines[0].split()[0] for line in stops)
+
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, process_group=0) as tracer:
+        stop_count = 0
+        while True:
+            wait_until(
+                lambda: count_stops() > stop_count or tracer.poll() is not None, "a read has ended"
+            )
+            if tracer.returncode is not None:
+                break
+            stop_count += 1
+            # The first byte is never older than the last one.
+            if stop_count % 2 == 1:
+                write_byte(0, 2)
+                write_byte(2 * MIB - 1, 2)
+            else:
+                write_byte(2 * MIB - 1, 1)
+                write_byte(0, 1)
+            os.killpg(tracer.pid, signal.SIGCONT)
+        assert stop_count == 4, log_path.read_text()
+        return tracer.stderr.read()
+
+
+@pytest.mark.parametrize("parent", ["/var/tmp", "/dev/shm"])
+def test_import_notices_stores_to_a_lasting_mapping(cluster, parent):
+    with tempfile.NamedTemporaryFile(dir=parent) as file:
+        path = Path(file.name)
+        path.write_bytes(b"\1" * 2 * MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            # Only the first store to each page changes the modification time.
+            mapping[0] = mapping[-1] = 1
+            assert "changed" in import_with_undone_change(cluster, path, mapping.__setitem__)
+
+
+@pytest.mark.parametrize("is_device", [False, True])
+def test_import_notices_a_writer_that_comes_and_goes(cluster, is_device):
+    with contextlib.ExitStack() as stack:
+        path = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))) / "image"
+        path.write_bytes(b"\1" * 2 * MIB)
+        source = stack.enter_context(attach_loop_device(path)) if is_device else path
+        if is_device:
+            # Writes through another node leave the times of the first unchanged.
+            path = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp"))) / "node"
+            os.mknod(path, stat.S_IFBLK | 0o600, source.stat().st_rdev)
+
+        def write_byte(offset, value):
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 2 * MIB) as mapping:
+                # After this read, the store to a file in memory causes no page fault.
+                assert mapping[offset] != value
+                mapping[offset] = value
+
+        assert "changed" in import_with_undone_change(cluster, source, write_byte)
