@@ -12,4 +12,7 @@ ClientHello at 128 KiB, 1,024 handshakes still take up to about 220 MiB.
 
 **Test.** `NetworkTest.AllChannelsShareTheLimitOfPendingHandshakes`.
 
-**What remains.** A thread that gets no CPU closes its oldest handshakes late. On an overloaded machine the script once saw 3,781 of them, with 664 MiB.
+**Busy threads.** A thread without CPU closed its oldest handshakes late, and its queue of new sockets did not count. On an overloaded machine the
+script once saw 3,781 of them, with 664 MiB. A socket now counts from its preamble on. While 32 evicted handshakes are still open, a new connection is closed
+instead, unless its channel has no other. The cost is that a valid peer may have to connect again during such a flood. The test is
+`NetworkTest.StalledThreadNeitherAccumulatesHandshakesNorBlocksAnotherChannel`.

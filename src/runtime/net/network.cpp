@@ -14,6 +14,7 @@ namespace fencevol {
 namespace {
 
 constexpr Duration rejection_log_interval = 1s;
+constexpr size_t max_evicted_handshake_count = 32;
 
 tl::unexpected<Error> make_missing_key_error(const std::string& address) {
   return make_error(ErrorCode::unauthenticated, "cannot use {} without a cluster key", address);
@@ -104,8 +105,7 @@ class Network::ChannelListener final : public Listener {
 
   Reactor& get_reactor() const { return reactor_; }
 
-  void start_handshake(FileDescriptor socket) {
-    const uint64_t id = network_.add_handshake(reactor_, key_);
+  void start_handshake(uint64_t id, FileDescriptor socket) {
     Handshake& handshake = pending_[id];
     handshake.timeout.emplace(reactor_, [this, id] { remove_handshake(id); });
     handshake.timeout->start(network_.options_.handshake_timeout);
@@ -127,8 +127,7 @@ class Network::ChannelListener final : public Listener {
 
   void remove_handshake(uint64_t id) {
     pending_.erase(id);
-    const std::scoped_lock lock(network_.mutex_);
-    network_.handshakes_.erase(id);
+    network_.erase_handshake(id);
   }
 
  private:
@@ -206,15 +205,21 @@ Status Network::bind_port(const std::string& address) {
 
 void Network::route_connection(Reactor& current_reactor, const ChannelKey& key,
                                FileDescriptor socket) {
-  run_with_listener(current_reactor, key,
-                    [socket = std::move(socket)](ChannelListener* listener) mutable {
-                      if (listener == nullptr) {
-                        const PreambleReply reply = PreambleReply::no_listener;
-                        ::send(socket.get(), &reply, sizeof(reply), MSG_NOSIGNAL);
-                      } else {
-                        listener->start_handshake(std::move(socket));
-                      }
-                    });
+  const std::optional<uint64_t> id = add_handshake(current_reactor, key);
+  if (!id) {
+    return;
+  }
+  run_with_listener(
+      current_reactor, key,
+      [this, id = *id, socket = std::move(socket)](ChannelListener* listener) mutable {
+        if (listener == nullptr) {
+          erase_handshake(id);
+          const PreambleReply reply = PreambleReply::no_listener;
+          ::send(socket.get(), &reply, sizeof(reply), MSG_NOSIGNAL);
+        } else {
+          listener->start_handshake(id, std::move(socket));
+        }
+      });
 }
 
 void Network::run_with_listener(Reactor& current_reactor, const ChannelKey& key,
@@ -235,21 +240,37 @@ void Network::run_with_listener(Reactor& current_reactor, const ChannelKey& key,
   }
 }
 
-uint64_t Network::add_handshake(Reactor& current_reactor, const ChannelKey& key) {
+std::optional<uint64_t> Network::add_handshake(Reactor& current_reactor, const ChannelKey& key) {
   std::unique_lock lock(mutex_);
+  const bool is_full = handshakes_.size() >= options_.max_pending_handshakes;
+  const bool may_evict = evicted_handshakes_.size() < max_evicted_handshake_count;
+  // One handshake for each channel is always admitted, so a stalled thread blocks no other one.
+  if (is_full && !may_evict &&
+      std::ranges::any_of(handshakes_, [&](const auto& entry) { return entry.second == key; })) {
+    return std::nullopt;
+  }
   const uint64_t id = ++last_handshake_id_;
   handshakes_[id] = key;
-  if (handshakes_.size() > options_.max_pending_handshakes) {
-    const auto oldest = handshakes_.extract(handshakes_.begin());
+  if (is_full && may_evict) {
+    const auto [oldest_id, oldest_key] =
+        *evicted_handshakes_.insert(handshakes_.extract(handshakes_.begin())).position;
     lock.unlock();
-    run_with_listener(current_reactor, oldest.mapped(),
-                      [id = oldest.key()](ChannelListener* listener) {
+    run_with_listener(current_reactor, oldest_key,
+                      [this, evicted_id = oldest_id](ChannelListener* listener) {
                         if (listener != nullptr) {
-                          listener->remove_handshake(id);
+                          listener->remove_handshake(evicted_id);
+                        } else {
+                          erase_handshake(evicted_id);
                         }
                       });
   }
   return id;
+}
+
+void Network::erase_handshake(uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  handshakes_.erase(id);
+  evicted_handshakes_.erase(id);
 }
 
 void Network::log_rejection(const std::string& message) {

@@ -37,8 +37,10 @@ class Network {
   void run_with_listener(Reactor& current_reactor, const ChannelKey& key,
                          Callback<ChannelListener*> action);
   // Counts a handshake against the limit of the process, and returns its id. At the limit it
-  // closes the oldest handshake of any channel.
-  uint64_t add_handshake(Reactor& current_reactor, const ChannelKey& key);
+  // closes the oldest handshake of any channel. Returns nothing if the new one must be closed
+  // instead, because other threads have not yet closed the earlier ones.
+  std::optional<uint64_t> add_handshake(Reactor& current_reactor, const ChannelKey& key);
+  void erase_handshake(uint64_t id);
   void log_rejection(const std::string& message);
 
   Reactor& main_reactor_;
@@ -51,6 +53,7 @@ class Network {
   std::map<ChannelKey, ChannelListener*> listeners_;
   std::map<uint64_t, ChannelKey> handshakes_;  // By id, which is the order of arrival.
   uint64_t last_handshake_id_ = 0;
+  std::map<uint64_t, ChannelKey> evicted_handshakes_;  // Their threads have yet to close them.
   TimePoint next_rejection_log_time_;
 };
 

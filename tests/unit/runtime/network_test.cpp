@@ -2,6 +2,8 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include <atomic>
+
 #include "base/codec.h"
 #include "runtime/net/preamble.h"
 #include "runtime/process.h"
@@ -138,6 +140,33 @@ TEST_F(NetworkTest, AllChannelsShareTheLimitOfPendingHandshakes) {
   wait_until([&] { return std::ranges::count_if(sockets, is_closed) == 3; });
   client.attach_stream(loop->connect({port.address, 1}));
   wait_until([this] { return server.stream != nullptr; });
+}
+
+TEST_F(NetworkTest, StalledThreadNeitherAccumulatesHandshakesNorBlocksAnotherChannel) {
+  restart_runtime({.handshake_timeout = 1h, .max_pending_handshakes = 2});
+  const auto main_listener = listen(1);
+  EventLoop& worker = runtime->create_loop("worker");
+  std::unique_ptr<Listener> worker_listener;
+  std::atomic<bool> is_stalled = false;
+  worker.post([&] {
+    worker_listener = std::move(worker.listen({port.address, 2}, [](auto) {}).value());
+    is_stalled = true;
+    loop->post([] {});
+    is_stalled.wait(true);
+  });
+  wait_until([&] { return is_stalled.load(); });
+  std::vector<FileDescriptor> sockets;
+  for (int index = 0; index < 100; ++index) {
+    sockets.push_back(connect_raw(encode(Preamble{.channel = 2})));
+  }
+  // The port reads the preambles in the order of their arrival.
+  client.attach_stream(loop->connect({port.address, 1}));
+  wait_until([this] { return server.stream != nullptr; });
+  EXPECT_GE(std::ranges::count_if(sockets, is_closed), 60);
+  is_stalled = false;
+  is_stalled.notify_one();
+  runtime->stop();
+  EXPECT_TRUE(runtime->run());
 }
 
 TEST_F(NetworkTest, AddressesCanBeOverridden) {
