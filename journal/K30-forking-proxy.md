@@ -3,9 +3,14 @@
 - **Found by** reasoning in an audit of the manual; the clients tester, a model, showed it with `socat ... fork`.
 - **Symptom.** After a crash of the host, QEMU reconnected through a new child of the proxy, and its FUA write succeeded although an acknowledged write was gone.
 - **Cause.** A client is a process, and the process that had become stale had exited.
-- **Fix, for socat only.** A connection of a `socat` whose parent is a `socat` also counts as a handle of that parent. The parent becomes stale at a fence or crash, and its later children are refused.
+- **Fix for socat.** A connection of a `socat` whose parent is a `socat` also counts as a handle of that parent. The parent becomes stale at a fence or crash, and its later children are refused.
 - **Rejected.** Treating every process that was forked without an exec as its parent. It would refuse the new workers of any long-lived program, which the manual promises to serve at once.
-- **Not fixed.** Another forking proxy; a new `nbd-client` for the same device; another host's socket; a foreign open during a clean restart, for a client behind socat. The bytes of such a reconnect equal
-  those of a new client, and NBD has no session identifier. A fix needs one from the launcher, for example in the export name.
-- **Cost.** After a fence or crash, socat must be restarted before it can open that disk again.
-- **Test.** `test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss` in `tests/cluster/test_hidden_clients.py`.
+- **Fix for other proxies and `nbd-client`.** The bytes of their reconnect equal those of a new client, so the host can neither refuse the one nor serve the other selectively. But it
+  can have nothing to lose: it commits each write of such a process before the reply. That applies to every process that was forked without an exec, except QEMU's programs
+  and `fio`, and to a list of names. New processes are still served at once. The machine had no NBD driver, so the test uses a process that only has the name `nbd-client`.
+- **Rejected.** Failing a flush on a connection without a write of its own. A guest's next request is as likely a write, and its next flush would then succeed.
+- **Not fixed.** Another host's socket; an unknown proxy that executes a program for each connection; a foreign open during a clean restart, for a client behind socat. Behind
+  other proxies an old VM also counts as a new client, so its first write can take the disk from its successor. A fix needs a session identifier from the launcher, for example in the export name.
+- **Cost.** After a fence or crash, socat must be restarted before it can open that disk again. Each write of a write-through client takes as long as one with FUA.
+  The fault tests' clients fork, so they now run under a name that keeps their writes in the cache.
+- **Tests.** `tests/cluster/test_hidden_clients.py`. `tests/known_bugs/test_unrecognized_clients.py` is an expected failure.

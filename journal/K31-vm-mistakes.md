@@ -1,17 +1,22 @@
 # K31: A restored VM, a resumed source, or two guests behind one daemon overwrite saved data
 
-Not fixed. Known by reasoning; the clients tester, a model, showed all three cases.
+**Open. No fix in the host is possible.** Known by reasoning; the clients tester, a model, showed all three cases.
 
-Each case gives the host the same requests, from processes with the same command lines, as a use that it must accept:
+For each mistake there is a correct use that gives the host the same input. Each pair was run with QEMU 7.2, with the same options
+and `-trace nbd_send_request`. The traces of a pair were equal in every command, flag, offset and length, and so were the payloads.
 
-| Mistake | Correct use that looks the same |
-|---|---|
-| The source is resumed after a migration and writes; then the destination writes | The source writes until the switch-over; then the destination writes. A raw disk's destination sends nothing at the switch-over, and the source only a flush, as its guest does at any time |
-| A VM is restored from a file after its disk was written | A migration whose source has exited before the destination's first write. libvirt starts both with `-incoming defer` |
-| Two guests use one `qemu-storage-daemon` | One guest uses it |
+| Mistake | Correct use | Requests of both |
+|---|---|---|
+| A VM writes, is saved to file 1, runs on and writes, is saved to file 2, and exits. File 1 is restored | The same, but file 2 is restored | First process: write, flush, write, flush. Second: write |
+| A migration completes. The source is resumed, writes and is stopped. The destination writes | The source is stopped and resumed, writes, and then migrates. The destination writes | Source: flush, write, flush. Destination: write |
+| Two guests of one `qemu-storage-daemon` each write | One guest sends both writes | The daemon: write, write |
 
-The difference lies in when the guest's memory was captured, which only QEMU knows. Two narrower rules were considered and not built. Refusing a destination that opens a disk with no connected source
-would refuse every correct restore too. Refusing one whose source wrote after its open would refuse every migration under load. A fix needs the launcher to pass the disk's writer revision of the
-time of the capture, which is a new feature.
+The last write must fail in the left column, and succeed in the middle one. An error or a wait in both would end every restore, every
+migration of a guest that writes, and every guest behind a daemon. The difference lies in when a guest's memory was captured, or in who is connected to the
+daemon. Only QEMU knows either: the file of a restore arrives through the monitor, after `-incoming defer`.
 
+A resumed source whose last write has no flush after it does differ from a correct migration. A rule for that was not built. It would tell the lock master
+of each change between flushed and unflushed, and any `fsync` of the guest would defeat it.
+
+A fix needs the launcher to pass the disk's writer revision of the time of the capture, which is a new feature.
 `tests/known_bugs/test_vm_mistakes.py` has an expected failure for each case.

@@ -5,7 +5,11 @@
 - **Cause.** The deadline was fixed. A client counted as suspended only after the commit of its disk's reservation.
 - **Fix.** The 60 s restart whenever the host's dirty bytes change. The systemd units leave the limit to the node, which has its own alarm, and `cluster down` waits for a host that
   still answers. The registry file lists a client as suspended as soon as all of its connections are flushed, before the reservation.
-- **Limit.** A flush needs a lease, so 60 s without quorum during a stop still make the clients stale.
+- **Without a lease.** A flush and a read of the disk's header need a lease, so 60 s without quorum made every client stale. The host now decides when it abandons the stop: a client
+  whose acknowledged writes are all flushed or committed is suspended, also with requests pending. Its own open number stands in for the header's open count. With four `qemu-io`
+  and paused monitors, the idle one and the one with a pending write continued; before, all four were stale.
+- **Limit.** The other two stay stale, and must: one had lost an acknowledged write, and one would repeat a write on a shared disk. Only a stop without a time limit could save them, and
+  that would never end on a host that is cut off. An open by another host since the client's own also makes it stale, even if it preceded the stop.
 - **Cost.** A stop on slow disks takes as long as the dirty data needs. After an abandoned stop the disk of such a client is not reserved; if it is deleted, the client is refused.
-- **Tests.** `StaleClientTest.FlushedClientSurvivesAStopThatCannotCommit`; `ShutdownTimerTest`. No test of the suite runs a real stop for over 60 s.
+- **Tests.** `StaleClientTest.FlushedClientSurvivesAStopThatCannotCommit`; `ShutdownTimerTest`; `AbandonedStopTest`. No test of the suite runs a real stop for over 60 s.
 - **Rerun.** The tester's script waits 90 s for the stop, which a correct stop now exceeds. With a longer wait, 1,792 MiB of dirty data took 155 s.

@@ -134,7 +134,8 @@ Status run_until_stopped(const ClusterConfig& cluster, NodeReference node) {
   ShutdownTimer shutdown_timer(
       context.loop, shutdown_timeout, [&] { return running_node->has_shutdown_progress(); },
       [] { ::alarm((shutdown_timeout + exit_timeout) / 1s); },
-      [&runtime] {
+      [&] {
+        running_node->abandon_shutdown();
         runtime.exit_with_error({ErrorCode::timeout, "the clean stop made no progress for " +
                                                          format_duration(shutdown_timeout)});
       });

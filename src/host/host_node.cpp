@@ -44,6 +44,8 @@ class HostNode final : public Node, private HostMemberObserver {
     return std::exchange(last_dirty_bytes_, dirty_bytes) != dirty_bytes;
   }
 
+  void abandon_shutdown() override { nbd_server_->abandon_shutdown(); }
+
   Task<Result<NodeStatistics>> collect_statistics() override {
     co_return NodeStatistics{get_statistics()};
   }

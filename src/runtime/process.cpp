@@ -3,7 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <climits>
 #include <csignal>
+#include <set>
 
 #include "base/posix.h"
 
@@ -13,11 +15,23 @@ namespace {
 // Indexes among the fields of proc_pid_stat(5) that follow the command name.
 constexpr size_t state_index = 0;
 constexpr size_t parent_index = 1;
+constexpr size_t flags_index = 6;
 constexpr size_t thread_count_index = 17;
 constexpr size_t start_time_index = 19;
 
+constexpr uint32_t fork_without_exec_flag = 0x40;  // The kernel's PF_FORKNOEXEC.
+
+// A command line can have millions of arguments, which each open would copy on the event loop.
+constexpr size_t max_operand_count = 256;
+constexpr size_t max_argument_length = 64;
+
 std::vector<std::string> split_stat_fields(const std::string& text) {
   return absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+}
+
+// Empty if the file cannot be read.
+std::vector<std::string> read_stat_fields(uint32_t pid) {
+  return split_stat_fields(read_text_file(fmt::format("/proc/{}/stat", pid)).value_or(""));
 }
 
 }  // namespace
@@ -48,14 +62,32 @@ Result<ProcessIdentity> read_process_identity(uint32_t pid) {
 }
 
 Result<ProcessIdentity> read_parent_process(const ProcessIdentity& process) {
-  const std::vector<std::string> fields =
-      split_stat_fields(read_text_file(fmt::format("/proc/{}/stat", process.pid)).value_or(""));
+  const std::vector<std::string> fields = read_stat_fields(process.pid);
   uint32_t parent_pid = 0;
   if (fields.size() <= parent_index || !absl::SimpleAtoi(fields[parent_index], &parent_pid) ||
       !is_process_running(process)) {
     return make_error(ErrorCode::not_found, "cannot find the parent of process {}", process.pid);
   }
   return read_process_identity(parent_pid);
+}
+
+bool has_fork_flag(const ProcessIdentity& process) {
+  const std::vector<std::string> fields = read_stat_fields(process.pid);
+  uint32_t flags = 0;
+  return fields.size() <= flags_index || !absl::SimpleAtoi(fields[flags_index], &flags) ||
+         (flags & fork_without_exec_flag) != 0 || !is_process_running(process);
+}
+
+// SIGKILL stays among the signals of the thread group until the process is reaped.
+bool has_pending_kill(const ProcessIdentity& process) {
+  constexpr std::string_view label = "\nShdPnd:\t";
+  constexpr size_t digit_count = 16;
+  const std::string text = read_text_file(fmt::format("/proc/{}/status", process.pid)).value_or("");
+  const size_t position = text.find(label);
+  uint64_t signals = 0;
+  return position != std::string::npos &&
+         absl::SimpleHexAtoi(text.substr(position + label.size(), digit_count), &signals) &&
+         (signals >> (SIGKILL - 1) & 1) != 0 && is_process_running(process);
 }
 
 bool is_process_running(const ProcessIdentity& process) {
@@ -69,7 +101,16 @@ std::vector<std::string> read_process_arguments(const ProcessIdentity& process) 
   if (!text || !is_process_running(process)) {
     return {};
   }
-  return absl::StrSplit(*text, '\0', absl::SkipEmpty());
+  std::vector<std::string> arguments;
+  std::set<absl::string_view> seen_arguments;
+  for (const absl::string_view argument : absl::StrSplit(*text, '\0', absl::SkipEmpty())) {
+    const absl::string_view prefix = argument.substr(0, max_argument_length);
+    const size_t max_count = prefix[0] == '-' ? 2 * max_operand_count : max_operand_count;
+    if (arguments.size() < max_count && seen_arguments.insert(prefix).second) {
+      arguments.emplace_back(arguments.empty() ? argument.substr(0, PATH_MAX) : prefix);
+    }
+  }
+  return arguments;
 }
 
 }  // namespace fencevol

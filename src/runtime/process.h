@@ -14,10 +14,17 @@ Result<ProcessIdentity> read_process_identity(uint32_t pid);
 // As Runtime::get_parent_process().
 Result<ProcessIdentity> read_parent_process(const ProcessIdentity& process);
 
+// As Runtime::is_process_forked().
+bool has_fork_flag(const ProcessIdentity& process);
+
+// As Runtime::is_process_killed().
+bool has_pending_kill(const ProcessIdentity& process);
+
 // A process that exists but cannot be inspected counts as running.
 bool is_process_running(const ProcessIdentity& process);
 
-// As Runtime::get_process_arguments().
+// As Runtime::get_process_arguments(), but bounded: it omits repeated arguments, shortens long
+// ones, and after the first 256 keeps only up to 256 options.
 std::vector<std::string> read_process_arguments(const ProcessIdentity& process);
 
 }  // namespace fencevol

@@ -166,6 +166,14 @@ class UringRuntime final : public SystemRuntime {
     return read_parent_process(process);
   }
 
+  bool is_process_forked(const ProcessIdentity& process) const override {
+    return has_fork_flag(process);
+  }
+
+  bool is_process_killed(const ProcessIdentity& process) const override {
+    return has_pending_kill(process);
+  }
+
   void exit_with_error(const Error& error) override {
     {
       const std::scoped_lock lock(mutex_);

@@ -1,5 +1,7 @@
 """A connection that ends in the middle of its requests, or outlives its process."""
 
+import contextlib
+import ctypes
 import os
 import socket
 import subprocess
@@ -8,8 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from clients import COMMAND_READ, COMMAND_WRITE, REPLY_ACK, RawClient, assert_same_bytes, open_disk
-from harness import KIB, MIB, REPOSITORY, wait_until
+from clients import COMMAND_READ, COMMAND_WRITE, REPLY_ACK, QemuClient, RawClient
+from clients import assert_same_bytes, open_disk
+from harness import DEFAULT_TIMEOUT, KIB, MIB, REPOSITORY, wait_until
 from library import Disk, LibraryError
 
 FORKING_HOLDER = """
@@ -24,6 +27,24 @@ if os.fork() == 0:
 disk.acquire_lock(0, 1)
 os._exit(0)
 """
+BLOCKED_WRITER = """
+import signal, socket, sys
+from pathlib import Path
+from clients import COMMAND_READ, COMMAND_WRITE, RawClient
+from harness import MIB, Node
+client = RawClient(Node(Path(sys.argv[1]), "host-0"))
+client.open_export(sys.argv[2])
+client.send_request(COMMAND_READ, MIB, 16 * MIB)
+client.send_request(COMMAND_WRITE, 0, 4, b"late")
+client.send_request(2, 0, 0)  # DISC
+client.socket.recv(1, socket.MSG_PEEK)
+socket.send_fds(socket.socket(fileno=0), [b"x"], [client.socket.fileno()])
+signal.pause()
+"""
+LIBC = ctypes.CDLL(None)
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_O_TRACEEXIT = 0x40
 
 
 def test_lock_ends_with_its_process_although_a_child_lives(shared_cluster, shared_disk):
@@ -76,3 +97,53 @@ def test_lock_loss_mixes_no_request_into_an_interrupted_write(cluster):
             cluster.run_cli("wait")
         with open_disk(cluster.hosts[1], name) as handle:
             assert_same_bytes(handle.pread(len(content), 0), content)
+
+
+def test_killed_command_starts_no_request_after_the_next_grant(unstarted_cluster):
+    """The command's unread requests are in a socket that outlives its SIGKILL."""
+    cluster = unstarted_cluster
+    cluster.start_cluster()
+    disk = cluster.create_disk(is_shared=True)
+    command = [sys.executable, "-c", BLOCKED_WRITER, cluster.directory, disk]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests/cluster")}
+    receiver, sender = socket.socketpair()
+    with receiver, sender, Disk(cluster.hosts[0], disk) as holder:
+        holder.acquire_lock(0, 4)
+        with subprocess.Popen(command, stdin=sender, env=environment) as writer:
+            descriptor = socket.recv_fds(receiver, 1, 1)[1][0]
+            # The tracer stops the process at its exit, as the release of much memory would.
+            assert LIBC.ptrace(PTRACE_SEIZE, writer.pid, None, PTRACE_O_TRACEEXIT) == 0
+            writer.kill()
+            os.waitpid(writer.pid, 0)
+            try:
+                holder.close_handle()
+                with Disk(cluster.hosts[1], disk) as next_holder:
+                    next_holder.acquire_lock(0, 4, timeout_ms=30000)
+                    next_holder.write_bytes(0, b"next")
+                    # The replies unblock the host's input. It closes the socket after DISC.
+                    with socket.socket(fileno=descriptor) as connection:
+                        connection.settimeout(DEFAULT_TIMEOUT)
+                        with contextlib.suppress(ConnectionResetError):
+                            while connection.recv(MIB):
+                                pass
+                    assert next_holder.read_bytes(0, 4) == b"next"
+            finally:
+                LIBC.ptrace(PTRACE_DETACH, writer.pid, None, None)
+
+
+@pytest.mark.parametrize("holds_lock", [False, True])
+def test_holders_qemu_repeats_no_write_after_a_clean_restart(cluster, holds_lock):
+    """QEMU keeps the write while the host is stopped, as it does one without a reply."""
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    with Disk(cluster.hosts[1], disk) as next_holder, Disk(host, disk) as holder:
+        with ThreadPoolExecutor() as executor, QemuClient(host, disk, 100) as writer:
+            if holds_lock:
+                holder.acquire_lock(0, 512)
+            host.stop_process()
+            write = executor.submit(writer.run_request, "write -P 1 0 512")
+            next_holder.acquire_lock(0, 512, timeout_ms=30000)
+            next_holder.write_bytes(0, b"next")
+            host.start_process()
+            refusal = f"process {writer.process.pid} is stale"
+            wait_until(lambda: write.done() or refusal in host.read_log(), "QEMU has reconnected")
+            assert next_holder.read_bytes(0, 4) == (b"next" if holds_lock else b"\1" * 4)

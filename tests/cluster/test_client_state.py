@@ -86,6 +86,20 @@ def test_destination_may_replace_a_flash_device_that_it_has_read(shared_cluster,
     run_qemu_io(hosts[0], disk, f"read -P {2 if is_whole_disk else 1} 4k 512")
 
 
+@pytest.mark.parametrize("offset", ["0", "32M"])
+def test_destination_may_replace_a_flash_device_in_several_requests(unstarted_cluster, offset):
+    """QEMU splits the rewrite of the 64 MiB of an AArch64 flash device."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(store_size="256M")
+    disk, hosts = cluster.create_disk(), cluster.hosts
+    with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as destination:
+        assert destination.run_request("read 0 64M")
+        assert source.run_request("write -P 1 4k 512")
+        assert source.migrate_to(destination, cluster.scratch_directory / "migration.sock")
+        length = "64M" if offset == "0" else "32M"
+        assert destination.run_request(f"write -P 2 {offset} {length}") == (offset == "0")
+
+
 def test_stale_client_is_granted_no_lock(host, disk):
     with Disk(host, disk) as older:
         older.write_bytes(0, b"data")

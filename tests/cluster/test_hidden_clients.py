@@ -1,12 +1,16 @@
 """Clients whose history the host cannot see in their process."""
 
+import contextlib
 import subprocess
+import sys
+from pathlib import Path
 
 import nbd
 import pytest
 
-from clients import connect_handle, open_disk
-from harness import Node
+from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from harness import Node, run_command, wait_until
+from test_second_starts import INCOMING, Vm
 
 
 def test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss(cluster):
@@ -28,3 +32,97 @@ def test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss(cluster)
                 handle.flush()
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def start_forking_proxy(cluster, host):
+    proxy = Node(cluster.scratch_directory, "proxy")
+    proxy.directory.mkdir()
+    program = Path(__file__).with_name("forking_proxy.py")
+    command = [sys.executable, program, proxy.socket_path, host.socket_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline()
+            yield proxy
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def start_storage_daemon(cluster, host, disk, name):
+    """Yields a Node whose socket has the export `root`."""
+    daemon = Node(cluster.scratch_directory, name)
+    daemon.directory.mkdir()
+    pid_path = daemon.directory / "pid"
+    server = f"server.type=unix,server.path={host.socket_path}"
+    command = [
+        "qemu-storage-daemon", "--pidfile", pid_path,
+        "--blockdev", f"driver=nbd,node-name=root,{server},export={disk}",
+        "--nbd-server", f"addr.type=unix,addr.path={daemon.socket_path}",
+        "--export", "type=nbd,id=root,node-name=root,writable=on",
+    ]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(pid_path.exists, "the daemon serves its export")
+            yield daemon
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def start_daemon_vm(cluster, host, disk, name, *options):
+    with start_storage_daemon(cluster, host, disk, f"{name}-{disk}") as daemon:
+        with Vm(daemon, "root", *options) as vm:
+            yield vm
+
+
+def test_client_behind_an_unknown_forking_proxy_loses_no_write(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["host.dirty_timeout=1h"])
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 8k")
+    with start_forking_proxy(cluster, host) as proxy, QemuClient(proxy, disk, 100) as client:
+        assert client.run_request("write -P 2 0 4k") and client.run_request("write -z 4k 4k")
+        host.kill_process()
+        host.start_process()
+        assert client.run_request("write -f -P 3 1M 4k")
+    run_qemu_io(cluster.hosts[1], disk, "read -P 2 0 4k", "read -P 0 4k 4k")
+
+
+def test_process_named_nbd_client_loses_no_write(unstarted_cluster):
+    """The real program needs the kernel's driver, to which it passes its connection."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["host.dirty_timeout=1h"])
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    script = (
+        "import nbd, os, sys; handle = nbd.NBD(); handle.connect_uri(sys.argv[1]);"
+        "handle.pwrite(b'2' * 512, 0); os.kill(int(sys.argv[2]), 9)"
+    )
+    program = cluster.scratch_directory / "nbd-client"
+    program.symlink_to(sys.executable)
+    run_command(program, "-c", script, host.get_uri(disk), str(host.get_pid()))
+    run_qemu_io(cluster.hosts[1], disk, f"read -P {ord('2')} 0 512")
+
+
+@pytest.mark.parametrize("writer", ["source", "none", "before_the_start", "after_the_migration"])
+def test_guest_behind_a_daemon_migrates_unless_a_second_instance_writes(
+    shared_cluster, disk, writer
+):
+    cluster, hosts = shared_cluster, shared_cluster.hosts
+    with contextlib.ExitStack() as stack:
+        if writer != "source":
+            second = stack.enter_context(start_daemon_vm(cluster, hosts[0], disk, "a"))
+        source = stack.enter_context(start_daemon_vm(cluster, hosts[1], disk, "b"))
+        assert source.run_request("read 4k 4k")
+        if writer == "before_the_start":
+            assert second.run_request("write -f -P 1 4k 4k")
+        destination = stack.enter_context(start_daemon_vm(cluster, hosts[2], disk, "c", *INCOMING))
+        if writer == "source":
+            assert source.run_request("write -P 1 4k 4k")
+        is_migrated = source.migrate_to(destination, cluster.scratch_directory / f"{disk}.sock")
+        assert is_migrated == (writer != "before_the_start")
+        if writer == "after_the_migration":
+            assert second.run_request("write -f -P 1 4k 4k")
+        if is_migrated:
+            assert destination.run_request("write -f -P 2 4k 4k") == (writer in ("source", "none"))
+    run_qemu_io(hosts[0], disk, f"read -P {2 if writer in ('source', 'none') else 1} 4k 4k")

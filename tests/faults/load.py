@@ -16,6 +16,8 @@ from harness import DEFAULT_TIMEOUT, REPOSITORY, Node, get_thread_states, wait_u
 from history import Session, get_progress_path, read_sessions
 
 CLIENT_PROGRAM = Path(__file__).with_name("run_client.py")
+# Under another name a forked successor would be write-through, and have no writes to lose.
+CLIENT_NAME = "qemu-fault-client"
 EXIT_TIMES_NAME = "exit-times.json"
 
 
@@ -44,7 +46,7 @@ class Load:
         """Returns the name of the client. It and its successors form one process group."""
         name = f"{self._prefix}-{self._client_count}"
         self._client_count += 1
-        command = [sys.executable, str(CLIENT_PROGRAM), "--directory", str(self.directory)]
+        command = [CLIENT_NAME, str(CLIENT_PROGRAM), "--directory", str(self.directory)]
         command += ["--name", name, "--disk", disk.name, *options]
         command += ["--extents", str(disk.extent_count), "--cells", str(disk.cell_count)]
         command += ["--hosts", *(f"{host.name}={host.socket_path}" for host in hosts)]
@@ -52,7 +54,7 @@ class Load:
         environment = os.environ | {"PYTHONPATH": os.pathsep.join(search_path)}
         with (self.directory / "errors").open("a") as errors:
             self.running_clients[name] = subprocess.Popen(
-                command, stderr=errors, env=environment, process_group=0
+                command, executable=sys.executable, stderr=errors, env=environment, process_group=0
             )
         return name
 

@@ -1,12 +1,12 @@
 """K31: two instances of one VM's state both write a single-writer disk."""
 
 import json
-import subprocess
 
 import pytest
 
-from harness import Node, wait_until
+from harness import wait_until
 from known_bug import expect_bug, report_bug_if
+from test_hidden_clients import start_storage_daemon
 from test_second_starts import INCOMING, Vm
 
 pytestmark = expect_bug("K31", is_deterministic=True)
@@ -62,22 +62,8 @@ def test_destination_cannot_write_after_its_source_was_resumed(cluster):
 
 
 def test_second_guest_of_one_storage_daemon_cannot_write(cluster):
-    daemon = Node(cluster.scratch_directory, "daemon")
-    daemon.directory.mkdir()
-    pid_path = daemon.directory / "pid"
-    server = f"server.type=unix,server.path={cluster.hosts[0].socket_path}"
-    command = [
-        "qemu-storage-daemon", "--pidfile", pid_path,
-        "--blockdev", f"driver=nbd,node-name=root,{server},export={cluster.create_disk()}",
-        "--nbd-server", f"addr.type=unix,addr.path={daemon.socket_path}",
-        "--export", "type=nbd,id=root,node-name=root,writable=on",
-    ]
-    with subprocess.Popen(command) as process:
-        try:
-            wait_until(pid_path.exists, "the daemon serves its export")
-            with Vm(daemon, "root") as first:
-                assert first.run_request("write -f -P 2 4k 4k")
-                with Vm(daemon, "root") as second:
-                    check_write_is_refused(second)
-        finally:
-            process.kill()
+    with start_storage_daemon(cluster, cluster.hosts[0], cluster.create_disk(), "daemon") as daemon:
+        with Vm(daemon, "root") as first:
+            assert first.run_request("write -f -P 2 4k 4k")
+            with Vm(daemon, "root") as second:
+                check_write_is_refused(second)

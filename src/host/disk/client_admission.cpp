@@ -21,7 +21,7 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
     }
   }
   // If a VM has written, every other one that could be the source is stale.
-  if (traits.is_vm && traits.may_be_migration && is_new_client_ &&
+  if (traits.discards_early_reads && is_new_client_ &&
       gate_->record_.policy == DiskPolicy::single_writer) {
     const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
     if (!has_writer) {

@@ -26,6 +26,12 @@ void ClientHandle::admit_client(ClientTraits traits, Callback<Status> done) {
   run_task(permit_.admit_client(traits), std::move(done));
 }
 
+bool ClientHandle::check_writes_committed() {
+  const auto is_committed = std::make_shared<bool>(false);
+  reference_->commit_writes([is_committed] { *is_committed = true; });
+  return *is_committed;
+}
+
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
   volume_.record_read(*write_state_.group);
   if (permit_.is_read_tracked(offset, output.size())) {
@@ -94,8 +100,17 @@ void ClientHandle::flush(Callback<Status> done) {
     return;
   }
   flush_predictor_.record_flush();
+  if (permit_.needs_source_validation()) {
+    start_task(flush_and_validate(), std::move(done));
+    return;
+  }
   Request& request = start_request({}, std::move(done));
   io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
+}
+
+Task<Status> ClientHandle::flush_and_validate() {
+  co_await await_callback([this](auto done) { io_.flush(write_state_, std::move(done)); });
+  co_return co_await permit_.validate_reads();
 }
 
 void ClientHandle::get_allocation(uint64_t offset, uint64_t length,

@@ -25,6 +25,7 @@ class ClientHandle final : public DiskHandle {
   Status check_staleness() const override {
     return permit_.is_stale() ? permit_.make_superseded_error() : Status{};
   }
+  bool check_writes_committed() override;
 
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
@@ -73,6 +74,7 @@ class ClientHandle final : public DiskHandle {
   template <class Value>
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
   Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
+  Task<Status> flush_and_validate();
   Task<Status> release_after_modifications(RangeLockId id);
   void finish_close();
   void flush_and_release();

@@ -1,9 +1,23 @@
 #include "host/disk/client_traits.h"
 
 #include <algorithm>
+#include <array>
 
 namespace fencevol {
 namespace {
+
+// Programs that relay a connection, or pass it to the kernel.
+constexpr auto intermediary_programs =
+    std::to_array<std::string_view>({"haproxy", "nbd-client", "nc", "nc.openbsd", "ncat", "netcat",
+                                     "socat", "socat1", "ssh", "systemd-socket-proxyd"});
+
+std::string get_program_name(std::span<const std::string> arguments) {
+  return arguments.empty() ? "" : arguments[0].substr(arguments[0].rfind('/') + 1);
+}
+
+bool is_vm_program(const std::string& program) {
+  return program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
+}
 
 // QEMU refuses an incoming migration unless its command line has this option.
 bool is_incoming_option(const std::string& argument) {
@@ -19,12 +33,9 @@ bool is_force_share_option(const std::string& argument) {
 }  // namespace
 
 ClientTraits classify_client(std::span<const std::string> arguments) {
-  if (arguments.empty()) {
-    return {};
-  }
-  const std::string program = arguments[0].substr(arguments[0].rfind('/') + 1);
+  const std::string program = get_program_name(arguments);
   const bool is_incoming = std::ranges::any_of(arguments, is_incoming_option);
-  if (program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm") {
+  if (is_vm_program(program)) {
     return {.is_vm = true, .may_be_migration = is_incoming, .discards_early_reads = is_incoming};
   }
   if (program == "socat" || program == "socat1") {
@@ -36,6 +47,17 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
   }
   return {.may_be_migration = program != "fencevol",
           .discards_early_reads = is_incoming || program == "qemu-storage-daemon"};
+}
+
+// QEMU's programs fork only to become daemons, and the jobs of fio never reconnect.
+bool may_be_intermediary(std::span<const std::string> arguments, bool is_forked) {
+  const std::string program = get_program_name(arguments);
+  if (is_vm_program(program) || program.starts_with("qemu-") || program == "fio") {
+    return false;
+  }
+  // sshd replaces its arguments by a description of the session.
+  const bool is_ssh_server = !arguments.empty() && arguments[0].starts_with("sshd");
+  return is_forked || is_ssh_server || std::ranges::count(intermediary_programs, program) != 0;
 }
 
 }  // namespace fencevol

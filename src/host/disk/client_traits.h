@@ -12,6 +12,8 @@ struct ClientTraits {
   bool operator==(const ClientTraits&) const = default;
 
   bool is_booted_vm() const { return is_vm && !may_be_migration; }
+  // It serves a guest whose QEMU is another process.
+  bool is_vm_backend() const { return discards_early_reads && !is_vm; }
 
   bool is_vm = false;            // It relies on the disk's content even before it writes.
   bool may_be_migration = true;  // If false, it never takes the disk from a connected client.
@@ -22,5 +24,8 @@ struct ClientTraits {
 };
 
 ClientTraits classify_client(std::span<const std::string> arguments);
+// Whether the process may act for a client that reconnects through another process. `is_forked` is
+// that of Runtime::is_process_forked().
+bool may_be_intermediary(std::span<const std::string> arguments, bool is_forked);
 
 }  // namespace fencevol

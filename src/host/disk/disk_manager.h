@@ -100,10 +100,12 @@ class DiskHandle {
   virtual void record_dropped_reply() {}
   // Fails if the single-writer policy has made the client stale.
   virtual Status check_staleness() const { return {}; }
+  // For an abandoned stop; it needs no lease. Whether the disk's writes on this host are committed.
+  virtual bool check_writes_committed() { return false; }
 
   virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
-  // Call it before the writes that make up one request for the whole disk.
+  // Call it before the first of the writes that replace the whole disk.
   virtual void prepare_full_overwrite() {}
   // The release of a lock calls `barrier`, which completes when the modifying request that the
   // client has begun needs no further call of this handle.

@@ -23,6 +23,7 @@ class ApplicationSession {
   bool can_start_request(size_t payload_size);
   void start_request(const RequestHeader& header, ByteView payload);
   // No atomic operation or unlock is in progress.
+  bool holds_locks() const { return held_count_ > 0; }
   bool is_idle() const { return operations_.empty(); }
 
   // Cancels the waiting locks and makes no further promise. DiskHandle::close() releases the rest.

@@ -56,6 +56,43 @@ void ClientConnection::shut_down() {
   }
 }
 
+void ClientConnection::add_lock_holder(LockHolders& holders) const {
+  if (const DiskHandle* disk = session_.get_handle();
+      disk != nullptr && transmission_ && transmission_->holds_locks()) {
+    holders[disk->get_info().id].insert(session_.get_client());
+  }
+}
+
+void ClientConnection::forbid_resume_if_under_lock(const LockHolders& holders) {
+  const DiskHandle* disk = session_.get_handle();
+  if (disk == nullptr || !transmission_ || transmission_->has_applications() ||
+      !holders.contains(disk->get_info().id)) {
+    return;
+  }
+  const uint64_t disk_id = disk->get_info().id;
+  std::optional<ProcessIdentity> process = session_.get_client();
+  while (process && !holders.at(disk_id).contains(*process)) {
+    process = server_.registry->find_parent_process(*process);
+  }
+  if (process) {
+    increment_counter<"nbd.stale_after_lost_lock">();
+    server_.registry->forbid_resume(session_.get_client(), disk_id);
+  }
+}
+
+void ClientConnection::abandon_shutdown() {
+  DiskHandle* disk = session_.get_handle();
+  if (state_ != State::closing_for_clean_stop || !transmission_ || disk == nullptr) {
+    return;
+  }
+  if (transmission_->has_unanswered_modification()) {
+    disk->record_dropped_reply();
+  }
+  if (!transmission_->has_unflushed_modification() || disk->check_writes_committed()) {
+    session_.suspend_without_lease();
+  }
+}
+
 size_t ClientConnection::on_data(ByteView data) {
   return consume_input(data);
 }
@@ -89,6 +126,14 @@ void ClientConnection::close_if_client_exited() {
   if (!server_.registry->is_client_alive(session_.get_client())) {
     increment_counter<"nbd.lock_holder_exited">();
     has_timed_out_ = true;  // The promise is kept, in case that other process uses the handle.
+    abort_connection();
+  }
+}
+
+void ClientConnection::close_if_client_killed() {
+  if (server_.registry->is_client_killed(session_.get_client())) {
+    increment_counter<"nbd.killed_client_found_by_release">();
+    has_timed_out_ = true;  // As in close_if_client_exited().
     abort_connection();
   }
 }

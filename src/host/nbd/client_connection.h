@@ -2,8 +2,10 @@
 // the started requests, closes the disk and sends the remaining replies, in this order.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "host/nbd/client_registry.h"
 #include "host/nbd/client_socket.h"
@@ -30,6 +32,8 @@ struct ServerState {
   std::optional<Error> refusal;
 };
 
+using LockHolders = std::map<uint64_t /*disk_id*/, std::set<ProcessIdentity>>;
+
 class ClientConnection final : private StreamHandler, private ConnectionControl {
  public:
   // `on_finished` is the last call, from the event loop. It destroys the connection.
@@ -41,6 +45,13 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void on_epoch_end();
   // Closes the connection in such a way that the client can reconnect to the next host process.
   void shut_down();
+  // Adds the client and its disk to `holders` if the connection holds a lock.
+  void add_lock_holder(LockHolders& holders) const;
+  // For a clean stop, which takes the locks of `holders`. A plain NBD client of a holder's process,
+  // or of a descendant, would repeat its writes after the next grant, so it may not resume.
+  void forbid_resume_if_under_lock(const LockHolders& holders);
+  // As Server::abandon_shutdown().
+  void abandon_shutdown();
 
  private:
   enum class State : uint8_t { serving, closing, closing_for_clean_stop };
@@ -52,6 +63,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void schedule_progress() override { progress_timer_->start_unless_pending(0s); }
   void start_close() override;
   void close_if_client_exited() override;
+  void close_if_client_killed() override;
   void log_client_error(const Error& error) override;
 
   size_t consume_input(ByteView data);

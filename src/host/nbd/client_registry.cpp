@@ -28,7 +28,7 @@ void ClientRegistry::Record::mark_stale() {
 }
 
 ClientState ClientRegistry::Record::get_saved_state() const {
-  if (handle_count > 0 && flushed_handle_count == handle_count) {
+  if (may_resume && handle_count > 0 && flushed_handle_count == handle_count) {
     return ClientState::suspended;
   }
   return is_released ? ClientState::released : state;
@@ -173,11 +173,12 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
                         client.pid, disk.name, record.writer.get_stale_reason());
     }
     if (is_same_disk && record.state == ClientState::stale) {
-      return make_error(ErrorCode::stale,
-                        "process {} is stale for disk '{}': while it had the disk open, this host "
-                        "was fenced, crashed, or was stopped and another host opened or shrank the "
-                        "disk; restart the process",
-                        client.pid, disk.name);
+      return make_error(
+          ErrorCode::stale,
+          "process {} is stale for disk '{}': while it had the disk open, this host "
+          "was fenced, crashed, or was stopped and took a lock from it, or another host "
+          "opened or shrank the disk; restart the process",
+          client.pid, disk.name);
     }
     if (!is_same_disk && record.state != ClientState::open &&
         record.name_checksum == name_checksum) {
@@ -307,10 +308,18 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
   if (record.writer.is_superseded != 0) {
     increment_counter<"nbd.stale_after_takeover">();
     record.mark_stale();
+  } else if (record.history && !record.may_resume) {
+    record.mark_stale();
   } else if (record.history) {
     record.state = ClientState::suspended;
   } else {
     records_.erase(position);
+  }
+}
+
+void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_id) {
+  if (const auto record = records_.find({client, disk_id}); record != records_.end()) {
+    record->second.may_resume = false;
   }
 }
 

@@ -52,9 +52,15 @@ class ClientRegistry {
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
   size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
   // As Runtime::poll_process_arguments().
-  std::optional<ClientTraits> poll_client_traits(const ProcessIdentity& client) const {
-    const auto arguments = context_.runtime.poll_process_arguments(client);
-    return arguments ? std::optional(classify_client(*arguments)) : std::nullopt;
+  std::optional<std::vector<std::string>> poll_client_arguments(
+      const ProcessIdentity& client) const {
+    return context_.runtime.poll_process_arguments(client);
+  }
+  bool is_client_killed(const ProcessIdentity& client) const {
+    return context_.runtime.is_process_killed(client);
+  }
+  bool is_client_forked(const ProcessIdentity& client) const {
+    return context_.runtime.is_process_forked(client);
   }
   std::optional<ProcessIdentity> find_parent_process(const ProcessIdentity& client) const;
   bool is_client_alive(const ProcessIdentity& client) const {
@@ -79,6 +85,9 @@ class ClientRegistry {
   // suspended, and was read while the handle was open.
   void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
                      std::optional<OpenHistory> history, bool is_flushed = false);
+
+  // Makes the client stale where a clean stop would suspend it.
+  void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);
 
   // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
   void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
@@ -108,6 +117,7 @@ class ClientRegistry {
     bool is_released = false;  // Only while the client is suspended.
     size_t handle_count = 0;
     size_t flushed_handle_count = 0;
+    bool may_resume = true;
   };
 
   ClientRegistry(const NodeContext& context, size_t capacity)

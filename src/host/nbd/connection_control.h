@@ -13,6 +13,8 @@ class ConnectionControl {
   virtual void start_close() = 0;
   // Ends the connection if only another process, such as a forked child, keeps its socket open.
   virtual void close_if_client_exited() {}
+  // Discards the unread requests of a client that has received SIGKILL, and closes the connection.
+  virtual void close_if_client_killed() {}
   // Logs, at a limited rate, an error that was caused by the client or returned to it.
   virtual void log_client_error(const Error& error) = 0;
 

@@ -29,10 +29,13 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
                          client_.error().message);
   }
   disks_ = &disks;
-  const ClientTraits traits = co_await read_traits(*client_);
+  const std::vector<std::string> arguments = co_await read_arguments(*client_);
+  const ClientTraits traits = classify_client(arguments);
+  needs_write_through_ = may_be_intermediary(arguments, registry_.is_client_forked(*client_));
   forking_proxy_ = traits.is_proxy ? registry_.find_parent_process(*client_) : std::nullopt;
   if (forking_proxy_) {
-    if (const ClientTraits parent = co_await read_traits(*forking_proxy_); !parent.is_proxy) {
+    const std::vector<std::string> parent_arguments = co_await read_arguments(*forking_proxy_);
+    if (!classify_client(parent_arguments).is_proxy) {
       forking_proxy_.reset();
     }
   }
@@ -89,6 +92,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
     status = co_await committer_.commit_changes();
   }
   if (status) {
+    is_suspendable_ = true;
     recorder_.attach_disk(handle_->get_info());
   } else {
     co_await close_disk(CloseReason::disconnect);
@@ -107,12 +111,12 @@ Status DiskSession::add_handles(const DiskInfo& disk) {
 }
 
 // The read of a command line waits for as long as its process locks its memory map.
-Task<ClientTraits> DiskSession::read_traits(ProcessIdentity process) {
-  std::optional<ClientTraits> traits;
-  while (!(traits = registry_.poll_client_traits(process)) && !is_client_closed_()) {
+Task<std::vector<std::string>> DiskSession::read_arguments(ProcessIdentity process) {
+  std::optional<std::vector<std::string>> arguments;
+  while (!(arguments = registry_.poll_client_arguments(process)) && !is_client_closed_()) {
     co_await sleep_for(registry_.get_loop(), traits_poll_interval);
   }
-  co_return traits.value_or(ClientTraits{});
+  co_return std::move(arguments).value_or(std::vector<std::string>{});
 }
 
 Task<> DiskSession::close_disk(CloseReason reason) {
@@ -129,6 +133,7 @@ Task<> DiskSession::close_disk(CloseReason reason) {
         co_await await_callback<Status>([this](auto done) { handle_->flush(std::move(done)); });
     is_flushed = flush_status.has_value();
     if (is_flushed) {
+      is_suspendable_ = false;
       registry_.mark_handle_flushed(*client_, disk_id, *history);
     }
     registry_.reserve_disk(*client_, disk_id);
@@ -150,6 +155,15 @@ Task<> DiskSession::close_disk(CloseReason reason) {
     registry_.release_client(*client_, disk_id);
   }
   committer_.schedule_commit();
+}
+
+// The header cannot be read, so every foreign open since the client's own makes it stale.
+void DiskSession::suspend_without_lease() {
+  if (std::exchange(is_suspendable_, false) && handle_->check_staleness()) {
+    const uint64_t disk_id = handle_->get_info().id;
+    const uint64_t open_number = registry_.find_writer_state(*client_, disk_id)->open_number;
+    registry_.mark_handle_flushed(*client_, disk_id, {.open_count = open_number});
+  }
 }
 
 Task<Status> DiskSession::check_open(DiskInfo disk) {

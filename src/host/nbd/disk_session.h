@@ -30,13 +30,19 @@ class DiskSession {
   DiskHandle* get_handle() const { return handle_.get(); }
   // Requires that a disk is open.
   const ProcessIdentity& get_client() const { return *client_; }
+  // P7: if it returns true the client's reconnect would look like a new client, so each of its
+  // writes must be committed before the reply.
+  bool needs_write_through() const { return needs_write_through_; }
 
   // Flushes and closes the disk, then updates the client's record. Cancel it only when the epoch
   // ends.
   Task<> close_disk(CloseReason reason);
+  // For an abandoned stop. Requires that the handle's acknowledged writes are committed.
+  void suspend_without_lease();
   // Destroys the handle of an epoch that has ended. The record stays.
   void drop_handle() {
     handle_.reset();
+    is_suspendable_ = false;
     recorder_.detach_disk();
   }
 
@@ -44,8 +50,8 @@ class DiskSession {
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
   Status add_handles(const DiskInfo& disk);
-  // Returns the default if the client closes first.
-  Task<ClientTraits> read_traits(ProcessIdentity process);
+  // Returns none if the client closes first.
+  Task<std::vector<std::string>> read_arguments(ProcessIdentity process);
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
   Task<> close_handle();
 
@@ -55,6 +61,8 @@ class DiskSession {
   Result<ProcessIdentity> client_;
   // It has a handle in the registry too, so that its later children are stale after a loss (P7).
   std::optional<ProcessIdentity> forking_proxy_;
+  bool needs_write_through_ = false;
+  bool is_suspendable_ = false;  // The open has succeeded, and the handle is not marked as flushed.
   Function<bool()> is_client_closed_;
   DiskManager* disks_ = nullptr;  // That of handle_.
   std::unique_ptr<DiskHandle> handle_;

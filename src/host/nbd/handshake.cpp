@@ -327,7 +327,8 @@ void Handshake::enter_transmission(const std::string& export_name) {
   result_ = NegotiatedFeatures{.disk_size = session_.get_handle()->get_info().size,
                                .has_structured_replies = has_structured_replies_,
                                .has_allocation_context = allocation_export_ == export_name,
-                               .has_application_commands = has_application_commands_};
+                               .has_application_commands = has_application_commands_,
+                               .is_write_through = session_.needs_write_through()};
 }
 
 void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {

@@ -84,6 +84,12 @@ void PendingReconnects::shut_down() {
   }
 }
 
+void PendingReconnects::abandon_shutdown() {
+  for (auto& [key, entry] : entries_) {
+    entry.session.suspend_without_lease();
+  }
+}
+
 // The registry has no room for names, so they come from the catalog.
 Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
   Result<std::vector<DiskInfo>> listed_disks;

@@ -31,6 +31,8 @@ class PendingReconnects {
   std::vector<uint32_t> release_disk(const std::string& name);
   // Closes every disk, and suspends its client again.
   void shut_down();
+  // As Server::abandon_shutdown().
+  void abandon_shutdown();
   // No disk is open, and none is being opened.
   bool is_idle() const { return tasks_.is_empty(); }
 

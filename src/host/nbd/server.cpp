@@ -90,10 +90,23 @@ void Server::shut_down(Callback<> done) {
   listener_.reset();
   on_shutdown_finished_ = std::move(done);
   state_.pending_reconnects->shut_down();
+  LockHolders holders;
+  for (const auto& [id, connection] : connections_) {
+    connection->add_lock_holder(holders);
+  }
   for (const auto& [id, connection] : connections_) {
     connection->shut_down();
+    connection->forbid_resume_if_under_lock(holders);
   }
   finish_shutdown_if_idle();
+}
+
+void Server::abandon_shutdown() {
+  state_.pending_reconnects->abandon_shutdown();
+  for (const auto& [id, connection] : connections_) {
+    connection->abandon_shutdown();
+  }
+  state_.registry->save_file();
 }
 
 size_t Server::count_stale_clients() {

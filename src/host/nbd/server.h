@@ -25,6 +25,9 @@ class Server {
   // Stops accepting connections and requests, and calls `done` from the event loop once the started
   // requests are answered and every connection and DiskHandle is closed.
   void shut_down(Callback<> done);
+  // Suspends the clients that lose no acknowledged write if the process ends now. It needs no
+  // lease. No callback may run afterwards.
+  void abandon_shutdown();
 
   // As PendingReconnects::release_disk().
   std::vector<uint32_t> release_disk(const std::string& name) {

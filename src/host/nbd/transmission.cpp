@@ -17,6 +17,9 @@ constexpr size_t operation_overhead = 512;
 // Operations without a buffer have state, or a reply, for each extent that they cover.
 constexpr size_t extent_overhead = 256;
 
+// The largest flash device of QEMU's machines is that of sbsa-ref.
+constexpr uint64_t max_flash_size = 256 * mebibyte;
+
 uint32_t get_operation_length_limit(const ClientSocket& socket) {
   if (!socket.exceeds_host_memory(max_operation_length)) {
     return max_operation_length;
@@ -47,6 +50,12 @@ std::optional<RequestKind> get_request_kind(uint16_t command) {
 
 bool modifies_disk(uint16_t command) {
   return command == command_write || command == command_trim || command == command_write_zeroes;
+}
+
+// QEMU splits the rewrite of a flash device into requests of the maximum size.
+bool may_start_full_overwrite(const RequestHeader& header, uint64_t disk_size) {
+  return header.command == command_write && header.offset == 0 && disk_size <= max_flash_size &&
+         header.length == std::min<uint64_t>(disk_size, max_payload_size);
 }
 
 }  // namespace
@@ -163,13 +172,14 @@ bool Transmission::start_request(ByteView& input) {
   request->start_time = recorder_.get_time();
   request->command = header.command;
   request->flags = header.flags;
-  request->needs_flush = request->command == command_flush ||
-                         (modifies_disk(request->command) && (request->flags & command_flag_fua));
+  const bool has_fua = features_.is_write_through || (request->flags & command_flag_fua) != 0;
+  request->needs_flush =
+      request->command == command_flush || (modifies_disk(request->command) && has_fua);
   if (disk_ == nullptr) {
     request->error = make_stale_error().value();
   } else if (Status status = validate_request(header, features_); !status) {
     request->error = std::move(status.error());
-  } else if (request->command == command_write && request->length == features_.disk_size) {
+  } else if (may_start_full_overwrite(header, features_.disk_size)) {
     disk_->prepare_full_overwrite();
   }
   if (request->length == 0) {
@@ -276,6 +286,7 @@ bool Transmission::skip_failed_request(ByteView& input) {
 
 bool Transmission::block_input() {
   is_blocked_ = true;
+  was_ever_blocked_ = true;
   return false;
 }
 
@@ -285,6 +296,10 @@ bool Transmission::has_unsubmitted_modification() const {
 }
 
 void Transmission::wait_for_submission(Callback<> done) {
+  // A killed command of the lock's holder closes its socket only after its memory is freed.
+  if (was_ever_blocked_ && !is_stopped_) {
+    control_.close_if_client_killed();
+  }
   if (!has_unsubmitted_modification()) {
     done();
     return;
@@ -391,6 +406,7 @@ void Transmission::submit_operation(OperationIterator operation) {
 
 void Transmission::submit_flush(RequestIterator request) {
   request->needs_flush = false;
+  request->flushed_count = acknowledged_count_;
   const auto operation = create_operation(request, 0, operation_overhead);
   disk_->flush(
       [this, operation](Status status) { finish_operation(operation, std::move(status)); });
@@ -458,6 +474,10 @@ void Transmission::finish_request_if_complete(RequestIterator request) {
       std::exchange(exclusive_read_, ExclusiveRead::none) == ExclusiveRead::after_header;
   if (request->error) {
     control_.log_client_error(*request->error);
+  } else if (request->flushed_count) {
+    flushed_count_ = std::max(flushed_count_, *request->flushed_count);
+  } else if (modifies_disk(request->command)) {
+    ++acknowledged_count_;
   }
   if (request->needs_reply) {
     has_queued_modification_reply_ |= modifies_disk(request->command);

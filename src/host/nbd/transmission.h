@@ -30,6 +30,8 @@ struct Request {
   std::optional<Error> error;
   uint32_t total_length = 0;
   TimePoint start_time;
+  // The connection's count of acknowledged modifications at the start of this request's flush.
+  std::optional<uint64_t> flushed_count;
 };
 
 using RequestIterator = std::list<Request>::iterator;
@@ -67,7 +69,9 @@ class Transmission {
     return requests_.empty() && submission_waiters_.empty() &&
            (!applications_ || applications_->is_idle());
   }
+  bool has_applications() const { return applications_ != nullptr; }
   // See ApplicationSession.
+  bool holds_locks() const { return applications_ && applications_->holds_locks(); }
   TimePoint get_promise_end() const {
     return applications_ ? applications_->get_promise_end() : TimePoint{};
   }
@@ -80,6 +84,8 @@ class Transmission {
   void fail_requests();
   // Whether a modification has started whose reply has not left the output queue.
   bool has_unanswered_modification() const;
+  // Whether a modification was acknowledged after the start of the last successful flush.
+  bool has_unflushed_modification() const { return flushed_count_ < acknowledged_count_; }
   void on_output_sent() { has_queued_modification_reply_ = false; }
 
  private:
@@ -132,8 +138,11 @@ class Transmission {
   const std::unique_ptr<Timer> submission_timer_;
   uint32_t unsubmitted_length_ = 0;  // get_remaining_length() at the start of that timer.
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;
+  uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
+  uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
   bool has_queued_modification_reply_ = false;
-  bool is_blocked_ = false;  // Until an operation finishes or the output drains.
+  bool is_blocked_ = false;        // Until an operation finishes or the output drains.
+  bool was_ever_blocked_ = false;  // So requests may have accumulated in the socket.
   bool is_stopped_ = false;
 };
 

@@ -116,6 +116,10 @@ class Runtime {
   virtual Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const {
     return make_error(ErrorCode::not_found, "process {} has no parent", process.pid);
   }
+  // Whether `process` has not called exec() since its fork(). True if that is unknown.
+  virtual bool is_process_forked(const ProcessIdentity& /*process*/) const { return false; }
+  // Whether `process` has received SIGKILL. It may keep its descriptors for a long time.
+  virtual bool is_process_killed(const ProcessIdentity& /*process*/) const { return false; }
 
   // Ends the process with a failure status, for faults that it cannot continue after, such as a
   // failed sync. The call returns; no loop runs another callback after its current one.

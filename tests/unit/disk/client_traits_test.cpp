@@ -37,5 +37,19 @@ TEST(ClientTraitsTest, ForceShareOnlyWaivesTheSnapshot) {
   }
 }
 
+TEST(ClientTraitsTest, ForkedProcessMayBeAnIntermediaryUnlessItsProgramIsKnown) {
+  const auto check_program = [](const std::string& program, bool is_forked) {
+    return may_be_intermediary(std::vector{program}, is_forked);
+  };
+  EXPECT_TRUE(check_program("python3", true));
+  EXPECT_FALSE(check_program("python3", false));
+  for (const char* program : {"/sbin/nbd-client", "socat", "sshd: root@pts/0"}) {
+    EXPECT_TRUE(check_program(program, false)) << program;
+  }
+  for (const char* program : {"/usr/bin/kvm", "qemu-system-x86_64", "qemu-storage-daemon", "fio"}) {
+    EXPECT_FALSE(check_program(program, true)) << program;
+  }
+}
+
 }  // namespace
 }  // namespace fencevol

@@ -1,4 +1,5 @@
 // Timers, posting, threads and exit of the production runtime.
+#include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -181,6 +182,26 @@ TEST_F(LoopTest, ProcessIsAliveUntilItExits) {
   wait_until([&] { return !runtime->is_process_alive(process); });
   ::waitpid(child, nullptr, 0);
   EXPECT_FALSE(runtime->is_process_alive(process));
+}
+
+TEST_F(LoopTest, HugeCommandLineIsReducedToItsProgramAndOptions) {
+  std::vector<std::string> arguments{"/bin/sh", "-c", "kill -STOP $$", std::string(100000, 'x')};
+  for (int index = 0; index < 20000; ++index) {
+    arguments.insert(arguments.end(), {"-device", std::to_string(index)});
+  }
+  arguments.emplace_back("-incoming");
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
+  pid_t child = 0;
+  ASSERT_EQ(::posix_spawn(&child, pointers[0], nullptr, nullptr, pointers.data(), environ), 0);
+  ::waitpid(child, nullptr, WUNTRACED);
+  const auto result = read_process_arguments(read_process_identity(child).value());
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+  ASSERT_EQ(result.size(), 257);
+  EXPECT_EQ(result.front(), "/bin/sh");
+  EXPECT_EQ(result[3].size(), 64);
+  EXPECT_EQ(result.back(), "-incoming");
 }
 
 }  // namespace

@@ -1,0 +1,64 @@
+// N5 and P7 for a clean stop that times out while no operation completes, as without a lease.
+#include "unit/nbd/server_fixture.h"
+
+namespace fencevol::nbd {
+namespace {
+
+class AbandonedStopTest : public ServerFixture {
+ protected:
+  void abandon_stop_and_restart() {
+    get_manager().hold_operations();
+    simulator.run_for(1s);
+    start_shutdown();
+    simulator.run_for(60s);
+    ASSERT_FALSE(is_shut_down);
+    get_server().abandon_shutdown();
+    kill_and_restart_host();
+  }
+
+  bool is_refused() { return connect_client().open_export("disk").type != reply_ack; }
+};
+
+TEST_F(AbandonedStopTest, ClientWithFlushedWritesAndPendingRequestsContinues) {
+  TestClient& client = open_client();
+  client.run_write(0, Bytes(1));
+  client.run_flush();
+  open_client();
+  get_manager().hold_operations();
+  client.send_write(0, Bytes(1));
+  client.send_read(0, 1);
+  abandon_stop_and_restart();
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_F(AbandonedStopTest, UnflushedWriteOfAnyConnectionMakesTheClientStale) {
+  open_client().run_flush();
+  TestClient& client = open_client();
+  client.run_flush();
+  client.run_write(0, Bytes(1));
+  get_manager().hold_operations();
+  client.send_request({.command = command_flush});
+  abandon_stop_and_restart();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(AbandonedStopTest, ForeignOpenMakesTheClientStale) {
+  open_client();
+  get_disk().record_foreign_open();
+  abandon_stop_and_restart();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(AbandonedStopTest, ClientThatHasNotReconnectedSinceTheLastStopContinues) {
+  open_client();
+  stop_host_cleanly();
+  start_host_process();
+  start_epoch();
+  simulator.run_for(1s);
+  ASSERT_EQ(get_manager().get_handle_count(), 1);
+  abandon_stop_and_restart();
+  EXPECT_FALSE(is_refused());
+}
+
+}  // namespace
+}  // namespace fencevol::nbd
