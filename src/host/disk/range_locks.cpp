@@ -1,14 +1,9 @@
 #include "host/disk/range_locks.h"
 
 #include "base/counters.h"
+#include "host/locks/advisory_client.h"
 
 namespace fencevol {
-namespace {
-
-// No disk has the id 0, so the master answers a probe of this resource without asking any host.
-constexpr AdvisoryResource unheld_resource{AdvisoryNamespace::application, 0};
-
-}  // namespace
 
 RangeLockId RangeLocks::acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) {
   const RangeLockId id = last_id_ = get_next(last_id_);

@@ -1,21 +1,48 @@
 #include "host/locks/advisory_client.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fencevol {
+namespace {
+
+constexpr size_t max_withdrawal_count = 256;
+
+}  // namespace
 
 uint64_t AdvisoryClient::acquire_lock(const AdvisoryLock& lock, bool wait, Callback<bool> done) {
   const AdvisoryRequest request{next_id_++, lock, wait};
   waiting_[request.id] = {request, std::move(done)};
-  sender_.send_message(request);
+  if (withdrawal_count_ >= max_withdrawal_count &&
+      lock.resource.lock_namespace == AdvisoryNamespace::application) {
+    deferred_ids_.insert(request.id);
+  } else {
+    sender_.send_message(request);
+  }
   return request.id;
 }
 
 void AdvisoryClient::release_lock(uint64_t id) {
   const auto waiter = waiting_.extract(id);
-  if (!waiter.empty() || granted_.erase(id) > 0) {
+  if (deferred_ids_.erase(id) == 0 && (!waiter.empty() || granted_.erase(id) > 0)) {
     sender_.send_message(AdvisoryRelease{id});
+    if (!waiter.empty()) {
+      count_withdrawal();
+    }
   }
+}
+
+// A withdrawal waits for no reply, so a client could queue them faster than the master reads them.
+void AdvisoryClient::count_withdrawal() {
+  if (++withdrawal_count_ != max_withdrawal_count) {
+    return;
+  }
+  probe_holders(unheld_resource, [this] {
+    withdrawal_count_ = 0;
+    for (const uint64_t id : std::exchange(deferred_ids_, {})) {
+      sender_.send_message(waiting_.at(id).request);
+    }
+  });
 }
 
 void AdvisoryClient::probe_holders(const AdvisoryResource& resource, Callback<> done) {
@@ -66,7 +93,9 @@ bool AdvisoryClient::has_pending_requests() const {
 
 void AdvisoryClient::resend_requests() {
   for (const auto& [id, waiter] : waiting_) {
-    sender_.send_message(waiter.request);
+    if (!deferred_ids_.contains(id)) {
+      sender_.send_message(waiter.request);
+    }
   }
   for (const auto& [id, probe] : probes_) {
     sender_.send_message(Probe{id, probe.resource});
