@@ -12,4 +12,4 @@ node of a serving cluster.
 
 **Cost.** A proxy that accepts connections for a node that is down also makes `format` fail.
 
-**Test.** `test_format_refuses_beside_nodes_with_another_key`.
+**Test.** `test_format_refuses_beside_nodes_with_another_key`, which fails with the program of 3321fdc.

@@ -10,4 +10,5 @@ Found by the operator tester, a model.
 
 **Cost.** None.
 
-**Test.** `BootstrapTest.InterruptedFormatCanBeRepeated`.
+**Test.** `BootstrapTest.InterruptedFormatCanBeRepeated`, and `test_interrupted_format_of_a_monitor_can_be_repeated`, which fails with
+the program of 3321fdc.

@@ -14,13 +14,22 @@ file have displaces one at another address, so a former machine does not keep th
 
 Trusting the address in the monitor's file was not enough: that file may be as old as the move, and then names the former machine.
 
-**What remains.** If the monitors' disks are older than the move, their view names the former machine, as an old copy of the
-target's disk would. A saved write then reverts without `force`, which `tests/known_bugs/test_moved_targets.py` showed in 20 of 20 runs.
-This is not fixed, and no fix was built. The next to try: let a move raise `settings_revision`, so that the peer's log exposes the old view. `config apply`
-must then not wait for that record, because the moved target may be the only one that can write it.
+**Monitors older than the move.** Their view names the former machine, and a saved write reverted in 20 of 20 runs. Four rules follow from that.
+
+| Rule | Test in `test_unproven_views.py` |
+|---|---|
+| A move raises `settings_revision`, so the peer's log exposes the old view. No command waits for that record, because the moved target may be its only writer | `test_log_of_the_peer_exposes_a_view_from_before_a_move` |
+| A blank store at another address than in the monitor's file ends no cold start until `config apply` names it | `test_blank_store_at_another_address_than_in_the_file_ends_no_cold_start` |
+| A cold start lasts while a shard has no in-sync log that reaches its floor. It used to end on the blank or old disk, and the current disk then served without a comparison of its host epochs and settings | `test_cold_start_lasts_until_the_only_in_sync_disk_is_back` |
+| `force` gives the view the address of the forced process, which the monitors refused otherwise | The first two |
+
+**What remains.** The peer has been down since the monitors' backup, their files are as old as their disks, and the former machine runs while the
+real one is down. Every running machine then has the same bytes as after a power cut at the time of the backup that destroyed the target's disk.
+Waiting in both cases would make that ordinary failure need an operator, against the released manual ("start the peer, with an empty store").
+It would not close the kind either: with its old store, the former machine is the same as after a power cut without any damage.
+This is the documented limit that a commit is lost if every disk that has it is rolled back together. `tests/known_bugs/test_moved_targets.py` shows it.
 
 **Cost.** A target that is replaced at a new address during a cold start ends it only once `config apply` runs, which the
-move needs anyway.
+move needs anyway. While a shard waits for its only in-sync disk after a cold start, no other shard serves, and `config apply` and `host fence` fail.
 
-**Test.** `test_former_machines.py`. Without the fix, the cold start ended in all three tests. The loss itself needs a race
-after that, which the tester's script showed and the tests do not.
+**Test.** `test_former_machines.py` for the first fix, and the table. All fail without their fixes.

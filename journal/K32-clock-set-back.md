@@ -13,11 +13,15 @@ renumber their own above it. If an excluded target has a later epoch, its commit
 primary starts a higher epoch. A target takes no view of another cold start from its peer. A resync is full unless
 the common position follows the last override.
 
-**What remains.** If the discarded log first returns during a later cold start, the evidence is the same as if the
-monitors had lost an override of that target. The volume waits, and `status` names the target with the higher
-epochs, which is then the wrong one. The same wait occurs if the target is still listed as in sync.
+If the discarded log first returns during a later cold start, `status` named it for `force`, because it has the higher epochs. The full
+reports now list each log's epochs. A log that is ahead of the view but lacks the epoch of the view's floor belongs to another history. `status`
+then names no target, and `force` fails until the operator has stopped the one to discard. That target's settings are not restored.
 
-**Cost.** Hosts lose their leases for a heartbeat when the cold start is renumbered.
+Only the operator can know the order: the same disks result with right clocks if the other override came second, and the monitors were then
+restored once more.
 
-**Test.** `ColdStartTest.*/1`, in which the clocks step back, and
-`PolicyTest.ServingPrimaryOvertakesAnAbandonedLog`.
+**Cost.** Hosts lose their leases for a heartbeat when the cold start is renumbered. If the monitors have lost an override, the operator
+must stop the other target before `force`. The reports have a new field.
+
+**Test.** `ColdStartTest.*/1`, in which the clocks step back, `PolicyTest.ServingPrimaryOvertakesAnAbandonedLog`, and
+`test_status_and_force_do_not_choose_between_two_overrides`, which fails without the last fix.

@@ -121,6 +121,7 @@ struct ShardReport {
   bool omits_logged_hosts = false;
   uint64_t settings_revision = 0;                   // Of the committed OperatorSettings.
   std::optional<OperatorSettings> logged_settings;  // The newest. Omitted with `logged_hosts`.
+  std::vector<ShardEpoch> logged_epochs;            // Of all records. Omitted with `logged_hosts`.
 };
 
 enum class StoreState : uint8_t {

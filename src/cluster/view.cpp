@@ -11,6 +11,11 @@ bool View::has_min_copies(ShardId shard) const {
   return std::ranges::count_if(get_shard(shard).in_sync, has_store) >= min_copies;
 }
 
+bool View::has_served() const {
+  return std::ranges::any_of(shards,
+                             [](const ShardEntry& shard) { return shard.epoch != ShardEpoch{}; });
+}
+
 bool View::is_host_held(std::string_view name) const {
   return std::ranges::any_of(
       hosts, [name](const HostEntry& host) { return host.is_held && host.name == name; });

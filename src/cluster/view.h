@@ -111,6 +111,8 @@ struct View {
   const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
   // A lost store is no copy, because it would not survive a crash of its target.
   bool has_min_copies(ShardId shard) const;
+  // False until a shard has had a primary.
+  bool has_served() const;
   bool is_host_held(std::string_view name) const;
   bool is_unverified(ShardId shard) const {
     return std::ranges::count(unverified_shards, shard) != 0;
@@ -153,11 +155,15 @@ struct View {
   // Forced shards, which serve no host until it is known whether they have lost commits.
   std::vector<ShardId> unverified_shards;
   Generation confirmed_cold_start;  // See view_proof.h.
-  // I22: rises with each change of the OperatorSettings, which the metadata shard's log records.
+  // I22: rises with each change of the OperatorSettings, which the metadata shard's log records,
+  // and with each move of a target.
   uint64_t settings_revision = 0;
-  uint64_t logged_settings_revision = 0;  // The newest one whose record is known to be committed.
-  // They were `stopped` at the upgrade from release 0.1.0, which reserved no disks for clients.
+  uint64_t logged_settings_revision = 0;  // The newest one whose record no command has to await.
+  // They were `stopped` at an upgrade, possibly by release 0.1.0, which reserved no disks.
   std::vector<HostId> hosts_stopped_at_upgrade;
+  // I2: the lease_timeout of the process in each host's entry, which bounds its grants as
+  // max_lease_timeout does. Indexed by HostId; zero or missing if unknown. Members receive none.
+  std::vector<Duration> host_lease_timeouts;
 };
 
 struct HostIdentity {

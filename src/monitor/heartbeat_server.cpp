@@ -71,6 +71,9 @@ Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) {
   } else if (to_integer(heartbeat.find_target()->target) >= context_.cluster.targets.size()) {
     return make_error(ErrorCode::invalid_argument, "target index is {}; the cluster has {} targets",
                       heartbeat.find_target()->target, context_.cluster.targets.size());
+  } else if (const size_t size = heartbeat.find_target()->address.size(); size > max_name_size) {
+    return make_error(ErrorCode::invalid_argument,
+                      "target address has {} bytes; expected at most {}", size, max_name_size);
   }
   return check_target_identity(heartbeat);
 }

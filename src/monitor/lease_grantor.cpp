@@ -20,6 +20,14 @@ bool is_renewable(const View& accepted, HostIdentity identity, Incarnation incar
   return entry->state != HostState::active || entry->incarnation == incarnation;
 }
 
+// Returns the longest lease that any monitor has granted for the host's current epoch.
+Duration get_lease_bound(const View& view, size_t host_index) {
+  const std::vector<Duration>& timeouts = view.host_lease_timeouts;
+  return host_index < timeouts.size() && timeouts[host_index] > Duration{}
+             ? std::min(timeouts[host_index], view.max_lease_timeout)
+             : view.max_lease_timeout;
+}
+
 }  // namespace
 
 // I2: no lease is renewed for an epoch that is `fencing` or over.
@@ -47,13 +55,11 @@ Duration LeaseGrantor::grant_lease(const Heartbeat& heartbeat, const View& accep
 std::vector<HostIdentity> LeaseGrantor::list_expired_leases(const View& durable,
                                                             TimePoint now) const {
   std::vector<HostIdentity> expired;
-  // I2: the previous process may have granted every lease just before this one started.
-  if (now < start_time_ + add_drift_margin(durable.max_lease_timeout)) {
-    return expired;
-  }
   for (uint32_t index = 0; index < durable.hosts.size(); ++index) {
     const HostEntry& host = durable.hosts[index];
+    // I2: the previous process may have granted every lease just before this one started.
     if (host.state == HostState::fencing &&
+        now >= start_time_ + add_drift_margin(get_lease_bound(durable, index)) &&
         (index >= expiries_.size() || expiries_[index] <= now)) {
       expired.push_back({HostId{index}, host.epoch});
     }

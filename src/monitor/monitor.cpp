@@ -6,6 +6,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "monitor/policy/view_proof.h"
 
 namespace fencevol {
 namespace {
@@ -349,7 +350,13 @@ void Monitor::run_step() {
   track_leadership();
   publish_committed_view();
   if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
-    if (auto decision = leadership_->run_policy(get_view(), collect_current_evidence())) {
+    Evidence evidence = collect_current_evidence();
+    // I22: most monitors were formatted after the cluster had served. Only a cold start makes an
+    // override restore the hosts and the settings from the logs.
+    if (!get_view().has_served() && !consensus_.is_view_unconfirmed() &&
+        find_lost_view(get_view(), evidence)) {
+      consensus_.revoke_view_confirmation(evidence.wall_time);
+    } else if (auto decision = leadership_->run_policy(get_view(), std::move(evidence))) {
       propose_decision(std::move(*decision));
     }
   }
@@ -406,9 +413,15 @@ Evidence Monitor::collect_current_evidence() {
       requested_targets_.entries.size() == evidence.targets.size();
   for (size_t index = 0; index < evidence.targets.size(); ++index) {
     const TargetHeartbeat* target = evidence.targets[index].find_heartbeat();
+    if (target == nullptr ||
+        (is_request_current && target->address == requested_targets_.entries[index].address)) {
+      continue;
+    }
+    // The view may be older than a move that the file has.
     evidence.targets[index].has_unknown_address =
-        target != nullptr && target->address != get_view().targets[index].address &&
-        !(is_request_current && target->address == requested_targets_.entries[index].address);
+        target->address != get_view().targets[index].address ||
+        (target->store.state == StoreState::blank &&
+         target->address != context_.cluster.targets[index].address);
   }
   evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
   evidence.wall_time = context_.loop.get_wall_time();

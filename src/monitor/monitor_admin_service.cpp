@@ -53,11 +53,13 @@ class RequestHandler {
     const View& view = monitor_->get_view();
     if (status && monitor_->get_consensus().is_view_unconfirmed()) {
       const Evidence evidence = monitor_->collect_current_evidence();
+      const std::optional<ShardId> shard = find_shard_without_copy(view, evidence);
       // A lost view needs an operator, so the command is not repeated.
       co_return make_error(
           find_lost_view(view, evidence) ? ErrorCode::busy : ErrorCode::unavailable,
           "the cold start has not ended: {}",
-          find_view_wait_reason(view, evidence).value_or("the view is being confirmed"));
+          shard ? describe_shard_wait(view, evidence, *shard)
+                : find_view_wait_reason(view, evidence).value_or("the view is being confirmed"));
     }
     co_return status;
   }

@@ -2,7 +2,7 @@
 
 import time
 
-from clients import open_disk
+from clients import open_disk, run_qemu_io
 from harness import MIB
 
 LONG_TIMEOUTS = 'heartbeat_interval = "3s"\nlease_timeout = "12s"\ntarget_timeout = "9s"\n'
@@ -21,3 +21,15 @@ def test_host_with_a_longer_heartbeat_interval_is_not_fenced(cluster):
             with open_disk(cluster.hosts[1], disk) as reader:
                 assert reader.pread(4, offset) == b"data"
     assert cluster.list_events("fencing") == []
+
+
+def test_former_lease_timeout_delays_no_fence(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster()
+    disk = cluster.create_disk()
+    for lease_timeout in ("10min", "1s"):
+        cluster.stop_cluster()
+        cluster.reopen_cluster("--set", f"lease_timeout={lease_timeout}")
+    run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 4k")
+    cluster.hosts[0].kill_process()
+    cluster.run_cli("host", "fence", "host-0", "--timeout", "30s")

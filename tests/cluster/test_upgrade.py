@@ -50,9 +50,20 @@ def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release
     verify_disks(cluster.hosts[1])
 
 
-def test_a_host_that_release_0_1_0_stopped_reserves_every_disk(unstarted_cluster):
+def test_a_host_that_commit_3321fdc_stopped_without_clients_reserves_no_disk(unstarted_cluster):
     cluster = unstarted_cluster
-    install_fixture(cluster, "0.1.0-stopped")
+    install_fixture(cluster, "3321fdc-stopped")
+    for node in [*cluster.monitors, *cluster.targets, cluster.hosts[0]]:
+        node.start_process()
+    cluster.wait_for_state(cluster.hosts[0], "active")
+    assert cluster.get_node_status(cluster.hosts[1])["state"] == "stopped"
+    cluster.run_cli("disk", "delete", "first")
+
+
+@pytest.mark.parametrize("fixture", ["0.1.0-stopped", "0.1.0-stopped-3321fdc"])
+def test_a_host_that_release_0_1_0_stopped_reserves_every_disk(unstarted_cluster, fixture):
+    cluster = unstarted_cluster
+    install_fixture(cluster, fixture)
     first_host, second_host = cluster.hosts
     for node in [*cluster.monitors, *cluster.targets, first_host]:
         node.start_process()

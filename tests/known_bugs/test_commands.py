@@ -1,23 +1,11 @@
 """Commands of the operator that lack a guard, or do harm."""
 
-import shutil
 import subprocess
 import time
 
 from clients import connect_handle
 from harness import FENCEVOL
 from known_bug import expect_bug, report_bug_if
-
-
-@expect_bug("K29", is_deterministic=True)
-def test_format_refuses_a_node_of_a_cluster_that_is_switched_off(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1)
-    cluster.create_disk()
-    cluster.cut_power(cluster.nodes)
-    shutil.rmtree(cluster.monitors[0].directory / "data")
-    result = cluster.try_cli("format", "monitor-0")
-    report_bug_if(result.returncode == 0, "it formatted a monitor of a cluster that has served")
 
 
 @expect_bug("K56", is_deterministic=False)

@@ -44,15 +44,3 @@ def test_forced_copy_from_before_the_upgrade_shows_no_deleted_disk(unstarted_clu
         with open_disk(host, "first") as handle:
             byte_count = read_range(handle, 0, 16 * MIB).count(DELETED_PATTERN)
     report_bug_if(byte_count, f"the disk shows {byte_count} bytes of the deleted one")
-
-
-@expect_bug("K116", is_deterministic=True)
-def test_host_that_stayed_stopped_through_two_upgrades_reserves_every_disk(unstarted_cluster):
-    cluster = unstarted_cluster
-    with create_packet_filter(mtu=65535):
-        install_fixture(cluster, "0.1.0-stopped-3321fdc")
-        for node in [*cluster.monitors, *cluster.targets, cluster.hosts[0]]:
-            node.start_process()
-        cluster.wait_for_state(cluster.hosts[0], "active")
-        result = cluster.try_cli("disk", "delete", "first")
-    report_bug_if(result.returncode == 0, "a disk that a client of host-1 may use was deleted")

@@ -7,8 +7,7 @@ namespace fencevol {
 namespace {
 
 bool has_served(const ClusterStatus& status) {
-  return std::ranges::any_of(status.view.shards,
-                             [](const ShardEntry& shard) { return shard.epoch != ShardEpoch{}; });
+  return status.view.has_served();
 }
 
 bool has_served(const TargetStatisticsResponse& statistics) {

@@ -37,6 +37,8 @@ void add_unescape_transforms(CLI::App& command) {
 }  // namespace
 
 CommandLine::CommandLine() {
+  // A required or needed flag would otherwise count as given in the form --flag=false.
+  application_.option_defaults()->disable_flag_override();
   application_.set_version_flag("--version", "fencevol " FENCEVOL_VERSION);
   application_.add_option("-c,--config", config_path_, "The cluster's TOML file")
       ->envname("FENCEVOL_CONFIG")

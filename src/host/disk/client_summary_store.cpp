@@ -106,16 +106,36 @@ void ClientSummaryStore::update_summaries(ClientSummaryBlock& block) const {
            ~store_.get_volume().get_view().volume_epoch};
 }
 
+// Release 0.1.0 writes neither block, so only the host's own registry names its clients' disks.
+// Commit 3321fdc writes the summary, and leaves the other block unwritten if it reserves nothing.
+Task<Result<ReservedDiskBlock>> ClientSummaryStore::read_reserved_disks(HostId host) {
+  const BlockIndex index = get_reserved_disk_block(host);
+  Result<ReservedDiskBlock> block = co_await store_.read_value<ReservedDiskBlock>(index);
+  if (!block || block->epoch != HostEpoch{} || !was_stopped_at_upgrade(host)) {
+    co_return block;
+  }
+  auto summary = co_await store_.pin_value<ClientSummaryBlock>(get_client_summary_block(host),
+                                                               LockMode::shared);
+  if (!summary) {
+    co_return forward_error(summary);
+  }
+  const bool is_summary_written = get_block_version(summary->pin.get_bytes()) != 0 &&
+                                  summary->value.override_epoch != ClientSummaryBlock::lost_epoch;
+  summary->pin.unpin();
+  transient_locks_.schedule_release(get_client_summary_block(host));
+  if (!is_summary_written) {
+    co_return ReservedDiskBlock::make_substitute(0);
+  }
+  // The host may have written both blocks since the first read.
+  co_return co_await store_.read_value<ReservedDiskBlock>(index);
+}
+
 Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_id,
                                                      std::vector<ReservingHost>& hosts) {
-  auto block = co_await store_.read_value<ReservedDiskBlock>(get_reserved_disk_block(host));
+  const Result<ReservedDiskBlock> block = co_await read_reserved_disks(host);
   transient_locks_.schedule_release(get_reserved_disk_block(host));
   if (!block) {
     co_return forward_error(block);
-  }
-  // Until that host has written the block, only its own registry names the disks of its clients.
-  if (block->epoch == HostEpoch{} && was_stopped_at_upgrade(host)) {
-    block = ReservedDiskBlock::make_substitute(0);
   }
   if (!block->reserves_all_disks && std::ranges::count(block->disk_ids, disk_id) == 0) {
     co_return {};

@@ -79,6 +79,7 @@ class ClientSummaryStore {
   Task<Status> update_block(BlockIndex block, void (ClientSummaryStore::*update)(Value&) const);
   void update_summaries(ClientSummaryBlock& block) const;
   void update_reserved_disks(ReservedDiskBlock& block) const { block = reserved_disks_; }
+  Task<Result<ReservedDiskBlock>> read_reserved_disks(HostId host);
   Task<Status> append_if_reserving(HostId host, uint64_t disk_id,
                                    std::vector<ReservingHost>& hosts);
   bool was_stopped_at_upgrade(HostId host) const;

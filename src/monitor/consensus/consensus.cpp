@@ -70,10 +70,18 @@ bool Consensus::has_quorum(TimePoint now) const {
 }
 
 bool Consensus::is_in_service(TimePoint now) const {
-  return is_current() && !is_view_unconfirmed() &&
+  return is_current() && !is_view_unconfirmed() && state_.view->has_served() &&
          has_majority(now, [this](const ConsensusStatus& status) {
            return status.confirmed_cold_start == state_.view->confirmed_cold_start;
          });
+}
+
+// I16: `format` cannot tell a new cluster from one that is switched off, so its state may replace a
+// lost one. It proves nothing once a peer has a later view that no leader is about to send.
+bool Consensus::may_be_reformatted(const ConsensusStatus& peer) const {
+  return !is_collecting_reports() && state_.generations.get_generation(self_).number == 0 &&
+         !state_.view->has_served() && peer.accepted.version > state_.view->version &&
+         (state_.accepted_term == 0 || peer.condition != DiskCondition::current);
 }
 
 ConsensusStatus Consensus::get_status(TimePoint now) const {
@@ -114,6 +122,10 @@ void Consensus::handle_disconnect(MonitorId peer) {
 void Consensus::handle_message(MonitorId sender, ConsensusMessage message, TimePoint now) {
   Peer& peer = peers_[to_integer(sender)];
   const bool is_recovering = message.status.condition != DiskCondition::current;
+  if (may_be_reformatted(message.status)) {
+    increment_counter<"membership.formatted_monitor_recovers">();
+    start_recovery();
+  }
   // I22: the majority in service has missed no cold start, so it has abandoned that one.
   if (is_recovering && message.status.get_newest_cold_start() > state_.get_newest_cold_start() &&
       is_in_service(now)) {
@@ -366,11 +378,16 @@ uint64_t Consensus::get_known_floor() const {
                    state_.view->epoch_floor});
 }
 
-// I22: the disks that have reported may all be old copies, which lack an earlier cold start too.
-void Consensus::start_cold(Duration wall_time) {
+void Consensus::revoke_view_confirmation(Duration wall_time) {
   const uint64_t number = make_epoch_floor(get_known_floor(), wall_time, to_integer(process_));
   state_.generations.cold_start = {number, process_};
-  state_.term = std::max(state_.term + 1, number);
+  is_dirty_ = true;
+}
+
+// I22: the disks that have reported may all be old copies, which lack an earlier cold start too.
+void Consensus::start_cold(Duration wall_time) {
+  revoke_view_confirmation(wall_time);
+  state_.term = std::max(state_.term + 1, state_.generations.cold_start.number);
   finish_recovery();
 }
 

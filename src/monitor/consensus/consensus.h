@@ -100,6 +100,8 @@ class Consensus {
   bool discard_abandoned_state();
   // Ends the recovery if there are enough reports. `is_confirmed_by_members`: see MemberViews.
   void continue_recovery(bool is_confirmed_by_members, Duration wall_time);
+  // Starts a cold start without a recovery.
+  void revoke_view_confirmation(Duration wall_time);
   // Requires can_propose(). `view.version` follows that of the committed view.
   void propose(View view);
   // Operator override of I16. `member_view` is the newest view that a member offered, or null.
@@ -141,6 +143,7 @@ class Consensus {
   bool has_majority(TimePoint now, Predicate matches) const;
   const ConsensusStatus* find_leader(TimePoint now) const;
   bool is_in_service(TimePoint now) const;
+  bool may_be_reformatted(const ConsensusStatus& peer) const;
   bool is_durable() const { return !is_dirty_ && !writing_; }
 
   void record_generations(const Generations& generations);

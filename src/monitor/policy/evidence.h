@@ -49,8 +49,9 @@ struct TargetEvidence : MemberEvidence {
   const ShardReport* find_report(ShardId shard) const;
   Duration get_disk_stall() const;
 
-  // I22: neither the view nor the operator has named its address, so it may be a former machine of
-  // the target. Its logs can show that the view is old, but not that it is current.
+  // I22: it may be a former machine of the target, because the operator has not named its address,
+  // and the view has another one, or its store is blank and the monitor's file has another one. Its
+  // logs can show that the view is old, but not that it is current.
   bool has_unknown_address = false;
 };
 

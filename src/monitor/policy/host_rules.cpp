@@ -93,7 +93,7 @@ class HostRules {
       case HostState::fenced:
       case HostState::stopped:
         if (successor != nullptr && !entry.is_held) {
-          start_epoch(round_.draft.edit_view().hosts[index], *successor);
+          start_epoch(index, *successor);
           round_.timers.join_times[index] = evidence_.now;
         } else if (entry.state == HostState::stopped && entry.is_removed) {
           // I23: its fence records show a forced primary that its log has the host's writes.
@@ -227,7 +227,11 @@ class HostRules {
     entry.epoch = get_next(entry.epoch);
   }
 
-  void start_epoch(HostEntry& entry, const Heartbeat& heartbeat) {
+  void start_epoch(size_t index, const Heartbeat& heartbeat) {
+    View& view = round_.draft.edit_view();
+    view.host_lease_timeouts.resize(view.hosts.size());
+    view.host_lease_timeouts[index] = heartbeat.lease_timeout;
+    HostEntry& entry = view.hosts[index];
     const bool is_revoked = entry.revoked_epoch >= entry.get_last_started_epoch();
     entry.state = HostState::active;
     entry.epoch =
@@ -246,11 +250,9 @@ class HostRules {
     size_t host_count = view_.hosts.size();
     for (auto joiner = joiners_.begin(); joiner != joiners_.end() && host_count < max_host_count;
          joiner = joiners_.upper_bound(joiner->first), ++host_count) {
-      start_epoch(
-          round_.draft.edit_view().hosts.emplace_back(HostEntry{.name = std::string(joiner->first),
-                                                                .state = HostState::fenced,
-                                                                .epoch = HostEpoch{1}}),
-          *joiner->second);
+      round_.draft.edit_view().hosts.push_back(
+          {.name = std::string(joiner->first), .state = HostState::fenced, .epoch = HostEpoch{1}});
+      start_epoch(host_count, *joiner->second);
     }
   }
 

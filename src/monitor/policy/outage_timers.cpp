@@ -37,8 +37,12 @@ bool is_primary_unreachable(PolicyRound& round) {
     is_unreachable = is_unreachable || is_unreachable_for_most_hosts(round, ShardId{index});
     has_waiter = has_waiter || (report != nullptr && !report->fencing.awaited_hosts.empty());
   }
-  const Duration wait =
-      round.timers.minority_wait.update(is_unreachable && has_waiter, round.evidence.now);
+  Duration& wait = round.timers.minority_wait;
+  if (!is_unreachable) {
+    wait = {};
+  } else if (has_waiter) {
+    wait += std::min(round.evidence.now - round.timers.outage_update_time, monitor_pause_threshold);
+  }
   return is_unreachable && wait < round.settings.idle_fence_timeout;
 }
 

@@ -97,6 +97,8 @@ void raise_epoch_floor(PolicyRound& round) {
   round.draft.edit_view().epoch_floor =
       std::max(round.evidence.epoch_floor, round.evidence.cold_start.number);
   if (!is_in_use) {
+    // I2: lost views may have named other processes.
+    round.draft.edit_view().host_lease_timeouts.clear();
     start_volume_epoch(round.draft, "no running member confirms the view of a forced monitor");
   }
 }

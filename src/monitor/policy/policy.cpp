@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "monitor/policy/disk_proof.h"
 #include "monitor/policy/override_rules.h"
+#include "monitor/policy/reconfiguration.h"
 #include "monitor/policy/view_proof.h"
 
 namespace fencevol {
@@ -167,8 +168,10 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     return std::nullopt;
   }
   if (evidence.is_cold_start(view)) {
-    confirm_view(evidence, round.draft);
-    register_target_machines(round);
+    if (!find_shard_without_copy(view, evidence)) {
+      confirm_view(evidence, round.draft);
+      register_target_machines(round);
+    }
     return round.draft.take_decision();
   }
   if (overtake_abandoned_views(round) || apply_override_rules(round)) {
@@ -204,6 +207,13 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
   if (!std::ranges::all_of(candidate.get_reports(), &ShardReport::has_store)) {
     return make_error(ErrorCode::invalid_argument, "{} has no usable store", name);
   }
+  const std::optional<TargetId> diverged = find_diverged_target(view, evidence);
+  if (diverged && std::ranges::all_of(evidence.targets, &TargetEvidence::is_recent)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the logs of {} and of its running peer are from different histories; stop "
+                      "the target that has not served last, and force the other one",
+                      name);
+  }
   ViewDraft draft(view);
   const bool is_view_unproven = find_view_wait_reason(view, evidence).has_value();
   const std::vector<ShardId> shards = is_view_unproven
@@ -221,9 +231,14 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
   }
   if (evidence.is_cold_start(view)) {
     confirm_view(evidence, draft);
-    restore_from_logs(evidence, draft);
+    restore_from_logs(evidence, diverged != target ? diverged : std::nullopt, draft);
   } else if (is_view_unproven) {
     draft.edit_view().epoch_floor = evidence.make_floor_above(view.epoch_floor);
+  }
+  // The monitors would otherwise refuse the forced process, whose move their view lacks.
+  if (const std::string& address = candidate.find_heartbeat()->address;
+      candidate.has_unknown_address && address != view.get_target(target).address) {
+    move_target(draft, target, address);
   }
   for (const ShardId shard : shards) {
     const ShardReport* report = candidate.find_report(shard);
@@ -271,7 +286,7 @@ std::string describe_shard_wait(const View& view, const Evidence& evidence, Shar
     return fmt::format("primary {} is starting", name);
   }
   std::optional<std::string> reason;
-  if (report->last_position < entry.committed_floor ||
+  if (report->last_position < evidence.floors.get_required_position(view, shard) ||
       (report->change && report->change->kind == ShardChangeKind::restart_unproven_primary)) {
     reason = find_proof_wait_reason(view, evidence, entry.primary);
   }

@@ -69,9 +69,10 @@ struct PolicyTimers {
         floor_update_time(now) {}
 
   ConditionTimer outage;
-  ConditionTimer minority_wait;  // A host waits at a primary that most hosts cannot reach.
-  ConditionTimer verification;   // Of a forced primary's log.
-  ConditionTimer unused_view;    // Of a forced monitor.
+  // For how long hosts have waited, in total, since most hosts lost a primary.
+  Duration minority_wait{};
+  ConditionTimer verification;  // Of a forced primary's log.
+  ConditionTimer unused_view;   // Of a forced monitor.
   TimePoint outage_update_time;
   TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
   TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.

@@ -7,7 +7,6 @@
 
 #include "base/counters.h"
 #include "base/units.h"
-#include "monitor/policy/policy_round.h"
 
 namespace fencevol {
 namespace {
@@ -15,6 +14,12 @@ namespace {
 Decision finish_operator_change(ViewDraft& draft) {
   ++draft.edit_view().operator_revision;
   return *draft.take_decision();
+}
+
+void record_change(ViewDraft& draft, std::string subject, std::string_view previous,
+                   std::string_view next) {
+  draft.add_event("configuration", std::move(subject),
+                  fmt::format("changed from {} to {}", previous, next));
 }
 
 template <class Entry>
@@ -48,7 +53,7 @@ class Reconfiguration {
       increment_counter<"membership.volume_grown">();
       draft_.edit_view().volume_size = desired_.volume_size;
       draft_.edit_view().raise_settings_revision();
-      record_change("volume_size", format_size(view_.volume_size),
+      record_change(draft_, "volume_size", format_size(view_.volume_size),
                     format_size(desired_.volume_size));
     }
     return {};
@@ -89,11 +94,10 @@ class Reconfiguration {
     increment_counter<"membership.min_copies_changed">();
     draft_.edit_view().min_copies = count;
     draft_.edit_view().raise_settings_revision();
-    record_change("min_copies", fmt::to_string(view_.min_copies), fmt::to_string(count));
+    record_change(draft_, "min_copies", fmt::to_string(view_.min_copies), fmt::to_string(count));
     return {};
   }
 
-  // Safety depends on no address: see TargetEntry::generation and generations.h.
   Status move_targets(const Evidence& evidence) {
     for (uint32_t index = 0; index < view_.targets.size(); ++index) {
       const TargetEntry& entry = view_.targets[index];
@@ -106,9 +110,7 @@ class Reconfiguration {
           target.is_recent && target.find_heartbeat()->address != address) {
         return make_running_error(entry.name, entry.address);
       }
-      increment_counter<"membership.target_moved">();
-      draft_.edit_view().targets[index].address = address;
-      record_change(entry.name, entry.address, address);
+      move_target(draft_, TargetId{index}, address);
     }
     return {};
   }
@@ -127,7 +129,7 @@ class Reconfiguration {
       View& next = draft_.edit_view();
       next.monitors[index].address = address;
       next.monitors[index].address_version = next.version;
-      record_change(entry.name, entry.address, address);
+      record_change(draft_, entry.name, entry.address, address);
     }
     return {};
   }
@@ -153,11 +155,6 @@ class Reconfiguration {
   static Status make_running_error(std::string_view name, std::string_view address) {
     return make_error(ErrorCode::busy, "{}: address: it is still running at {}; stop it first",
                       name, address);
-  }
-
-  void record_change(std::string subject, std::string_view previous, std::string_view next) {
-    draft_.add_event("configuration", std::move(subject),
-                     fmt::format("changed from {} to {}", previous, next));
   }
 
   const View& view_;
@@ -214,6 +211,21 @@ DesiredConfig DesiredConfig::make_from_config(const ClusterConfig& cluster) {
     desired.host_names.push_back(host.name);
   }
   return desired;
+}
+
+void move_target(ViewDraft& draft, TargetId target, const std::string& address) {
+  increment_counter<"membership.target_moved">();
+  View& view = draft.edit_view();
+  TargetEntry& entry = view.targets.at(to_integer(target));
+  record_change(draft, entry.name, entry.address, address);
+  entry.address = address;
+  // I22: the record shows that a view which names the former machine is old. No command waits for
+  // it, because the moved target may be the only one that can write it.
+  const bool is_record_awaited = view.logged_settings_revision != view.settings_revision;
+  view.raise_settings_revision();
+  if (!is_record_awaited) {
+    view.logged_settings_revision = view.settings_revision;
+  }
 }
 
 Result<Decision> decide_reconfiguration(const View& view, const Evidence& evidence,

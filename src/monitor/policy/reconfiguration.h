@@ -1,7 +1,7 @@
 // The changes of the view that an operator requests. Like the policy, it does no I/O.
 #pragma once
 
-#include "monitor/policy/policy.h"
+#include "monitor/policy/policy_round.h"
 
 namespace fencevol {
 
@@ -16,6 +16,8 @@ struct DesiredConfig {
   std::vector<TargetEntry> targets;  // Only names and addresses count.
   std::vector<std::string> host_names;
 };
+
+void move_target(ViewDraft& draft, TargetId target, const std::string& address);
 
 // Both increment View::operator_revision, also if nothing else changes.
 

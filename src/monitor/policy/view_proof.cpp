@@ -87,7 +87,8 @@ std::optional<TargetId> find_unheard_target(const View& view, const Evidence& ev
 void fence_unknown_epoch(const LoggedHost& logged, ViewDraft& draft) {
   View& view = draft.edit_view();
   const uint32_t index = to_integer(logged.host);
-  if (index >= max_host_count || logged.is_known_to(view)) {
+  // Monitors that were formatted again may have repeated the number and the epoch.
+  if (index >= max_host_count || (view.has_served() && logged.is_known_to(view))) {
     return;
   }
   while (view.hosts.size() <= index) {
@@ -159,9 +160,21 @@ std::optional<std::string> find_view_wait_reason(const View& view, const Evidenc
              : "";
   if (target && evidence.get_target(*target).is_recent &&
       evidence.get_target(*target).has_unknown_address) {
-    absence += fmt::format(" at {}; if it has moved to {}, run `fencevol config apply`",
-                           view.get_target(*target).address,
-                           evidence.get_target(*target).find_heartbeat()->address);
+    const std::string& expected = view.get_target(*target).address;
+    const std::string& actual = evidence.get_target(*target).find_heartbeat()->address;
+    absence += actual != expected
+                   ? fmt::format(" at {}; if it has moved to {}, run `fencevol config apply`",
+                                 expected, actual)
+                   : fmt::format(
+                         " at the address in their file; if the blank store at {} is its current "
+                         "one, run `fencevol config apply` with that address",
+                         actual);
+  }
+  if (const std::optional<TargetId> diverged = find_diverged_target(view, evidence)) {
+    return fmt::format(
+        "the logs of {} are from another history than the monitors' state, and either can be the "
+        "newer one; force the target that has served last, while the other one is stopped",
+        view.get_target(*diverged).name);
   }
   if (const std::optional<std::string> detail = find_lost_view(view, evidence)) {
     return "the monitors' state is old: " + *detail + (target ? "; also " + absence : "");
@@ -171,6 +184,42 @@ std::optional<std::string> find_view_wait_reason(const View& view, const Evidenc
   }
   increment_counter<"membership.cold_start_waits">();
   return "most monitors have rebooted, so " + absence;
+}
+
+std::optional<TargetId> find_diverged_target(const View& view, const Evidence& evidence) {
+  for (uint32_t index = 0; evidence.is_cold_start(view) && index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const ShardEntry& entry = view.get_shard(shard);
+    const LogPosition floor = evidence.floors.get_required_position(view, shard);
+    std::vector<TargetId> lacking;
+    std::ranges::copy_if(entry.replicas, std::back_inserter(lacking), [&](TargetId replica) {
+      const ShardReport* report = evidence.get_target(replica).find_report(shard);
+      return report != nullptr && !report->omits_logged_hosts &&
+             std::ranges::count(report->logged_epochs, floor.epoch) == 0;
+    });
+    // If both logs lack that epoch, there is no choice between two histories.
+    if (floor.lsn != 0 && lacking.size() == 1 &&
+        evidence.get_target(lacking.front()).find_report(shard)->last_position.epoch >
+            entry.epoch) {
+      return lacking.front();
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ShardId> find_shard_without_copy(const View& view, const Evidence& evidence) {
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardId shard{index};
+    const auto reaches_floor = [&](TargetId target) {
+      const ShardReport* report = evidence.find_recent_report(target, shard);
+      return report != nullptr && report->has_store &&
+             report->last_position >= evidence.floors.get_required_position(view, shard);
+    };
+    if (std::ranges::none_of(view.get_shard(shard).in_sync, reaches_floor)) {
+      return shard;
+    }
+  }
+  return std::nullopt;
 }
 
 bool is_log_report_pending(const View& view, const Evidence& evidence) {
@@ -213,16 +262,18 @@ void confirm_view(const Evidence& evidence, ViewDraft& draft) {
   evidence.floors.raise_committed_floors(view);
 }
 
-void restore_from_logs(const Evidence& evidence, ViewDraft& draft) {
+void restore_from_logs(const Evidence& evidence, std::optional<TargetId> discarded_target,
+                       ViewDraft& draft) {
   View& view = draft.edit_view();
+  view.host_lease_timeouts.clear();  // I2: lost views may have named other processes.
   const OperatorSettings* newest = nullptr;
-  for (const TargetEvidence& target : evidence.targets) {
-    for (const ShardReport& report : target.get_reports()) {
+  for (uint32_t index = 0; index < evidence.targets.size(); ++index) {
+    for (const ShardReport& report : evidence.targets[index].get_reports()) {
       for (const LoggedHost& logged : report.logged_hosts) {
         fence_unknown_epoch(logged, draft);
       }
       const std::optional<OperatorSettings>& settings = report.logged_settings;
-      if (settings &&
+      if (settings && TargetId{index} != discarded_target &&
           settings->revision > (newest != nullptr ? newest->revision : view.settings_revision)) {
         newest = &*settings;
       }

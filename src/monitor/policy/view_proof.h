@@ -17,6 +17,14 @@ std::optional<std::string> find_lost_view(const View& view, const Evidence& evid
 // Returns why `view` may be outdated. The policy then changes nothing, and no shard serves.
 std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence);
 
+// Returns a target whose log has later epochs than `view`, but lacks an epoch that `view` shows
+// committed. Only the wall clock has ordered those two histories, and it may have been set back.
+std::optional<TargetId> find_diverged_target(const View& view, const Evidence& evidence);
+
+// Returns a shard of which no running in-sync target reaches the floor. The cold start then
+// continues, because the disk that the shard waits for can still show that the view is old.
+std::optional<ShardId> find_shard_without_copy(const View& view, const Evidence& evidence);
+
 // Ends a cold start.
 void confirm_view(const Evidence& evidence, ViewDraft& draft);
 
@@ -28,8 +36,10 @@ std::optional<TargetId> find_newer_log(const View& view, const Evidence& evidenc
                                        const ShardReport& report);
 
 // For an override. Has each host fenced that the logs show in an epoch of a lost view, so that its
-// journal is replayed and the epoch is not used again, and adopts the newest OperatorSettings.
-void restore_from_logs(const Evidence& evidence, ViewDraft& draft);
+// journal is replayed and the epoch is not used again, and adopts the newest OperatorSettings,
+// except those of `discarded_target`.
+void restore_from_logs(const Evidence& evidence, std::optional<TargetId> discarded_target,
+                       ViewDraft& draft);
 
 // Renumbers the cold start if a member has a view with a later one. Returns whether it did.
 bool overtake_abandoned_views(PolicyRound& round);

@@ -18,7 +18,7 @@ constexpr uint64_t slot_size = 2 * mebibyte;
 constexpr uint64_t state_size = slot_size - file_alignment;
 // Above every lease_timeout that a configuration can set.
 constexpr Duration max_stored_lease_timeout = 24h;
-static_assert(max_host_count * (2 * max_name_size + 32) < slot_size - 128 * kibibyte);
+static_assert(max_host_count * (2 * max_name_size + 48) < slot_size - 128 * kibibyte);
 
 struct SlotHeader {
   uint64_t magic = 0;
@@ -72,17 +72,31 @@ uint32_t compute_checksum(ByteView slot, size_t payload_size) {
   return compute_crc32c(slot.first(header_size + payload_size).subspan(checksum_end));
 }
 
-std::optional<StoredState> decode_state(uint32_t version, Bytes payload) {
+// `missing_size` bytes of zeros stand for the last fields of the view.
+std::optional<StoredState> decode_padded_state(Bytes payload, size_t missing_size) {
+  payload.resize(payload.size() + missing_size);
+  return decode<StoredState>(payload);
+}
+
+std::optional<StoredState> decode_state(uint32_t version, const Bytes& payload) {
+  constexpr size_t empty_vector_size = sizeof(uint32_t);
   if (version == state_format_version) {
-    return decode<StoredState>(payload);
+    // View::host_lease_timeouts is optional.
+    std::optional<StoredState> state = decode<StoredState>(payload);
+    return state ? std::move(state) : decode_padded_state(payload, empty_vector_size);
   }
-  // Version 3 lacks the last three fields of the view: two integers and a vector.
-  payload.resize(payload.size() + (version == 3 ? 2 * sizeof(uint64_t) + sizeof(uint32_t) : 0));
+  // Version 3 lacks two integers and two vectors.
   std::optional<StoredState> state =
-      version == 3 ? decode<StoredState>(payload) : decode_state_format_2(payload);
+      version == 3 ? decode_padded_state(payload, 2 * sizeof(uint64_t) + 2 * empty_vector_size)
+                   : decode_state_format_2(payload);
   if (state) {
     View& view = state->view;
     view.settings_revision = view.logged_settings_revision = view.operator_revision;
+    for (uint32_t index = 0; index < view.hosts.size(); ++index) {
+      if (view.hosts[index].state == HostState::stopped && !view.hosts[index].is_removed) {
+        view.hosts_stopped_at_upgrade.push_back(HostId{index});
+      }
+    }
   }
   return state;
 }

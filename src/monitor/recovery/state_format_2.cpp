@@ -76,9 +76,6 @@ View convert_view(const format_2::View& old) {
             .operator_revision = old.operator_revision,
             .events = old.events};
   for (const format_2::HostEntry& host : old.hosts) {
-    if (host.state == HostState::stopped && !host.is_removed) {
-      view.hosts_stopped_at_upgrade.push_back(static_cast<HostId>(view.hosts.size()));
-    }
     view.hosts.push_back({.name = host.name,
                           .address = host.address,
                           .state = host.state,

@@ -332,6 +332,9 @@ void Replica::publish_report() {
   report.omits_logged_hosts = !core_.member.is_view_unconfirmed();
   if (!report.omits_logged_hosts) {
     report.logged_settings = state.settings;
+    for (const LogPosition& start : state.epoch_starts) {
+      report.logged_epochs.push_back(start.epoch);
+    }
     for (const auto& [host, record] : state.hosts) {
       report.logged_hosts.push_back({host, record.slot_epoch, record.fenced_epoch});
     }

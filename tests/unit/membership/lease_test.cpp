@@ -41,6 +41,21 @@ TEST(LeaseGrantorTest, ReportsAGrantThatItMadeWhileItWasBehind) {
   EXPECT_EQ(grantor.list_expired_leases(fencing, grant_time + 1125ms), std::vector{identity});
 }
 
+TEST(LeaseGrantorTest, AssumesTheLongestGrantThatEachHostCanHaveAskedFor) {
+  const LeaseGrantor grantor(1s, start_time);
+  View view = make_view(HostState::fencing, 2);
+  view.max_lease_timeout = 80s;
+  const auto expect_expiry = [&](Duration expected) {
+    EXPECT_TRUE(grantor.list_expired_leases(view, start_time + expected - 1ms).empty());
+    EXPECT_EQ(grantor.list_expired_leases(view, start_time + expected), std::vector{identity});
+  };
+  expect_expiry(90s);
+  for (const auto& [timeout, expected] : {std::pair{0s, 90s}, {8s, 9s}, {800s, 90s}}) {
+    view.host_lease_timeouts = {timeout};
+    expect_expiry(expected);
+  }
+}
+
 TEST(RenewableLeaseTest, RunsUntilTheGrantsOfAMajorityExpire) {
   RenewableLease lease(identity.epoch, 3);
   lease.add_grant(MonitorId{0}, start_time + 5s, {}, start_time);

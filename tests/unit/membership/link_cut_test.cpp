@@ -61,6 +61,26 @@ TEST_F(LinkCut, HostsThatReachNoTargetAreFencedAlthoughTheyAreTheMajority) {
   EXPECT_GT(get_host("host-1").fence_count, 0);
 }
 
+TEST_F(LinkCut, WaitsForAMajorityWithoutTargetsAddUp) {
+  const HostIdentity holder = get_host("host-1").identity.value();
+  for (size_t index = 1; index < config.hosts.size(); ++index) {
+    const std::vector<HostShardReport> shards(config.data_shard_count + 1, {.is_reachable = false});
+    get_host(config.hosts[index].name).get_member().set_report({.shards = shards});
+  }
+  simulator.run_for(2s);
+  for (const bool has_waiter : {false, true, false, true}) {
+    EXPECT_EQ(get_host("host-1").fence_count, 0);
+    for (const NodeConfig& target : config.targets) {
+      StubTarget& stub = get_target(target.name);
+      stub.awaited_hosts = stub.unresponsive_hosts =
+          has_waiter ? std::vector{holder} : std::vector<HostIdentity>{};
+      stub.send_reports();
+    }
+    simulator.run_for(10s);
+  }
+  EXPECT_GT(get_host("host-1").fence_count, 0);
+}
+
 TEST(RollingChange, AHostWithALongerHeartbeatIntervalKeepsItsLease) {
   TestCluster cluster;
   Settings& settings = cluster.config.hosts[0].settings;

@@ -210,6 +210,30 @@ TEST(BootstrapTest, InterruptedFormatCanBeRepeated) {
   cluster.start_cluster();
 }
 
+TEST(BootstrapTest, MonitorThatIsFormattedAgainDoesNotVote) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  // Only monitors 0 and 1 learn of the host's next epoch, and then monitor 0 forgets it.
+  cluster.get_process("monitor-2").kill_process();
+  cluster.get_process("host-1").kill_process();
+  cluster.start_node("host-1");
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_healthy(); }));
+  cluster.get_process("monitor-1").kill_process();
+  cluster.get_machine("monitor-0").cut_power();
+  cluster.get_machine("monitor-0").get_disk().erase_files();
+  SimulatedProcess& formatter = cluster.simulator.start_process("monitor-0");
+  ASSERT_TRUE(cluster.simulator.run_task(Monitor::format(formatter.get_context())));
+  formatter.kill_process();
+  cluster.start_node("monitor-0");
+  cluster.start_node("monitor-2");
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(cluster.find_leader(), "");
+
+  cluster.start_node("monitor-1");
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.is_current("monitor-0") && cluster.is_healthy(); }));
+}
+
 TEST(BootstrapTest, EvenMonitorCountIsRefused) {
   TestCluster cluster(2);
   EXPECT_FALSE(cluster.simulator.run_task(
