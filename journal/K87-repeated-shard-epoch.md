@@ -15,7 +15,7 @@ floors and the hosts' positions, and changes no format.
 
 **What remains.** Uniqueness is probabilistic. Two cold starts from one backup must have the same base, which takes
 clocks within a second of each other or behind the backup's floor, and then offsets that differ by less than the
-number of epochs used, out of at least 1,000,000.
+number of epochs used, out of at least 1,000,000. The README lists it; a test would have to control the random offset.
 
 **Cost.** After a power cut of most monitors, epochs and terms jump to about the wall time in microseconds.
 

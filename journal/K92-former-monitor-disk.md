@@ -12,7 +12,9 @@ has missed no cold start, so it ignores such a monitor, which then discards its 
 with an empty disk.
 
 **What remains.** That last rule needs a majority of the others in service, and a monitor whose marker does not
-prove its disk. A former disk with higher generations still causes one needless cold start.
+prove its disk. A former disk with higher generations still causes one needless cold start. If the former disk has the later cold start and returns
+during a cold start, the evidence is that of a current disk beside two old ones, which must win. The shards then wait for `force`;
+`test_monitor_with_a_disk_of_a_trial_run_catches_up_in_a_cold_start` is the expected failure.
 
 **Cost.** None.
 
