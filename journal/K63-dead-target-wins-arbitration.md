@@ -1,21 +1,21 @@
 # K63: A target that has just died wins the arbitration
 
-Found by a tester, a model. Not fixed. This is an analysis; nothing was built.
+Found by a tester, a model.
 
 **How it showed.** The link between the targets went silent, and one target was paused at about the time of the
 decision. The monitors excluded the other one 10 to 71 ms later, and I/O waited. `force` of it lost nothing.
 
 **Cause.** The monitors know a target only by its last heartbeat. They already refuse to keep one that has been silent
-for 1.5 heartbeat intervals, but it can die just after a heartbeat.
+for 1.5 heartbeat intervals, but it can die just after a heartbeat. Waiting for another message only moves that interval.
 
-**Options.**
+**Fix.** The exclusion is withdrawn if the winner is silent for `target_timeout` and has never been seen serving alone. I first thought that
+the monitors cannot tell whether it has acknowledged writes, but a sole target commits nothing without the floor. They start a new shard epoch,
+which makes the floor final. If the loser is the same process and reaches that floor on every shard, it is in sync again, and takes over as any
+backup does. A resync cannot have changed it: that starts only once the winner's log is committed, and copies only commits.
 
-| Option | Why not |
-|---|---|
-| Wait for one more heartbeat of the winner | It can die after that one. The interval of risk moves and is as long as before, and every arbitration takes longer |
-| Ask the winner just before the proposal | Shortens the interval to a round trip and a commit. The target that dies a moment later, as the only in-sync one, has the same effect |
-| Withdraw the exclusion if the winner stays silent | The monitors cannot tell whether it has adopted the view and acknowledged writes alone. That could lose saved writes |
+A winner that fails after it has served alone is the loss of the only in-sync target, and I/O waits for it. It also waits if the monitors' leader changes in between.
 
-With the link and one target down, two faults overlap. No rule can keep a target that will not fail next.
+**Cost.** None.
 
-**Test.** `test_target_that_has_just_stopped_loses_the_arbitration`, an expected failure.
+**Test.** `Arbitration.LoserTakesOverFromAWinnerThatHasCommittedNothing` and `WinnerThatFailsAtAnyMomentLosesNoCommit`. They replace an expected
+failure that required the monitors not to choose that winner, which no rule can ensure.

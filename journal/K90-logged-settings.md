@@ -13,8 +13,11 @@ takes a higher revision in a log as a lost view, and `force` adopts the newest r
 without an epoch raises the revision too; the record does not name that host, so `force` revokes the clients of all
 such hosts. In the log, the size is always as new as the metadata that uses it.
 
-**What remains.** Drains and addresses are not recorded. A lost address can lose data: see K141. A change that only the lost
-monitors and an absent target had cannot be restored.
+Drains are not recorded. An override of an old view ends every drain, because a lost `undrain` would otherwise leave one copy again
+(`test_override_does_not_repeat_a_drain_that_has_ended`). For addresses, see K141. A record with 4,000 held hosts, about 260 KiB, survived a power cut and a full resync.
+
+**What remains.** A change that only the lost
+monitors and an absent target had cannot be restored; `force` gives it up with that target's writes.
 
 **Cost.** Such a command takes one more commit and one more view, and times out while the metadata shard does not
 serve, although it has taken effect. Store format 3 and monitor state 4 have the new fields.

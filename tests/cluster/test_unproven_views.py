@@ -85,7 +85,7 @@ def test_log_of_the_peer_exposes_a_view_from_before_a_move(cluster):
     exchange_disks(cluster, cluster.monitors)
     cluster.replace_config_text(*reversed(addresses))
     detach_disk(moved_target)
-    start_nodes(cluster.nodes)
+    start_nodes(cluster.monitors + cluster.targets)
     wait_for_detail(cluster, "the monitors' state is old")
 
     # The override also restores the address.
@@ -106,7 +106,7 @@ def test_blank_store_at_another_address_than_in_the_file_ends_no_cold_start(clus
     cluster.replace_config_text(*reversed(addresses))
     moved_target.start_process()
     cluster.replace_config_text(*addresses)
-    start_nodes([*cluster.monitors, old_target, *cluster.hosts])
+    start_nodes([*cluster.monitors, old_target])
     wait_for_detail(cluster, "if the blank store at")
 
     attach_disk(cluster, moved_target)
@@ -133,7 +133,7 @@ def test_cold_start_lasts_until_the_only_in_sync_disk_is_back(cluster):
 
     exchange_disks(cluster, cluster.monitors)
     detach_disk(target)
-    start_nodes(cluster.nodes)
+    start_nodes(cluster.monitors + cluster.targets)
     wait_for_reports(cluster, cluster.targets)
     assert "cold start" in cluster.run_failing_cli("config", "apply", "--timeout", "1s")
     attach_disk(cluster, target)
@@ -143,14 +143,28 @@ def test_cold_start_lasts_until_the_only_in_sync_disk_is_back(cluster):
     verify_pattern(cluster, disk, NEW_PATTERN)
 
 
+def test_override_does_not_repeat_a_drain_that_has_ended(cluster):
+    cluster.run_cli("target", "drain", "target-1")
+    copy_disks(cluster.monitors)
+    cluster.run_cli("target", "undrain", "target-1")
+    cluster.wait_for_health("redundant")
+    cluster.hosts[0].restart_process()
+    save_pattern(cluster.hosts[0], cluster.create_disk(), NEW_PATTERN)
+    cluster.cut_power(cluster.nodes)
+    exchange_disks(cluster, cluster.monitors)
+    start_nodes(cluster.monitors + cluster.targets)
+    force_named_target(cluster)
+    wait_until(lambda: cluster.get_status()["health"] == "redundant", "both are in sync", 30)
+
+
 def serve_with_one_target(cluster, target, backup_directory, disk, pattern):
     for monitor in cluster.monitors:
         shutil.rmtree(monitor.directory / "data")
         shutil.copytree(backup_directory / monitor.name, monitor.directory / "data")
-    start_nodes([*cluster.monitors, target, *cluster.hosts])
+    start_nodes([*cluster.monitors, target])
     wait_for_reports(cluster, [target])
     cluster.run_cli("force", target.name, "--accept-data-loss")
-    cluster.wait_for_state(cluster.hosts[0], "active")
+    cluster.hosts[0].start_process()
     save_pattern(cluster.hosts[0], disk, pattern)
     cluster.cut_power(cluster.nodes)
 
@@ -167,7 +181,7 @@ def test_status_and_force_do_not_choose_between_two_overrides(cluster):
     serve_with_one_target(cluster, cluster.targets[1], backup_directory, disk, OLD_PATTERN)
 
     exchange_disks(cluster, cluster.monitors)
-    start_nodes(cluster.nodes)
+    start_nodes(cluster.monitors + cluster.targets)
     wait_for_reports(cluster, cluster.targets)
     for target in reversed(cluster.targets):
         error = cluster.run_failing_cli("force", target.name, "--accept-data-loss")
@@ -192,9 +206,10 @@ def test_monitors_that_are_formatted_by_mistake_lose_no_saved_write(cluster, for
         shutil.rmtree(monitor.directory / "data")
         cluster.run_cli("format", monitor.name)
 
-    start_nodes([*cluster.monitors, cluster.hosts[0]])
+    start_nodes(cluster.monitors)
     if formatted_count == len(cluster.monitors):
         # It gets a number and an epoch that the logs already have.
+        cluster.hosts[0].start_process()
         wait_until(lambda: cluster.list_events("joined"), "host-0 has joined")
         start_nodes(cluster.targets)
         force_named_target(cluster)

@@ -1,17 +1,13 @@
 """A failed node stalls clients for longer than it should."""
 
-import itertools
 import os
-import signal
 import time
 from unittest import mock
 
 import nbd
-import pytest
 
 from clients import connect_handle
 from known_bug import expect_bug, report_bug_if, start_saved_write, wait_for_reply
-from network import Network
 from packet_filter import SERVER_NAMES, create_packet_filter, make_link_settings
 from shim import FaultShim
 
@@ -55,28 +51,3 @@ def test_very_slow_target_is_excluded_or_named(unstarted_cluster):
     status = cluster.get_status()
     is_named = "target-1" in str(status["warnings"] + status["health_details"])
     report_bug_if(not is_named, "every saved write takes over 200 ms, and `status` shows no cause")
-
-
-@expect_bug("K63", is_deterministic=False)
-@pytest.mark.parametrize("pause_delay", [0.62, 0.64, 0.66, 0.68])
-def test_target_that_has_just_stopped_loses_the_arbitration(unstarted_cluster, pause_delay):
-    """target-0 stops about when both targets ask for the exclusion of their peer."""
-    cluster, names = unstarted_cluster, ["target-0", "target-1"]
-    network = Network(list(itertools.permutations(names)), cluster.config_path)
-    try:
-        cluster.start_cluster(host_count=1, settings=network.settings)
-        time.sleep(1)
-        network.cut_links(names, names)
-        time.sleep(pause_delay)
-        cluster.targets[0].send_signal(signal.SIGSTOP)
-        pause_time_ns = time.time_ns()
-        time.sleep(2)
-        delays_ns = [
-            event["wall_time_ns"] - pause_time_ns
-            for event in cluster.list_events("exclusion")
-            if event["subject"] == "target-1" and event["node"].startswith("monitor")
-        ]
-    finally:
-        network.stop_proxies()
-    is_late = min(delays_ns, default=0) > 10_000_000
-    report_bug_if(is_late, f"target-1 was excluded delays_ns={delays_ns} after its peer stopped")

@@ -235,6 +235,13 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
   } else if (is_view_unproven) {
     draft.edit_view().epoch_floor = evidence.make_floor_above(view.epoch_floor);
   }
+  // A lost view may have ended a drain, which would otherwise leave one copy again.
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    if (view.targets[index].is_drained && find_lost_view(view, evidence)) {
+      draft.edit_view().targets[index].is_drained = false;
+      draft.add_event("undrain", view.targets[index].name, "the monitors have lost later views");
+    }
+  }
   // The monitors would otherwise refuse the forced process, whose move their view lacks.
   if (const std::string& address = candidate.find_heartbeat()->address;
       candidate.has_unknown_address && address != view.get_target(target).address) {

@@ -47,6 +47,7 @@ struct ShardTimers {
   ConditionTimer primary_unreachable;
   ConditionTimer primary_disk_stalled;
   std::optional<TimePoint> common_stall_time;  // When all in-sync disks last stalled at once.
+  Incarnation arbitration_loser{};  // Of the last arbitration. It outlasts a change of `revision`.
 };
 
 struct HostTimers {

@@ -42,14 +42,14 @@ class ShardRules {
 
   void apply() {
     if (timers_.revision != entry_.revision) {
-      timers_ = {.revision = entry_.revision};
+      timers_ = {.revision = entry_.revision, .arbitration_loser = timers_.arbitration_loser};
     }
     if (std::ranges::all_of(entry_.in_sync,
                             [this](TargetId target) { return health_.is_disk_stalling(target); })) {
       timers_.common_stall_time = evidence_.now;
     }
     if (!overtake_abandoned_log() && !apply_primary_request() && !apply_exclusion_requests() &&
-        !apply_unproven_requests()) {
+        !apply_unproven_requests() && !withdraw_unused_arbitration()) {
       replace_failed_primary();
     }
   }
@@ -192,6 +192,45 @@ class ShardRules {
     return false;
   }
 
+  // The winner of an arbitration may have failed just after its last heartbeat. I22: it commits
+  // nothing alone without the floor, which a new epoch makes final. A loser that reaches that floor
+  // has every commit, so it is in sync, and takes over as any backup does.
+  bool withdraw_unused_arbitration() {
+    if (entry_.unconfirmed_exclusions.empty() || entry_.in_sync.size() != 1 ||
+        evidence_.get_target(entry_.primary).presence.silence < settings_.target_timeout) {
+      return false;
+    }
+    const TargetId loser = entry_.unconfirmed_exclusions.front();
+    if (evidence_.get_target(loser).get_incarnation() != timers_.arbitration_loser ||
+        round_.view.is_leaving(loser) || !has_every_known_commit(loser)) {
+      return false;
+    }
+    if (entry_.primary_incarnation != Incarnation{}) {
+      start_epoch_without_primary(entry_.primary);
+    } else if (evidence_.are_floors_final) {
+      increment_counter<"membership.arbitration_withdrawn">();
+      add_in_sync_target(loser, "its peer has failed before it committed a record alone");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  // For every shard of which `target` is an excluded replica.
+  bool has_every_known_commit(TargetId target) const {
+    for (uint32_t index = 0; index < round_.view.shards.size(); ++index) {
+      const ShardId shard{index};
+      const ShardEntry& entry = round_.view.get_shard(shard);
+      const ShardReport* report = evidence_.find_recent_report(target, shard);
+      if (entry.is_replica(target) && !entry.is_in_sync(target) &&
+          (entry.is_confirmed_excluded(target) || report == nullptr ||
+           report->last_position < find_newest_commit(round_.view, evidence_, shard).position)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void add_in_sync_target(TargetId target, std::string_view reason) {
     ShardEntry& entry = round_.draft.edit_shard(shard_);
     entry.in_sync.push_back(target);
@@ -313,8 +352,10 @@ class ShardRules {
       return false;
     }
     increment_counter<"membership.excluded_by_arbitration">();
+    const TargetId loser = is_peer_kept ? requester : peer;
+    timers_.arbitration_loser = evidence_.get_target(loser).get_incarnation();
     // Its other shards must go the same way, also once it is the primary of none.
-    if (const TargetId loser = is_peer_kept ? requester : peer; health_.is_silent_to_hosts(loser)) {
+    if (health_.is_silent_to_hosts(loser)) {
       health_.start_backoff(loser);
     }
     if (is_peer_kept) {

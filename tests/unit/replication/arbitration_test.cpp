@@ -1,0 +1,80 @@
+// The link between the targets fails, and then the target that the monitors keep.
+#include <gtest/gtest.h>
+
+#include "simulation/simulator/environment.h"
+#include "test_cluster.h"
+
+namespace fencevol {
+namespace {
+
+// Returns the winner at the moment at which the leader proposes the exclusion.
+size_t run_until_arbitration(TestCluster& cluster) {
+  EXPECT_TRUE(cluster.wait_for_commits());
+  const Consensus& leader = cluster.wait_for_idle_leader().get_consensus();
+  cluster.get_network().cut_both_links(cluster.get_machine(0), cluster.get_machine(1));
+  const auto find_excluding_shard = [&leader]() -> const ShardEntry* {
+    const std::vector<ShardEntry>& shards = leader.get_accepted_view()->shards;
+    const auto found = std::ranges::find_if(
+        shards, [](const ShardEntry& entry) { return entry.in_sync.size() == 1; });
+    return found != shards.end() ? &*found : nullptr;
+  };
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return find_excluding_shard() != nullptr; }));
+  return to_integer(find_excluding_shard()->primary);
+}
+
+TEST(Arbitration, LoserTakesOverFromAWinnerThatHasCommittedNothing) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    TestCluster cluster({.seed = seed});
+    const size_t winner = run_until_arbitration(cluster);
+    cluster.get_process(winner).pause_process();
+    ASSERT_TRUE(cluster.wait_for_commits(10s));
+    cluster.get_process(winner).resume_process();
+    cluster.get_network().heal_all_links();
+    cluster.set_writing(false);
+    cluster.verify_replicas();
+  }
+}
+
+void run_random_schedule(uint64_t seed) {
+  Random random(seed);
+  TestCluster cluster({.seed = seed});
+  const size_t winner = run_until_arbitration(cluster);
+  if (random.draw_chance(0.3)) {
+    cluster.get_network().heal_all_links();
+  }
+  cluster.run_for(random.draw_duration(0ms, random.draw_one_of({1ms, 5ms, 30ms})));
+  const uint64_t fault = random.draw_index(3);
+  if (fault == 0) {
+    cluster.get_process(winner).pause_process();
+  } else if (fault == 1) {
+    cluster.get_machine(winner).cut_power();
+  } else {
+    cluster.get_network().isolate_machine(cluster.get_machine(winner));
+  }
+  // Half of the winners return at about the time of the withdrawal.
+  cluster.run_for(random.draw_chance(0.5) ? random.draw_duration(550ms, 900ms) : 3s);
+  if (fault == 0) {
+    cluster.get_process(winner).resume_process();
+  } else if (fault == 1) {
+    cluster.start_target(winner);
+  }
+  cluster.run_for(random.draw_duration(0ms, 1s));
+  cluster.get_network().heal_all_links();
+  EXPECT_TRUE(cluster.wait_for_commits()) << cluster.describe_state();
+  cluster.set_writing(false);
+  cluster.verify_replicas();
+}
+
+// FENCEVOL_FIRST_SEED and FENCEVOL_SEED_COUNT select other seeds.
+TEST(Arbitration, WinnerThatFailsAtAnyMomentLosesNoCommit) {
+  const uint64_t first_seed = read_environment("FENCEVOL_FIRST_SEED", 1);
+  const uint64_t seed_count = read_environment("FENCEVOL_SEED_COUNT", 30);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_random_schedule(seed);
+  }
+}
+
+}  // namespace
+}  // namespace fencevol
