@@ -9,7 +9,7 @@
   can have nothing to lose: it commits each write of such a process before the reply. That applies to every process that was forked without an exec, except QEMU's programs
   and `fio`, and to a list of names. New processes are still served at once. The machine had no NBD driver, so the test uses a process that only has the name `nbd-client`.
 - **Rejected.** Failing a flush on a connection without a write of its own. A guest's next request is as likely a write, and its next flush would then succeed.
-- **Not fixed.** Another host's socket; an unknown proxy that executes a program for each connection; a foreign open during a clean restart, for a client behind socat. Behind
+- **Not fixed.** Another host's socket; an unknown proxy that executes a program for each connection. Behind
   other proxies an old VM also counts as a new client, so its first write can take the disk from its successor. A fix needs a session identifier from the launcher, for example in the export name.
 - **Cost.** After a fence or crash, socat must be restarted before it can open that disk again. Each write of a write-through client takes as long as one with FUA.
   The fault tests' clients fork, so they now run under a name that keeps their writes in the cache.

@@ -134,6 +134,35 @@ def test_migration_keeps_the_protection_against_an_older_program(shared_cluster,
         assert older.pread(4, 4096) == b"data"
 
 
+@pytest.mark.parametrize("has_second_written", [False, True])
+def test_migration_of_a_writer_keeps_the_protection(shared_cluster, disk, has_second_written):
+    hosts = shared_cluster.hosts
+    with Vm(hosts[0], disk) as source:
+        assert source.run_request("write -f -P 1 4k 4k")
+        with open_disk(hosts[1], disk) as second, Vm(hosts[2], disk, *INCOMING) as destination:
+            # After this read barrier, the source needs a new permission to write.
+            if not has_second_written:
+                second.pread(2 * MIB, 0)
+            assert source.run_request("write -f -P 1 4k 4k")
+            assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
+            if has_second_written:
+                second.pwrite(b"data", 4096, nbd.CMD_FLAG_FUA)
+            assert destination.run_request("write -f -P 2 4k 4k") != has_second_written
+
+
+def test_vm_with_outdated_reads_cannot_migrate(shared_cluster, disk):
+    """The disk is attached to a second VM, which has once received a migration."""
+    hosts, directory = shared_cluster.hosts, shared_cluster.scratch_directory
+    with Vm(hosts[0], disk) as writer, Vm(hosts[1], disk, *INCOMING) as second:
+        with Vm(hosts[2], shared_cluster.create_disk()) as predecessor:
+            assert predecessor.migrate_to(second, directory / f"{disk}-1.sock")
+        assert second.run_request("read 4k 4k")
+        assert writer.run_request("write -f -P 1 4k 4k")
+        with Vm(hosts[2], disk, *INCOMING) as destination:
+            assert not second.migrate_to(destination, directory / f"{disk}-2.sock")
+        assert writer.run_request("write -f -P 2 4k 4k")
+
+
 def test_shared_write_before_the_reads_does_not_count_after_a_change(shared_cluster, shared_disk):
     hosts = shared_cluster.hosts
     backup_path = shared_cluster.scratch_directory / f"{shared_disk}.img"

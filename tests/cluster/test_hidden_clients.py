@@ -13,25 +13,44 @@ from harness import Node, run_command, wait_until
 from test_second_starts import INCOMING, Vm
 
 
-def test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
+@contextlib.contextmanager
+def start_socat(cluster, host):
     proxy = Node(cluster.scratch_directory, "proxy")
     proxy.directory.mkdir()
     addresses = [f"UNIX-LISTEN:{proxy.socket_path},fork", f"UNIX-CONNECT:{host.socket_path}"]
     with subprocess.Popen(["socat", "-d", "-d", *addresses], stderr=subprocess.PIPE) as process:
         try:
             assert any(b"listening on" in line for line in process.stderr)
-            for end_host_process in (host.stop_process, host.kill_process):
-                handle = connect_handle(proxy, disk)
-                handle.pwrite(b"data", 0)
-                end_host_process()
-                host.start_process()
-            with pytest.raises(nbd.Error):
-                connect_handle(proxy, disk)
-            with open_disk(host, disk) as handle:
-                handle.flush()
+            yield proxy
         finally:
             process.kill()
+
+
+def test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    with start_socat(cluster, host) as proxy:
+        for end_host_process in (host.stop_process, host.kill_process):
+            handle = connect_handle(proxy, disk)
+            handle.pwrite(b"data", 0)
+            end_host_process()
+            host.start_process()
+        with pytest.raises(nbd.Error):
+            connect_handle(proxy, disk)
+        with open_disk(host, disk) as handle:
+            handle.flush()
+
+
+@pytest.mark.parametrize("successor_index", [0, 1])
+def test_reconnect_through_socat_is_refused_once_a_successor_has_started(cluster, successor_index):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    with start_socat(cluster, host) as proxy:
+        handle = connect_handle(proxy, disk)
+        handle.pwrite(b"data", 0)
+        host.restart_process()
+        with QemuClient(cluster.hosts[successor_index], disk, 0) as successor:
+            assert successor.run_request("write 0 4k")
+            with pytest.raises(nbd.Error):
+                connect_handle(proxy, disk)
 
 
 @contextlib.contextmanager

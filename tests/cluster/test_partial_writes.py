@@ -4,11 +4,13 @@ import concurrent.futures
 import contextlib
 import errno
 import signal
+import socket
+import struct
 import time
 
 import pytest
 
-from clients import COMMAND_WRITE, RawClient, open_disk
+from clients import COMMAND_READ, COMMAND_WRITE, REQUEST_MAGIC, RawClient, open_disk
 from harness import DEFAULT_TIMEOUT, KIB, MIB, wait_until
 from library import Disk
 
@@ -28,6 +30,11 @@ def send_remainder_slowly(client):
     for offset in range(0, len(REMAINDER), 32):
         client.socket.sendall(REMAINDER[offset:offset + 32])
         time.sleep(0.04)
+
+
+def encode_tagged_request(command, offset, length):
+    """The cookie is the command."""
+    return struct.pack(">IHHQQI", REQUEST_MAGIC, 0, command, command, offset, length)
 
 
 def write_under_lock(handle):
@@ -87,6 +94,34 @@ def test_slow_write_succeeds_while_a_release_waits_for_it(cluster):
         holder.close_handle()
         send_remainder_slowly(writer)
         assert writer.receive_error() == 0
+
+
+def test_write_behind_slowly_read_replies_succeeds_during_a_release(cluster):
+    """The replies hold the connection's memory, so the host does not take the write's payload."""
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    read_count, read_length = 15, 256 * KIB
+    with open_disk(cluster.hosts[1], disk) as handle:
+        handle.pwrite(b"A" * read_count * read_length, 0)
+    requests = [encode_tagged_request(COMMAND_READ, index * read_length, read_length)
+                for index in range(read_count)]
+    requests += [encode_tagged_request(COMMAND_WRITE, 8 * MIB, MIB), b"B" * MIB]
+    with (
+        Disk(host, disk) as holder,
+        RawClient(host) as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        lock = holder.acquire_lock(0, 1)
+        writer.open_export(disk)
+        executor.submit(writer.socket.sendall, b"".join(requests))
+        writer.socket.recv(1, socket.MSG_PEEK)
+        release = executor.submit(holder.release_lock, lock)
+        for _ in range(read_count + 1):
+            _, error, command = struct.unpack(">IIQ", writer.receive_bytes(16))
+            assert error == 0
+            if command == COMMAND_READ:
+                writer.receive_bytes(read_length)
+                time.sleep(0.4)
+        release.result()
 
 
 def test_host_is_not_fenced_while_an_open_waits_for_its_slow_client(cluster):

@@ -350,12 +350,14 @@ Task<Result<DiskHeader>> Catalog::record_open(uint64_t disk_id) {
   });
 }
 
-Task<Result<WriterRecord>> Catalog::record_writer(uint64_t disk_id, uint64_t open_number,
+Task<Result<WriterRecord>> Catalog::record_writer(uint64_t disk_id, const WriterState& client,
                                                   uint64_t barrier_revision) {
+  const uint64_t open_number = client.open_number;
   const HostId host = store_.get_volume().get_identity().host;
   const auto updated = co_await update_header(disk_id, [=](DiskHeader& header) {
     WriterRecord& writer = header.writer;
     if (writer.policy == DiskPolicy::shared || writer.supersedes(open_number) ||
+        writer.has_displaced_source(client) ||
         writer.has_passed_barrier(open_number, barrier_revision)) {
       return;
     }

@@ -44,8 +44,8 @@ class Catalog {
   // Counts as an open that is foreign to every host.
   Task<Result<DiskHeader>> record_shrink(uint64_t disk_id);
   // Changes nothing if the policy is `shared`, if the client is superseded, or if another
-  // client has passed its read barrier.
-  Task<Result<WriterRecord>> record_writer(uint64_t disk_id, uint64_t open_number,
+  // client has passed its read barrier or displaced its source.
+  Task<Result<WriterRecord>> record_writer(uint64_t disk_id, const WriterState& client,
                                            uint64_t barrier_revision);
   // Changes nothing unless the policy is `shared` and WriterRecord::needs_shared_grant().
   Task<Result<WriterRecord>> record_shared_writer(uint64_t disk_id);

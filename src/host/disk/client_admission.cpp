@@ -20,11 +20,12 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
                            host != nullptr ? host->name : "a host", shared_policy_hint);
     }
   }
-  // If a VM has written, every other one that could be the source is stale.
+  // A destination has its source's memory, which the write of any other client makes outdated.
   if (traits.discards_early_reads && is_new_client_ &&
       gate_->record_.policy == DiskPolicy::single_writer) {
     const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
-    if (!has_writer) {
+    state_->source_open_number = has_writer ? gate_->record_.open_number : 0;
+    if (state_->source_open_number == 0) {
       state_->has_ambiguous_source = co_await has_several_possible_sources();
     }
   }

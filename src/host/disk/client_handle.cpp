@@ -110,7 +110,7 @@ void ClientHandle::flush(Callback<Status> done) {
 
 Task<Status> ClientHandle::flush_and_validate() {
   co_await await_callback([this](auto done) { io_.flush(write_state_, std::move(done)); });
-  co_return co_await permit_.validate_reads();
+  co_return co_await permit_.validate_source();
 }
 
 void ClientHandle::get_allocation(uint64_t offset, uint64_t length,

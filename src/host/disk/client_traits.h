@@ -12,8 +12,6 @@ struct ClientTraits {
   bool operator==(const ClientTraits&) const = default;
 
   bool is_booted_vm() const { return is_vm && !may_be_migration; }
-  // It serves a guest whose QEMU is another process.
-  bool is_vm_backend() const { return discards_early_reads && !is_vm; }
 
   bool is_vm = false;            // It relies on the disk's content even before it writes.
   bool may_be_migration = true;  // If false, it never takes the disk from a connected client.

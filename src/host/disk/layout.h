@@ -112,6 +112,11 @@ struct CatalogPage {
 struct WriterRecord {
   // Returns whether a newer client has written.
   bool supersedes(uint64_t client_open_number) const { return open_number > client_open_number; }
+  // Returns whether a third client has displaced the source of a migration's destination.
+  bool has_displaced_source(const WriterState& destination) const {
+    return destination.source_open_number != 0 && destination.has_written == 0 &&
+           open_number > destination.source_open_number && open_number != destination.open_number;
+  }
   // Returns the last revision that let another client write; zero if none did.
   uint64_t get_foreign_revision(uint64_t client_open_number) const {
     return client_open_number == open_number ? older_grant_revision : grant_revision;

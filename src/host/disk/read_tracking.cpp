@@ -104,6 +104,20 @@ Task<Status> WriterPermit::validate_reads() {
   co_return {};
 }
 
+// The client does not become stale, because it may be a destination that has yet to discard its
+// reads.
+Task<Status> WriterPermit::validate_source() {
+  const ReadSet reads = state_->reads;
+  const Result<bool> is_current = co_await are_reads_current(reads);
+  if (is_current && !*is_current && is_tracking_reads()) {
+    increment_counter<"disk.flush_after_outdated_reads">();
+    co_return make_error(ErrorCode::stale,
+                         "another client has changed the single-writer disk since this client read "
+                         "it, so its guest may neither write nor migrate");
+  }
+  co_return is_current.map([](bool) {});
+}
+
 Task<Result<bool>> WriterPermit::are_reads_current(const ReadSet& reads) {
   if (gate_->record_.get_foreign_revision(state_->open_number) == 0) {
     co_return true;

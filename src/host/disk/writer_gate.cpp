@@ -209,12 +209,12 @@ Task<Status> WriterPermit::take_over_disk() {
   WriterTable& table = gate_->table_;
   const uint64_t barrier_revision = is_tracking_reads() ? state_->reads.barrier_revision : 0;
   const Result<WriterRecord> record =
-      co_await table.catalog_.record_writer(gate_->disk_id_, state_->open_number, barrier_revision);
+      co_await table.catalog_.record_writer(gate_->disk_id_, *state_, barrier_revision);
   if (!record) {
     co_return forward_error(record);
   }
   gate_->apply_record(*record);
-  if (gate_->is_superseded(*state_) ||
+  if (gate_->is_superseded(*state_) || record->has_displaced_source(*state_) ||
       record->has_passed_barrier(state_->open_number, barrier_revision)) {
     co_return {};  // The next attempt refuses the write.
   }
@@ -252,8 +252,9 @@ bool WriterPermit::has_lost_snapshot() const {
   if (traits_.is_booted_vm() || state_->has_ambiguous_source) {
     return record.get_foreign_revision(state_->open_number) > state_->open_revision;
   }
-  return traits_.needs_snapshot &&
-         record.has_passed_barrier(state_->open_number, state_->reads.barrier_revision);
+  return record.has_displaced_source(*state_) ||
+         (traits_.needs_snapshot &&
+          record.has_passed_barrier(state_->open_number, state_->reads.barrier_revision));
 }
 
 void WriterPermit::update_staleness() {

@@ -107,11 +107,13 @@ class WriterPermit {
   }
   // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
   Task<Status> read_tracked(uint64_t offset, MutableByteView output);
-  // Whether a flush must go through validate_reads(). A migration's source ends with a flush, and
+  // Whether a flush must go through validate_source(). A migration's source ends with a flush, and
   // its destination inherits its memory but not its ReadSet.
-  bool needs_source_validation() const { return traits_.is_vm_backend() && is_tracking_reads(); }
-  // Makes the client stale if its ReadSet is out of date. Call it within an operation.
-  Task<Status> validate_reads();
+  bool needs_source_validation() const {
+    return traits_.discards_early_reads && is_tracking_reads();
+  }
+  // Fails if the ReadSet is out of date. Call it within an operation.
+  Task<Status> validate_source();
   // As DiskHandle::prepare_full_overwrite().
   void prepare_full_overwrite();
   // Makes the ReadSet cover all later reads. Call it within an operation.
@@ -146,6 +148,8 @@ class WriterPermit {
   bool try_record_read(uint64_t offset, ByteView content);
   Task<Status> commit_read_barrier();
   Task<Status> set_shared_read_barrier();
+  // Makes the client stale if its ReadSet is out of date.
+  Task<Status> validate_reads();
   Task<Result<bool>> are_reads_current(const ReadSet& reads);
 
   std::shared_ptr<WriterGate> gate_;

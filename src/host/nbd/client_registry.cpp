@@ -272,9 +272,9 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
       return make_error(ErrorCode::busy, "the client registry has its maximum of {} records",
                         capacity_);
     }
-    records_[{client, disk.id}].name_checksum = compute_name_checksum(disk.name);
   }
-  Record& record = records_.at({client, disk.id});
+  Record& record = records_[{client, disk.id}];
+  record.name_checksum = compute_name_checksum(disk.name);  // A released disk can be renamed.
   if (std::exchange(record.state, ClientState::open) == ClientState::suspended) {
     increment_counter<"nbd.resume_after_clean_restart">();
     record.history.reset();

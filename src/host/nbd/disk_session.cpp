@@ -46,6 +46,10 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   if (!disk) {
     co_return forward_error(disk);
   }
+  // The host reopens the disk for a child that has yet to exit. That is no reconnect of the proxy.
+  if (registry_.is_suspended(*client_, disk->id)) {
+    forking_proxy_.reset();
+  }
   if (Status status = co_await check_open(*disk); !status) {
     co_return status;
   }
@@ -149,7 +153,9 @@ Task<> DiskSession::close_disk(CloseReason reason) {
   }
   registry_.remove_handle(*client_, disk_id, history, is_flushed);
   if (forking_proxy_) {
-    registry_.remove_handle(*forking_proxy_, disk_id, std::nullopt);
+    // Its children exit with their connections, so nothing could end a reservation for it.
+    registry_.remove_handle(*forking_proxy_, disk_id, history);
+    registry_.release_client(*forking_proxy_, disk_id);
   }
   if (reason == CloseReason::release) {
     registry_.release_client(*client_, disk_id);
@@ -173,6 +179,17 @@ Task<Status> DiskSession::check_open(DiskInfo disk) {
       co_return forward_error(history);
     }
     registry_.apply_open_history(*client_, disk.id, *history);
+  }
+  if (forking_proxy_ && registry_.is_suspended(*forking_proxy_, disk.id)) {
+    Result<OpenHistory> history = co_await read_open_history(disk.id);
+    if (!history) {
+      co_return forward_error(history);
+    }
+    // The new child would be newer than a successor on this host, so that one's open counts too.
+    if (!handle_) {
+      history->last_foreign_open = history->open_count;
+    }
+    registry_.apply_open_history(*forking_proxy_, disk.id, *history);
   }
   Status status = registry_.check_client(*client_, disk);
   if (status && forking_proxy_) {

@@ -318,6 +318,7 @@ uint32_t Transmission::get_remaining_length() const {
 
 void Transmission::start_submission_timeout() {
   unsubmitted_length_ = get_remaining_length();
+  unsent_length_ = socket_.get_queued_bytes();
   submission_timer_->start(limits_.submission_timeout);
 }
 
@@ -325,7 +326,11 @@ void Transmission::start_submission_timeout() {
 void Transmission::on_submission_timer() {
   if (has_unsubmitted_modification()) {
     const bool has_running_operation = operations_.size() > (receiving_operation_ ? 1 : 0);
-    if (has_running_operation || get_remaining_length() != unsubmitted_length_) {
+    // Unsent replies can hold the memory that the request needs.
+    const bool has_taken_replies = socket_.get_queued_bytes() != unsent_length_;
+    if (has_running_operation || has_taken_replies ||
+        get_remaining_length() != unsubmitted_length_) {
+      control_.schedule_progress();
       start_submission_timeout();
       return;
     }

@@ -137,6 +137,7 @@ class Transmission {
   std::vector<Callback<>> submission_waiters_;
   const std::unique_ptr<Timer> submission_timer_;
   uint32_t unsubmitted_length_ = 0;  // get_remaining_length() at the start of that timer.
+  size_t unsent_length_ = 0;         // Of the output, at that time.
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;
   uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.

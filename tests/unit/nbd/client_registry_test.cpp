@@ -197,9 +197,9 @@ TEST_F(ClientRegistryTest, ReadsFormatVersion2) {
       .entry_count = 1,
       .barrier_revision = 9};
   commit_registry();
-  // Version 3 has added the last 17 bytes of a WriterState, which ends this payload.
+  // Version 3 has added the last 25 bytes of a WriterState, which ends this payload.
   Bytes& file = get_file();
-  const uint32_t size = *decode<uint32_t>(ByteView(file).subspan(12, 4)) - 17;
+  const uint32_t size = *decode<uint32_t>(ByteView(file).subspan(12, 4)) - 25;
   const uint64_t checksum = compute_crc64(ByteView(file).subspan(24, size));
   encode_into(encode_into(&file[8], std::pair(uint32_t{2}, size)), checksum);
   ASSERT_TRUE(reopen_registry());

@@ -306,6 +306,22 @@ TEST_F(StaleClientTest, ReleaseOutlastsACleanRestart) {
   EXPECT_FALSE(is_refused());
 }
 
+TEST_F(StaleClientTest, RecordFollowsTheNewNameOfAReleasedDisk) {
+  open_client();
+  restart_host_with_idle_client();
+  get_server().release_disk("disk");
+  wait_for_handle_count(0);
+  auto node = volume.extract("disk");
+  node.key() = node.mapped().info.name = "renamed";
+  volume.insert(std::move(node));
+  open_client("renamed");
+  kill_and_restart_host();
+  create_disk("renamed", mebibyte);
+  create_disk("disk", mebibyte);
+  EXPECT_TRUE(is_refused("renamed"));
+  EXPECT_FALSE(is_refused("disk"));
+}
+
 // After its disconnect the client must be forgotten, so that a foreign open does not make it stale.
 TEST_F(StaleClientTest, ReleaseMayInterruptAnyStepOfAReconnect) {
   for (Duration delay{}; delay < 1ms; delay += 5us) {
