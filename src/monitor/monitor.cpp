@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/counters.h"
 #include "base/log.h"
@@ -188,6 +189,7 @@ Status Monitor::force_recovery() {
     view = make_first_view(context_.cluster);
   }
   return consensus_.force_recovery(view, wall_time).map([this] {
+    adopt_heard_addresses();
     increment_counter<"membership.monitor_forced">();
     context_.events.record_event(
         "override", context_.node.name,
@@ -344,8 +346,12 @@ void Monitor::run_step() {
     floors_.discard_floors();
     disk_description_ = "its disk has views that the other monitors have abandoned";
   }
+  const bool was_collecting_reports = consensus_.is_collecting_reports();
   consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now),
                                context_.loop.get_wall_time());
+  if (was_collecting_reports && !consensus_.is_collecting_reports()) {
+    adopt_heard_addresses();
+  }
   links_.close_replaced_links();
   track_leadership();
   publish_committed_view();
@@ -362,6 +368,40 @@ void Monitor::run_step() {
   }
   save_state(now);
   send_peer_states(now);
+}
+
+// A recovered monitor accepts only the view's addresses. If those give no majority, the monitors
+// would refuse each other, and `config apply` could not change that.
+void Monitor::adopt_heard_addresses() {
+  const std::vector<MonitorEntry> entries = get_accepted_view().monitors;
+  if (!consensus_.is_view_unconfirmed() || entries.size() != peers_.size()) {
+    return;
+  }
+  size_t unmoved_count = 0;
+  std::map<MonitorId, std::string> moved;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const MonitorId monitor{index};
+    if (monitor != get_id() && !peers_[index].is_heard) {
+      continue;
+    }
+    const std::string& address =
+        monitor == get_id() ? context_.node.address : links_.get_peer_address(monitor);
+    if (address == entries[index].address) {
+      ++unmoved_count;
+    } else {
+      moved.emplace(monitor, address);
+    }
+  }
+  const size_t majority = get_majority(peers_.size());
+  if (unmoved_count >= majority || unmoved_count + moved.size() < majority) {
+    return;
+  }
+  for (const auto& [monitor, address] : moved) {
+    const MonitorEntry& entry = entries[to_integer(monitor)];
+    context_.events.record_event("configuration", entry.name,
+                                 fmt::format("found at {} instead of {}", address, entry.address));
+    consensus_.set_monitor_address(monitor, address);
+  }
 }
 
 void Monitor::track_leadership() {

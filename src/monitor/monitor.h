@@ -77,6 +77,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void schedule_step(bool is_policy_due);
   // Draws the consequences of every input since the last step.
   void run_step();
+  void adopt_heard_addresses();
   void track_leadership();
   void publish_committed_view();
   void save_state(TimePoint now);

@@ -71,6 +71,7 @@ struct ClusterStatus {
   std::vector<ShardStatus> shards;      // Indexed like view.shards.
   // Conditions that need an operator, such as two processes with one host name.
   std::vector<std::string> warnings;
+  bool is_view_old = false;  // No shard serves until an operator forces a target (I22).
 };
 
 // The leader answers ErrorCode::timeout if a requested change takes longer. The change continues.

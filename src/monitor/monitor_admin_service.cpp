@@ -146,7 +146,7 @@ class RequestHandler {
     }
     std::vector<ShardId> shards;
     for (uint32_t index = 0; index < view.shards.size(); ++index) {
-      if (decision->view.shards[index].revision != view.shards[index].revision) {
+      if (decision->view.shards[index].override_epoch != view.shards[index].override_epoch) {
         shards.push_back(ShardId{index});
       }
     }

@@ -43,6 +43,10 @@ class PeerLinks {
   void close_replaced_links();
   // Whether there is a connection with room in its output queue.
   bool can_send(MonitorId peer) const;
+  // Requires a connection.
+  const std::string& get_peer_address(MonitorId peer) const {
+    return links_.at(peer_link_ids_[to_integer(peer)].value()).peer_address;
+  }
   // Requires can_send().
   void send(MonitorId peer, PeerPayload payload);
 

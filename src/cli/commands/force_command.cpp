@@ -43,6 +43,11 @@ Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
   while (context.loop.get_time() < deadline) {
     const Result<ClusterStatus> status =
         co_await fetch_cluster_status(context.loop, context.cluster);
+    if (status && status->has_quorum && status->is_view_old) {
+      print_note("the other shards were left out, so keep both stores. All I/O still waits: " +
+                 status->shards.front().waiting_reason);
+      co_return;
+    }
     if (!status || !is_outcome_final(*status, forced_shards)) {
       co_await sleep_for(context.loop, poll_interval);
       continue;

@@ -378,6 +378,15 @@ uint64_t Consensus::get_known_floor() const {
                    state_.view->epoch_floor});
 }
 
+void Consensus::set_monitor_address(MonitorId monitor, std::string address) {
+  auto view = std::make_shared<View>(*state_.view);
+  MonitorEntry& entry = view->monitors.at(to_integer(monitor));
+  entry.address = std::move(address);
+  entry.address_version = view->version;
+  state_.view = std::move(view);
+  is_dirty_ = true;
+}
+
 void Consensus::revoke_view_confirmation(Duration wall_time) {
   const uint64_t number = make_epoch_floor(get_known_floor(), wall_time, to_integer(process_));
   state_.generations.cold_start = {number, process_};

@@ -100,6 +100,9 @@ class Consensus {
   bool discard_abandoned_state();
   // Ends the recovery if there are enough reports. `is_confirmed_by_members`: see MemberViews.
   void continue_recovery(bool is_confirmed_by_members, Duration wall_time);
+  // Changes the accepted view in place, before a recovery is durable. Safety depends on no address,
+  // and the next leader's copy replaces the others.
+  void set_monitor_address(MonitorId monitor, std::string address);
   // Starts a cold start without a recovery.
   void revoke_view_confirmation(Duration wall_time);
   // Requires can_propose(). `view.version` follows that of the committed view.

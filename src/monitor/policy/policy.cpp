@@ -141,10 +141,11 @@ std::vector<ShardId> select_newest_shards(const View& view, const Evidence& evid
     const ShardId shard{index};
     const ShardEntry& entry = view.get_shard(shard);
     const ShardReport* report = evidence.get_target(target).find_report(shard);
-    const bool is_forced_to_peer = !evidence.is_cold_start(view) && view.is_unverified(shard) &&
-                                   entry.primary != target &&
-                                   evidence.get_target(entry.primary).is_recent;
-    if (report != nullptr && !is_forced_to_peer && !find_newer_log(view, evidence, *report)) {
+    const bool is_forced =
+        is_shard_forced(view, evidence, shard) &&
+        (entry.primary != target ||
+         entry.primary_incarnation == evidence.get_target(target).get_incarnation());
+    if (report != nullptr && !is_forced && !find_newer_log(view, evidence, *report)) {
       shards.push_back(shard);
     }
   }
@@ -221,8 +222,8 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
                                           : select_forced_shards(view, evidence, candidate);
   if (shards.empty() && is_view_unproven) {
     return make_error(ErrorCode::invalid_argument,
-                      "the running peer of {} has the newer log of every shard; force the peer, or "
-                      "stop it to discard its logs",
+                      "the running peer of {} has the newer log of every shard that is left; force "
+                      "the peer, or stop it to discard its logs",
                       name);
   }
   if (shards.empty()) {

@@ -50,11 +50,15 @@ std::optional<std::string> describe_lost_view(const View& view, const Evidence& 
   return std::nullopt;
 }
 
-// Returns the running target that is behind another one on the fewest shards. `witness` wins a tie.
+// Returns the running target that is behind another one on the fewest shards that have yet to be
+// forced. `witness` wins a tie.
 TargetId find_newest_target(const View& view, const Evidence& evidence, TargetId witness) {
   const auto count_newest_logs = [&](TargetId target) {
     size_t count = 0;
     for (uint32_t index = 0; index < view.shards.size(); ++index) {
+      if (is_shard_forced(view, evidence, ShardId{index})) {
+        continue;
+      }
       const ShardReport* report = evidence.find_recent_report(target, ShardId{index});
       count += report != nullptr && report->has_store && !find_newer_log(view, evidence, *report)
                    ? 1
@@ -220,6 +224,11 @@ std::optional<ShardId> find_shard_without_copy(const View& view, const Evidence&
     }
   }
   return std::nullopt;
+}
+
+bool is_shard_forced(const View& view, const Evidence& evidence, ShardId shard) {
+  return !evidence.is_cold_start(view) && view.is_unverified(shard) &&
+         evidence.get_target(view.get_shard(shard).primary).is_recent;
 }
 
 bool is_log_report_pending(const View& view, const Evidence& evidence) {

@@ -28,6 +28,9 @@ std::optional<ShardId> find_shard_without_copy(const View& view, const Evidence&
 // Ends a cold start.
 void confirm_view(const Evidence& evidence, ViewDraft& draft);
 
+// Whether an override since the last cold start has given `shard` to a target that still runs.
+bool is_shard_forced(const View& view, const Evidence& evidence, ShardId shard);
+
 // Whether a running target has yet to learn that a cold start needs its full reports.
 bool is_log_report_pending(const View& view, const Evidence& evidence);
 
