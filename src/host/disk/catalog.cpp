@@ -317,6 +317,10 @@ Task<Result<Pinned<DiskHeader>>> Catalog::pin_header(uint64_t disk_id, LockMode 
   if (header && (header->value.id != disk_id || !header->value.is_in_use)) {
     co_return make_error(ErrorCode::not_found, "disk with id {} does not exist", disk_id);
   }
+  // I24: the clients on other hosts need the header, and must not wait for this host.
+  if (header && header->value.writer.policy == DiskPolicy::shared) {
+    store_.schedule_lock_release(get_header_block(disk_id));
+  }
   co_return header;
 }
 
@@ -378,8 +382,6 @@ Task<Result<WriterRecord>> Catalog::record_shared_writer(uint64_t disk_id) {
       writer.older_grant_revision = writer.grant_revision = ++writer.revision;
     }
   });
-  // The readers on other hosts need the header, and must not wait for this host.
-  store_.schedule_lock_release(get_header_block(get_disk_slot(disk_id)));
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }
 
