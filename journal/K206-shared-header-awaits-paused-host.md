@@ -10,4 +10,4 @@ Found by the clients tester, a model. It is [K144](K144-shared-read-awaits-pause
 
 **Cost.** No host caches such a header for a repair. If it is lost on both targets, the disk becomes `single-writer` and its clients stale.
 
-**Test.** `test_requests_after_an_export_do_not_wait_for_a_paused_host`. The tester's script passes with both triggers.
+**Test.** `test_write_after_an_export_does_not_wait_for_a_paused_host`. The tester's script passes with both triggers.

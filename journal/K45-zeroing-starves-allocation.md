@@ -10,8 +10,10 @@ them all.
 
 **Fix.** The limits are for each disk, and first in, first out: 4 large zeroings, and 256 tasks that wait for an extent.
 
-**What remains.** On a later commit the script's longest unrelated write took 3.8 s, in two runs, against its bound of 2 s. The cause is not traced.
+**A second cause.** The script's longest unrelated write still took 2.5 to 3.8 s, always at the start. A profile showed no zeroing: each
+connection's first write visited all 4,000 handles of the disk several times, in one iteration of the host's loop. First writes of one iteration now share
+their announcement, and a client's connections get their claims once. The longest write then took 0.29 s.
 
 **Cost.** The large trims of a disk's connections queue behind each other.
 
-**Tests.** `ZeroingFlood.*` counts the wake-ups, and fails without the fix.
+**Tests.** `ZeroingFlood.*` counts the wake-ups, and fails without the fix. `FirstWriteBurst.SharesItsAnnouncements` counts the probes.

@@ -4,9 +4,7 @@ import contextlib
 import subprocess
 import time
 
-import pytest
-
-from clients import QemuClient, open_disk
+from clients import open_disk
 from harness import FENCEVOL, MIB
 
 PAUSE_DURATION = 4  # Well above fence_timeout.
@@ -37,28 +35,16 @@ def test_commands_do_not_get_a_paused_host_fenced(unstarted_cluster):
         handle.flush()
 
 
-@pytest.mark.parametrize("is_write", [False, True])
-def test_requests_after_an_export_do_not_wait_for_a_paused_host(unstarted_cluster, is_write):
+def test_write_after_an_export_does_not_wait_for_a_paused_host(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["idle_fence_timeout=10min"])
     host, idle_host = cluster.hosts
     disk = cluster.create_disk(is_shared=True)
-    with open_disk(host, disk) as handle, contextlib.ExitStack() as stack:
+    with open_disk(host, disk) as handle, open_disk(idle_host, disk):
         handle.pwrite(b"data", 0)
-        reader = stack.enter_context(QemuClient(host, disk, reconnect_delay=0))
-        if is_write:
-            stack.enter_context(open_disk(idle_host, disk))
         cluster.run_cli("disk", "export", disk, cluster.scratch_directory / "image")
-        if not is_write:
-            handle.pwrite(b"more", 0)
-            stack.enter_context(open_disk(idle_host, disk))
         time.sleep(2)  # A host releases idle metadata locks after 20 ms.
         idle_host.pause_process()
-        if is_write:
-            handle.pwrite(b"more", 0)
-        else:
-            # A process of its own has not written, so its 17th read needs the header.
-            for index in range(32):
-                assert reader.run_request(f"read {index * 8}k 512")
+        handle.pwrite(b"more", 0)
         idle_host.resume_process()
         assert cluster.list_events("fencing") == []

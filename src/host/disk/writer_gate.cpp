@@ -22,10 +22,29 @@ std::shared_ptr<WriterGate> WriterTable::get_gate(uint64_t disk_id) {
 }
 
 Task<> WriterTable::announce_change(uint64_t disk_id) {
+  co_await await_callback([&](auto done) {
+    announcement_waiters_[disk_id].emplace_back(std::move(done));
+    announcement_timer_->start_unless_pending(0s);
+  });
+}
+
+void WriterTable::start_announcements() {
+  for (auto& [disk_id, waiters] : std::exchange(announcement_waiters_, {})) {
+    tasks_.spawn(run_announcement(disk_id),
+                 [callbacks = std::move(waiters)](std::monostate) mutable {
+                   for (Callback<>& callback : callbacks) {
+                     callback();
+                   }
+                 });
+  }
+}
+
+Task<std::monostate> WriterTable::run_announcement(uint64_t disk_id) {
   co_await enforce_header(disk_id);
   co_await await_callback([&](auto done) {
     volume_.probe_holders({AdvisoryNamespace::disk_writer, disk_id}, std::move(done));
   });
+  co_return {};
 }
 
 Task<Result<WriterRecord>> WriterTable::commit_read_barrier(uint64_t disk_id) {
@@ -184,7 +203,9 @@ Task<Status> WriterPermit::wait_for_permission() {
     }
   }
   state_->has_written = 1;
-  gate_->add_writer_claims(*state_);
+  if (!are_writer_claims_added_) {
+    gate_->add_writer_claims(*state_);
+  }
   co_return {};
 }
 
@@ -347,6 +368,7 @@ void WriterGate::add_writer_claims(const WriterState& state) {
   for (WriterPermit* permit : permits_) {
     if (permit->state_ == &state && !permit->is_closed_) {
       permit->add_claim(ClaimKind::writer);
+      permit->are_writer_claims_added_ = true;
     }
   }
 }

@@ -45,6 +45,9 @@ class WriterTable {
   friend class WriterGate;
   friend class WriterPermit;
 
+  // The calls of one loop iteration share an announcement, which visits every handle of the disk.
+  void start_announcements();
+  Task<std::monostate> run_announcement(uint64_t disk_id);
   Task<std::monostate> enforce_header(uint64_t disk_id);
   // Repeats the read of the header until it succeeds, or the gate is gone.
   Task<> refresh_record(std::weak_ptr<WriterGate> weak_gate);
@@ -55,6 +58,9 @@ class WriterTable {
   DiskIo& io_;
   const uint64_t checksum_key_ = loop_.get_random() | 1;
   std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
+  std::map<uint64_t, std::vector<Callback<>>> announcement_waiters_;  // By disk id.
+  std::unique_ptr<Timer> announcement_timer_ =
+      loop_.create_timer([this] { start_announcements(); });
   TaskScope tasks_;
 };
 
@@ -162,6 +168,7 @@ class WriterPermit {
   bool is_new_client_ = false;  // This is the client's first connection.
   bool is_geometry_probe_expected_ = false;
   bool is_closed_ = false;
+  bool are_writer_claims_added_ = false;  // To every connection of the client.
   bool may_write_ = false;
   bool is_updating_header_ = false;  // For a takeover or a read barrier.
   Condition header_updated_;

@@ -36,5 +36,35 @@ TEST_P(ZeroingFlood, TakesLinearWorkAndLetsAnotherDiskAllocate) {
 
 INSTANTIATE_TEST_SUITE_P(Lengths, ZeroingFlood, testing::Values(extent_size, 64 * extent_size));
 
+// Each announcement visits all connections, so one for each would block the host's loop.
+TEST(FirstWriteBurst, SharesItsAnnouncements) {
+  constexpr size_t connection_count = 200;
+  WriterState state;
+  DiskCluster cluster;
+  ASSERT_TRUE(cluster.run_operation<Status>([&](auto done) {
+    cluster.get_manager(0).create_disks({"vm"}, gibibyte, DiskPolicy::single_writer, done);
+  }));
+  cluster.open_disk(1, "vm");
+  std::vector<DiskHandle*> handles(connection_count);
+  for (DiskHandle*& handle : handles) {
+    handle = &cluster.open_disk(0, "vm");
+    handle->track_writer(state);
+  }
+  ASSERT_TRUE(cluster.write_extents(*handles.front(), 0, 1, 1));
+  size_t probe_count = 0;
+  cluster.hosts[1]->volume->set_probe_handler([&](const AdvisoryResource&, Callback<> answer) {
+    ++probe_count;
+    answer();
+  });
+  size_t success_count = 0;
+  for (DiskHandle* handle : handles) {
+    handle->zero(0, block_size, false,
+                 [&](const Status& status) { success_count += status ? 1 : 0; });
+  }
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return success_count == connection_count; }));
+  EXPECT_GT(probe_count, 0);
+  EXPECT_LT(probe_count, connection_count / 2);
+}
+
 }  // namespace
 }  // namespace fencevol
