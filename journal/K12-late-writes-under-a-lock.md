@@ -7,8 +7,6 @@
 - **Fix.** Each open disk has a `ModificationTracker`. A release waits for the modifications that have started, asks every connection whether its peer is closed (which
   discards its unread input), waits again, and then flushes. It waits for modifications rather than for the close of other handles, because two closing holders would
   wait for each other, and because a killed command may not have closed its socket yet.
-- **A command that is slow to die.** If `fencevol lock` itself gets SIGKILL, the kernel kills the command but does not wait for it. The command's socket stays open while its memory
-  is freed, and the host went on to start its unread requests. A release now also closes each connection whose process has a pending SIGKILL, if the host has ever had to pause its
-  input. That costs one read of /proc/PID/status for each such connection and release. `test_killed_command_starts_no_request_after_the_next_grant` holds the process at its exit.
+- **Later.** [K215](K215-requests-of-a-dying-command.md) covers a command that is slow to die, and [K214](K214-late-writes-to-another-disk.md) other disks.
 - **Cost.** An unlock waits for the running writes of the disk's other clients on that host, and makes one `poll` for each of their connections.
 - **Test.** `LockRelease.WaitsForTheStartedWriteOfAnotherConnection`.

@@ -131,11 +131,13 @@ def test_killed_command_starts_no_request_after_the_next_grant(unstarted_cluster
                 LIBC.ptrace(PTRACE_DETACH, writer.pid, None, None)
 
 
-@pytest.mark.parametrize("holds_lock", [False, True])
-def test_holders_qemu_repeats_no_write_after_a_clean_restart(cluster, holds_lock):
+@pytest.mark.parametrize("locked_disk", ["none", "same", "other"])
+def test_holders_qemu_repeats_no_write_after_a_clean_restart(cluster, locked_disk):
     """QEMU keeps the write while the host is stopped, as it does one without a reply."""
     host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
-    with Disk(cluster.hosts[1], disk) as next_holder, Disk(host, disk) as holder:
+    holds_lock = locked_disk != "none"
+    lock_disk = cluster.create_disk(is_shared=True) if locked_disk == "other" else disk
+    with Disk(cluster.hosts[1], disk) as next_holder, Disk(host, lock_disk) as holder:
         with ThreadPoolExecutor() as executor, QemuClient(host, disk, 100) as writer:
             if holds_lock:
                 holder.acquire_lock(0, 512)

@@ -30,7 +30,7 @@ class ClientHandle final : public DiskHandle {
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
   void prepare_full_overwrite() override { permit_.prepare_full_overwrite(); }
-  void set_submission_barrier(Function<void(Callback<>)> barrier) override {
+  void set_submission_barrier(SubmissionBarrier barrier) override {
     reference_->set_submission_barrier(std::move(barrier));
   }
   void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) override;

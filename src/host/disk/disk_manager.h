@@ -84,6 +84,11 @@ struct RangeLock {
 
 enum class RangeLockId : uint64_t {};
 
+// For a lock of the client's disk, it completes when the modifying request that the client has
+// begun needs no further call of its handle. For a lock of another disk, it completes at once
+// unless the connection is ending; then it does when the modifications have ended.
+using SubmissionBarrier = Function<void(bool is_same_disk, Callback<> done)>;
+
 // One client connection's use of a disk. The caller has checked that every range is nonempty and
 // within the disk; ranges have any alignment. Buffers stay valid until the callback.
 class DiskHandle {
@@ -109,9 +114,8 @@ class DiskHandle {
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
   // Call it before the first of the writes that replace the whole disk.
   virtual void prepare_full_overwrite() {}
-  // The release of a lock calls `barrier`, which completes when the modifying request that the
-  // client has begun needs no further call of this handle.
-  virtual void set_submission_barrier(Function<void(Callback<>)> /*barrier*/) {}
+  // The release of any lock on this host calls `barrier`.
+  virtual void set_submission_barrier(SubmissionBarrier /*barrier*/) {}
   // Makes the range read as zeros. If `deallocate` is set, extents that it covers are freed;
   // otherwise they are allocated.
   virtual void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) = 0;

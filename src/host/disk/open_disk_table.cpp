@@ -122,16 +122,35 @@ void OpenDiskTable::wait_for_submissions(OpenDisk& disk) {
   if (waiters.empty()) {
     return;
   }
-  const Countdown countdown(disk.clients.size() + 1,
+  const Countdown countdown(disk.clients.size() + 2,
                             [&disk, done = combine_callbacks(std::move(waiters))]() mutable {
                               wait_for_submitted_modifications(disk, std::move(done));
                             });
   for (Client& client : disk.clients) {
     if (client.submission_barrier) {
-      client.submission_barrier(countdown);
+      client.submission_barrier(/*is_same_disk=*/true, countdown);
     } else {
       countdown();
     }
+  }
+  wait_for_other_disks(disk, countdown);
+  countdown();
+}
+
+// A lock may protect any disk that its holder writes.
+void OpenDiskTable::wait_for_other_disks(const OpenDisk& disk, Callback<> done) {
+  std::vector<Client*> clients;
+  for (auto& [id, other_disk] : disks_) {
+    for (Client& client : other_disk.clients) {
+      if (&other_disk != &disk && client.submission_barrier) {
+        clients.push_back(&client);
+      }
+    }
+  }
+  const Countdown countdown(clients.size() + 1, std::move(done));
+  for (Client* client : clients) {
+    client->is_closed();  // Ends the connection if its client has closed it.
+    client->submission_barrier(/*is_same_disk=*/false, countdown);
   }
   countdown();
 }

@@ -12,8 +12,8 @@ namespace fencevol {
 
 class OpenDiskTable {
   struct Client {
-    Function<bool()> is_closed;                     // Null until the open has completed.
-    Function<void(Callback<>)> submission_barrier;  // May be null.
+    Function<bool()> is_closed;            // Null until the open has completed.
+    SubmissionBarrier submission_barrier;  // May be null.
     std::vector<Callback<>> release_waiters;
     std::vector<Callback<>> modification_waiters;  // Until the next scan.
   };
@@ -42,10 +42,11 @@ class OpenDiskTable {
     DiskWriteState& get_write_state() const { return disk_->write_state; }
     ModificationTracker& get_modifications() const { return disk_->modifications; }
     // Completes when the modifications that any client of this host has started have ended, and its
-    // disconnected clients can start no more. The calls of one batch of events share a scan.
+    // disconnected clients can start no more. On other disks it awaits only the ending connections.
+    // The calls of one batch of events share a scan.
     void wait_for_modifications(Callback<> done);
     // As DiskHandle::set_submission_barrier().
-    void set_submission_barrier(Function<void(Callback<>)> barrier) {
+    void set_submission_barrier(SubmissionBarrier barrier) {
       client_->submission_barrier = std::move(barrier);
     }
     // While `is_closed` returns true, probes of the disk wait for release().
@@ -78,7 +79,8 @@ class OpenDiskTable {
  private:
   void scan_clients();
   void wait_for_releases(uint64_t disk_id, Callback<> done);
-  static void wait_for_submissions(OpenDisk& disk);
+  void wait_for_submissions(OpenDisk& disk);
+  void wait_for_other_disks(const OpenDisk& disk, Callback<> done);
   static void wait_for_submitted_modifications(OpenDisk& disk, Callback<> done);
 
   Volume& volume_;

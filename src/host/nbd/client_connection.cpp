@@ -59,19 +59,18 @@ void ClientConnection::shut_down() {
 void ClientConnection::add_lock_holder(LockHolders& holders) const {
   if (const DiskHandle* disk = session_.get_handle();
       disk != nullptr && transmission_ && transmission_->holds_locks()) {
-    holders[disk->get_info().id].insert(session_.get_client());
+    holders.insert(session_.get_client());
   }
 }
 
 void ClientConnection::forbid_resume_if_under_lock(const LockHolders& holders) {
   const DiskHandle* disk = session_.get_handle();
-  if (disk == nullptr || !transmission_ || transmission_->has_applications() ||
-      !holders.contains(disk->get_info().id)) {
+  if (disk == nullptr || !transmission_ || transmission_->has_applications() || holders.empty()) {
     return;
   }
   const uint64_t disk_id = disk->get_info().id;
   std::optional<ProcessIdentity> process = session_.get_client();
-  while (process && !holders.at(disk_id).contains(*process)) {
+  while (process && !holders.contains(*process)) {
     process = server_.registry->find_parent_process(*process);
   }
   if (process) {

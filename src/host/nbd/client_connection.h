@@ -2,7 +2,6 @@
 // the started requests, closes the disk and sends the remaining replies, in this order.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -32,7 +31,7 @@ struct ServerState {
   std::optional<Error> refusal;
 };
 
-using LockHolders = std::map<uint64_t /*disk_id*/, std::set<ProcessIdentity>>;
+using LockHolders = std::set<ProcessIdentity>;
 
 class ClientConnection final : private StreamHandler, private ConnectionControl {
  public:
@@ -45,7 +44,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void on_epoch_end();
   // Closes the connection in such a way that the client can reconnect to the next host process.
   void shut_down();
-  // Adds the client and its disk to `holders` if the connection holds a lock.
+  // Adds the client to `holders` if the connection holds a lock.
   void add_lock_holder(LockHolders& holders) const;
   // For a clean stop, which takes the locks of `holders`. A plain NBD client of a holder's process,
   // or of a descendant, would repeat its writes after the next grant, so it may not resume.

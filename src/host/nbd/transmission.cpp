@@ -70,9 +70,16 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
       limits_(limits),
       features_(features),
       disk_(disk),
-      submission_timer_(loop.create_timer([this] { on_submission_timer(); })) {
+      submission_timer_(loop.create_timer([this] { on_submission_timer(); })),
+      modification_timer_(loop.create_timer([this] {
+        control_.schedule_progress();
+        for (Callback<>& waiter : std::exchange(modification_waiters_, {})) {
+          waiter();
+        }
+      })) {
   if (disk != nullptr) {
-    disk->set_submission_barrier([this](Callback<> done) { wait_for_submission(std::move(done)); });
+    disk->set_submission_barrier(
+        [this](bool is_same_disk, Callback<> done) { run_barrier(is_same_disk, std::move(done)); });
   }
   if (features.has_application_commands) {
     applications_ =
@@ -88,6 +95,9 @@ size_t Transmission::consume_input(ByteView data) {
   // A waiter can close any connection, so it runs from the event loop.
   if (!submission_waiters_.empty() && !has_unsubmitted_modification()) {
     submission_timer_->start(0s);
+  }
+  if (!modification_waiters_.empty() && !has_running_modification()) {
+    modification_timer_->start(0s);
   }
   return data.size() - input.size();
 }
@@ -119,6 +129,7 @@ void Transmission::abort_requests() {
 void Transmission::fail_requests() {
   disk_ = nullptr;
   submission_waiters_.clear();
+  modification_waiters_.clear();
   submission_timer_->cancel();
   if (applications_) {
     applications_->fail_requests();
@@ -134,7 +145,11 @@ void Transmission::fail_requests() {
 
 bool Transmission::has_unanswered_modification() const {
   return (has_queued_modification_reply_ && socket_.has_queued_output()) ||
-         std::ranges::any_of(requests_,
+         has_running_modification();
+}
+
+bool Transmission::has_running_modification() const {
+  return std::ranges::any_of(requests_,
                              [](const Request& request) { return modifies_disk(request.command); });
 }
 
@@ -295,11 +310,22 @@ bool Transmission::has_unsubmitted_modification() const {
          (receiving_operation_ || !(*current_request_)->error);
 }
 
-void Transmission::wait_for_submission(Callback<> done) {
+void Transmission::run_barrier(bool is_same_disk, Callback<> done) {
   // A killed command of the lock's holder closes its socket only after its memory is freed.
   if (was_ever_blocked_ && !is_stopped_) {
     control_.close_if_client_killed();
   }
+  if (is_same_disk) {
+    wait_for_submission(std::move(done));
+  } else if (is_stopped_ && has_running_modification()) {
+    increment_counter<"nbd.release_waited_for_other_disk">();
+    modification_waiters_.push_back(std::move(done));
+  } else {
+    done();
+  }
+}
+
+void Transmission::wait_for_submission(Callback<> done) {
   if (!has_unsubmitted_modification()) {
     done();
     return;

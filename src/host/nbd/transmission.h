@@ -66,7 +66,7 @@ class Transmission {
   bool is_accepting_input() const { return !is_blocked_ && (!is_stopped_ || current_request_); }
   // No request is in progress, so the disk can be closed.
   bool is_idle() const {
-    return requests_.empty() && submission_waiters_.empty() &&
+    return requests_.empty() && submission_waiters_.empty() && modification_waiters_.empty() &&
            (!applications_ || applications_->is_idle());
   }
   bool has_applications() const { return applications_ != nullptr; }
@@ -104,7 +104,9 @@ class Transmission {
   bool has_unsubmitted_modification() const;
   uint32_t get_remaining_length() const;  // Of the current request, and not yet received.
   // As the barrier of DiskHandle::set_submission_barrier().
+  void run_barrier(bool is_same_disk, Callback<> done);
   void wait_for_submission(Callback<> done);
+  bool has_running_modification() const;
   void start_submission_timeout();
   void on_submission_timer();
   void fail_current_request(Error error);
@@ -136,6 +138,9 @@ class Transmission {
   // They wait for the current request. No other one starts until they have been called.
   std::vector<Callback<>> submission_waiters_;
   const std::unique_ptr<Timer> submission_timer_;
+  // They wait for all modifications of the stopped connection.
+  std::vector<Callback<>> modification_waiters_;
+  const std::unique_ptr<Timer> modification_timer_;
   uint32_t unsubmitted_length_ = 0;  // get_remaining_length() at the start of that timer.
   size_t unsent_length_ = 0;         // Of the output, at that time.
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;

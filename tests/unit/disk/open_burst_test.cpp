@@ -29,7 +29,7 @@ TEST(UnlockBurst, AsksNoConnectionOnceForEachUnlock) {
   DiskCluster cluster;
   DiskHandle& holder = cluster.create_and_open_disk(0, "lun", mebibyte);
   size_t query_count = 0;
-  cluster.open_disk(0, "lun").set_submission_barrier([&query_count](Callback<> done) {
+  cluster.open_disk(0, "lun").set_submission_barrier([&query_count](bool, Callback<> done) {
     ++query_count;
     done();
   });
