@@ -18,7 +18,8 @@ K84 has a form here: one sync does not make the readable data of a failed write 
 marker now writes the same bytes again. The test counts those writes; I did not reproduce that loss in
 `monitor.state`.
 
-**Cost.** Two synced writes in place of one for each view, vote and term. The floors, which are on the data path,
+**Cost.** Two synced writes in place of one for each view, vote and term. With 350 ms for each write of the monitors, a failover takes 3.5 to 4.3 s. At first the leader took
+two such writes for one stall and resigned, which made it 7.4 s; its limit now applies to each write (`MemberTest.LeaderWhoseDiskCompletesEachWriteInTimeStays`). The floors, which are on the data path,
 still take one. The format version is 4, which 3321fdc refuses.
 
 **Test.** `StateFileTest.*` and `UnreadableDiskTest.MonitorsRepeatTheReadsOfTheirStart`.

@@ -305,6 +305,7 @@ void Monitor::run_tick() {
                      Duration(context_.loop.get_random() % tick_jitter.count()));
   registry_.advance_time(now);
   links_.run_tick();
+  consensus_.record_write_progress(file_->get_first_write_time());
   consensus_.run_tick(now);
   if (tick_count_ % file_check_tick_count == 0) {
     if (const Status status = file_->check_identity(); !status) {

@@ -279,6 +279,12 @@ std::optional<ConsensusState> Consensus::start_write(TimePoint now) {
   return writing_;
 }
 
+void Consensus::record_write_progress(TimePoint time) {
+  if (writing_ && time > write_time_) {
+    last_write_duration_ = time - std::exchange(write_time_, time);
+  }
+}
+
 void Consensus::finish_write(TimePoint now) {
   durable_ = *std::exchange(writing_, std::nullopt);
   last_write_duration_ = now - std::exchange(write_time_, now);

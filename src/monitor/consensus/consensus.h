@@ -92,6 +92,8 @@ class Consensus {
   void run_tick(TimePoint now);
   void handle_message(MonitorId sender, ConsensusMessage message, TimePoint now);
   void handle_disconnect(MonitorId peer);
+  // The disk completed a part of a write at `time`, so it has not stalled.
+  void record_write_progress(TimePoint time);
   void finish_write(TimePoint now);
   // Adds the state of this monitor's disk, which was unreadable at first, to a recovery.
   void add_own_report(const ConsensusState& loaded);
@@ -172,7 +174,7 @@ class Consensus {
   uint32_t election_count_ = 0;  // Since the last commit.
 
   std::optional<ConsensusState> writing_;
-  TimePoint write_time_;  // When the write in progress started, or the last one ended.
+  TimePoint write_time_;  // Of the last start, progress or end of a write.
   Duration last_write_duration_{};
   ConsensusState durable_;
 

@@ -300,6 +300,7 @@ Task<Status> StateFile::write_state_slots(Slot slot) {
   if (Status status = co_await write_slot(slot, state_size); !status) {
     co_return status;
   }
+  first_write_time_ = context_.loop.get_time();
   slot.offset = (slot.offset + slot_size) % (slot_count * slot_size);
   co_return co_await write_slot(std::move(slot), state_size);
 }

@@ -41,6 +41,8 @@ class StateFile {
   Task<Status> save(ConsensusState state);
   // One at a time, and independent of save().
   Task<Status> save_floors(Floors floors);
+  // When a save last finished the first of its two writes.
+  TimePoint get_first_write_time() const { return first_write_time_; }
   // Fails if the next process would not find this file.
   Status check_identity() const { return file_->check_identity(); }
 
@@ -77,6 +79,7 @@ class StateFile {
   uint32_t first_slot_index_ = 0;  // Of a save. The other slot has the newest state.
   uint64_t sequence_ = 0;
   uint64_t floor_sequence_ = 0;
+  TimePoint first_write_time_;
 };
 
 }  // namespace fencevol

@@ -60,6 +60,18 @@ TEST_F(MemberTest, LeaderWithStalledDiskIsReplaced) {
   EXPECT_TRUE(wait_for_epoch("host-1", 2, 3s));
 }
 
+TEST_F(MemberTest, LeaderWhoseDiskCompletesEachWriteInTimeStays) {
+  const Consensus& leader = find_monitor(find_leader())->get_consensus();
+  const uint64_t term = leader.get_term();
+  for (const NodeConfig& monitor : config.monitors) {
+    get_machine(monitor.name).get_disk().set_conditions({350ms, 351ms});
+  }
+  get_process("host-1").kill_process();
+  start_node("host-1");
+  ASSERT_TRUE(wait_for_epoch("host-1", 2, 20s));
+  EXPECT_EQ(leader.get_term(), term);
+}
+
 TEST_F(MemberTest, AwaitedSilentHostIsFencedAfterFenceTimeout) {
   set_awaited_host("host-1");
   get_process("host-1").pause_process();
