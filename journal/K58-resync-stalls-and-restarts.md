@@ -25,3 +25,7 @@ to commit within `target_timeout`, so it can fail for as long as the in-sync sha
 series. A restart of the joiner still repeats the copy of the metadata shard.
 
 **Tests.** `ResyncSafety.KeepsItsProgress*`, `MetadataResync.ACopyKeepsItsProgressWhenTheLinkBreaks`, `LaggingResync.*` and `InterruptedResync.*` in `replication_test`.
+
+**What remains.** Both cases need a link that carries less than one shard's writes; `tests/known_bugs/test_slow_links.py` shows them. For the resync no fix is possible: either the
+writes slow down or the pair never becomes redundant. For the hand-over, a longer pause would let the log drain, but by reading, the hosts report a primary that answers
+no ping for `target_timeout` as unreachable, which excludes it. That was not built.

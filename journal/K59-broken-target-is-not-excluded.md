@@ -1,16 +1,17 @@
 # K59: A stopped or very slow target is never excluded
 
-Found by the testers of an earlier release, all models. It has three parts, of which one is fixed.
+Found by the testers of an earlier release, all models. It has three parts.
 
 | Part | Cause | State |
 |---|---|---|
 | A stopped target is not excluded while its peer pauses for 0.4 s in each second | Each pause restarted the timeout | Fixed: `PeerTimeouts` subtracts the pauses instead, and waits half a timeout after one for queued input |
-| A very slow target stalls everybody, and nothing names it | It makes progress, so no timeout applies | It is now named: after a commit has taken three times `target_timeout`, the primary's `waiting_reason` says which target it waits for. It is not excluded |
-| Large packets do not reach a target from the hosts | Each reconnect succeeds with small packets, and only the hosts that write to a shard notice | Open |
+| A very slow target stalls everybody, and nothing names it | It makes progress, so no timeout applies | Fixed for a disk: the targets compare the durations of their log writes (`disk_speed.h`). A slow link, or a disk below the threshold, is only named, once a commit takes three times `target_timeout` |
+| Large packets do not reach a target from the hosts | Each reconnect succeeds with small packets, and only the hosts that write to a shard notice | Fixed: a host whose sessions fall silent sends a large ping, and if that is lost, so do all hosts. The rule for a primary that most hosts cannot reach then applies |
 
-A slow target looks like an overloaded one, and the `Overload` tests require that a backlog excludes nobody: that would leave one copy just when the most is written, and
-the resync would add to the load. The operator can drain the target that `status` names.
+The time until a commit cannot tell a slow disk from a backlog, which must exclude nobody (the `Overload` tests). The duration of one write can: it has no queue in it, and both targets
+write the same records. A slow joiner is kept out for as long as it is slow, so it does not flap. A slow link between the targets is the fault of neither.
 
-**Cost.** None in speed or format.
+**Cost.** A disk that works, but slowly, no longer holds a second copy of new writes; `min_copies = 2` keeps it. Both protocols change. As after any failover for
+unreachability, the shards return after 5 to 60 s, so a lasting fault of the path stalls them again each time. Slow reads alone exclude nobody.
 
-**Tests.** `SlowPeer.*` in `replication_test`.
+**Tests.** `SlowPeer.*` and `SlowDisk*` in `replication_test`, and `tests/faults/test_large_packets.py`.

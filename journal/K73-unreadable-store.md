@@ -1,6 +1,6 @@
 # K73: A store that bad sectors make unusable was never replaced
 
-Found by the store tester, a model. This entry covers only that part of K73.
+Found by the store tester, a model.
 
 **Symptom.** With one root damaged and the other unreadable, the target waited, although the manual said that it is resynced.
 
@@ -16,3 +16,15 @@ nothing that could contradict the peer, so waiting for it gains nothing, and the
 an old disk of the peer lacks, and `force` may salvage them. If the peer served, that store would be formatted. Only the operator knows whether the peer's disk is an old
 copy, and says so by moving the damaged store aside, which keeps its bytes. The manual and `status` now name that step. The script `damaged_after_power_cut.py` expects the
 peer to serve without it, so it still fails; with the step added, the reviewer, a model, saw the volume become redundant.
+
+## Reads beside a corrupt block
+
+**Symptom.** With the peer down, each sequential read of another block of the extent took over 50 ms.
+
+**Cause.** Each miss started a read-ahead that included the corrupt block, waited for its four attempts, and was then dropped.
+
+**Fix.** A host remembers the last 64 extents of a shard whose read-ahead failed, and starts none there. The first such read still waits.
+
+**Cost.** Those extents have no read-ahead, even once they are repaired.
+
+**Test.** `test_corrupt_block_is_not_read_again_for_each_other_block`.

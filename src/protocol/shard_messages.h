@@ -27,12 +27,14 @@ struct Hello {
   HostId host{};
   uint64_t session_number = 0;  // Increases, so that a delayed Hello cannot replace a newer one.
   LogPosition committed_position;
+  bool has_lost_large_ping = false;  // The primary then asks the other hosts for one.
 };
 
 // The host answers with its ReclaimLocks, its ReclaimAdvisoryLocks and one ReclaimDone, resends,
 // then sends new work (I10).
 struct Welcome {
   LogPosition committed_position;
+  uint64_t data_capacity = UINT64_MAX;  // Of the smaller store, in blocks.
 };
 
 // Precedes the Welcome if the host's sessions keep ending in the middle of the same transfer.
@@ -44,6 +46,14 @@ struct Ping {
 };
 
 struct Pong {};
+
+// Tests a path that may deliver only small packets. The primary returns it.
+struct LargePing {
+  Bytes padding;
+};
+inline constexpr size_t large_ping_size = 10'000;  // More than a jumbo frame.
+
+struct LargePingRequest {};
 
 // Shows that the connection works, while the primary reads no message and so answers no Ping.
 struct PauseNotice {};
@@ -230,7 +240,7 @@ using HostMessageBody =
     std::variant<Hello, Ping, ReclaimLocks, ReclaimDone, LockRequest, LockRelease, ReadRequest,
                  WriteRequest, ZeroRequest, CreditRequest, CreditReturn, DirectRequest,
                  AdvisoryRequest, AdvisoryRelease, Probe, ProbeAnswer, MetadataSpaceRequest,
-                 ReclaimAdvisoryLocks, PromoteLockRequest>;
+                 ReclaimAdvisoryLocks, PromoteLockRequest, LargePing>;
 
 // I4: every request carries both epochs.
 struct HostMessage {
@@ -240,9 +250,10 @@ struct HostMessage {
 };
 
 // A connection belongs to one shard epoch, so these need not name it.
-using PrimaryMessage = std::variant<Welcome, Pong, LockGrant, LockRecall, ReadReply, CommitNotice,
-                                    CreditGrant, CreditRecall, DirectReply, AdvisoryReply, Probe,
-                                    ProbeAnswer, MetadataSpaceReply, StallNotice, PauseNotice>;
+using PrimaryMessage =
+    std::variant<Welcome, Pong, LockGrant, LockRecall, ReadReply, CommitNotice, CreditGrant,
+                 CreditRecall, DirectReply, AdvisoryReply, Probe, ProbeAnswer, MetadataSpaceReply,
+                 StallNotice, PauseNotice, LargePing, LargePingRequest>;
 
 // Whether `message` shows that the primary hears the host. Callbacks and grants go on while only
 // the other direction of the connection works.

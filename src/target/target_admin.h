@@ -94,14 +94,23 @@ struct AbandonBlocksRequest {
   std::vector<BlockIndex> blocks;
 };
 
+struct AbandonResyncBlocksResponse {
+  std::vector<std::vector<BlockSet>> shards;  // Indexed by ShardId.
+};
+// The unreadable data blocks for which a resync waits are copied as lost.
+struct AbandonResyncBlocksRequest {
+  using Response = AbandonResyncBlocksResponse;
+};
+
 using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
                  LockReportRequest, CheckJournalRequest, SalvageStoreRequest,
-                 FindDamagedBlocksRequest, AbandonBlocksRequest>;
+                 FindDamagedBlocksRequest, AbandonBlocksRequest, AbandonResyncBlocksRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,
-                 SalvageStoreResponse, FindDamagedBlocksRequest::Response, AbandonBlocksResponse>;
+                 SalvageStoreResponse, FindDamagedBlocksRequest::Response, AbandonBlocksResponse,
+                 AbandonResyncBlocksResponse>;
 
 // Sends `request` to the target at `address` (HOST:PORT) and returns its answer.
 template <class Request>

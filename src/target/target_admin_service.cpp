@@ -58,6 +58,12 @@ Answer answer_request(ReplicaSet& replicas, AbandonBlocksRequest request) {
       [](bool is_fence_waiting) { return AbandonBlocksResponse{is_fence_waiting}; });
 }
 
+Answer answer_request(ReplicaSet& replicas, AbandonResyncBlocksRequest /*request*/) {
+  co_return (co_await replicas.abandon_resync_blocks()).map([](auto shards) {
+    return AbandonResyncBlocksResponse{std::move(shards)};
+  });
+}
+
 Answer answer_request(ReplicaSet& replicas, TargetStatisticsRequest /*request*/) {
   co_return co_await collect_target_statistics(replicas);
 }

@@ -15,6 +15,7 @@ namespace {
 // A shard that moves between the targets during a comparison can be missed by both.
 constexpr int max_comparison_attempt_count = 5;
 constexpr Duration journal_check_timeout = 1min;
+constexpr Duration abandon_timeout = 5s;
 
 using Comparisons = std::map<ShardId, ReplicaComparison>;
 
@@ -122,6 +123,22 @@ Task<Json> check_journals(AdminContext context, const View& view, Duration timeo
                  {"pending_transaction_count", transaction_count}};
 }
 
+// A target that does not answer is the source of no resync.
+Task<> abandon_resync_blocks(AdminContext context, Duration timeout, RepairReport& report) {
+  const auto responses = co_await call_each_target(context, AbandonResyncBlocksRequest{},
+                                                   std::min(timeout, abandon_timeout));
+  for (const auto& response : responses) {
+    for (size_t shard = 0; response && shard < response->shards.size(); ++shard) {
+      for (const BlockSet& blocks : response->shards[shard]) {
+        report.actions.push_back(fmt::format(
+            "gave up {} unreadable blocks in extent {} of shard {}, for which a resync waited; "
+            "`fencevol disk export --salvage` lists the ranges of a disk that cannot be read",
+            blocks.mask.count_blocks(), blocks.extent, shard));
+      }
+    }
+  }
+}
+
 Status report_problems(const char* command, const std::vector<std::string>& problems) {
   if (problems.empty()) {
     return {};
@@ -184,6 +201,9 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
     if (!repaired) {
       problems.push_back("the repair is incomplete: " + repaired.error().message);
     }
+  }
+  if (options.repairs && options.allows_degraded) {
+    co_await abandon_resync_blocks(context, timeout, repair);
   }
   Json output{{"repairs", repair.actions},
               {"zeroed_ranges", format_lost_data(repair.zeroed_data)},

@@ -252,6 +252,7 @@ void ShardClient::on_message(const PrimaryMessage& message) {
   std::visit(
       Overloaded{[](const Welcome&) {},  // Handled by the session.
                  [](const Pong&) {}, [](const StallNotice&) {}, [](const PauseNotice&) {},
+                 [](const LargePing&) {}, [](const LargePingRequest&) {},
                  [&](const LockGrant& grant) {
                    locks_.handle_grant(grant);
                    delegate_.on_grant();

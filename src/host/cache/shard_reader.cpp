@@ -11,6 +11,7 @@ constexpr uint32_t min_sequential_block_count = 8;
 constexpr uint32_t read_ahead_factor = 8;
 // Per shard. No client's memory limit covers a read-ahead, so this bounds its size on the primary.
 constexpr size_t max_read_ahead_count = 8;
+constexpr size_t max_failed_extent_count = 64;
 
 }  // namespace
 
@@ -60,9 +61,10 @@ BlockMask ShardReader::pin_read_ahead(const ReadOperation& read) {
   while (run_length < first && cached.test(first - run_length - 1)) {
     ++run_length;
   }
-  if (!read.may_read_ahead || run_length < min_sequential_block_count ||
+  if (run_length < min_sequential_block_count ||
       read_ahead_extents_.size() >= max_read_ahead_count ||
-      read_ahead_extents_.contains(read.blocks.extent)) {
+      read_ahead_extents_.contains(read.blocks.extent) ||
+      std::ranges::count(failed_extents_, read.blocks.extent) != 0) {
     return {};
   }
   const uint32_t limit = std::min(end + run_length * read_ahead_factor, blocks_per_extent);
@@ -97,7 +99,10 @@ void ShardReader::read_pinned(ReadOperation read, const CarriedRead& carried) {
           locks_.unpin(ahead, LockMode::shared);
           if (!contents) {  // A corrupt block that the client has not asked for is not its error.
             increment_counter<"volume.read_ahead_failed">();
-            read.may_read_ahead = false;
+            if (failed_extents_.size() == max_failed_extent_count) {
+              failed_extents_.pop_front();
+            }
+            failed_extents_.push_back(ahead.extent);
             read_pinned(std::move(read), {});
             return;
           }

@@ -1,6 +1,7 @@
 // Coherent reads of one shard's data: from the cache, from the primary, or in direct mode.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "host/cache/block_loader.h"
@@ -24,7 +25,6 @@ class ShardReader {
     ByteRange range;
     uint8_t* output = nullptr;
     Callback<Status> done;
-    bool may_read_ahead = true;
   };
 
   BlockMask copy_cached_blocks(const ReadOperation& read);
@@ -40,6 +40,8 @@ class ShardReader {
   BlockLoader& loader_;
   DirectClient& direct_;
   std::set<ExtentIndex> read_ahead_extents_;  // Those with a read-ahead in flight.
+  // The last extents whose read-ahead failed. The next one would wait for the same block.
+  std::deque<ExtentIndex> failed_extents_;
 };
 
 }  // namespace fencevol

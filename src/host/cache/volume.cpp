@@ -75,6 +75,9 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   HostIdentity get_identity() const override { return identity_; }
   const View& get_view() const override { return *view_; }
+  uint64_t get_data_capacity() const override {
+    return shards_[to_integer(metadata_shard)]->get_session().get_data_capacity();
+  }
 
   void set_view(ViewPointer view) override {
     view_ = std::move(view);
@@ -274,7 +277,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     for (const auto& shard : shards_) {
       has_recalls |= shard->get_locks().has_pending_recalls();
       is_waiting |= shard->has_pending_requests();
-      is_stuck |= shard->has_pending_requests() && !shard->get_session().get_report().is_reachable;
+      is_stuck |= shard->has_pending_requests() && !shard->get_session().has_recent_message();
       is_stuck |= shard->is_stalled();
     }
     const Duration held_duration = lease_->get_held_duration(context_.loop.get_time());

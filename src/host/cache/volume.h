@@ -93,6 +93,8 @@ class Volume {
 
   virtual HostIdentity get_identity() const = 0;
   virtual const View& get_view() const = 0;
+  // Of the smaller store, in blocks. Known once a block of the metadata shard has been pinned.
+  virtual uint64_t get_data_capacity() const = 0;
   virtual void set_view(ViewPointer view) = 0;
   virtual HostReport get_report() const = 0;
 

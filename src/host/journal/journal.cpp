@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint64_t min_ring_block_count = 4;
 constexpr uint64_t cache_size_per_ring_block = 16 * block_size;
+// A store accepts about this fraction of its capacity as metadata beyond its quotas.
+constexpr uint64_t capacity_per_ring_block = 16;
 
 // After a checkpoint, at most the block that holds the replay position is unavailable.
 static_assert((min_ring_block_count - 1) * journal_payload_size >= max_transaction_size);
@@ -120,9 +122,18 @@ Task<Status> Journal::open() {
     co_return make_error(ErrorCode::invalid_argument, "host id {} exceeds the limit of {} hosts",
                          host, max_host_count);
   }
+  if (const Status status = co_await pin_ring_block(get_ring_begin(host), ring_.front()); !status) {
+    co_return status;
+  }
+  // I18: no write of a journal is refused, so all rings together must fit beside a full store.
+  const uint64_t host_count =
+      std::max(volume_.get_view().hosts.size(), context_.cluster.hosts.size());
+  ring_.resize(
+      std::clamp<uint64_t>(volume_.get_data_capacity() / capacity_per_ring_block / host_count,
+                           min_ring_block_count, ring_.size()));
   std::vector<Task<Status>> pins;
   pins.reserve(ring_.size());
-  for (uint32_t slot = 0; slot < ring_.size(); ++slot) {
+  for (uint32_t slot = 1; slot < ring_.size(); ++slot) {
     pins.push_back(pin_ring_block(get_ring_begin(host) + slot, ring_[slot]));
   }
   const Status status = co_await run_concurrently(std::move(pins));

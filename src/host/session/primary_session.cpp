@@ -12,6 +12,7 @@ constexpr Duration max_retry_delay = 50ms;
 // A connection is replaced sooner if a spare stream shows that the primary is reachable.
 constexpr Duration connect_timeout = 1s;
 constexpr Duration silence_timeout = 4s;
+constexpr int max_lost_large_ping_count = 2;
 
 }  // namespace
 
@@ -25,6 +26,7 @@ PrimarySession::PrimarySession(const NodeContext& context, HostIdentity identity
       spare_streams_(context.loop, context.node.settings.heartbeat_interval,
                      [this](std::unique_ptr<Stream> stream) {
                        if (needs_spare_stream()) {
+                         record_silent_session();
                          connect(std::move(stream));
                        }
                      }),
@@ -101,10 +103,32 @@ void PrimarySession::stop() {
   disconnect();
 }
 
+bool PrimarySession::has_recent_message() const {
+  return get_silence() < context_.node.settings.target_timeout;
+}
+
 HostShardReport PrimarySession::get_report() const {
-  const Duration silence = (unanswered_ping_count_ - 1) * ping_interval_;
-  const Duration timeout = context_.node.settings.target_timeout;
-  return {epoch_, committed_position_, silence < timeout, silence < timeout / 4};
+  const bool has_working_path = get_lost_large_ping_count() < max_lost_large_ping_count;
+  return {epoch_, committed_position_, has_working_path && has_recent_message(),
+          has_working_path && get_silence() < context_.node.settings.target_timeout / 4};
+}
+
+int PrimarySession::get_lost_large_ping_count() const {
+  const auto found = lost_large_ping_counts_.find(primary_address_.value_or(""));
+  return found == lost_large_ping_counts_.end() ? 0 : found->second;
+}
+
+// Each new session is welcomed on a path that drops only large packets, so the next one tests it.
+void PrimarySession::record_silent_session() {
+  if (is_established_) {
+    const auto [entry, is_new] = lost_large_ping_counts_.try_emplace(*primary_address_);
+    entry->second = is_new ? 0 : std::min(entry->second + 1, max_lost_large_ping_count);
+  }
+}
+
+void PrimarySession::send_large_ping() {
+  increment_counter<"volume.large_ping_sent">();
+  send_message(LargePing{Bytes(large_ping_size)});
 }
 
 void PrimarySession::connect(std::unique_ptr<Stream> stream) {
@@ -126,7 +150,7 @@ void PrimarySession::connect(std::unique_ptr<Stream> stream) {
   });
   connection_->send({identity_.epoch, epoch_,
                      Hello{context_.cluster.cluster_id, shard_, identity_.host, ++session_number_,
-                           committed_position_}});
+                           committed_position_, get_lost_large_ping_count() != 0}});
 }
 
 void PrimarySession::disconnect() {
@@ -158,11 +182,21 @@ void PrimarySession::handle_message(const PrimaryMessage& message) {
     retry_delay_ = {};
   } else if (std::holds_alternative<StallNotice>(message)) {
     has_stall_notice_ = true;
+  } else if (std::holds_alternative<LargePing>(message)) {
+    lost_large_ping_counts_.erase(*primary_address_);
+  } else if (std::holds_alternative<LargePingRequest>(message)) {
+    if (lost_large_ping_counts_.try_emplace(*primary_address_).second) {
+      send_large_ping();
+    }
   } else if (const auto* welcome = std::get_if<Welcome>(&message)) {
     record_committed_position(welcome->committed_position);
+    data_capacity_ = welcome->data_capacity;
     is_established_ = true;
     delegate_.on_session_start();
     send_message(delegate_.make_ping());
+    if (is_established_ && lost_large_ping_counts_.contains(*primary_address_)) {
+      send_large_ping();
+    }
   } else {
     delegate_.on_message(message);
   }
@@ -182,6 +216,7 @@ void PrimarySession::check_liveness() {
   }
   const Duration timeout = is_established_ ? silence_timeout : connect_timeout;
   if (connection_ && connection_ping_count_++ * ping_interval_ >= timeout) {
+    record_silent_session();
     disconnect();
   } else if (connection_ping_count_ * ping_interval_ > context_.node.settings.fence_timeout / 2 &&
              needs_spare_stream()) {

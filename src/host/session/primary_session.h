@@ -35,6 +35,10 @@ class PrimarySession final : public PrimarySender {
   void stop();
 
   uint64_t get_session_number() const { return session_number_; }
+  // See Welcome.
+  uint64_t get_data_capacity() const { return data_capacity_; }
+  // Small messages arrive, whether or not large ones do.
+  bool has_recent_message() const;
   bool has_stall_notice() const { return has_stall_notice_; }
   HostShardReport get_report() const;
 
@@ -48,6 +52,10 @@ class PrimarySession final : public PrimarySender {
   void handle_message(const PrimaryMessage& message);
   bool needs_spare_stream() const;
   void check_liveness();
+  Duration get_silence() const { return (unanswered_ping_count_ - 1) * ping_interval_; }
+  int get_lost_large_ping_count() const;
+  void record_silent_session();
+  void send_large_ping();
 
   NodeContext context_;
   HostIdentity identity_;
@@ -57,6 +65,7 @@ class PrimarySession final : public PrimarySender {
   ShardEpoch epoch_{};
   std::optional<std::string> primary_address_;  // Empty while the epoch has no primary.
   LogPosition committed_position_;
+  uint64_t data_capacity_ = UINT64_MAX;
   uint64_t session_number_ = 0;
   bool is_established_ = false;
   bool has_stall_notice_ = false;  // On the current connection.
@@ -64,6 +73,8 @@ class PrimarySession final : public PrimarySender {
   // Time is counted in pings, so that a pause of this process is not taken for silence.
   int unanswered_ping_count_ = 0;
   int connection_ping_count_ = 0;  // Unanswered on the current connection.
+  // By address, while a LargePing is due or unanswered: the sessions that fell silent with one.
+  std::map<std::string, int> lost_large_ping_counts_;
   std::unique_ptr<Connection<PrimaryMessage, HostMessage>> connection_;
   // By address: an idle stream to each in-sync backup, so that its promotion needs no handshake.
   std::map<std::string, std::unique_ptr<IdleStream>> standby_streams_;

@@ -83,7 +83,7 @@ std::optional<ExclusionReason> BackupLink::get_failure() const {
   if (core_.timeouts.is_peer_silent(last_contact_)) {
     return ExclusionReason::peer_silent;
   }
-  if (is_peer_stalled()) {
+  if (is_peer_stalled() || core_.should_exclude_slow_peer(peer_disk_speed_)) {
     return ExclusionReason::peer_stalled;
   }
   return std::nullopt;
@@ -125,8 +125,11 @@ std::string BackupLink::describe_wait() const {
   if (state_ == State::copying && resync_->get_unreadable_extent()) {
     return fmt::format(
         "the resync of {} waits until extent {} is readable or overwritten; keep this target's "
-        "disk",
+        "disk, or give the blocks up with `fencevol check --repair --allow-degraded`",
         name, *resync_->get_unreadable_extent());
+  }
+  if (is_peer_kept_out()) {
+    return fmt::format("{} stays out of sync until its disk is no longer slow", name);
   }
   return {};
 }
@@ -175,6 +178,7 @@ void BackupLink::close_connection(const Error& error) {
   resync_.reset();
   limiter_.reset();
   peer_disk_stall_ = {};
+  peer_disk_speed_ = {};
   core_.schedule_update();
   fail_digest_requests(error);
 }
@@ -192,6 +196,7 @@ void BackupLink::on_reply(const PeerReply& reply) {
   const auto* acknowledgement = std::get_if<Acknowledgement>(&reply);
   const auto* status = std::get_if<ReplicaStatus>(&reply);
   const auto* list = std::get_if<BlockList>(&reply);
+  const auto* mapped = std::get_if<MappedBlocks>(&reply);
   const auto* digest = std::get_if<ReplicaDigest>(&reply);
   if (acknowledgement && state_ != State::greeting &&
       acknowledgement->durable_lsn <= core_.store.get_appended_state().position.lsn) {
@@ -200,6 +205,8 @@ void BackupLink::on_reply(const PeerReply& reply) {
     on_status(*status);
   } else if (list && state_ == State::copying) {
     resync_->on_block_list(*list);
+  } else if (mapped && state_ == State::copying) {
+    resync_->on_mapped_blocks(*mapped);
   } else if (digest && !digest_handlers_.empty()) {
     Callback<Result<ReplicaDigest>> handler = std::move(digest_handlers_.front());
     digest_handlers_.pop_front();
@@ -221,6 +228,7 @@ bool BackupLink::can_resume(const ReplicaStatus& status) const {
 void BackupLink::on_status(const ReplicaStatus& status) {
   peer_incarnation_ = status.incarnation;
   data_capacity_ = status.data_capacity;
+  peer_disk_speed_ = status.disk_speed;
   can_peer_connect_ = false;
   core_.schedule_update();
   if (!is_required_) {
@@ -307,12 +315,13 @@ void BackupLink::start_copy(const PeerRequest& order, ResyncCursor cursor) {
   connection_->send(order);
   resync_ = std::make_unique<ResyncSource>(
       core_, repairer_, limiter_.emplace(core_), std::move(cursor),
+      std::holds_alternative<ContinueResync>(order),
       [this](const PeerRequest& request) { connection_->send(request); });
   send_keepalive();
 }
 
 void BackupLink::finish_copy_if_complete() {
-  if (state_ != State::copying || !resync_->is_complete()) {
+  if (state_ != State::copying || !resync_->is_complete() || is_peer_kept_out()) {
     return;
   }
   connection_->send(InstallState{core_.store.get_committed_state()});
@@ -340,6 +349,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
   is_peer_stopping_ = acknowledgement.is_stopping;
   can_peer_connect_ = acknowledgement.can_connect;
   peer_disk_stall_ = acknowledgement.disk_stall;
+  peer_disk_speed_ = acknowledgement.disk_speed;
   quota_limit_ = acknowledgement.quota_limit;
   if (is_required_ && are_both_stores_blocked(acknowledgement.space_stall)) {
     increment_counter<"replication.logs_blocked_by_tails">();
@@ -391,11 +401,39 @@ void BackupLink::on_record_committed(const AppendRecord& record) {
   }
 }
 
+bool BackupLink::is_peer_kept_out() const {
+  return state_ == State::copying && core_.should_keep_slow_peer_out(peer_disk_speed_);
+}
+
+// I18: the joiner will need what this store has reserved for all shards.
+bool BackupLink::does_copy_fit() const {
+  const ShardStore& store = core_.store;
+  if (!core_.view->is_fully_in_sync(core_.get_self())) {
+    return false;
+  }
+  const uint64_t deficit =
+      subtract_saturating(store.get_data_capacity(), data_capacity_.value_or(0));
+  if (deficit == 0) {
+    return store.get_live_block_count() <= store.get_joiner_quota_limit();
+  }
+  // A smaller store has a smaller reserve for the metadata, which therefore counts as data.
+  const uint64_t needed_count =
+      std::max(store.get_live_block_count(), store.get_committed_state().quota.granted_count) +
+      core_.conditions.live_block_counts[to_integer(metadata_shard)];
+  return core_.shard != metadata_shard && needed_count + deficit <= store.get_quota_limit();
+}
+
+std::vector<BlockSet> BackupLink::abandon_unreadable_blocks() {
+  return state_ == State::copying ? resync_->abandon_unreadable_blocks() : std::vector<BlockSet>{};
+}
+
 void BackupLink::send_keepalive() {
   if (state_ == State::copying || state_ == State::streaming) {
     connection_->send(
         Keepalive{.committed_lsn = get_committed_lsn(),
-                  .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0});
+                  .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0,
+                  .disk_speed = core_.disk_speed.get_speed(),
+                  .does_copy_fit = does_copy_fit()});
   }
 }
 
@@ -451,6 +489,10 @@ void BackupLink::on_tick() {
     } else {
       close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
     }
+  }
+  if (is_peer_kept_out() && resync_->is_blocking_commits()) {
+    close_connection({ErrorCode::timeout, "the joiner's disk is too slow"});
+    next_resync_time_ = now + max_resync_delay;
   }
   // The next shard's copy would keep this log from draining for the hand-over.
   if (!resync_ && (core_.view->get_preferred_primary(core_.shard) != peer_ ||

@@ -48,6 +48,8 @@ class BackupLink {
 
   // Why the peer's resync waits for this target. Usually empty.
   std::string describe_wait() const;
+  // See ResyncSource.
+  std::vector<BlockSet> abandon_unreadable_blocks();
 
   // ShardStore::get_quota_limit() of the peer, at its last acknowledgement.
   uint64_t get_quota_limit() const { return quota_limit_; }
@@ -82,6 +84,9 @@ class BackupLink {
   void start_streaming(Lsn peer_lsn);
   void send_keepalive();
   bool is_peer_stalled() const;
+  // The copy follows the writes, but does not end, because the peer's disk is slow.
+  bool is_peer_kept_out() const;
+  bool does_copy_fit() const;
   bool are_both_stores_blocked(std::optional<Duration> peer_stall) const;
   std::optional<ExclusionReason> get_failure() const;
   Lsn get_committed_lsn() const { return core_.store.get_committed_state().position.lsn; }
@@ -108,6 +113,7 @@ class BackupLink {
   CopyProgress acknowledged_progress_;
   uint64_t quota_limit_ = 0;
   Duration peer_disk_stall_{};
+  DiskSpeed peer_disk_speed_;
   uint64_t peer_log_sequence_ = 0;
   bool is_peer_stopping_ = false;
   bool can_peer_connect_ = false;

@@ -94,6 +94,7 @@ void BackupSession::apply_request(const PeerRequest& request) {
   const auto* copy = std::get_if<CopyBlocks>(&request);
   const auto* save = std::get_if<SaveCursor>(&request);
   const auto* list = std::get_if<ListBlocks>(&request);
+  const auto* list_mapped = std::get_if<ListMappedBlocks>(&request);
   const auto* install = std::get_if<InstallState>(&request);
   const auto* compare = std::get_if<CompareDigest>(&request);
   if (state_ == State::greeted) {
@@ -113,6 +114,8 @@ void BackupSession::apply_request(const PeerRequest& request) {
     save_cursor(save->cursor);
   } else if (list && state_ == State::copying) {
     list_blocks(list->start);
+  } else if (list_mapped && state_ == State::copying) {
+    list_mapped_blocks(*list_mapped);
   } else if (copy && state_ == State::copying) {
     status = copy_blocks(*copy);
   } else if (install && state_ == State::copying) {
@@ -260,14 +263,33 @@ void BackupSession::list_blocks(ExtentIndex start) {
   });
 }
 
+void BackupSession::list_mapped_blocks(const ListMappedBlocks& request) {
+  store_.wait_until_durable([this, request, lifetime = lifetime_.get_observer()] {
+    if (lifetime.expired()) {
+      return;
+    }
+    MappedBlocks reply{.id = request.id};
+    for (const ExtentIndex extent : request.extents) {
+      reply.extents.push_back({extent, store_.get_mapped_blocks(extent)});
+    }
+    server_.send_reply(connection_id_, std::move(reply));
+  });
+}
+
 // I18: a joiner that cannot set the primary's quota aside stays out, and does not limit it.
 Status BackupSession::reserve_quota(uint64_t block_count) {
   const uint64_t missing_count =
       store_.reserve_joiner_quota(std::max({block_count, awaited_copy_quota_, later_copy_quota_}));
   if (missing_count == 0) {
+    has_reserved_quota_ = true;
     return {};
   }
   increment_counter<"replication.resync_out_of_space">();
+  if (does_copy_fit_) {
+    return make_error(ErrorCode::no_space,
+                      "it waits for {} of space that its other shards free when they catch up",
+                      format_rounded_size(missing_count * block_size));
+  }
   return make_error(
       ErrorCode::no_space,
       "the store is full: it lacks {} of capacity for what {} holds or has reserved for hosts",
@@ -447,6 +469,8 @@ Status BackupSession::compare_digest(Lsn committed_lsn) {
 void BackupSession::on_keepalive(const Keepalive& keepalive) {
   advance_commit(keepalive.committed_lsn);
   resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
+  primary_disk_speed_ = keepalive.disk_speed;
+  does_copy_fit_ = keepalive.does_copy_fit;
   send_acknowledgement();
 }
 
@@ -488,7 +512,8 @@ void BackupSession::send_acknowledgement() {
                                      .space_stall = store_.get_space_stall(),
                                      .log_sequence = log_sequence,
                                      .is_stopping = core_.is_stopping,
-                                     .can_connect = can_connect_ == true});
+                                     .can_connect = can_connect_ == true,
+                                     .disk_speed = core_.disk_speed.get_speed()});
 }
 
 void BackupSession::resume_requests() {

@@ -21,6 +21,9 @@ class BackupSession {
   // The replica destroys a failed session, unless it lacks_space().
   const std::optional<Error>& get_error() const { return error_; }
   uint64_t get_resync_remaining_bytes() const { return resync_remaining_bytes_; }
+  const DiskSpeed& get_primary_disk_speed() const { return primary_disk_speed_; }
+  // The store has accepted a quota of the primary during this session.
+  bool has_reserved_quota() const { return has_reserved_quota_; }
   // The error was sent to the primary, which closes the connection once it has received it.
   bool lacks_space() const { return error_ && error_->code == ErrorCode::no_space; }
 
@@ -45,6 +48,7 @@ class BackupSession {
   Status continue_resync();
   void save_cursor(const ResyncCursor& cursor);
   void list_blocks(ExtentIndex start);
+  void list_mapped_blocks(const ListMappedBlocks& request);
   Status copy_blocks(const CopyBlocks& copy);
   Status install_state(const ShardState& state);
   void replace_copy_from_memory(const ShardState& state);
@@ -81,6 +85,9 @@ class BackupSession {
   uint64_t awaited_copy_quota_ = 0;
   uint64_t later_copy_quota_ = 0;
   uint64_t resync_remaining_bytes_ = 0;
+  DiskSpeed primary_disk_speed_;
+  bool does_copy_fit_ = false;  // See Keepalive.
+  bool has_reserved_quota_ = false;
 
   bool is_suspended_ = false;
   std::deque<Bytes> queued_requests_;  // Bounded by the source's window and backlog.

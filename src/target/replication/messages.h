@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "cluster/view.h"
 #include "protocol/connection.h"
+#include "target/replication/disk_speed.h"
 
 namespace fencevol {
 
@@ -66,6 +67,17 @@ struct ListBlocks {
   ExtentIndex start = 0;
 };
 
+// During a copy. Answered by MappedBlocks, once the preceding requests are durable.
+struct ListMappedBlocks {
+  uint64_t id = 0;
+  std::vector<ExtentIndex> extents;
+};
+
+struct MappedBlocks {
+  uint64_t id = 0;
+  std::vector<BlockSet> extents;
+};
+
 // Cumulative within a session. The joiner returns the last value that is durable.
 struct CopyProgress {
   uint64_t copied_bytes = 0;
@@ -99,6 +111,9 @@ struct AppendRecord {
 struct Keepalive {
   Lsn committed_lsn = 0;
   uint64_t resync_remaining_bytes = 0;
+  DiskSpeed disk_speed;
+  // A joiner that lacks space will have it once its other shards have caught up.
+  bool does_copy_fit = false;
 };
 
 // Answered by ReplicaDigest, computed with exactly the records up to `committed_lsn` committed.
@@ -117,6 +132,7 @@ struct ReplicaStatus {
   std::optional<ResyncCursor> resync_cursor;
   bool needs_full_copy = false;  // See StagedCopy.
   uint64_t data_capacity = 0;    // See ShardStore.
+  DiskSpeed disk_speed;
 };
 
 // The mapped blocks of a bounded part of the index. The first part also has the staged blocks.
@@ -137,6 +153,7 @@ struct Acknowledgement {
   std::optional<uint64_t> log_sequence;
   bool is_stopping = false;
   bool can_connect = false;  // The sender has reached the primary on a connection of its own.
+  DiskSpeed disk_speed;
 };
 
 // The sender's committed versions, and what identifies them (block_versions.h).
@@ -160,8 +177,8 @@ struct ReplicaDigest {
 
 using PeerRequest = std::variant<PeerHello, PeerProbe, FetchBlocks, ResumeStreaming, BeginResync,
                                  CopyBlocks, InstallState, AppendRecord, Keepalive, CompareDigest,
-                                 ContinueResync, SaveCursor, ListBlocks>;
-using PeerReply =
-    std::variant<ReplicaStatus, Acknowledgement, FetchedBlocks, ReplicaDigest, BlockList>;
+                                 ContinueResync, SaveCursor, ListBlocks, ListMappedBlocks>;
+using PeerReply = std::variant<ReplicaStatus, Acknowledgement, FetchedBlocks, ReplicaDigest,
+                               BlockList, MappedBlocks>;
 
 }  // namespace fencevol

@@ -146,6 +146,21 @@ void Primary::read(const BlockSet& blocks, Callback<const Result<BlockData>&> do
       });
 }
 
+std::vector<BlockSet> Primary::abandon_resync_blocks() {
+  std::vector<BlockSet> abandoned;
+  for (const auto& link : links_) {
+    for (const BlockSet& blocks : link->abandon_unreadable_blocks()) {
+      core_.record_event(
+          "corruption", link->get_peer(),
+          fmt::format(
+              "by the operator's order, {} unreadable blocks of extent {} are copied as lost",
+              blocks.mask.count_blocks(), blocks.extent));
+      abandoned.push_back(blocks);
+    }
+  }
+  return abandoned;
+}
+
 bool Primary::has_changes_after(Lsn lsn) const {
   ChangedExtents part{.next = 0};
   while (part.extents.empty() && part.next) {

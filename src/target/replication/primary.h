@@ -32,6 +32,9 @@ class Primary final : public PrimaryLog {
     compare_with_backups(core_, links_, std::move(done));
   }
 
+  // See ResyncSource::abandon_unreadable_blocks().
+  std::vector<BlockSet> abandon_resync_blocks();
+
   const ShardState& get_state() const override { return store_.get_appended_state(); }
   LogPosition get_committed_position() const override { return acknowledged_position_; }
   bool has_min_copies() const override {
@@ -45,6 +48,7 @@ class Primary final : public PrimaryLog {
   bool has_changes_after(Lsn lsn) const override;
   std::vector<BlockSet> list_mapped_blocks() const override;
   uint64_t get_live_block_count() const override { return store_.get_live_block_count(); }
+  uint64_t get_data_capacity() const override;
   uint64_t get_quota() const override;
   uint64_t get_unassigned_block_count() const override;
   bool has_unsettled_space() const override;
@@ -79,6 +83,7 @@ class Primary final : public PrimaryLog {
   uint64_t get_quota_limit() const;
   uint64_t get_obtainable_block_count() const;
   uint64_t get_joiner_capacity_deficit() const;
+  uint64_t get_required_capacity_deficit() const;
   bool is_quota_record_committed() const;
   bool is_quota_limited_by_own_resync() const;
   void append_quota(ShardQuota quota);

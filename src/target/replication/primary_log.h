@@ -41,6 +41,8 @@ class PrimaryLog {
 
   // Space (I18), in blocks.
   virtual uint64_t get_live_block_count() const = 0;
+  // ShardStore::get_data_capacity() of the smallest store that is known.
+  virtual uint64_t get_data_capacity() const { return UINT64_MAX; }
   // ShardQuota::granted_count, which every in-sync target has durably set aside. A lowering takes
   // effect at once, and a raise when it is committed.
   virtual uint64_t get_quota() const = 0;
@@ -52,7 +54,8 @@ class PrimaryLog {
   // Changes the quota toward `block_count`, and then calls ShardService::on_quota_answer(). Does
   // nothing while paused, or while an earlier request is unanswered.
   virtual void request_quota(uint64_t block_count) = 0;
-  // False while no committing target is in sync for every shard, and so knows all quotas.
+  // False while no committing target is in sync for every shard, and so knows all quotas, and
+  // while the shard has fewer in-sync targets than View::min_copies.
   virtual bool may_raise_quota() const = 0;
   // Whether the blocks that `write` and the uncommitted records add to the live blocks fit into the
   // quota and the unassigned space.

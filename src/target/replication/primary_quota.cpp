@@ -26,9 +26,11 @@ bool Primary::is_joiner() const {
 }
 
 // I18: only a target that is in sync for every shard knows all quotas. Without its limit, the sole
-// copies on two targets could together exceed one store, and neither resync would fit.
+// copies on two targets could together exceed one store, and neither resync would fit. Writes that
+// wait for min_copies must not outgrow the absent store either, because they would then wait for
+// good.
 bool Primary::may_raise_quota() const {
-  return !fully_synced_targets_.empty();
+  return !fully_synced_targets_.empty() && core_.view->has_min_copies(core_.shard);
 }
 
 uint64_t Primary::get_quota() const {
@@ -44,7 +46,21 @@ uint64_t Primary::get_quota_limit() const {
       limit = std::min(limit, link->get_quota_limit());
     }
   }
-  return limit;
+  return subtract_saturating(limit, get_required_capacity_deficit());
+}
+
+// With min_copies above 1, writes need the joiner, so its smaller store is the limit already.
+uint64_t Primary::get_required_capacity_deficit() const {
+  return core_.view->min_copies > 1 && core_.shard != metadata_shard ? get_joiner_capacity_deficit()
+                                                                     : 0;
+}
+
+uint64_t Primary::get_data_capacity() const {
+  uint64_t capacity = store_.get_data_capacity();
+  for (const auto& link : links_) {
+    capacity = std::min(capacity, link->get_data_capacity().value_or(capacity));
+  }
+  return capacity;
 }
 
 uint64_t Primary::get_obtainable_block_count() const {
@@ -70,7 +86,8 @@ uint64_t Primary::get_joiner_capacity_deficit() const {
 
 // The service derives headroom and credit from this, which must not keep a joiner out.
 uint64_t Primary::get_unassigned_block_count() const {
-  return subtract_saturating(get_obtainable_block_count(), get_joiner_capacity_deficit());
+  return subtract_saturating(get_obtainable_block_count(),
+                             get_joiner_capacity_deficit() - get_required_capacity_deficit());
 }
 
 // In a full store, each shard can keep a part of the space for one waiting write.
@@ -112,7 +129,9 @@ void Primary::request_quota(uint64_t block_count) {
   }
   requested_quota_ = block_count;
   const uint64_t granted_count = std::min(block_count, get_quota());
-  const uint64_t limit = is_joiner() ? get_quota_limit() : store_.get_quota_limit();
+  const uint64_t limit =
+      is_joiner() ? get_quota_limit()
+                  : subtract_saturating(store_.get_quota_limit(), get_required_capacity_deficit());
   append_quota({granted_count, std::clamp(limit, granted_count, block_count)});
 }
 

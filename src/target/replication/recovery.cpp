@@ -1,6 +1,7 @@
 #include "target/replication/recovery.h"
 
 #include "base/counters.h"
+#include "target/replication/log_history.h"
 #include "target/replication/peer_channel.h"
 
 namespace fencevol {
@@ -23,6 +24,12 @@ Task<> Recovery::probe_repeatedly(size_t peer_index) {
     Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
         core_.context.loop, get_peer_endpoint(*core_.view, core_.shard, peer.target),
         PeerProbe{core_.make_sender()}, core_.timeouts.get_timeout());
+    if (status && status->revision == revision_ && peers_.size() == 1 &&
+        has_tail_that_peer_lacks(*status) && status->position.lsn != verified_lsn_) {
+      is_verifying_tail_ = true;
+      co_await drop_damaged_tail(*status);
+      is_verifying_tail_ = false;
+    }
     peer.is_refusing = !status && (status.error().code == ErrorCode::connection_refused ||
                                    status.error().code == ErrorCode::connection_closed);
     peer.status.reset();
@@ -37,7 +44,52 @@ Task<> Recovery::probe_repeatedly(size_t peer_index) {
   }
 }
 
+// I12: a record that an in-sync peer lacks is uncommitted, unless that peer's disk is an old copy.
+// It is none as far as the floor, its marker and the commit marks of this log show.
+bool Recovery::has_tail_that_peer_lacks(const ReplicaStatus& peer) const {
+  const ShardStore& store = core_.store;
+  return (peer.disk == DiskState::proven || peer.disk == DiskState::unproven) &&
+         core_.get_disk_state() != DiskState::stale && !core_.is_truncating &&
+         peer.incarnation != core_.get_entry().primary_incarnation && peer.position.lsn != 0 &&
+         peer.position >= core_.get_entry().committed_floor &&
+         peer.position.lsn >= store.get_committed_state().position.lsn &&
+         peer.position.lsn < store.get_appended_state().position.lsn &&
+         contains_position(store.get_appended_state(), peer.position);
+}
+
+// The longer log wins, so its damaged block would replace the peer's saved version as lost.
+Task<> Recovery::drop_damaged_tail(const ReplicaStatus& peer) {
+  ShardStore& store = core_.store;
+  bool is_damaged = false;
+  for (Lsn lsn = peer.position.lsn + 1; lsn <= store.get_durable_lsn() && !is_damaged; ++lsn) {
+    is_damaged = co_await await_callback<bool>(
+        [&](auto done) { store.verify_tail_record(lsn, std::move(done)); });
+  }
+  verified_lsn_ = peer.position.lsn;
+  if (!is_damaged || !has_tail_that_peer_lacks(peer)) {
+    co_return;
+  }
+  increment_counter<"replication.damaged_tail_dropped">();
+  core_.record_event("truncation", core_.get_self(),
+                     fmt::format("dropping damaged records after LSN {}, which the peer lacks",
+                                 peer.position.lsn));
+  core_.proof.mark_unproven();  // The marker may be beyond the new end.
+  core_.is_truncating = true;
+  store.commit(std::min(peer.durable_lsn, peer.position.lsn));  // A full store needs the space.
+  co_await await_callback([&](auto done) {
+    store.truncate(peer.position.lsn, [&core = core_, done = std::move(done)]() mutable {
+      core.is_truncating = false;
+      core.schedule_update();
+      done();
+    });
+  });
+}
+
 void Recovery::decide_recovery_action(TimePoint last_contact, ShardReport& report) {
+  if (is_verifying_tail_ || core_.is_truncating) {
+    report.waiting_reason = "verifying the records that its peer lacks";
+    return;
+  }
   const TimePoint wait_start = std::max(last_contact, first_restart_seen_.value_or(last_contact));
   RecoveryDecision decision =
       decide_recovery({.view = *core_.view,

@@ -95,9 +95,12 @@ void Replica::update_role() {
       log_warning("shard {}: ending the session with the primary: {}", core_.shard, message);
     }
     last_session_error_ = message;
+    is_last_error_no_space_ = session_->lacks_space();
     if (!session_->lacks_space()) {
       end_session();
     }
+  } else if (session_ && session_->has_reserved_quota() && is_last_error_no_space_) {
+    last_session_error_.clear();
   }
   if (!core_.view) {
     return;
@@ -248,6 +251,8 @@ Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request) {
 
 void Replica::on_tick() {
   core_.timeouts.record_tick(core_.store.get_write_stall());
+  core_.disk_speed.record_sample(core_.store.get_log_sequence(), core_.store.get_log_write_time(),
+                                 core_.get_time());
   tick_timer_->start(core_.timeouts.get_tick_delay(primary_ ? primary_->get_oldest_contact()
                                                             : last_primary_contact_));
   if (primary_) {
@@ -298,6 +303,8 @@ void Replica::fill_backup_report(ShardReport& report) {
     }
     if (core_.timeouts.is_peer_silent(last_primary_contact_)) {
       report.change = core_.make_exclusion(primary, ExclusionReason::peer_silent);
+    } else if (core_.should_exclude_slow_peer(session_->get_primary_disk_speed())) {
+      report.change = core_.make_exclusion(primary, ExclusionReason::peer_stalled);
     }
   } else {
     report.waiting_reason = "truncating the log";
@@ -347,6 +354,10 @@ void Replica::publish_report() {
     report.waiting_reason = "the monitors give no view until they have compared all targets' logs";
   } else {
     report.waiting_reason = "waiting for a view from a majority of the monitors";
+  }
+  if (report.waiting_reason.empty() && core_.disk_speed.has_slow_writes()) {
+    report.waiting_reason = fmt::format("its disk is slow: each write of its log takes over {} ms",
+                                        core_.disk_speed.get_slow_write_duration() / 1ms);
   }
   // When all targets stop together, they all stay in sync.
   if (core_.is_stopping && report.change && report.change->kind != ShardChangeKind::hand_over) {

@@ -37,6 +37,9 @@ class Replica {
   void scrub_now(Callback<ScrubReport> done) {
     tasks_.spawn(scrubber_.scrub_now(), std::move(done));
   }
+  std::vector<BlockSet> abandon_resync_blocks() {
+    return primary_ ? primary_->abandon_resync_blocks() : std::vector<BlockSet>{};
+  }
   ShardId get_shard() const { return core_.shard; }
   const ReplicaStatistics& get_statistics() const { return core_.statistics; }
   // Null unless this target serves the shard.
@@ -73,6 +76,7 @@ class Replica {
   TimePoint last_primary_contact_;
   bool had_session_ = false;
   std::string last_session_error_;
+  bool is_last_error_no_space_ = false;
   Callback<> on_stopped_;
 
   std::unique_ptr<Primary> primary_;

@@ -54,6 +54,17 @@ ShardChange ReplicaCore::make_exclusion(TargetId peer, ExclusionReason reason) c
           .reason = reason};
 }
 
+bool ReplicaCore::should_exclude_slow_peer(const DiskSpeed& peer_speed) const {
+  return peer_speed.is_slow && disk_speed.get_speed().is_fast &&
+         should_keep_slow_peer_out(peer_speed);
+}
+
+bool ReplicaCore::should_keep_slow_peer_out(const DiskSpeed& peer_speed) const {
+  return peer_speed.was_slow && !disk_speed.get_speed().was_slow && view->min_copies == 1 &&
+         view->is_fully_in_sync(get_self()) && !view->get_target(get_self()).is_drained &&
+         !view->get_target(get_self()).is_store_lost;
+}
+
 DiskState ReplicaCore::get_disk_state() const {
   if (is_self_in_sync() && store.get_appended_state().position < get_entry().committed_floor) {
     return DiskState::stale;
@@ -72,7 +83,8 @@ ReplicaStatus ReplicaCore::make_status() const {
           .committed_lsn = store.get_committed_state().position.lsn,
           .resync_cursor = get_resync_cursor(),
           .needs_full_copy = must_stage_in_memory,
-          .data_capacity = store.get_data_capacity()};
+          .data_capacity = store.get_data_capacity(),
+          .disk_speed = disk_speed.get_speed()};
 }
 
 }  // namespace fencevol

@@ -43,6 +43,10 @@ struct ReplicaCore {
   bool is_self_in_sync() const { return view && is_in_sync(get_entry(), get_self()); }
   Sender make_sender() const { return {get_self(), member.get_incarnation(), *view}; }
   ShardChange make_exclusion(TargetId peer, ExclusionReason reason) const;
+  // The peer's disk is slow and this one is fast, and the volume can continue without the peer.
+  bool should_exclude_slow_peer(const DiskSpeed& peer_speed) const;
+  // The peer would soon be excluded again.
+  bool should_keep_slow_peer_out(const DiskSpeed& peer_speed) const;
 
   // The state of the proof, or `stale` if an in-sync log ends before the committed floor.
   DiskState get_disk_state() const;
@@ -58,6 +62,7 @@ struct ReplicaCore {
   ShardConditions& conditions;
   DiskProof proof;
   PeerTimeouts timeouts;
+  DiskSpeedTracker disk_speed{timeouts.get_timeout()};
   std::unique_ptr<Timer> update_timer;
   ViewPointer view;  // Null until the first one is adopted.
   ReplicaStatistics statistics;

@@ -222,6 +222,14 @@ Task<Result<bool>> ReplicaSet::abandon_metadata_blocks(std::vector<BlockIndex> b
   co_return results ? std::move(results->at(to_integer(metadata_shard))) : forward_error(results);
 }
 
+// A repair of the metadata overwrites its unavailable blocks instead.
+Task<Result<std::vector<std::vector<BlockSet>>>> ReplicaSet::abandon_resync_blocks() {
+  return call_replicas<std::vector<BlockSet>>([](Replica& replica, auto done) {
+    done(replica.get_shard() == metadata_shard ? std::vector<BlockSet>{}
+                                               : replica.abandon_resync_blocks());
+  });
+}
+
 std::optional<StoreStatistics> ReplicaSet::get_store_statistics() const {
   return store_ ? std::optional(store_->get_statistics()) : std::nullopt;
 }

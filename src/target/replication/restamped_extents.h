@@ -2,7 +2,7 @@
 //
 // The source sends the stamp blocks before the data. Before the joiner stores one, it drops the
 // extents whose stamps change. The source names the extents that it will send in full, so the copy
-// ends with equal blocks whatever the stamps are.
+// ends with equal blocks whatever the stamps are. That holds for one session; see resync_source.h.
 #pragma once
 
 #include "target/replication/messages.h"
@@ -10,8 +10,8 @@
 
 namespace fencevol {
 
-// On the source. Returns the extents that `stamp_blocks` describe and that have data, all of it
-// newer than `get_base_lsn(extent)`.
+// On the source. Returns the extents that `stamp_blocks` describe and that have data, all of
+// which this process's change tracking counts as newer than `get_base_lsn(extent)`.
 std::vector<ExtentIndex> list_rewritten_extents(const ShardStore& store,
                                                 const BlockSet& stamp_blocks,
                                                 Function<Lsn(ExtentIndex)> get_base_lsn);

@@ -40,12 +40,14 @@ Bytes select_blocks(const BlockData& contents, const BlockMask& selection) {
 }  // namespace
 
 ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, BacklogLimiter& limiter,
-                           ResyncCursor cursor, Callback<const PeerRequest&> send_request)
+                           ResyncCursor cursor, bool is_continued,
+                           Callback<const PeerRequest&> send_request)
     : core_(core),
       repairer_(repairer),
       limiter_(limiter),
       send_request_(std::move(send_request)),
       cursor_(std::move(cursor)),
+      is_continued_(is_continued),
       copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
   start_pass(cursor_.discard_lsn < get_committed_lsn() ? Pass::discards : Pass::stamps);
   save_cursor();  // It replaces a cursor that this session does not continue.
@@ -61,8 +63,10 @@ void ResyncSource::start_pass(Pass pass) {
   is_comparing_lists_ = pass == Pass::discards && has_untracked_discards();
   next_scan_start_ = pass == Pass::stamps ? first_stamp_extent : 0;
   scanned_extents_.clear();
+  is_awaiting_mapped_blocks_ = false;
   unreadable_blocks_.clear();
   unreadable_extent_.reset();
+  failed_reads_.clear();
 }
 
 bool ResyncSource::is_pass_complete() const {
@@ -170,7 +174,7 @@ void ResyncSource::continue_copy() {
   const TimePoint now = core_.get_time();
   for (int step = 0; step < max_steps_per_iteration; ++step) {
     const CopyPacer::Limits limits = pacer_.get_limits(now);
-    if (!is_window_open(limits)) {
+    if (!is_window_open(limits) || is_awaiting_mapped_blocks_) {
       return;
     }
     if (!unread_blocks_.mask.is_empty()) {
@@ -220,9 +224,43 @@ void ResyncSource::scan_extents() {
   const ChangedExtents part = core_.store.scan_changed_extents(
       pass_ == Pass::discards ? cursor_.discard_lsn : cursor_.base_lsn, *next_scan_start_);
   for (const ExtentIndex extent : part.extents) {
-    scanned_extents_.push_back({extent, BlockMask::make_full()});
+    // After the first pass, the later changes of a scanned extent are forwarded.
+    scanned_extents_.push_back(
+        {extent, pass_ == Pass::discards
+                     ? BlockMask::make_full()
+                     : core_.store.get_changed_blocks(extent, get_base_lsn(extent))});
   }
   next_scan_start_ = part.next;
+  if (pass_ == Pass::data && is_continued_ && core_.shard != metadata_shard) {
+    request_mapped_blocks();
+  }
+}
+
+void ResyncSource::request_mapped_blocks() {
+  ListMappedBlocks request{.id = ++mapped_request_id_};
+  for (const auto& [extent, changed] : scanned_extents_) {
+    if (!changed.is_empty() && !changed.contains(core_.store.get_mapped_blocks(extent))) {
+      request.extents.push_back(extent);
+    }
+  }
+  is_awaiting_mapped_blocks_ = !request.extents.empty();
+  if (is_awaiting_mapped_blocks_) {
+    send_request_(request);
+  }
+}
+
+void ResyncSource::on_mapped_blocks(const MappedBlocks& reply) {
+  if (!is_awaiting_mapped_blocks_ || reply.id != mapped_request_id_) {
+    return;
+  }
+  auto listed = reply.extents.begin();
+  for (BlockSet& scanned : scanned_extents_) {
+    if (listed != reply.extents.end() && listed->extent == scanned.extent) {
+      scanned.mask |= ~(listed++)->mask;
+    }
+  }
+  is_awaiting_mapped_blocks_ = false;
+  copy_timer_->start_unless_pending({});
 }
 
 // No data is sent between the request and its answer, so the list lacks no block of the joiner.
@@ -243,8 +281,7 @@ void ResyncSource::take_scanned_extent() {
   }
   const BlockMask mapped = core_.store.get_mapped_blocks(extent);
   if (pass_ != Pass::discards) {
-    unread_blocks_ = {extent,
-                      mask & mapped & core_.store.get_changed_blocks(extent, get_base_lsn(extent))};
+    unread_blocks_ = {extent, mask & mapped};
     return;
   }
   if (!is_comparing_lists_) {
@@ -275,7 +312,8 @@ void ResyncSource::finish_read(std::list<PendingRead>::iterator read, const Repa
   reads_.erase(read);
   copy_timer_->start_unless_pending({});
 
-  if (const BlockMask unreadable = result.unreadable & blocks.mask; !unreadable.is_empty()) {
+  if (const BlockMask unreadable = record_read_result(blocks, result.unreadable & blocks.mask);
+      !unreadable.is_empty()) {
     increment_counter<"replication.resync_read_deferred">();
     unreadable_blocks_[blocks.extent] |= unreadable;
     unreadable_extent_ = unreadable_blocks_.begin()->first;
@@ -296,6 +334,36 @@ void ResyncSource::finish_read(std::list<PendingRead>::iterator read, const Repa
                  .source_lsn = get_committed_lsn()},
                 sent_.copied_bytes);
   }
+}
+
+BlockMask ResyncSource::record_read_result(const BlockSet& blocks, BlockMask unreadable) {
+  if (unreadable.is_empty() && failed_reads_.empty()) {
+    return {};
+  }
+  blocks.mask.for_each_block([&](uint32_t offset) {
+    const BlockIndex block = blocks.get_block(offset);
+    if (!unreadable.test(offset) || failed_reads_[block]) {
+      failed_reads_.erase(block);
+      unreadable.reset(offset);
+    }
+  });
+  if (failed_reads_.empty()) {
+    unreadable_extent_.reset();
+  }
+  return unreadable;
+}
+
+std::vector<BlockSet> ResyncSource::abandon_unreadable_blocks() {
+  std::vector<BlockSet> blocks;
+  for (auto& [block, is_abandoned] : failed_reads_) {
+    is_abandoned = true;
+    const BlockSet single = BlockSet::make_single(block);
+    if (blocks.empty() || blocks.back().extent != single.extent) {
+      blocks.push_back({single.extent, {}});
+    }
+    blocks.back().mask |= single.mask;
+  }
+  return blocks;
 }
 
 void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
@@ -325,6 +393,7 @@ void ResyncSource::forward_blocks(const BlockSet& blocks, const BlockData& conte
     return;
   }
   increment_counter<"replication.resync_forwarded">();
+  record_read_result(blocks, {});
   for (PendingRead& read : reads_) {
     if (read.blocks.extent == blocks.extent) {
       read.blocks.mask -= blocks.mask;

@@ -14,8 +14,13 @@
 // same session does so, which ends the forwarding. The next passes send, of the extents that were
 // passed, only what has changed since.
 //
+// In an earlier session the joiner may have dropped an extent (restamped_extents.h) that the change
+// tracking of another process had called rewritten. So a continued copy also sends, of each changed
+// extent, the blocks that the joiner lacks.
+//
 // A block that may still have a copy is never sent as lost: its read is repeated until it succeeds
-// or the block is overwritten. The other extents are copied meanwhile.
+// or the block is overwritten, unless the operator gives it up. The other extents are copied
+// meanwhile.
 #pragma once
 
 #include <deque>
@@ -29,9 +34,9 @@ namespace fencevol {
 
 class ResyncSource {
  public:
-  // The joiner has what `cursor` states.
+  // The joiner has what `cursor` states. `is_continued`: an earlier session has saved it.
   ResyncSource(ReplicaCore& core, BlockRepairer& repairer, BacklogLimiter& limiter,
-               ResyncCursor cursor, Callback<const PeerRequest&> send_request);
+               ResyncCursor cursor, bool is_continued, Callback<const PeerRequest&> send_request);
 
   // Call in log order, once the store has committed the record.
   void forward_record(const RecordHeader& header, ByteView data);
@@ -39,6 +44,7 @@ class ResyncSource {
   void count_streamed_record(ByteView data);
   void on_progress(CopyProgress durable);
   void on_block_list(const BlockList& list);
+  void on_mapped_blocks(const MappedBlocks& reply);
 
   // For the following two, every committed record must have been passed to forward_record().
   //
@@ -56,6 +62,8 @@ class ResyncSource {
   uint64_t get_remaining_bytes() const;
   // An extent with a block that the copy waits for.
   std::optional<ExtentIndex> get_unreadable_extent() const { return unreadable_extent_; }
+  // Returns the blocks that the copy waits for. Each is sent as lost if its next read fails too.
+  std::vector<BlockSet> abandon_unreadable_blocks();
 
  private:
   enum class Pass : uint8_t { discards, stamps, data };
@@ -75,6 +83,7 @@ class ResyncSource {
   bool is_pass_complete() const;
   void finish_pass();
   void scan_extents();
+  void request_mapped_blocks();
   void take_scanned_extent();
   Lsn get_base_lsn(ExtentIndex extent) const;
   ResyncCursor make_cursor() const;
@@ -83,6 +92,8 @@ class ResyncSource {
   void resume_if_due();
   void start_read(const BlockSet& blocks);
   void finish_read(std::list<PendingRead>::iterator read, const RepairedRead& result);
+  // Returns the blocks of `unreadable` whose read must be repeated.
+  BlockMask record_read_result(const BlockSet& blocks, BlockMask unreadable);
   void forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn);
   void send_blocks(CopyBlocks message, uint64_t& byte_count);
 
@@ -91,6 +102,7 @@ class ResyncSource {
   BacklogLimiter& limiter_;
   Callback<const PeerRequest&> send_request_;
   ResyncCursor cursor_;  // At the start of the current passes.
+  const bool is_continued_;
   TimePoint save_time_ = core_.get_time();
   uint64_t saved_bytes_ = 0;  // get_sent_bytes() at that time.
   bool is_suspended_ = false;
@@ -100,10 +112,13 @@ class ResyncSource {
   std::deque<BlockSet> scanned_extents_;  // With the blocks that the pass considers.
   bool is_comparing_lists_ = false;       // In the current pass.
   bool is_list_requested_ = false;
+  uint64_t mapped_request_id_ = 0;
+  bool is_awaiting_mapped_blocks_ = false;  // Those of scanned_extents_.
   BlockSet unread_blocks_;  // Of the extent that was last taken from scanned_extents_.
   std::list<PendingRead> reads_;
   std::map<ExtentIndex, BlockMask> unreadable_blocks_;  // To be read again at the end of the pass.
   std::optional<ExtentIndex> unreadable_extent_;        // Kept while those reads are repeated.
+  std::map<BlockIndex, bool> failed_reads_;  // Also kept. The value is true if it is abandoned.
   uint64_t reading_bytes_ = 0;
   CopyProgress sent_;
   CopyProgress durable_;

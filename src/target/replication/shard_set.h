@@ -41,6 +41,8 @@ struct ShardConditions {
     return std::accumulate(live_block_counts.begin() + 1, live_block_counts.end(), uint64_t{0});
   }
 
+  uint64_t count_live_blocks() const { return count_live_data_blocks() + live_block_counts[0]; }
+
   // In sync, but with an old copy on this disk. While there is one, the current disk may still be
   // put back. No other shard may then continue alone on the old disk, or neither would be complete.
   // It contains every shard until that shard's replica says otherwise.

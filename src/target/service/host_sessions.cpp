@@ -7,6 +7,7 @@ namespace fencevol {
 namespace {
 
 constexpr Duration pause_notice_interval = 100ms;
+constexpr Duration large_ping_interval = 2s;
 
 }  // namespace
 
@@ -136,9 +137,22 @@ Status HostSessions::start_session(uint64_t peer_id, Peer& peer, const HostMessa
     increment_counter<"shard.stalled_session">();
     peer.connection->send(StallNotice{});
   }
-  peer.connection->send(Welcome{delegate_.get_committed_position()});
+  peer.connection->send(Welcome{delegate_.get_committed_position(), delegate_.get_data_capacity()});
   delegate_.on_session_start(host);
+  if (hello->has_lost_large_ping) {
+    request_large_pings();
+  }
   return {};
+}
+
+void HostSessions::request_large_pings() {
+  if (loop_.get_time() < next_large_ping_time_) {
+    return;
+  }
+  next_large_ping_time_ = loop_.get_time() + large_ping_interval;
+  for (uint32_t index = 0; index < sessions_.size(); ++index) {
+    send_message(HostId{index}, LargePingRequest{});
+  }
 }
 
 void HostSessions::close_peer(uint64_t peer_id) {

@@ -22,6 +22,7 @@ class HostSessions final : public HostSender {
     virtual Status check_epochs(HostIdentity host, ShardEpoch shard_epoch) const = 0;
     virtual Status check_hello(HostIdentity host, const Hello& hello) = 0;
     virtual LogPosition get_committed_position() const = 0;
+    virtual uint64_t get_data_capacity() const = 0;
     virtual bool is_stalled(HostId host) const = 0;
     virtual void on_session_start(HostIdentity host) = 0;
     // An error ends the session.
@@ -68,6 +69,8 @@ class HostSessions final : public HostSender {
   void accept_stream(std::unique_ptr<Stream> stream);
   Status handle_message(uint64_t peer_id, Peer& peer, HostMessage& message);
   Status start_session(uint64_t peer_id, Peer& peer, const HostMessage& message);
+  // Lets the monitors tell a fault of this target's link from one of a single host's.
+  void request_large_pings();
   void close_peer(uint64_t peer_id);
   // Keeps the hosts from replacing their connections while the input is paused.
   void send_pause_notices();
@@ -78,6 +81,7 @@ class HostSessions final : public HostSender {
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 1;
   std::vector<Session> sessions_;  // Indexed by HostId.
+  TimePoint next_large_ping_time_;
   std::unique_ptr<Timer> pause_timer_;
 };
 

@@ -247,6 +247,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   LogPosition get_committed_position() const override { return log_.get_committed_position(); }
 
+  uint64_t get_data_capacity() const override { return log_.get_data_capacity(); }
+
   bool is_stalled(HostId host) const override { return stalls_.is_stalled(host); }
 
   void on_session_start(HostIdentity host) override {
@@ -293,6 +295,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
               blockers_.record_ping(host, ping, context_.loop.get_time());
               sessions_.send_message(host, Pong{});
             },
+            [&](const LargePing& ping) { sessions_.send_message(host, ping); },
             [&](ReclaimLocks& reclaim) { status = reclaim_locks(host, reclaim); },
             [&](const ReclaimAdvisoryLocks& reclaim) {
               record_reclaim(host);

@@ -122,6 +122,37 @@ void GroupShard::truncate(Lsn lsn, Callback<> done) {
   log_.wait_until_durable(std::move(done));
 }
 
+void GroupShard::verify_tail_record(Lsn lsn, Callback<bool> done) {
+  const Lsn committed_lsn = contents_.get_committed_state().position.lsn;
+  std::vector<StoredBlock> blocks;
+  if (lsn > committed_lsn && lsn <= contents_.get_last_lsn()) {
+    blocks = contents_.get_tail()[lsn - committed_lsn - 1].blocks;
+  }
+  const bool has_lost_block = std::ranges::count(blocks, no_location, &StoredBlock::location) != 0;
+  if (blocks.empty() || has_lost_block) {
+    done(has_lost_block);
+    return;
+  }
+  TransferPlan plan;
+  for (const StoredBlock& block : blocks) {
+    context_.segments.pin_segment(context_.layout.get_segment(block.location));
+    plan.add_block(block.location);
+  }
+  context_.file->read(
+      plan, AlignedBuffer(blocks.size() * block_size),
+      [this, blocks, done = std::move(done)](const TransferResult& result) mutable {
+        bool is_damaged = false;
+        for (size_t index = 0; index < blocks.size(); ++index) {
+          context_.segments.unpin_segment(context_.layout.get_segment(blocks[index].location));
+          is_damaged |= result.is_unreadable(index) ||
+                        !context_.checksums.is_intact(get_blocks(result.buffer, index, 1),
+                                                      blocks[index].checksum);
+        }
+        compactor_.on_references_dropped();
+        done(is_damaged);
+      });
+}
+
 void GroupShard::rebuild_appended_state(Lsn last_lsn) {
   appended_state_ = get_committed_state();
   tail_reservations_.clear();

@@ -28,6 +28,9 @@ class GroupShard final : public ShardStore {
   bool is_present() const override {
     return !context_.is_overwritten && context_.file->get_file().check_identity();
   }
+  Duration get_log_write_time() const override {
+    return Duration(context_.statistics.total_log_write_ticks);
+  }
   uint64_t get_log_sequence() const override { return log_.get_cursor().sequence; }
   void set_durable_handler(Callback<> on_durable) override;
 
@@ -65,6 +68,7 @@ class GroupShard final : public ShardStore {
   void install_state(const ShardState& state) override { replace_state(state, state); }
   void publish_staged_blocks(const StagedPublication& publication) override;
   void clear() override { replace_state({}, ClearEntry{}); }
+  void verify_tail_record(Lsn lsn, Callback<bool> done) override;
   void drop_history() override { replace_state({}, DropHistoryEntry{}); }
   void wait_until_durable(Callback<> done) override { log_.wait_until_durable(std::move(done)); }
 

@@ -61,6 +61,8 @@ class ShardStore {
   virtual bool is_present() const = 0;
   // Grows with each completed write of the log that the shards of the group share.
   virtual uint64_t get_log_sequence() const = 0;
+  // The sum of the durations of those writes, since the store was opened.
+  virtual Duration get_log_write_time() const = 0;
   // Sets the function that is called after get_durable_lsn() has advanced.
   virtual void set_durable_handler(Callback<> on_durable) = 0;
 
@@ -72,6 +74,10 @@ class ShardStore {
   // Removes the tail after `lsn`, at least the committed LSN; `done` runs once that is durable.
   // Nothing is appended until then. In a full store it can wait for commits of the remaining tail.
   virtual void truncate(Lsn lsn, Callback<> done) = 0;
+
+  // Passes whether a block of the durable, uncommitted record `lsn` is corrupt or unreadable on the
+  // disk. `done` may run inside the call.
+  virtual void verify_tail_record(Lsn lsn, Callback<bool> done) = 0;
 
   // Reads the versions that are committed at the call. `done` may run inside the call.
   virtual void read(const BlockSet& blocks, Callback<const StoreReadResult&> done) = 0;

@@ -85,7 +85,9 @@ OracleService::OracleService(const NodeContext& context, ShardOracle& oracle, Pr
       oracle_(oracle),
       log_(log),
       timer_(context.loop.create_timer([this] { run_operation(); })) {
-  EXPECT_EQ(log_.get_state().position, log_.get_committed_position()) << "I14";
+  if (context_.cluster.min_copies == 1 || log_.has_min_copies()) {
+    EXPECT_EQ(log_.get_state().position, log_.get_committed_position()) << "I14";
+  }
   oracle_.service = this;
   on_commit();
   if (initial_quota_ < oracle_.options.desired_quota) {

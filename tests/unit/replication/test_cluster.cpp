@@ -19,6 +19,7 @@ TestCluster::TestCluster(const ClusterOptions& options)
   ClusterConfig& config = simulator_.get_cluster_config();
   config = make_cluster_config(3, options.target_count, 0);
   config.data_shard_count = options.data_shard_count;
+  config.min_copies = options.min_copies;
   for (ShardOracle& oracle : oracles_) {
     oracle.options = options.workload;
   }

@@ -1,0 +1,70 @@
+// Tells a disk that is much slower than its peer's from a backlog, and from two slow disks.
+//
+// Both targets write the same records, so the durations of their log writes are comparable. Unlike
+// the time until a commit, those do not include the wait behind other writes.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/time.h"
+
+namespace fencevol {
+
+// What a target tells its peer.
+struct DiskSpeed {
+  // Both are false while the disk is in between.
+  bool is_fast = true;   // No write has been nearly slow for the observation time.
+  bool is_slow = false;  // Every write has been slow for that time, and this is still so.
+  // It was slow, and has not been fast for twice that time since.
+  bool was_slow = false;
+};
+
+class DiskSpeedTracker {
+ public:
+  explicit DiskSpeedTracker(Duration target_timeout) : timeout_(target_timeout) {}
+
+  Duration get_slow_write_duration() const { return timeout_ / 4; }
+  const DiskSpeed& get_speed() const { return speed_; }
+  // The early sign of DiskSpeed::is_slow, for `status`.
+  bool has_slow_writes() const { return has_slow_writes_; }
+
+  // Call at each tick, with the count and the total duration of the log's writes.
+  void record_sample(uint64_t write_count, Duration write_time, TimePoint now) {
+    const auto count = static_cast<int64_t>(write_count - std::exchange(write_count_, write_count));
+    const Duration duration = write_time - std::exchange(write_time_, write_time);
+    if (count != 0) {
+      const bool is_slow = duration >= count * get_slow_write_duration();
+      // One write can span a long pause of the process.
+      slow_time_ = is_slow ? slow_time_ + std::min(duration, timeout_) : Duration{};
+      if (2 * duration >= count * get_slow_write_duration()) {
+        fast_since_ = now;
+      }
+    }
+    const Duration observation_time = observation_timeout_count * timeout_;
+    const Duration fast_time = fast_since_ ? now - *fast_since_ : Duration::max();
+    has_slow_writes_ = slow_time_ >= warning_timeout_count * timeout_ &&
+                       fast_time < warning_timeout_count * timeout_;
+    speed_.is_fast = fast_time >= observation_time;
+    speed_.is_slow = has_slow_writes_ && slow_time_ >= observation_time;
+    speed_.was_slow = speed_.is_slow || (speed_.was_slow && fast_time < 2 * observation_time);
+    if (speed_.is_fast) {
+      slow_time_ = {};
+    }
+  }
+
+ private:
+  static constexpr int warning_timeout_count = 3;
+  static constexpr int observation_timeout_count = 20;
+
+  Duration timeout_;
+  uint64_t write_count_ = 0;
+  Duration write_time_{};
+  Duration slow_time_{};  // Of the consecutive slow writes up to the last one.
+  std::optional<TimePoint> fast_since_;
+  bool has_slow_writes_ = false;
+  DiskSpeed speed_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,41 @@
+"""The journals of many hosts fit into a small store that is full."""
+
+import concurrent.futures
+import shutil
+
+import nbd
+
+from clients import open_disk
+from harness import KIB, MIB
+from test_full_store_trims import try_write
+
+DISK_SIZE = 128 * MIB
+ROUND_COUNT = 40  # Each adds about 14 KiB to the journal.
+
+
+def fill_journal(host, disk):
+    """The requests map and free extents, and need no block of data."""
+    with open_disk(host, disk) as handle:
+        for _ in range(ROUND_COUNT):
+            handle.zero(DISK_SIZE, 0, nbd.CMD_FLAG_NO_HOLE)
+            handle.trim(DISK_SIZE, 0, nbd.CMD_FLAG_FUA)
+
+
+def test_journals_do_not_overfill_a_small_store(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=8, volume_size="2G", store_size="24M")
+    disks = [cluster.create_disk(DISK_SIZE) for _ in cluster.hosts]
+    for host, disk in zip(cluster.hosts, disks):
+        with open_disk(host, disk) as handle:
+            handle.zero(DISK_SIZE, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+    with open_disk(cluster.hosts[0], cluster.create_disk()) as filler:
+        end = 0
+        while try_write(filler, 256 * KIB, end):
+            end += 256 * KIB
+    with concurrent.futures.ThreadPoolExecutor(len(disks)) as executor:
+        list(executor.map(fill_journal, cluster.hosts, disks))
+    cluster.targets[1].kill_process()
+    cluster.wait_for_exclusion(cluster.targets[1])
+    shutil.rmtree(cluster.targets[1].directory / "data")
+    cluster.targets[1].start_process()
+    cluster.wait_for_health("redundant")
