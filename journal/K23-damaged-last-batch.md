@@ -15,7 +15,27 @@ that had committed alone (seed 35), although the floors cover those commits.
 
 **Cost.** A power cut that really tears a batch and also destroys the peer's disk now needs `force`. The simulated operator forces in that case.
 
-**Open.** A last batch whose header was overwritten beyond recognition looks like one that was never started. So does the last segment if both copies of its
-first header are, which loses all of its batches above the floor. `test_erased_last_header_is_noticed` in `tests/known_bugs` shows both.
-
 **Test.** `DamagedLastBatch.WaitsForAnOverrideIfNoHostRemembersTheCommit` fails without the report.
+
+## An erased header, and an old peer
+
+**Cause.** A batch whose header was overwritten looked like one that was never started, and so did a segment without its two first headers. The last
+batch was also the only one without a parity.
+
+**Fix.** The write of a batch ends with an end marker, the parity of its description, and the parity of its data. The next batch overwrites the marker before it
+is acknowledged, with its header or, in a parallel write, with a marker that names its new segment. A start marks the end in a new segment, which its checkpoint names.
+
+- One bad block of the last batch is restored, so it no longer matters whether it was torn or damaged.
+- A log without its marker is reported as `LogEnd::torn`, whatever erased it.
+- A log with its marker is complete, whatever is unreadable behind it.
+
+**Cost.** One or two more blocks in each write of the log, three with a large description, and one more write for each segment. The next batch reuses their space. Each data block is
+XORed once. Format 3 is extended; logs without markers are recognized by their sequence numbers, and read as before. A start takes one segment for each group.
+If the store is too full for that, an empty log counts as torn until a checkpoint follows a batch.
+
+**What remains, and why.** Two or more bad blocks in the last batch, when the peer lacks only that batch or has the same damage, and no commit mark, marker, floor or host has outlived the power
+cut. Two executions leave the same bytes on every disk: an ordinary power cut tore the batch on one target before it reached the other, or it was committed and then lost on both. Waiting in both would make
+ordinary power cuts need `force`. A commit record that is written after the batch would double the latency of every flush, and would fail at two bad blocks too: itself and one of the batch.
+
+**Tests.** `EndMarkerTest.*`, and `test_erased_last_header_loses_nothing_with_a_blank_peer` and `test_flipped_bit_in_the_last_header_loses_nothing_with_an_old_peer`.
+`test_last_batch_with_two_bad_blocks_is_not_dropped` in `tests/known_bugs` shows the remainder.

@@ -24,10 +24,9 @@ started and has a known position is never dropped.
 **Cost.** A damaged end of the log delays the start by 5 s. If both targets have one after a reboot, the volume waits for `force`. A target with a torn
 batch now needs the monitors' view to open its store, even if it has markers.
 
-**Open.** A read that succeeds but returns zeros or older contents for the whole end of the log looks like an old copy. The known
-position still detects it, but the cut is permanent. The same holds if both copies of the first header of the log's last segment are
-overwritten: nothing else names that segment, and searching all free space at each start would take too long. A batch would have to name
-the log's next segment in advance.
+**Reads that return zeros.** Since [K23](K23-damaged-last-batch.md), such a log lacks its end marker. It counts as torn, and if it lacks a known position, it is read again for 5 s
+(`EndMarkerTest.ReadOfZerosDoesNotCutKnownRecords`). Then it opens as an old copy, and the cut is permanent. Refusing it for good was built and tried: a snapshot from the middle of a
+write has the same bytes, and a store that stays closed reports no position. In 5 of 1,000 simulator seeds, such as 114, the operator then forced the peer's still older log.
 
 **Tests.** `LogEndFault.*`: with the earlier code, 3 or 4 of the 4 seeds of each of the four forms fail. `StoreTest.ReadErrorsDoNotShortenTheLog` runs
 without a known position again. The four scripts pass.

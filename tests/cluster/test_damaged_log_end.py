@@ -1,15 +1,20 @@
-"""A damaged end of one target's log after a power cut of all machines."""
+"""A damaged end of a target's log after a power cut of all machines."""
 
 import os
+import shutil
+import signal
 import struct
 from collections import Counter
 
 import nbd
+import pytest
 
 from clients import connect_handle, open_disk
+from harness import MIB
 from store_files import get_store_path, write_bytes_at
 
 BLOCK_SIZE = 4096
+SEGMENT_SIZE = 64 * BLOCK_SIZE
 LOG_ID_SIZE = 12  # The store's nonce and the group, which the sequence number follows.
 
 
@@ -25,7 +30,21 @@ def find_last_header(content, blocks):
     )
 
 
-def test_flipped_bit_in_the_last_header_does_not_block_a_cold_start(cluster):
+def flip_bit(path, offset):
+    write_bytes_at(path, offset, bytes([path.read_bytes()[offset] ^ 1]))
+
+
+def start_and_expect_data(cluster, disk, data):
+    for node in cluster.nodes:
+        node.start_process()
+    cluster.run_cli("wait", "--timeout", "60s")
+    with open_disk(cluster.hosts[-1], disk) as reader:
+        assert reader.pread(len(data), 0) == data
+    cluster.run_cli("scrub")
+
+
+@pytest.mark.parametrize("target_count", [1, 2])
+def test_flipped_bit_in_the_last_header_does_not_block_a_cold_start(cluster, target_count):
     disk = cluster.create_disk()
     blocks = [os.urandom(BLOCK_SIZE) for _ in range(10)]
     handle = connect_handle(cluster.hosts[0], disk)
@@ -33,13 +52,49 @@ def test_flipped_bit_in_the_last_header_does_not_block_a_cold_start(cluster):
         handle.pwrite(block, index * BLOCK_SIZE, nbd.CMD_FLAG_FUA)
     cluster.cut_power(cluster.nodes)
 
-    store_path = get_store_path(cluster.targets[0])
-    content = store_path.read_bytes()
-    offset = find_last_header(content, blocks) + LOG_ID_SIZE
-    write_bytes_at(store_path, offset, bytes([content[offset] ^ 1]))
-    for node in cluster.nodes:
-        node.start_process()
-    cluster.run_cli("wait", "--timeout", "60s")
-    with open_disk(cluster.hosts[1], disk) as reader:
-        assert reader.pread(len(blocks) * BLOCK_SIZE, 0) == b"".join(blocks)
-    cluster.run_cli("scrub")
+    for path in map(get_store_path, cluster.targets[:target_count]):
+        flip_bit(path, find_last_header(path.read_bytes(), blocks) + LOG_ID_SIZE)
+    start_and_expect_data(cluster, disk, b"".join(blocks))
+
+
+def cut_power_after_a_commit(cluster):
+    """Returns a disk and its first block, which neither a commit mark nor the floor covers."""
+    cluster.start_cluster(host_count=1)
+    disk, block = cluster.create_disk(), os.urandom(BLOCK_SIZE)
+    handle = connect_handle(cluster.hosts[0], disk)
+    handle.pwrite(b"\x01" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)
+    # The last segment starts above the monitors' floor, which lags by up to 5 s.
+    for _ in range(5):
+        handle.pwrite(b"\x02" * (SEGMENT_SIZE // 4), MIB, nbd.CMD_FLAG_FUA)
+    pids = [node.get_pid() for node in cluster.targets + cluster.monitors]
+    handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+    # The next batch, with the commit marks, would follow after 20 ms.
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    cluster.cut_power(cluster.nodes)
+    return disk, block
+
+
+@pytest.mark.parametrize("damaged_part", ["batch", "segment"])
+def test_erased_last_header_loses_nothing_with_a_blank_peer(unstarted_cluster, damaged_part):
+    cluster = unstarted_cluster
+    disk, block = cut_power_after_a_commit(cluster)
+    shutil.rmtree(cluster.targets[1].directory / "data")
+    path = get_store_path(cluster.targets[0])
+    offset = path.read_bytes().index(block)
+    if damaged_part == "batch":
+        write_bytes_at(path, offset - BLOCK_SIZE, bytes(BLOCK_SIZE))
+    else:
+        write_bytes_at(path, offset // SEGMENT_SIZE * SEGMENT_SIZE, bytes(2 * BLOCK_SIZE))
+    start_and_expect_data(cluster, disk, block)
+
+
+def test_flipped_bit_in_the_last_header_loses_nothing_with_an_old_peer(unstarted_cluster):
+    """The peer lacks only that batch."""
+    cluster = unstarted_cluster
+    disk, block = cut_power_after_a_commit(cluster)
+    path, peer_path = map(get_store_path, cluster.targets)
+    flip_bit(path, path.read_bytes().index(block) - BLOCK_SIZE + 20)
+    peer_offset = peer_path.read_bytes().index(block) - BLOCK_SIZE
+    write_bytes_at(peer_path, peer_offset, bytes(SEGMENT_SIZE - peer_offset % SEGMENT_SIZE))
+    start_and_expect_data(cluster, disk, block)

@@ -28,7 +28,7 @@ def damage_blocks(target, offsets):
 
 
 @pytest.mark.parametrize("fault", ["process_crash", "power_cut"])
-def test_damaged_data_in_the_last_batch_is_an_error_for_one_block(cluster, fault):
+def test_damaged_data_in_the_last_batch_is_an_error_for_those_blocks(cluster, fault):
     target = cluster.targets[0]
     disk = cluster.create_disk()
     stop_second_target(cluster)
@@ -49,11 +49,13 @@ def test_damaged_data_in_the_last_batch_is_an_error_for_one_block(cluster, fault
             erase_runtime_directory(cluster, node)
 
     store_path = get_store_path(target)
-    write_bytes_at(store_path, store_path.read_bytes().index(blocks[5]), bytes([blocks[5][0] ^ 1]))
+    damaged_blocks = blocks[5:7]  # The batch's parity would restore a single one.
+    for block in damaged_blocks:
+        write_bytes_at(store_path, store_path.read_bytes().index(block), bytes([block[0] ^ 1]))
     cluster.reopen_cluster()
     with open_disk(cluster.hosts[1], disk) as reader:
         for index, block in enumerate(blocks):
-            if index == 5:
+            if block in damaged_blocks:
                 with pytest.raises(nbd.Error, match="EIO"):
                     reader.pread(BLOCK_SIZE, index * BLOCK_SIZE)
             else:

@@ -3,63 +3,15 @@
 import os
 import re
 import shutil
-import signal
 from unittest import mock
 
-import nbd
-import pytest
-
-from clients import connect_handle, run_qemu_io
-from harness import MIB, run_command, wait_until
-from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
+from clients import run_qemu_io
+from harness import wait_until
+from known_bug import expect_bug, report_bug_if
 from packet_filter import SERVER_NAMES
 from shim import FaultShim
-from store_files import get_store_path, write_bytes_at
 from test_force import force_target
 from test_old_disks import start_nodes
-
-SEGMENT_SIZE = 64 * BLOCK_SIZE
-
-
-@expect_bug("K23", is_deterministic=False)
-@pytest.mark.parametrize("damaged_part", ["batch", "segment", "bit"])
-def test_erased_last_header_is_noticed(unstarted_cluster, damaged_part):
-    """The peer is blank, or after one flipped bit has an old disk that lacks only that batch."""
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1)
-    host, (target, peer), disk = cluster.hosts[0], cluster.targets, cluster.create_disk()
-    handle, block = connect_handle(host, disk), b"\x5a" * BLOCK_SIZE
-    handle.pwrite(b"\x01" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)
-    if damaged_part == "segment":
-        # The last segment starts above the monitors' floor, which lags by up to 5 s.
-        for _ in range(5):
-            handle.pwrite(b"\x02" * (SEGMENT_SIZE // 4), MIB, nbd.CMD_FLAG_FUA)
-    pids = [node.get_pid() for node in cluster.targets + cluster.monitors]
-    handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
-    # The next batch, with the commit marks, would follow after 20 ms.
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    cluster.cut_power(cluster.nodes)
-
-    path, peer_path = get_store_path(target), get_store_path(peer)
-    store = path.read_bytes()
-    header_offset = store.index(block) - BLOCK_SIZE
-    if damaged_part == "bit":
-        write_bytes_at(path, header_offset + 20, bytes([store[header_offset + 20] ^ 1]))
-        peer_offset = peer_path.read_bytes().index(block) - BLOCK_SIZE
-        write_bytes_at(peer_path, peer_offset, bytes(4 * BLOCK_SIZE))
-    else:
-        shutil.rmtree(peer.directory / "data")
-        if damaged_part == "batch":
-            write_bytes_at(path, header_offset, bytes(BLOCK_SIZE))
-        else:
-            segment_offset = store.index(block) // SEGMENT_SIZE * SEGMENT_SIZE
-            write_bytes_at(path, segment_offset, bytes(2 * BLOCK_SIZE))
-    start_nodes(cluster.nodes)
-    if cluster.try_cli("wait", "--timeout", "15s").returncode == 0:
-        read = ["qemu-io", "-f", "raw", "-c", "read -P 1 0 4k", host.get_uri(disk)]
-        is_reverted = run_command(*read, check=False).returncode == 0
-        report_bug_if(is_reverted, "a saved block reads as older data")
 
 
 def get_health_details(cluster):

@@ -143,7 +143,8 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
   const TargetId self = member_.get_target_id();
   const bool may_use_peer =
       first_failure_time_ && context_.loop.get_time() - *first_failure_time_ >= min_retry_time;
-  KnownPositions known{DurablePositions(get_shard_count())};
+  KnownPositions known{.positions = DurablePositions(get_shard_count()),
+                       .has_retried = may_use_peer};
   for (uint32_t index = 0; index < std::min(get_shard_count(), view->shards.size()); ++index) {
     const ShardId shard{index};
     const ShardEntry& entry = view->get_shard(shard);

@@ -2,12 +2,14 @@
 
 #include "base/check.h"
 #include "protocol/record.h"
+#include "target/store/log_format.h"
 
 namespace fencevol {
 namespace {
 
 constexpr uint32_t reserved_metadata_block_count = 16;
-constexpr uint32_t buffer_block_count = reserved_metadata_block_count + max_record_block_count;
+constexpr uint32_t buffer_block_count =
+    reserved_metadata_block_count + max_record_block_count + max_end_marker_block_count;
 constexpr size_t max_spare_overflow_count = 32;
 
 BatchBuffer take_last(std::vector<BatchBuffer>& buffers) {
@@ -21,7 +23,8 @@ BatchBuffer take_last(std::vector<BatchBuffer>& buffers) {
 
 BatchBuffer BatchBuffer::make_exact(uint32_t data_start, uint32_t data_block_count) {
   return {Kind::exact, data_start,
-          AlignedBuffer(size_t{data_start + data_block_count} * block_size)};
+          AlignedBuffer(size_t{data_start + data_block_count + max_end_marker_block_count} *
+                        block_size)};
 }
 
 BatchBufferPool::BatchBufferPool(const GroupContext& context) {

@@ -5,7 +5,8 @@
 
 namespace fencevol {
 
-// The metadata is encoded directly before the data, so that a batch is one write.
+// The metadata is encoded directly before the data, and the end marker directly after it, so that a
+// batch is one write.
 struct BatchBuffer {
   enum class Kind : uint8_t {
     contiguous,  // Huge pages: the disk transfers them about twice as fast

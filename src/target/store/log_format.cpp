@@ -1,12 +1,16 @@
 #include "target/store/log_format.h"
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "target/store/parity.h"
 
 namespace fencevol {
 namespace {
 
 constexpr size_t header_field_size = batch_header_size - sizeof(uint32_t);
+// An end marker is encoded as a BatchHeader with this bit in its group.
+constexpr uint32_t end_marker_group_bit = uint32_t{1} << 31;
 
 }  // namespace
 
@@ -29,6 +33,33 @@ std::optional<BatchHeader> decode_batch_header(ByteView block, StoreNonce nonce)
   return fields->first;
 }
 
+void encode_end_marker(const EndMarker& marker, ByteView parity, MutableByteView blocks) {
+  FENCEVOL_CHECK(batch_header_size + parity.size() <= blocks.size(), "size={}", parity.size());
+  encode_batch_header({.nonce = marker.nonce,
+                       .group = marker.group | end_marker_group_bit,
+                       .sequence = marker.sequence,
+                       .continuation_count = marker.next_segment,
+                       .metadata_size = marker.parity_size},
+                      blocks);
+  std::fill(copy_bytes(parity, blocks.data() + batch_header_size), blocks.data() + blocks.size(),
+            0);
+}
+
+std::optional<EndMarker> decode_end_marker(ByteView block, StoreNonce nonce) {
+  const std::optional<BatchHeader> header = decode_batch_header(block, nonce);
+  if (!header || (header->group & end_marker_group_bit) == 0) {
+    return std::nullopt;
+  }
+  return EndMarker{nonce, header->group & ~end_marker_group_bit, header->sequence,
+                   header->continuation_count, header->metadata_size};
+}
+
+Bytes compute_data_parity(ByteView blocks) {
+  Bytes parity = compute_parity(blocks, block_size);
+  std::ranges::transform(parity, parity.begin(), std::bit_not<uint8_t>());
+  return parity;
+}
+
 bool has_damaged_batch_header(ByteView block, StoreNonce nonce) {
   constexpr int max_flipped_bit_count = 8;
   const StoreNonce stored = *decode<StoreNonce>(block.first(sizeof(StoreNonce)));
@@ -46,9 +77,15 @@ Location BatchPlacement::get_location(const StoreLayout& layout, uint32_t block_
          index % layout.segment_block_count;
 }
 
-Location BatchPlacement::get_next_location(const StoreLayout& layout, uint32_t block_count) const {
-  // A continuation segment has no header by which recovery could find later batches in it.
-  return block_count < layout.count_remaining_blocks(start) ? start + block_count : no_location;
+LogCursor BatchPlacement::get_next_cursor(const StoreLayout& layout,
+                                          const BatchHeader& header) const {
+  LogCursor cursor{header.sequence + 1};
+  const uint64_t continuation_block_count =
+      cursor.is_marked() ? continuations.size() * layout.segment_block_count : 0;
+  if (header.get_block_count() < layout.count_remaining_blocks(start) + continuation_block_count) {
+    cursor.location = get_location(layout, header.get_block_count());
+  }
+  return cursor;
 }
 
 std::vector<std::vector<StoredBlock>> BatchPlacement::locate_blocks(

@@ -3,7 +3,9 @@
 //   batch = BatchHeader, continuation segments, BatchMetadata, BatchParity, padding, data blocks
 //
 // A batch that starts a segment is preceded by a block with a second copy of its header. A batch
-// that is larger than a segment starts one, and continues in the segments that it lists.
+// that is larger than a segment starts one, and continues in the segments that it lists. The write
+// of a batch ends with an EndMarker, the batch's own BatchParity, padding, and the parity of its
+// data blocks. The next batch overwrites those.
 #pragma once
 
 #include <optional>
@@ -105,12 +107,44 @@ inline constexpr size_t batch_header_size = 40;
 void encode_batch_header(const BatchHeader& header, MutableByteView block);
 // Returns the header at the start of `block` if it is intact and belongs to the store.
 std::optional<BatchHeader> decode_batch_header(ByteView block, StoreNonce nonce);
-// Whether `block` starts with a header of the store in which some bits differ. A torn write leaves
-// none, because a header lies within one sector.
+
+// Is where the batch with `sequence` would be. That batch overwrites it before it counts as
+// durable, with its header or with a marker that names its segment. A marker that names none
+// therefore proves the end of the log (I17). It does not prove that the batch before it is durable.
+struct EndMarker {
+  // Without the parity of the data blocks, which follows them.
+  uint32_t get_block_count() const {
+    return count_blocks_for_bytes(batch_header_size + parity_size);
+  }
+
+  StoreNonce nonce{};
+  uint32_t group = 0;
+  uint64_t sequence = 0;
+  SegmentIndex next_segment = 0;  // 0, which holds the superblock, names none.
+  uint32_t parity_size = 0;       // Of the BatchParity that follows, if any.
+};
+
+// With both parities.
+inline constexpr uint32_t max_end_marker_block_count = 3;
+// Set in the sequence numbers of a log that has end markers.
+inline constexpr uint64_t marked_sequence_bit = uint64_t{1} << 62;
+
+// Fills `blocks`. A marker has batch_header_size bytes, and `parity` has marker.parity_size.
+void encode_end_marker(const EndMarker& marker, ByteView parity, MutableByteView blocks);
+std::optional<EndMarker> decode_end_marker(ByteView block, StoreNonce nonce);
+
+// Returns the odd parity of `blocks`. For data blocks and their parity, with one block left out,
+// that is the missing block.
+Bytes compute_data_parity(ByteView blocks);
+
+// Whether `block` starts with a header or an end marker of the store in which some bits differ. A
+// torn write leaves none, because each lies within one sector.
 bool has_damaged_batch_header(ByteView block, StoreNonce nonce);
 
 // Where the next batch is: at `location` if it fits there, or else at the start of a segment.
 struct LogCursor {
+  bool is_marked() const { return (sequence & marked_sequence_bit) != 0; }
+
   uint64_t sequence = 0;
   Location location = no_location;
 };
@@ -122,8 +156,8 @@ struct BatchPlacement {
     return batch_header_size + continuations.size() * sizeof(SegmentIndex);
   }
   Location get_location(const StoreLayout& layout, uint32_t block_index) const;
-  // Returns the location that the next batch may use, if any.
-  Location get_next_location(const StoreLayout& layout, uint32_t block_count) const;
+  // Returns the cursor after the batch. Its location is that of the end marker, if there is one.
+  LogCursor get_next_cursor(const StoreLayout& layout, const BatchHeader& header) const;
   // Returns the data blocks of each entry of the batch.
   std::vector<std::vector<StoredBlock>> locate_blocks(const StoreLayout& layout,
                                                       const BatchHeader& header,
@@ -133,7 +167,7 @@ struct BatchPlacement {
   std::vector<SegmentIndex> continuations;
 };
 
-// Restores any one block of the previous batch's description: its bytes from the header to the end
+// Restores any one block of the preceding batch's description: its bytes from the header to the end
 // of the BatchMetadata. The first batch of a process, and those of format version 1, have none.
 struct BatchParity {
   BatchPlacement placement;

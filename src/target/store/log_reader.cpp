@@ -92,19 +92,19 @@ class LogReader {
 
   Task<Result<uint64_t>> replay(LogCursor cursor) {
     std::optional<StoredBatch> batch = co_await read_batch(cursor);
+    std::optional<LogCursor> torn_batch_end;
     while (batch) {
-      const LogCursor next_cursor{
-          cursor.sequence + 1,
-          batch->placement.get_next_location(layout_, batch->header.get_block_count())};
+      const LogCursor next_cursor = batch->placement.get_next_cursor(layout_, batch->header);
       std::optional<StoredBatch> next_batch = co_await read_batch(next_cursor);
       // Damaged data of a complete batch is found, block by block, when it is read.
       if (!next_batch && !co_await has_batch_from(next_cursor)) {
-        const Result<bool> is_intact = co_await rewrite_intact_data(*batch);
+        const Result<bool> is_intact = co_await rewrite_intact_data(*batch, next_cursor);
         if (!is_intact) {
           co_return forward_error(is_intact);
         }
         if (!*is_intact && !co_await is_known_durable(*batch)) {
           increment_counter<"store.torn_batch">();
+          torn_batch_end = next_cursor;
           break;
         }
       }
@@ -114,13 +114,17 @@ class LogReader {
       batch = std::move(next_batch);
       cursor = next_cursor;
     }
-    const Status status = co_await check_log_end(cursor, batch.has_value());
+    if (cursor.is_marked() && cursor.location != no_location) {
+      // Another start needs the marker if this one is interrupted.
+      context_.segments.close_segment(layout_.get_segment(cursor.location), 0);
+    }
+    const Status status = co_await check_log_end(cursor, torn_batch_end);
     if (!status && !options_.accepts_data_loss) {
       co_return forward_error(status);
     }
     if (!status) {
       co_await mark_incomplete_shards(LogEnd::salvaged);
-    } else if (is_end_left_to_peer_ || co_await has_batch_from(cursor)) {
+    } else if (is_end_left_to_peer_ || co_await may_lack_batch(cursor)) {
       co_await mark_incomplete_shards(LogEnd::torn);
     }
     co_return cursor.sequence;
@@ -128,7 +132,7 @@ class LogReader {
 
  private:
   // The start checkpoint makes this end permanent, so no acknowledged record may follow it.
-  Task<Status> check_log_end(LogCursor cursor, bool has_torn_data) {
+  Task<Status> check_log_end(LogCursor cursor, std::optional<LogCursor> torn_batch_end) {
     const auto make_damage_error = [&](ErrorCode code, std::string_view reason) {
       return unreadable_locations_.empty()
                  ? make_error(code, "batch {} of the log of group {} is damaged, but {}",
@@ -141,22 +145,38 @@ class LogReader {
       co_return log_segments_.read_status.and_then(
           [&] { return Status(make_damage_error(ErrorCode::corruption, "a later batch exists")); });
     }
+    if (co_await is_end_proven(cursor)) {
+      co_return {};
+    }
     const bool is_started = co_await has_batch_from(cursor);
+    const size_t damaged_count = co_await count_damaged_blocks(cursor);
+    // Of the header and the end marker of a complete batch, one bad block hides at most one.
+    const bool may_hide_batch = is_started || !cursor.is_marked() || damaged_count > 1;
     Status doubt;
-    if (co_await has_damaged_header(cursor) || (is_started && !unreadable_locations_.empty()) ||
-        unreadable_locations_.contains(cursor.location)) {
+    if (may_hide_batch &&
+        (co_await has_damaged_header(cursor) || (is_started && !unreadable_locations_.empty()) ||
+         unreadable_locations_.contains(cursor.location))) {
       doubt = make_damage_error(ErrorCode::stale, "may have been acknowledged");
     } else if (has_unreadable_segment()) {
       doubt = log_segments_.read_status;
     }
-    if (doubt && (!is_started || has_torn_data)) {
+    // An old copy that was made during a write can end so, but so can a read that returns zeros.
+    const bool may_be_old_copy =
+        doubt &&
+        (torn_batch_end ||
+         !(cursor.is_marked() ? (co_await find_header_block(cursor, cursor.sequence)).has_value()
+                              : is_started));
+    if (may_be_old_copy &&
+        (!cursor.is_marked() || (torn_batch_end && co_await is_end_proven(*torn_batch_end)))) {
       co_return {};
     }
     const KnownPositions known = co_await query_positions();
+    if (may_be_old_copy && known.has_retried) {
+      co_return {};
+    }
     // A torn write can leave one bad block, so such an end is dropped like a torn batch. Wider
     // damage can hide the commit marks that would show that the peer's disk is an old copy.
-    const bool is_damage_confined =
-        !has_unreadable_segment() && co_await count_damaged_blocks(cursor) <= 1;
+    const bool is_damage_confined = !has_unreadable_segment() && damaged_count <= 1;
     for (const ShardContents& shard : contents_) {
       if (is_damage_confined && is_peer_up_to_date(shard, known)) {
         increment_counter<"store.log_end_left_to_peer">();
@@ -175,6 +195,29 @@ class LogReader {
       increment_counter<"store.unreadable_block_ignored">();
     }
     co_return {};
+  }
+
+  // Returns the end marker that the batch at `cursor` replaces.
+  Task<std::optional<EndMarker>> read_end_marker(LogCursor cursor) {
+    if (cursor.location == no_location) {
+      co_return std::nullopt;
+    }
+    const auto marker = decode_own_marker(co_await read_to_segment_end(cursor.location));
+    co_return marker && marker->sequence == cursor.sequence ? marker : std::nullopt;
+  }
+
+  // Whether the batch at `cursor` has certainly never counted as durable.
+  Task<bool> is_end_proven(LogCursor cursor) {
+    const std::optional<EndMarker> marker = co_await read_end_marker(cursor);
+    co_return marker && marker->next_segment == 0;
+  }
+
+  // Whether a batch at `cursor` may have been written. Without end markers only its header tells.
+  Task<bool> may_lack_batch(LogCursor cursor) {
+    if (cursor.is_marked()) {
+      co_return !co_await is_end_proven(cursor);
+    }
+    co_return co_await has_batch_from(cursor);
   }
 
   // Whether the log can continue in a segment whose headers are both unreadable.
@@ -246,6 +289,13 @@ class LogReader {
     return header && header->group == context_.group ? header : std::nullopt;
   }
 
+  std::optional<EndMarker> decode_own_marker(ByteView block) const {
+    const auto marker = decode_end_marker(block, context_.nonce);
+    return marker && marker->group == context_.group && marker->next_segment < layout_.segment_count
+               ? marker
+               : std::nullopt;
+  }
+
   // Returns where the batch at `cursor` can be.
   std::vector<Location> get_possible_starts(LogCursor cursor) const {
     std::vector<Location> starts;
@@ -253,14 +303,20 @@ class LogReader {
       starts.push_back(cursor.location);
     }
     if (const auto found = log_segments_.by_sequence.find(cursor.sequence);
-        found != log_segments_.by_sequence.end()) {
+        found != log_segments_.by_sequence.end() &&
+        layout_.get_start(found->second) + 1 != cursor.location) {
       starts.push_back(layout_.get_start(found->second) + 1);
     }
     return starts;
   }
 
-  // Returns the batch if its description is intact, or can be restored from the next batch.
+  // Returns the batch if its description is intact, or can be restored from the next batch or from
+  // its end marker.
   Task<std::optional<StoredBatch>> read_batch(LogCursor cursor) {
+    const std::optional<EndMarker> marker = co_await read_end_marker(cursor);
+    if (marker && marker->next_segment != 0) {
+      log_segments_.by_sequence[cursor.sequence] = marker->next_segment;
+    }
     for (const Location start : get_possible_starts(cursor)) {
       if (auto batch = co_await read_intact_batch(start, cursor.sequence)) {
         co_return batch;
@@ -269,8 +325,24 @@ class LogReader {
     const std::optional<Location> next_start = co_await find_header(cursor, cursor.sequence + 1);
     const auto next =
         next_start ? co_await read_intact_batch(*next_start, cursor.sequence + 1) : std::nullopt;
-    co_return next && next->previous_parity ? co_await restore_batch(*next->previous_parity)
-                                            : std::nullopt;
+    const std::optional<BatchParity> parity =
+        next ? next->previous_parity : co_await read_marker_parity(cursor);
+    co_return parity ? co_await restore_batch(*parity) : std::nullopt;
+  }
+
+  // Returns the parity that follows the end marker of the batch at `cursor`.
+  Task<std::optional<BatchParity>> read_marker_parity(LogCursor cursor) {
+    const std::optional<Location> location = co_await find_end_marker(cursor, cursor.sequence + 1);
+    if (!location) {
+      co_return std::nullopt;
+    }
+    const ByteView bytes = co_await read_to_segment_end(*location);
+    const EndMarker marker = *decode_own_marker(bytes);
+    if (marker.sequence != cursor.sequence + 1 ||
+        marker.parity_size > bytes.size() - batch_header_size) {
+      co_return std::nullopt;
+    }
+    co_return decode<BatchParity>(bytes.subspan(batch_header_size, marker.parity_size));
   }
 
   Task<std::optional<StoredBatch>> restore_batch(const BatchParity& parity) {
@@ -337,10 +409,25 @@ class LogReader {
     co_return was_durable;
   }
 
+  // `end` is the cursor after `batch`.
+  Task<std::optional<Location>> find_data_parity(const StoredBatch& batch, LogCursor end) {
+    const std::optional<EndMarker> marker = co_await read_end_marker(end);
+    if (!marker || marker->get_block_count() >= max_end_marker_block_count) {
+      co_return std::nullopt;
+    }
+    BatchHeader extended = batch.header;
+    extended.data_block_count += marker->get_block_count() + 1;
+    if (!is_valid_placement(batch.placement, extended, layout_)) {
+      co_return std::nullopt;
+    }
+    co_return batch.placement.get_location(layout_, extended.get_block_count() - 1);
+  }
+
   // The write of the last batch may have failed, and a cache can keep its data readable without
   // ever writing it. Returns whether all data blocks are intact.
-  Task<Result<bool>> rewrite_intact_data(const StoredBatch& batch) {
+  Task<Result<bool>> rewrite_intact_data(const StoredBatch& batch, LogCursor end) {
     TransferPlan plan;
+    std::vector<StoredBlock> damaged_blocks;
     const AlignedBuffer data(size_t{batch.header.data_block_count} * block_size);
     for (const auto& blocks :
          batch.placement.locate_blocks(layout_, batch.header, batch.metadata)) {
@@ -348,7 +435,20 @@ class LogReader {
         const ByteView bytes = (co_await read_to_segment_end(block.location)).first(block_size);
         if (context_.checksums.is_intact(bytes, block.checksum)) {
           copy_bytes(bytes, get_blocks(data, plan.add_block(block.location), 1).data());
+        } else {
+          damaged_blocks.push_back(block);
         }
+      }
+    }
+    // Whether it was torn or damaged later, the parity restores one block.
+    if (const auto location = co_await find_data_parity(batch, end);
+        location && damaged_blocks.size() == 1) {
+      const MutableByteView last_block = get_blocks(data, plan.get_block_count(), 1);
+      copy_bytes((co_await read_to_segment_end(*location)).first(block_size), last_block.data());
+      copy_bytes(compute_data_parity(data.get_bytes()), last_block.data());
+      if (context_.checksums.is_intact(last_block, damaged_blocks.front().checksum)) {
+        increment_counter<"store.data_block_restored">();
+        plan.add_block(damaged_blocks.front().location);
       }
     }
     uint32_t index = 0;
@@ -365,24 +465,50 @@ class LogReader {
     co_return plan.get_block_count() == batch.header.data_block_count;
   }
 
-  // Whether any header shows that the batch at `cursor`, or a later one, was started.
-  Task<bool> has_batch_from(LogCursor cursor) {
-    co_return (co_await find_header(cursor, cursor.sequence)).has_value();
+  // Whether a header or an end marker shows that the batch at `cursor`, or a later one, was
+  // started.
+  Task<bool> has_batch_from(LogCursor cursor) { return has_batch(cursor, cursor.sequence); }
+  Task<bool> has_batch_after(LogCursor cursor) { return has_batch(cursor, cursor.sequence + 1); }
+  Task<bool> has_batch(LogCursor cursor, uint64_t min_sequence) {
+    if (co_await find_header(cursor, min_sequence)) {
+      co_return true;
+    }
+    co_return (co_await find_end_marker(cursor, min_sequence + 1)).has_value();
   }
-  Task<bool> has_batch_after(LogCursor cursor) {
-    co_return (co_await find_header(cursor, cursor.sequence + 1)).has_value();
+
+  // Returns the first block from `cursor` on, in the segments of its batch, that `is_match`.
+  Task<std::optional<Location>> find_block(LogCursor cursor, Function<bool(ByteView)> is_match) {
+    for (const Location start : get_possible_starts(cursor)) {
+      const ByteView bytes = co_await read_to_segment_end(start);
+      for (size_t offset = 0; offset < bytes.size(); offset += block_size) {
+        if (is_match(bytes.subspan(offset))) {
+          co_return start + offset / block_size;
+        }
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  Task<std::optional<Location>> find_end_marker(LogCursor cursor, uint64_t min_sequence) {
+    return find_block(cursor, [this, min_sequence](ByteView block) {
+      const auto marker = decode_own_marker(block);
+      // The marker that a start writes follows no batch.
+      return marker && marker->sequence >= min_sequence &&
+             (marker->parity_size != 0 || marker->next_segment != 0);
+    });
+  }
+
+  Task<std::optional<Location>> find_header_block(LogCursor cursor, uint64_t min_sequence) {
+    return find_block(cursor, [this, min_sequence](ByteView block) {
+      const auto header = decode_own_header(block);
+      return header && header->sequence >= min_sequence;
+    });
   }
 
   // Returns the start of the first batch from `cursor` on that has at least `min_sequence`.
   Task<std::optional<Location>> find_header(LogCursor cursor, uint64_t min_sequence) {
-    for (const Location start : get_possible_starts(cursor)) {
-      const ByteView bytes = co_await read_to_segment_end(start);
-      for (size_t offset = 0; offset < bytes.size(); offset += block_size) {
-        const auto header = decode_own_header(bytes.subspan(offset));
-        if (header && header->sequence >= min_sequence) {
-          co_return start + offset / block_size;
-        }
-      }
+    if (const auto location = co_await find_header_block(cursor, min_sequence)) {
+      co_return location;
     }
     const auto found = log_segments_.by_sequence.lower_bound(min_sequence);
     if (found == log_segments_.by_sequence.end()) {

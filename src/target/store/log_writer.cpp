@@ -13,14 +13,47 @@ constexpr uint32_t max_shared_block_count = 252;
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
 constexpr Duration idle_mark_delay = 20ms;
 
+// Whether the block before `start` is for the copy of the batch's header.
+bool is_segment_start(const StoreLayout& layout, Location start) {
+  return start % layout.segment_block_count == 1;
+}
+
+uint32_t count_marker_blocks(const BatchHeader& header, size_t previous_parity_size) {
+  const size_t continuation_size = header.continuation_count * sizeof(SegmentIndex);
+  const size_t description_size =
+      batch_header_size + continuation_size + header.metadata_size - previous_parity_size;
+  const size_t parity_size = get_encoded_size(BatchParity{}) + continuation_size +
+                             std::min<size_t>(description_size, block_size);
+  return EndMarker{.parity_size = static_cast<uint32_t>(parity_size)}.get_block_count() +
+         std::min(header.data_block_count, 1U);
+}
+
 }  // namespace
 
 LogWriter::LogWriter(GroupContext& context, LogWriterHandler& handler)
     : context_(context),
       handler_(handler),
       buffers_(context),
+      marker_buffer_(block_size),
       write_timer_(context.loop.create_timer([this] { write_next_batch(); })),
       mark_timer_(context.loop.create_timer([this] { on_mark_timeout(); })) {}
+
+Task<> LogWriter::start(uint64_t sequence) {
+  cursor_ = {sequence | marked_sequence_bit, no_location};
+  const std::vector<SegmentIndex> segments = context_.pool.allocate_segments(SegmentUse::log, 1);
+  if (segments.empty()) {
+    co_return;  // Until a later checkpoint, a start cannot prove the end of an empty log.
+  }
+  context_.segments.open_segment(segments.front(), SegmentGeneration::young);
+  cursor_.location = context_.layout.get_start(segments.front()) + 1;
+  co_await context_.file->write_blocks(cursor_.location, encode_cursor_marker(0));
+}
+
+ByteView LogWriter::encode_cursor_marker(SegmentIndex next_segment) {
+  encode_end_marker({context_.nonce, context_.group, cursor_.sequence, next_segment}, {},
+                    marker_buffer_.get_bytes());
+  return marker_buffer_.get_bytes();
+}
 
 Duration LogWriter::get_write_stall() const {
   const TimePoint start = std::max(progress_time_, context_.file->get_last_write_time());
@@ -81,7 +114,7 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t entry_size, uint32_t data_blo
     // In a small store, a batch that fits in one segment wastes less space.
     const StoreLayout& layout = context_.layout;
     const uint32_t max_block_count = std::min(
-        max_shared_block_count, layout.segment_block_count - layout.get_summary_block_count() - 2);
+        max_shared_block_count, layout.segment_block_count - layout.get_summary_block_count() - 4);
     const bool is_data_fitting =
         data_block_count == 0 || header.data_block_count + data_block_count <= max_block_count;
     if (is_data_fitting && header.metadata_size + entry_size <= max_shared_metadata_size) {
@@ -120,10 +153,15 @@ void LogWriter::write_next_batch() {
 
   const StoreLayout& layout = context_.layout;
   const uint32_t header_index = encode_batch(batch);
-  const uint32_t copy_count = batch.placement.start == cursor_.location ? 0 : 1;
-  ByteView bytes = get_blocks(batch.buffer.memory, header_index - copy_count,
-                              copy_count + batch.header.get_block_count());
+  const uint32_t copy_count = is_segment_start(layout, batch.placement.start) ? 1 : 0;
+  ByteView bytes =
+      get_blocks(batch.buffer.memory, header_index - copy_count,
+                 copy_count + batch.header.get_block_count() + batch.marker_block_count);
   context_.statistics.log_bytes += bytes.size();
+  if (cursor_.location != no_location && cursor_.location != batch.placement.start) {
+    context_.statistics.log_bytes += block_size;
+    write_range(cursor_.location, encode_cursor_marker(layout.get_segment(batch.placement.start)));
+  }
   Location location = batch.placement.start - copy_count;
   for (const SegmentIndex continuation : batch.placement.continuations) {
     const size_t size = size_t{layout.segment_block_count} * block_size;
@@ -138,13 +176,16 @@ bool LogWriter::assign_batch_position(Batch& batch) {
   const StoreLayout& layout = context_.layout;
   BatchHeader& header = batch.header;
   header.continuation_count = 0;
-  if (cursor_.location != no_location &&
-      header.get_block_count() <= layout.count_blocks_before_summary(cursor_.location)) {
+  const auto count_blocks = [&] {
+    batch.marker_block_count = count_marker_blocks(header, batch.previous_parity.size());
+    return header.get_block_count() + batch.marker_block_count;
+  };
+  if (cursor_.location != no_location && !is_cursor_in_continuation_ &&
+      count_blocks() <= layout.count_blocks_before_summary(cursor_.location)) {
     batch.placement = {cursor_.location};
     return true;
   }
-  while (1 + header.get_block_count() >
-         (1 + header.continuation_count) * layout.segment_block_count) {
+  while (1 + count_blocks() > (1 + header.continuation_count) * layout.segment_block_count) {
     ++header.continuation_count;
   }
   FENCEVOL_CHECK(batch_header_size + header.continuation_count * sizeof(SegmentIndex) <= block_size,
@@ -156,11 +197,6 @@ bool LogWriter::assign_batch_position(Batch& batch) {
   }
   for (const SegmentIndex segment : segments) {
     context_.segments.open_segment(segment, SegmentGeneration::young);
-  }
-  if (cursor_.location != no_location) {
-    const SegmentIndex segment = layout.get_segment(cursor_.location);
-    close_segment(segment, cursor_.location <= layout.get_summary_location(segment));
-    cursor_.location = no_location;
   }
   batch.placement = {layout.get_start(segments.front()) + 1,
                      {segments.begin() + 1, segments.end()}};
@@ -205,12 +241,56 @@ uint32_t LogWriter::encode_batch(Batch& batch) {
   last_parity_ = encode(BatchParity{batch.placement, static_cast<uint32_t>(description.size()),
                                     context_.checksums.compute_checksum(description),
                                     compute_parity(description, block_size)});
-  if (batch.placement.start != cursor_.location) {
+  encode_batch_end(batch);
+  if (is_segment_start(context_.layout, batch.placement.start)) {
     const MutableByteView copy = get_blocks(batch.buffer.memory, header_index - 1, 1);
     std::ranges::fill(copy, 0);
     encode_batch_header(header, copy);
   }
   return header_index;
+}
+
+void LogWriter::encode_batch_end(Batch& batch) const {
+  const EndMarker marker{.nonce = context_.nonce,
+                         .group = context_.group,
+                         .sequence = batch.header.sequence + 1,
+                         .parity_size = static_cast<uint32_t>(last_parity_.size())};
+  const AlignedBuffer& memory = batch.buffer.memory;
+  const uint32_t data_block_count = batch.header.data_block_count;
+  const uint32_t marker_index = batch.buffer.data_start + data_block_count;
+  FENCEVOL_CHECK(
+      marker.get_block_count() + std::min(data_block_count, 1U) == batch.marker_block_count,
+      "parity_size={}", marker.parity_size);
+  encode_end_marker(marker, last_parity_,
+                    get_blocks(memory, marker_index, marker.get_block_count()));
+  if (data_block_count > 0) {
+    copy_bytes(compute_data_parity(get_blocks(memory, batch.buffer.data_start, data_block_count)),
+               get_blocks(memory, marker_index + marker.get_block_count(), 1).data());
+  }
+}
+
+void LogWriter::advance_cursor(const Batch& batch) {
+  const StoreLayout& layout = context_.layout;
+  if (cursor_.location != no_location && cursor_.location != batch.placement.start) {
+    // The summary must not overwrite the marker that names the next segment.
+    close_segment(
+        layout.get_segment(cursor_.location),
+        !is_cursor_in_continuation_ && layout.count_blocks_before_summary(cursor_.location) > 0);
+  }
+  segment_data_block_count_ = std::min(segment_data_block_count_ + batch.header.data_block_count,
+                                       layout.segment_block_count);
+  cursor_ = batch.placement.get_next_cursor(layout, batch.header);
+  const SegmentIndex first_segment = layout.get_segment(batch.placement.start);
+  const SegmentIndex open_segment = layout.get_segment(cursor_.location);
+  is_cursor_in_continuation_ = open_segment != first_segment;
+  if (is_cursor_in_continuation_) {
+    close_segment(first_segment, false);
+  }
+  for (const SegmentIndex continuation : batch.placement.continuations) {
+    if (continuation != open_segment) {
+      close_segment(continuation, false);
+    }
+  }
 }
 
 void LogWriter::write_range(Location location, ByteView data) {
@@ -243,15 +323,7 @@ void LogWriter::finish_batch() {
                               std::move(entry_blocks[index]));
   }
   const uint32_t block_count = batch.header.get_block_count();
-  segment_data_block_count_ = std::min(segment_data_block_count_ + batch.header.data_block_count,
-                                       layout.segment_block_count);
-  cursor_ = {cursor_.sequence + 1, batch.placement.get_next_location(layout, block_count)};
-  if (cursor_.location == no_location) {
-    close_segment(layout.get_segment(batch.placement.start), false);
-    for (const SegmentIndex continuation : batch.placement.continuations) {
-      close_segment(continuation, false);
-    }
-  }
+  advance_cursor(batch);
   buffers_.return_buffer(std::move(batch.buffer));
   if (!batches_.empty()) {
     write_timer_->start_unless_pending(0ns);

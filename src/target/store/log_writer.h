@@ -26,8 +26,9 @@ class LogWriter {
  public:
   LogWriter(GroupContext& context, LogWriterHandler& handler);
 
-  // Sets the sequence number of the first batch, which starts a new segment.
-  void start(uint64_t sequence) { cursor_ = {sequence, no_location}; }
+  // Sets the sequence number of the first batch, and marks the end of the log in a new segment. A
+  // checkpoint of the cursor must precede that batch.
+  Task<> start(uint64_t sequence);
   // The position after the last durable batch.
   LogCursor get_cursor() const { return cursor_; }
   Duration get_write_stall() const;
@@ -55,15 +56,22 @@ class LogWriter {
     BatchMetadata metadata;
     Bytes previous_parity;  // An encoded BatchParity.
     BatchPlacement placement;
+    uint32_t marker_block_count = 0;  // With both parities.
     std::vector<Callback<>> waiters;
   };
 
   Batch& get_open_batch(size_t entry_size, uint32_t data_block_count);
   void write_next_batch();
   bool assign_batch_position(Batch& batch);
+  // Returns an end marker for the cursor, without a parity. Valid until the next call.
+  ByteView encode_cursor_marker(SegmentIndex next_segment);
   void close_segment(SegmentIndex segment, bool has_room_for_summary);
   // Returns the index in the batch's buffer of the header block.
   uint32_t encode_batch(Batch& batch);
+  // Encodes the end marker and the parities of `batch`, which follow its data.
+  void encode_batch_end(Batch& batch) const;
+  // Closes the segments that the durable `batch` has left or filled.
+  void advance_cursor(const Batch& batch);
   void write_range(Location location, ByteView data);
   void finish_batch();
   void on_mark_timeout();
@@ -71,7 +79,10 @@ class LogWriter {
   GroupContext& context_;
   LogWriterHandler& handler_;
   BatchBufferPool buffers_;
-  LogCursor cursor_;
+  AlignedBuffer marker_buffer_;
+  LogCursor cursor_;  // Its segment is open.
+  // A continuation segment has no header by which recovery could find later batches in it.
+  bool is_cursor_in_continuation_ = false;
   uint32_t segment_data_block_count_ = 0;  // In the open segment.
   Bytes last_parity_;  // Of the last batch that was written, until the next one takes it.
   std::deque<Batch> batches_;

@@ -68,7 +68,7 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
   if (!sequence) {
     co_return forward_error(sequence);
   }
-  log_.start(*sequence + restart_sequence_gap);
+  first_sequence_ = *sequence + restart_sequence_gap;
   compactor_.get_destinations().resume_segment(root->compaction_location);
   for (ShardContents& contents : contents_) {
     if (!can_commit(contents, contents.get_last_lsn())) {
@@ -113,6 +113,7 @@ Status ShardGroup::claim_segments(const CheckpointRoot& root) {
 }
 
 Task<Status> ShardGroup::run_start() {
+  co_await log_.start(first_sequence_);
   // This checkpoint fixes the recovered end of the log, and records the new sequence number.
   co_await checkpoints_.start();
   compactor_.start();

@@ -38,6 +38,7 @@ class ShardGroup final : private LogWriterHandler {
   NodeContext node_;
   GroupContext context_;
   GroupContents contents_;
+  uint64_t first_sequence_ = 0;  // Of the batches of this process.
   LogWriter log_;
   CheckpointWriter checkpoints_;
   Compactor compactor_;

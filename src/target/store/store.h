@@ -79,6 +79,8 @@ struct KnownPositions {
   std::set<ShardId> exact_shards;
   // Where the log of an in-sync peer ends. Its disk may be an old copy.
   std::map<ShardId, LogPosition> peer_positions;
+  // Earlier attempts have read the log for some seconds, so a short one is no passing fault.
+  bool has_retried = false;
 };
 
 using DurablePositionQuery = std::function<void(Callback<KnownPositions> done)>;

@@ -168,8 +168,16 @@ TEST_P(DamageTest, EachBlockCostsAtMostItsOwnData) {
   }
 }
 
-// No later batch has its parity. The target waits for its peer or for `force` (I17).
-TEST_P(DamageTest, HeaderOfTheLastBatchCostsOnlyThatBatch) {
+TEST_P(DamageTest, HeaderOfTheLastBatchCostsNothing) {
+  ASSERT_TRUE(open());
+  write_random_blocks(1, 1);
+  crash_target();
+  damage_block(find_batch_header(last_version_));
+  open_and_expect_contents();
+}
+
+// Nothing else has its parity. The target waits for its peer or for `force` (I17).
+TEST_P(DamageTest, HeaderAndEndMarkerOfTheLastBatchCostOnlyThatBatch) {
   ASSERT_TRUE(open());
   const Bytes state = encode(get_shard(1).get_appended_state());
   const Version version = ++last_version_;
@@ -177,6 +185,7 @@ TEST_P(DamageTest, HeaderOfTheLastBatchCostsOnlyThatBatch) {
   crash_target();
   states_[1] = state;
   damage_block(find_batch_header(version));
+  damage_block(find_batch_header(version) + 2);
   ASSERT_FALSE(open());
   accepts_data_loss = true;
   open_and_expect_contents();

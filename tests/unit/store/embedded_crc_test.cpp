@@ -35,6 +35,7 @@ TEST_F(EmbeddedCrc, StalePageDoesNotPassForATornWrite) {
   get_shard(0).append({{ShardEpoch{1}, 1}, {}, WriteBlocks{{0}}}, make_page(1));
   ASSERT_TRUE(simulator.run_until([&] { return get_shard(0).get_durable_lsn() == 1; }));
   cut_power();
+  erase_data_parity(1);
   get_file().write_pages(find_version_offset(1), make_page(2), WriteMode::durable);
   ASSERT_TRUE(open());
   EXPECT_EQ(get_shard(0).get_durable_lsn(), 0U);

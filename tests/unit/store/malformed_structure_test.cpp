@@ -90,6 +90,8 @@ class MalformedStructureTest : public testing::Test, public StoreHarness {
     encode_batch_header(header, block);
     std::ranges::copy(encoded, &block[batch_header_size]);
     write_blocks(location, block);
+    // The parity in the end marker would restore the original batch.
+    write_blocks(location + 2, Bytes(block_size));
     return open();
   }
 

@@ -84,7 +84,7 @@ void StoreHarness::begin_open() {
 
 Status StoreHarness::open() {
   begin_open();
-  if (!simulator.run_until([this] { return target_->status.has_value(); })) {
+  if (!simulator.run_until([this] { return is_open_finished(); })) {
     return make_error(ErrorCode::timeout, "open_store() does not finish");
   }
   return *target_->status;
@@ -118,6 +118,11 @@ uint64_t StoreHarness::find_version_offset(Version version) {
     }
   }
   throw std::runtime_error(fmt::format("the store does not hold version {}", version));
+}
+
+void StoreHarness::erase_data_parity(Version version) {
+  get_file().write_pages(find_version_offset(version) + 2 * block_size, Bytes(block_size),
+                         WriteMode::durable);
 }
 
 Lsn StoreHarness::append_record(uint32_t shard, RecordBody body,

@@ -33,6 +33,7 @@ class StoreHarness {
   Status format(FormatMode mode = FormatMode::preserve_data);
   // Starts a process, after killing the previous one, and begins to open the store.
   void begin_open();
+  bool is_open_finished() const { return target_->status.has_value(); }
   Status open();
   void kill_process();
   void restart_process();
@@ -44,6 +45,8 @@ class StoreHarness {
   FileImage& get_file();
   // Returns the first block of the file that holds `version`.
   uint64_t find_version_offset(Version version);
+  // Erases the data parity of the last batch, whose last data block holds `version`.
+  void erase_data_parity(Version version);
 
   // Appends a record in the shard's current epoch and returns its LSN.
   Lsn append_record(uint32_t shard, RecordBody body, std::span<const Version> versions = {});

@@ -141,6 +141,7 @@ TEST_F(StoreTest, DamagedLastBatchLowersThePosition) {
   write_block(1, 7);
   write_block(2, 8);
   kill_process();
+  erase_data_parity(8);
   get_file().flip_bit(find_version_offset(8) + 100, 0);
   ASSERT_TRUE(open());
   EXPECT_EQ(get_data_shard().get_appended_state().position.lsn, 1);
@@ -150,6 +151,7 @@ TEST_F(StoreTest, DamagedLastBatchIsKeptOnlyIfItIsKnownToHaveBeenDurable) {
   write_block(2, 7);
   write_blocks(data_shard, 1, 3, 100);
   kill_process();
+  erase_data_parity(103);
   get_file().flip_bit(find_version_offset(102) + 100, 0);
   const DiskSnapshot snapshot = get_disk().take_snapshot();
   const LogPosition damaged_position{ShardEpoch{1}, 2};
@@ -175,6 +177,7 @@ TEST_F(StoreTest, TornLastBatchOfAnOldCopyIsDropped) {
   write_block(2, 7);
   write_block(2, 8);
   kill_process();
+  erase_data_parity(8);
   get_file().flip_bit(find_version_offset(8) + 100, 0);
   durable_positions = {{}, {ShardEpoch{1}, 3}};
   ASSERT_TRUE(open());

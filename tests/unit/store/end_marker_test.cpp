@@ -1,0 +1,188 @@
+// Damage at the end of a log that no later batch reveals (I17).
+#include <gtest/gtest.h>
+
+#include "target/store/store_layout.h"
+#include "unit/store/store_harness.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint64_t store_size = 64 * mebibyte;
+
+// As after a reboot, no position is known.
+class EndMarkerTest : public testing::Test, public StoreHarness {
+ protected:
+  EndMarkerTest() : StoreHarness(1, store_size, {0}) { are_positions_exact = false; }
+
+  void SetUp() override {
+    ASSERT_TRUE(format());
+    ASSERT_TRUE(open());
+  }
+
+  // Returns the location of the block before the batch's data, which holds its header.
+  Location write_batch(uint32_t block_count = 1) {
+    WriteBlocks write;
+    std::vector<Version> versions;
+    for (BlockIndex block = 0; block < block_count; ++block) {
+      write.blocks.push_back(block);
+      versions.push_back(++last_version_);
+    }
+    last_lsn_ = append_record(0, write, versions);
+    EXPECT_TRUE(wait_until_durable_lsn());
+    return find_version_offset(versions.front()) / block_size - 1;
+  }
+
+  // Unlike wait_until_durable(), this adds no batch.
+  bool wait_until_durable_lsn() {
+    return simulator.run_until([this] { return get_shard(0).get_durable_lsn() == last_lsn_; });
+  }
+
+  void erase_blocks(Location location, uint32_t block_count) {
+    get_file().write_pages(uint64_t{location} * block_size, Bytes(size_t{block_count} * block_size),
+                           WriteMode::durable);
+  }
+
+  void expect_whole_log() {
+    const Status status = open();
+    ASSERT_TRUE(status) << status.error().message;
+    ASSERT_EQ(get_shard(0).get_durable_lsn(), last_lsn_);
+    get_shard(0).commit(last_lsn_);
+    const ExtentContents contents = read_extent(0, 0);
+    EXPECT_EQ(contents.corrupt.count_blocks(), 0);
+    EXPECT_TRUE(std::ranges::any_of(
+        contents.versions, [this](const auto& entry) { return entry.second == last_version_; }));
+  }
+
+  void expect_reported_loss() {
+    ASSERT_TRUE(open());
+    EXPECT_LT(get_shard(0).get_durable_lsn(), last_lsn_);
+    EXPECT_EQ(get_shard(0).get_log_end(), LogEnd::torn);
+  }
+
+  const StoreLayout layout_ = StoreLayout::make_for_size(store_size, 1);
+  Version last_version_ = 0;
+  Lsn last_lsn_ = 0;
+};
+
+TEST_F(EndMarkerTest, ErasedHeaderOfTheLastBatchIsRestored) {
+  write_batch();
+  const Location header = write_batch();
+  kill_process();
+  erase_blocks(header, 1);
+  expect_whole_log();
+  EXPECT_EQ(get_shard(0).get_log_end(), LogEnd::complete);
+}
+
+TEST_F(EndMarkerTest, OneBadDataBlockOfTheLastBatchIsRestored) {
+  for (const uint32_t block_count : {1, 3, 256}) {
+    for (const bool is_unreadable : {false, true}) {
+      SCOPED_TRACE(fmt::format("block_count={} is_unreadable={}", block_count, is_unreadable));
+      write_batch(block_count);
+      kill_process();
+      const uint64_t offset = find_version_offset(last_version_ - block_count / 2);
+      if (is_unreadable) {
+        get_file().make_unreadable(offset);
+      } else {
+        get_file().flip_bit(offset + 100, 0);
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_whole_log());
+    }
+  }
+}
+
+TEST_F(EndMarkerTest, ErasedHeadersOfTheLastSegmentAreRestored) {
+  // The first segment of a process, one after a full one, and one after a continuation segment.
+  for (const uint32_t previous_block_count : {0, 50, 100}) {
+    SCOPED_TRACE(previous_block_count);
+    if (previous_block_count > 0) {
+      write_batch(previous_block_count);
+    }
+    const Location header = write_batch(20);
+    ASSERT_EQ(header % layout_.segment_block_count, 1);
+    kill_process();
+    erase_blocks(header - 1, 2);
+    expect_whole_log();
+  }
+}
+
+TEST_F(EndMarkerTest, ErasedLastBatchIsReported) {
+  write_batch();
+  const Location header = write_batch();
+  kill_process();
+  erase_blocks(header, layout_.count_remaining_blocks(header));
+  expect_reported_loss();
+}
+
+TEST_F(EndMarkerTest, ErasedLastSegmentIsReported) {
+  write_batch(50);
+  const Location header = write_batch(20);
+  kill_process();
+  erase_blocks(header - 1, layout_.segment_block_count);
+  expect_reported_loss();
+}
+
+TEST_F(EndMarkerTest, ReadOfZerosDoesNotCutKnownRecords) {
+  const Location first_header = write_batch();
+  write_batch();
+  write_batch();
+  durable_positions = {get_shard(0).get_appended_state().position};
+  kill_process();
+  const DiskSnapshot intact_disk = get_disk().take_snapshot();
+  for (Location location = first_header; location < first_header + 6; ++location) {
+    SCOPED_TRACE(location);
+    kill_process();
+    get_disk().restore_snapshot(intact_disk);
+    const uint32_t block_count = layout_.count_remaining_blocks(location);
+    Bytes intact(size_t{block_count} * block_size);
+    get_file().read_bytes(uint64_t{location} * block_size, intact);
+    erase_blocks(location, block_count);
+    open().map_error([](const Error& error) { EXPECT_EQ(error.code, ErrorCode::stale); });
+    kill_process();
+    get_file().write_pages(uint64_t{location} * block_size, intact, WriteMode::durable);
+    expect_whole_log();
+  }
+}
+
+TEST_F(EndMarkerTest, OneUnreadableBlockAfterTheDataNeedsNoPeer) {
+  const Location end = write_batch() + 2;
+  kill_process();
+  get_file().make_unreadable(uint64_t{end} * block_size);
+  expect_whole_log();
+}
+
+TEST_F(EndMarkerTest, UnreadableBlocksBeyondTheEndNeedNoPeer) {
+  const Location end = write_batch() + 2;
+  kill_process();
+  const Location last_segment = layout_.get_start(layout_.segment_count - 1);
+  for (const Location location : {end + 2, end + 3, last_segment, last_segment + 1}) {
+    get_file().make_unreadable(uint64_t{location} * block_size);
+  }
+  expect_whole_log();
+  EXPECT_EQ(get_shard(0).get_log_end(), LogEnd::complete);
+}
+
+// An interrupted start can put its marker into the segment that the last one names.
+TEST_F(EndMarkerTest, StartCanBeInterruptedAfterATornFirstBatchOfASegment) {
+  write_batch(50);
+  const Location header = write_batch(20);
+  kill_process();
+  erase_blocks(header - 1, layout_.segment_block_count);
+  const DiskSnapshot torn_disk = get_disk().take_snapshot();
+  uint64_t step_count = 0;
+  begin_open();
+  ASSERT_TRUE(simulator.run_until([&] { return ++step_count > 0 && is_open_finished(); }));
+  // The start writes nothing to a segment before it has read the headers of all.
+  for (uint64_t last_step = step_count - std::min<uint64_t>(step_count, 100);
+       last_step < step_count; ++last_step) {
+    SCOPED_TRACE(last_step);
+    kill_process();
+    get_disk().restore_snapshot(torn_disk);
+    begin_open();
+    uint64_t count = 0;
+    ASSERT_TRUE(simulator.run_until([&] { return ++count > last_step; }));
+    expect_reported_loss();
+  }
+}
+
+}  // namespace
+}  // namespace fencevol
