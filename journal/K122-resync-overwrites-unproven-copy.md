@@ -11,6 +11,9 @@ positions could not prove the joiner's copy for the same reason. The source then
 **Fix.** A copy whose keyed checksum equals the stored one is accepted too. Unlike a CRC, that does not depend on what a tenant writes, and
 another version matches with a probability of 2^-32, as for every read. The verification before a full copy also tries the changed blocks once.
 
-**Limit.** A block that still has the CRC32C of an older store, until the conversion after the upgrade has read it, needs the positions' proof.
+**Unconverted blocks.** A block that still has the CRC32C of an older store was written before the upgrade. The first start records the highest LSN of each shard as its `CrcBound`. A copy with
+that CRC32C is accepted if the peer's log has reached the bound, and the peer has not changed the block since. That adds one operation for each shard to a checkpoint.
 
-**Test.** `BlockVersion.ResyncKeepsTheIntactCopyOfAPrimaryThatFailedBeforeItsCommitMark`.
+A peer that has been behind since before the upgrade may hold an older version with the same CRC32C, and nothing tells that from the current one. Its copy needs the positions' proof, as before.
+
+**Tests.** `BlockVersion.ResyncKeepsTheIntactCopyOfAPrimaryThatFailedBeforeItsCommitMark`, and `test_resync_keeps_the_peers_copy_of_an_unconverted_block`, which gives `EIO` without the bound.

@@ -10,11 +10,13 @@ import nbd
 import pytest
 
 from clients import connect_handle, open_disk
-from harness import MIB
-from store_files import get_store_path, write_bytes_at
+from harness import MIB, wait_until
+from store_files import get_store_path, stop_second_target, write_bytes_at
 
 BLOCK_SIZE = 4096
 SEGMENT_SIZE = 64 * BLOCK_SIZE
+HEADER_SIZE = 40
+NONCE_SIZE = 8
 LOG_ID_SIZE = 12  # The store's nonce and the group, which the sequence number follows.
 
 
@@ -37,8 +39,12 @@ def flip_bit(path, offset):
 def start_and_expect_data(cluster, disk, data):
     for node in cluster.nodes:
         node.start_process()
+    expect_data(cluster, disk, data)
+
+
+def expect_data(cluster, disk, data):
     cluster.run_cli("wait", "--timeout", "60s")
-    with open_disk(cluster.hosts[-1], disk) as reader:
+    with open_disk(cluster.hosts[1], disk) as reader:
         assert reader.pread(len(data), 0) == data
     cluster.run_cli("scrub")
 
@@ -59,7 +65,7 @@ def test_flipped_bit_in_the_last_header_does_not_block_a_cold_start(cluster, tar
 
 def cut_power_after_a_commit(cluster):
     """Returns a disk and its first block, which neither a commit mark nor the floor covers."""
-    cluster.start_cluster(host_count=1)
+    cluster.start_cluster()
     disk, block = cluster.create_disk(), os.urandom(BLOCK_SIZE)
     handle = connect_handle(cluster.hosts[0], disk)
     handle.pwrite(b"\x01" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)
@@ -98,3 +104,67 @@ def test_flipped_bit_in_the_last_header_loses_nothing_with_an_old_peer(unstarted
     peer_offset = peer_path.read_bytes().index(block) - BLOCK_SIZE
     write_bytes_at(peer_path, peer_offset, bytes(SEGMENT_SIZE - peer_offset % SEGMENT_SIZE))
     start_and_expect_data(cluster, disk, block)
+
+
+def test_bad_block_before_a_torn_batch_does_not_block_a_cold_start(cluster):
+    disk = cluster.create_disk()
+    blocks = [os.urandom(BLOCK_SIZE) for _ in range(10)]
+    handle = connect_handle(cluster.hosts[0], disk)
+    for index, block in enumerate(blocks):
+        handle.pwrite(block, index * BLOCK_SIZE, nbd.CMD_FLAG_FUA)
+    cluster.cut_power(cluster.nodes)
+
+    path = get_store_path(cluster.targets[0])
+    content = path.read_bytes()
+    last_offset = find_last_header(content, blocks)
+    sequence = struct.unpack_from("<Q", content, last_offset + LOG_ID_SIZE)[0]
+    prefix = content[last_offset:last_offset + LOG_ID_SIZE] + struct.pack("<Q", sequence - 1)
+    offsets = range(0, len(content), BLOCK_SIZE)
+    previous_offset = max(offset for offset in offsets if content.startswith(prefix, offset))
+    flip_bit(path, previous_offset + HEADER_SIZE + 4)
+    # Of the last batch, only the header has reached the disk.
+    torn_offset = last_offset + HEADER_SIZE
+    write_bytes_at(path, torn_offset, bytes(SEGMENT_SIZE - torn_offset % SEGMENT_SIZE))
+    start_and_expect_data(cluster, disk, b"".join(blocks))
+
+
+def test_floor_of_old_monitors_does_not_cut_a_misread_log(cluster):
+    disk, block = cluster.create_disk(), os.urandom(BLOCK_SIZE)
+    stop_second_target(cluster)
+    handle = connect_handle(cluster.hosts[0], disk)
+    handle.pwrite(b"\x01" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)
+    paths = [monitor.directory / "data" / "monitor.state" for monitor in cluster.monitors]
+    for monitor in cluster.monitors:
+        monitor.pause_process()
+    old_states = [path.read_bytes() for path in paths]
+    for monitor in cluster.monitors:
+        monitor.resume_process()
+    handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+    cluster.cut_power([node for node in cluster.nodes if node.get_pid()])
+    for path, state in zip(paths, old_states):
+        path.write_bytes(state)
+
+    target = cluster.targets[0]
+    path = get_store_path(target)
+    content = path.read_bytes()
+    start = content.index(block) - BLOCK_SIZE
+    misread_offsets = [
+        offset + LOG_ID_SIZE
+        for offset in range(start, start - start % SEGMENT_SIZE + SEGMENT_SIZE, BLOCK_SIZE)
+        if content.startswith(content[start:start + NONCE_SIZE], offset)
+    ]
+    for offset in misread_offsets:
+        flip_bit(path, offset)
+    for node in [*cluster.monitors, *cluster.targets]:
+        node.start_process()
+
+    def has_tried_to_open():
+        status = cluster.get_node_status(target)
+        return "no usable store" in status["waiting_reason"] or status["shards"]
+
+    wait_until(has_tried_to_open, f"{target.name} has read its log")
+    for offset in misread_offsets:
+        flip_bit(path, offset)
+    for host in cluster.hosts:
+        host.start_process()
+    expect_data(cluster, disk, block)

@@ -129,6 +129,24 @@ def test_force_restores_the_superblocks_of_the_only_current_store(cluster):
     assert cluster.list_events("override") == []
 
 
+def test_restored_superblock_has_the_shard_count_of_the_volume(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["data_shard_count=2"])
+    target = cluster.targets[0]
+    stop_second_target(cluster)
+    disk = create_written_disk(cluster)
+    target.kill_process()
+    damage_blocks(target, [0, BLOCK_SIZE])
+    # Both counts give one group.
+    config = cluster.config_path.read_text()
+    assert "data_shard_count = 2" in config
+    cluster.config_path.write_text(config.replace("data_shard_count = 2", "data_shard_count = 1"))
+    target.start_process()
+    wait_for_reason(cluster, target, "has lost both superblocks")
+    cluster.run_cli("force", target.name, "--accept-data-loss")
+    run_qemu_io(cluster.hosts[1], disk, "read -P 7 0 8M")
+
+
 def test_force_refuses_a_target_without_a_store(cluster):
     target, peer = cluster.targets
     stop_second_target(cluster)

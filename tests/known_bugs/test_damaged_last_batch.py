@@ -16,5 +16,5 @@ def test_last_batch_with_two_bad_blocks_is_not_dropped(unstarted_cluster):
         write_bytes_at(path, path.read_bytes().index(block), bytes(2 * BLOCK_SIZE))
     start_nodes(cluster.nodes)
     if cluster.try_cli("wait", "--timeout", "15s").returncode == 0:
-        with open_disk(cluster.hosts[0], disk) as reader:
+        with open_disk(cluster.hosts[1], disk) as reader:
             report_bug_if(reader.pread(BLOCK_SIZE, 0) != block, "a saved block reads as older data")

@@ -26,8 +26,10 @@ def test_forced_copy_of_a_running_target_serves_a_torn_block(unstarted_cluster):
     handle, block, pid = connect_handle(host, disk), os.urandom(BLOCK_SIZE), target.get_pid()
     handle.pwrite(b"\x01" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)
     handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+    # The parity would restore a block of the last batch.
+    handle.pwrite(b"\x02" * BLOCK_SIZE, BLOCK_SIZE, nbd.CMD_FLAG_FUA)
     os.kill(pid, signal.SIGSTOP)
-    # The copy has the header of the last batch, but has read its data block too early.
+    # The copy has the header of a batch, but has read its data block too early.
     torn_copy = get_store_path(target).read_bytes().replace(block, bytes(BLOCK_SIZE))
     target.resume_process()
     cluster.create_disk()

@@ -66,6 +66,8 @@ class File {
   // Returns the first offset from `start` on that is known never to have been written, or else the
   // size. The first write there is slower, because the file system must record it.
   virtual uint64_t find_unwritten_offset(uint64_t /*start*/) const { return get_size(); }
+  // Returns the first offset from `start` on that is not known to read as zeros, or else the size.
+  virtual uint64_t find_data_offset(uint64_t start) const { return start; }
   virtual void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) = 0;
   virtual void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) = 0;
   virtual void sync(Callback<Status> done) = 0;
@@ -76,6 +78,9 @@ class File {
   // ErrorCode::not_found if the file has no name left, so that closing it destroys its data, and
   // with ErrorCode::corruption if it has shrunk.
   virtual Status check_identity() const = 0;
+  // Fails with ErrorCode::invalid_argument if blocks of file_alignment bytes can share a physical
+  // sector of the device, so that a torn write of one can damage the other.
+  virtual Status check_alignment() const { return {}; }
   virtual std::string get_mount_point() const { return "/"; }
   virtual Result<std::vector<DeviceSignature>> find_signatures() const { return {}; }
   // Extends a regular file to at least `min_size` bytes, and makes sure that no overwrite needs

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "runtime/file/device_alignment.h"
 #include "runtime/file/device_signatures.h"
 #include "runtime/file/file_space.h"
 #include "runtime/file/mount_points.h"
@@ -43,6 +44,14 @@ class RingFile final : public File {
   uint64_t find_unwritten_offset(uint64_t start) const override {
     const off_t hole = ::lseek(file_->descriptor.get(), static_cast<off_t>(start), SEEK_HOLE);
     return hole < 0 ? size_ : hole;
+  }
+
+  uint64_t find_data_offset(uint64_t start) const override {
+    const off_t data = ::lseek(file_->descriptor.get(), static_cast<off_t>(start), SEEK_DATA);
+    if (data < 0) {
+      return errno == ENXIO ? size_ : start;
+    }
+    return data;
   }
 
   void read(uint64_t offset, MutableByteView buffer, Callback<Status> done) override {
@@ -80,6 +89,14 @@ class RingFile final : public File {
                         "{} no longer names the file or device that was opened", path_);
     }
     return {};
+  }
+
+  Status check_alignment() const override {
+    struct stat opened {};
+    if (::fstat(file_->descriptor.get(), &opened) != 0) {
+      return make_system_error("cannot inspect", path_);
+    }
+    return check_device_alignment(S_ISBLK(opened.st_mode) ? opened.st_rdev : opened.st_dev, path_);
   }
 
   std::string get_mount_point() const override { return find_mount_point(path_); }

@@ -163,10 +163,12 @@ void BlockRepairer::take_copies(TargetId peer, const FetchedBlocks& copies,
     remaining = remaining.subspan(block_size);
     // The positions cannot prove every equal copy, and a resync would overwrite one that is
     // refused.
+    const BlockIndex block = missing.get_block(offset);
     const bool is_current = proven.current.test(offset) ||
-                            core_.store.has_keyed_checksum_of(missing.get_block(offset), data);
-    if (is_current ? core_.store.repair_block(missing.get_block(offset), data)
-                   : proven.valid.test(offset)) {
+                            core_.store.has_keyed_checksum_of(block, data) ||
+                            (!copies.changed.test(offset) &&
+                             core_.store.has_crc_from_before(block, data, copies.common_lsn));
+    if (is_current ? core_.store.repair_block(block, data) : proven.valid.test(offset)) {
       recovered.blocks[offset].assign(data.begin(), data.end());
       missing.mask.reset(offset);
       repaired_count += is_current ? 1 : 0;

@@ -94,14 +94,18 @@ Task<Status> StoreOpener::salvage_store() {
       [&] { context_.events.record_event("store_salvaged", context_.node.name, problem); });
 }
 
+// The configuration's data_shard_count counts only at the format of the cluster.
+StoreParameters StoreOpener::make_own_parameters() const {
+  return make_store_parameters(
+      context_.cluster, member_.get_target_id(),
+      view_ ? static_cast<uint32_t>(view_->shards.size() - 1) : context_.cluster.data_shard_count);
+}
+
 Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
   Result<StoreParameters> parameters = co_await read_store_parameters(context_);
   if (!parameters && accepts_data_loss && !is_fatal(parameters.error().code) &&
       parameters.error().code != ErrorCode::not_found) {
-    const ClusterConfig& cluster = context_.cluster;
-    const Status status = co_await restore_superblock(
-        context_,
-        make_store_parameters(cluster, member_.get_target_id(), cluster.data_shard_count));
+    const Status status = co_await restore_superblock(context_, make_own_parameters());
     parameters = status ? co_await read_store_parameters(context_) : forward_error(status);
   }
   co_return parameters.map([this](const StoreParameters& value) { parameters_ = value; });
@@ -144,6 +148,7 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
   const bool may_use_peer =
       first_failure_time_ && context_.loop.get_time() - *first_failure_time_ >= min_retry_time;
   KnownPositions known{.positions = DurablePositions(get_shard_count()),
+                       .is_view_unconfirmed = member_.is_view_unconfirmed(),
                        .has_retried = may_use_peer};
   for (uint32_t index = 0; index < std::min(get_shard_count(), view->shards.size()); ++index) {
     const ShardId shard{index};
@@ -283,9 +288,8 @@ bool StoreOpener::is_replaceable() const {
 
 // I3: an empty store is created only once another target serves every shard.
 Task<StoreOpener::OpenResult> StoreOpener::replace_store(Error cause) {
-  const auto data_shard_count = static_cast<uint32_t>(view_->shards.size() - 1);
   const Status status = co_await format_store(
-      context_, make_store_parameters(context_.cluster, member_.get_target_id(), data_shard_count),
+      context_, make_own_parameters(),
       fault_ == Fault::damaged ? FormatMode::reinitialize : FormatMode::preserve_data);
   if (!status) {
     co_return forward_error(status);

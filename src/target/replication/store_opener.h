@@ -36,6 +36,7 @@ class StoreOpener {
   using OpenResult = Result<std::unique_ptr<Store>>;
 
   Task<OpenResult> open_existing_store(bool accepts_data_loss);
+  StoreParameters make_own_parameters() const;
   Task<Status> load_parameters(bool accepts_data_loss);
   Task<KnownPositions> find_durable_positions();
   // Whether another target serves `shard` without this one.

@@ -76,11 +76,16 @@ struct ShardFlags {
   std::optional<ExtentIndex> first_unconverted_extent = 0;
 };
 
+// Follows each ShardFlags. No block that has a CRC32C was written after `lsn`.
+struct CrcBound {
+  Lsn lsn = 0;
+};
+
 struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
                ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks, ShardState,
-               ShardFlags, ReplaceCopy, DropHistory>
+               ShardFlags, ReplaceCopy, DropHistory, CrcBound>
       body;
 };
 

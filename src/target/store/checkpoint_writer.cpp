@@ -221,6 +221,9 @@ void CheckpointWriter::begin_checkpoint() {
   for (const ShardContents& shard : contents_) {
     size_t size = append_operation({shard.get_shard(), shard.make_summary()});
     size += append_operation({shard.get_shard(), shard.get_flags()});
+    if (const std::optional<CrcBound>& bound = shard.get_crc_bound()) {
+      size += append_operation({shard.get_shard(), *bound});
+    }
     sweep_.due_bytes += get_sweep_ratio() * static_cast<int64_t>(size);
   }
   Chunk& chunk = seal_chunk();

@@ -11,7 +11,7 @@ constexpr Duration garbage_check_interval = 2ms;
 // The delay before a segment with damaged blocks is evacuated again doubles with each failure.
 constexpr Duration min_retry_delay = 100ms;
 constexpr uint32_t max_retry_doubling_count = 7;
-// A block that still differs from its checksum after this many attempts was not merely misread.
+// A block that still differs from its checksum after this many attempts is probably corrupt.
 constexpr uint32_t corruption_failure_count = 5;
 
 uint32_t get_pass_segment_count(const StoreLayout& layout) {
@@ -137,8 +137,11 @@ Task<MoveOutcome> Compactor::evacuate_segment(ClosedSegment victim) {
   context_.segments.pin_segment(victim.index);
   co_await replenish_dead_runs();
   const std::vector<LiveBlock> blocks = co_await finder_.find_live_blocks(victim.index);
-  const MoveOutcome outcome = co_await mover_.move_blocks(
-      blocks, context_.segments.get_failures(victim.index).count >= corruption_failure_count);
+  // A block that was only misread is destroyed by its move, so only the log's need justifies that.
+  const bool moves_corrupt_blocks =
+      context_.may_log_wait() &&
+      context_.segments.get_failures(victim.index).count >= corruption_failure_count;
+  const MoveOutcome outcome = co_await mover_.move_blocks(blocks, moves_corrupt_blocks);
   if (outcome == MoveOutcome::damaged) {
     defer_segment(victim.index);
   }

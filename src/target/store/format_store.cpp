@@ -118,6 +118,9 @@ Task<Status> format_store(NodeContext context, StoreParameters parameters, Forma
   if (!is_damaged) {
     co_return forward_error(is_damaged);
   }
+  if (const Status status = (*file)->get_file().check_alignment(); !status) {
+    co_return status;
+  }
   // An empty file gets the configured size, and so does a store that was truncated.
   const bool has_own_size = !*is_damaged && (*file)->get_size() != 0;
   const Result<StoreLayout> layout =

@@ -267,6 +267,12 @@ bool GroupShard::has_keyed_checksum_of(BlockIndex block, ByteView data) const {
          stored->checksum == context_.checksums.compute_checksum(data);
 }
 
+bool GroupShard::has_crc_from_before(BlockIndex block, ByteView data, Lsn lsn) const {
+  const auto stored = contents_.get_index().find_block(block);
+  return stored && stored->location != no_location && contents_.get_crc_bound()->lsn <= lsn &&
+         stored->checksum == compute_crc32c(data);
+}
+
 bool GroupShard::repair_block(BlockIndex block, ByteView data) {
   const auto stored = contents_.get_index().find_block(block);
   if (!stored || data.size() != block_size ||

@@ -140,6 +140,17 @@ class LogReader {
                  : context_.file->make_read_error();
     };
     if (co_await has_batch_after(cursor)) {
+      // A torn last batch can lack the parity that would restore the one before it.
+      if (!co_await has_batch(cursor, cursor.sequence + 2) && co_await is_damage_confined(cursor)) {
+        const KnownPositions known = co_await query_positions();
+        if (std::ranges::all_of(contents_, [&](const ShardContents& shard) {
+              return is_peer_up_to_date(shard, known);
+            })) {
+          increment_counter<"store.log_end_left_to_peer">();
+          is_end_left_to_peer_ = true;
+          co_return {};
+        }
+      }
       // I17: only the last batch can be torn.
       increment_counter<"store.corrupt_log">();
       co_return log_segments_.read_status.and_then(
@@ -174,16 +185,14 @@ class LogReader {
     if (may_be_old_copy && known.has_retried) {
       co_return {};
     }
-    // A torn write can leave one bad block, so such an end is dropped like a torn batch. Wider
-    // damage can hide the commit marks that would show that the peer's disk is an old copy.
-    const bool is_damage_confined = !has_unreadable_segment() && damaged_count <= 1;
+    const bool may_use_peer = co_await is_damage_confined(cursor);
     for (const ShardContents& shard : contents_) {
-      if (is_damage_confined && is_peer_up_to_date(shard, known)) {
+      if (may_use_peer && is_peer_up_to_date(shard, known)) {
         increment_counter<"store.log_end_left_to_peer">();
         is_end_left_to_peer_ = true;
         continue;
       }
-      if (!doubt && !is_complete(shard, known)) {
+      if (!doubt && (known.is_view_unconfirmed || !is_complete(shard, known))) {
         increment_counter<"store.log_end_unknown">();
         co_return doubt;
       }
@@ -195,6 +204,12 @@ class LogReader {
       increment_counter<"store.unreadable_block_ignored">();
     }
     co_return {};
+  }
+
+  // A torn write can leave one bad block, so such an end is dropped like a torn batch. Wider
+  // damage can hide the commit marks that would show that the peer's disk is an old copy.
+  Task<bool> is_damage_confined(LogCursor cursor) {
+    co_return !has_unreadable_segment() && co_await count_damaged_blocks(cursor) <= 1;
   }
 
   // Returns the end marker that the batch at `cursor` replaces.

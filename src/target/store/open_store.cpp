@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "base/log.h"
 #include "target/store/segment_prewriter.h"
 #include "target/store/shard_group.h"
 #include "target/store/store_ownership.h"
@@ -199,6 +200,10 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
                  group_loops.size(), superblock->layout.group_count);
   if (const Status status = (*file)->get_file().reserve_space(0); !status) {
     co_return forward_error(status);
+  }
+  // Only a format can refuse: an existing store may hold the only copy.
+  if (const Status status = (*file)->get_file().check_alignment(); !status) {
+    log_warning("{}", status.error().message);
   }
   // No segment may be used while a copy of the superblock lacks it.
   if (const Status status = co_await repair_superblock(**file, *superblock); !status) {

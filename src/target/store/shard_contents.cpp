@@ -200,6 +200,18 @@ void ShardContents::convert_checksum(const BlockReference& reference, uint32_t c
   }
 }
 
+void ShardContents::initialize_crc_bound() {
+  if (crc_bound_) {
+    return;
+  }
+  // An interrupted resync has installed blocks beyond the end of the log.
+  Lsn lsn = get_last_lsn();
+  index_.visit_extents(0, SIZE_MAX, [&](ExtentIndex, const ExtentEntry& entry) {
+    lsn = std::max(lsn, entry.get_max_lsn());
+  });
+  crc_bound_ = CrcBound{lsn};
+}
+
 bool ShardContents::has_tail_block(BlockIndex block, uint32_t checksum) const {
   return std::ranges::any_of(tail_, [&](const TailRecord& record) {
     for (size_t index = 0; index < record.blocks.size(); ++index) {
@@ -265,6 +277,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
       [&](const DropHistory& /*drop*/) {
         reset_log();
         index_.drop_history();
+        crc_bound_ = CrcBound{std::numeric_limits<Lsn>::max()};  // The blocks are of another log.
       },
       [&](const DropStagedBlocks& /*drop*/) {
         for (const ExtentIndex extent : list_staging_extents()) {
@@ -278,6 +291,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
       [&](const ShardStateVersion1& state) { state_ = state.convert_to_state(); },
       [&](const ShardStateVersion2& state) { state_ = state.convert_to_state(); },
       [&](const ShardFlags& flags) { flags_ = flags; },
+      [&](const CrcBound& bound) { crc_bound_ = bound; },
       [&](const ShardSummary& summary) {
         change_floor_ = summary.change_floor;
         oldest_tracked_lsn_ = summary.oldest_tracked_lsn;

@@ -61,6 +61,9 @@ class ShardContents {
   void set_first_unconverted_extent(std::optional<ExtentIndex> extent) {
     flags_.first_unconverted_extent = extent;
   }
+  const std::optional<CrcBound>& get_crc_bound() const { return crc_bound_; }
+  // Called after recovery. Does nothing if an earlier start has recorded the bound.
+  void initialize_crc_bound();
   bool has_tail_block(BlockIndex block, uint32_t checksum) const;
 
   // Checkpoints.
@@ -99,6 +102,7 @@ class ShardContents {
   DeferredChanges deferred_changes_;  // Empty except while a checkpoint is loaded.
   ShardState state_;
   ShardFlags flags_;
+  std::optional<CrcBound> crc_bound_;
   std::deque<TailRecord> tail_;
   uint64_t tail_block_count_ = 0;
   Lsn change_floor_ = 0;

@@ -79,6 +79,7 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
     if (contents.get_index().get_block_count() + contents.get_tail_block_count() == 0) {
       contents.set_first_unconverted_extent(std::nullopt);
     }
+    contents.initialize_crc_bound();
     shards_.emplace_back(context_, contents, log_, compactor_, checkpoints_);
   }
   co_return claim_segments(*root);

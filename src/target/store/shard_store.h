@@ -88,6 +88,9 @@ class ShardStore {
   virtual uint64_t get_stamp_block_count() const = 0;
   // Whether the block's committed version has a keyed checksum, and it is that of `data`.
   virtual bool has_keyed_checksum_of(BlockIndex block, ByteView data) const = 0;
+  // Whether that version has the CRC32C of `data`, and so is older than the upgrade of the store,
+  // which preceded every record after `lsn`.
+  virtual bool has_crc_from_before(BlockIndex block, ByteView data, Lsn lsn) const = 0;
   // Rewrites a corrupt block. Returns false, and does nothing, unless the checksum of `data` is
   // that of the block's committed version. A lost block has no checksum, so it takes any data; the
   // caller proves the version. Reads return the new copy once it is durable.

@@ -1,5 +1,8 @@
 #include "target/store/store_ownership.h"
 
+#include "base/log.h"
+#include "base/units.h"
+#include "runtime/loop/concurrency.h"
 #include "target/store/checkpoint_format.h"
 #include "target/store/checksummed_value.h"
 
@@ -65,12 +68,11 @@ Status check_zeros(const StoreFile& file, uint64_t offset, ByteView bytes) {
 }
 
 Task<Status> check_blocks_are_zeros(StoreFile& file, TransferPlan::Range range) {
-  const uint64_t unreadable_count = file.get_unreadable_block_count();
-  const AlignedBuffer buffer = co_await file.read_blocks(range.location, range.block_count);
-  if (file.get_unreadable_block_count() - unreadable_count == range.block_count) {
+  const TransferResult result = co_await file.try_read_blocks(range.location, range.block_count);
+  if (result.unreadable_indexes.size() == range.block_count) {
     co_return file.make_read_error();
   }
-  co_return check_zeros(file, uint64_t{range.location} * block_size, buffer.get_bytes());
+  co_return check_zeros(file, uint64_t{range.location} * block_size, result.buffer.get_bytes());
 }
 
 // Returns why `file`, which has neither an intact superblock nor a signature, cannot be opened.
@@ -150,9 +152,9 @@ Task<Result<Superblock>> identify_store(StoreFile& file, StoreOwner owner) {
 }
 
 Task<Status> check_range_is_blank(StoreFile& file, uint64_t offset, uint64_t end) {
-  constexpr uint64_t sample_count = 1024;
-  constexpr uint64_t sample_block_count = 256 * kibibyte / block_size;
-  constexpr uint64_t edge_block_count = 16 * mebibyte / block_size;
+  constexpr uint64_t piece_block_count = 256 * kibibyte / block_size;
+  constexpr uint64_t window_block_count = 64 * piece_block_count;
+  constexpr size_t read_concurrency = 16;
   const Result<std::vector<DeviceSignature>> signatures = file.get_file().find_signatures();
   if (!signatures) {
     co_return forward_error(signatures);
@@ -162,17 +164,23 @@ Task<Status> check_range_is_blank(StoreFile& file, uint64_t offset, uint64_t end
       co_return make_signature_error(file, signature);
     }
   }
-  const uint64_t first = offset / block_size;
-  const uint64_t count = std::min(end, max_store_size - 1) / block_size - first;
-  const uint64_t stride = std::max(sample_block_count, count / sample_count);
+  log_info("checking that {} of {} are blank", format_size(end - offset), file.get_path());
+  const uint64_t last = std::min(end, max_store_size - 1) / block_size;
+  const auto skip_holes = [&](uint64_t location) {
+    return std::max(location, file.get_file().find_data_offset(location * block_size) / block_size);
+  };
   Status status;
-  for (uint64_t index = 0; status && index < count;) {
-    status = co_await check_blocks_are_zeros(
-        file, {static_cast<Location>(first + index),
-               static_cast<uint32_t>(std::min(sample_block_count, count - index))});
-    const bool is_in_edge = index < edge_block_count || count - index <= edge_block_count;
-    index = is_in_edge ? index + sample_block_count
-                       : std::min(index + stride, count - edge_block_count);
+  for (uint64_t first = skip_holes(offset / block_size); status && first < last;
+       first = skip_holes(first + window_block_count)) {
+    const uint64_t count = std::min(window_block_count, last - first);
+    const auto check_piece = [&](uint64_t piece) {
+      const uint64_t index = piece * piece_block_count;
+      return check_blocks_are_zeros(
+          file, {static_cast<Location>(first + index),
+                 static_cast<uint32_t>(std::min(piece_block_count, count - index))});
+    };
+    status = co_await for_each_index(divide_round_up(count, piece_block_count), read_concurrency,
+                                     check_piece);
   }
   co_return status;
 }

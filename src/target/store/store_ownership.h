@@ -27,7 +27,7 @@ Task<Result<Superblock>> identify_store(StoreFile& file, StoreOwner owner);
 bool is_owner_recognizable(ByteView superblocks, StoreOwner owner);
 
 // Fails with ErrorCode::already_exists if there is a signature from `offset` on, or a nonzero byte
-// before `end`. Of a range above 256 MiB, only both ends and 1,024 samples are read.
+// before `end`. Reads the whole range, except for the holes of a file.
 Task<Status> check_range_is_blank(StoreFile& file, uint64_t offset, uint64_t end);
 
 }  // namespace fencevol

@@ -89,6 +89,34 @@ TEST_P(CompactionReadError, BadSectorsStayInPlaceAndDoNotStopTheLog) {
   expect_contents();
 }
 
+TEST_P(CompactionReadError, MisreadBlockIsNotMovedWhileTheLogHasSpace) {
+  const uint64_t offset = find_copies(0).front();
+  for (ExtentIndex extent = 0; extent * blocks_per_extent < block_count_; ++extent) {
+    const BlockMask kept = extent == 0 ? BlockMask::make_single(0) : BlockMask{};
+    commit_record(0, ZeroBlocks{{extent, ~kept}});
+  }
+  versions_ = {{0, versions_.at(0)}};
+  get_file().flip_bit(offset + 100, 0);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(overwrite_blocks(block_count_ / 8, 500));
+    simulator.run_for(1s);
+  }
+  ASSERT_TRUE(reported_blocks_.contains(0));
+  get_file().flip_bit(offset + 100, 0);
+  expect_contents();
+}
+
+TEST_P(CompactionReadError, CorruptBlocksInEverySegmentDoNotStopTheLog) {
+  Bytes page(block_size);
+  for (const uint64_t offset : get_file().list_nonzero_pages()) {
+    get_file().read_bytes(offset, page);
+    if (peek_version(page).value_or(1) % 8 == 0) {
+      get_file().flip_bit(offset + 100, 0);
+    }
+  }
+  EXPECT_TRUE(overwrite_blocks(0, 3000));
+}
+
 TEST_P(CompactionReadError, MisreadBlockIsNotMoved) {
   constexpr BlockIndex misread_block_count = 200;
   std::map<uint64_t, Bytes> misread_pages;

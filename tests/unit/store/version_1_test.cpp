@@ -70,6 +70,20 @@ TEST_F(StoreVersion1, OpensWithItsStatesAndItsUncommittedTail) {
   EXPECT_EQ(get_shard(1).get_committed_state().quota.granted_count, 100U);
 }
 
+TEST_F(StoreVersion1, CrcIsKnownToPrecedeTheRecordsAfterTheUpgrade) {
+  ASSERT_NO_FATAL_FAILURE(load_fixture("ordinary.store"));
+  constexpr Version version = 5;
+  const Bytes data = make_block_data({&version, 1});
+  get_file().flip_bit(find_version_offset(version) + 100, 0);
+  ASSERT_TRUE(open());
+  const Lsn upgrade_lsn = get_shard(1).get_durable_lsn();
+  commit_record(1, ShardQuota{100, 100});
+  ASSERT_TRUE(open());
+  EXPECT_TRUE(get_shard(1).has_crc_from_before(version, data, upgrade_lsn));
+  EXPECT_FALSE(get_shard(1).has_crc_from_before(version, data, upgrade_lsn - 1));
+  EXPECT_FALSE(get_shard(1).has_crc_from_before(version + 1, data, upgrade_lsn));
+}
+
 // Shard 0 gets the same blocks as shard 1, with the checksums of the current version.
 TEST_F(StoreVersion1, ConvertedChecksumsGiveTheDigestOfNewBlocks) {
   ASSERT_NO_FATAL_FAILURE(load_fixture("ordinary.store"));

@@ -1,0 +1,35 @@
+"""Repair of blocks that still have the CRC32C of an earlier release."""
+
+import time
+
+from clients import run_qemu_io
+from store_files import get_store_path, stop_second_target
+from test_upgrade import install_fixture
+
+INTACT_BLOCK = b"\x02" * 4096
+DAMAGED_BLOCK = INTACT_BLOCK[:-1] + b"\x03"
+
+
+def test_resync_keeps_the_peers_copy_of_an_unconverted_block(unstarted_cluster):
+    cluster = unstarted_cluster
+    install_fixture(cluster, "3321fdc")
+    host, peer = cluster.hosts[0], cluster.targets[1]
+    # Damage on both targets keeps the blocks from their conversion.
+    for path in map(get_store_path, cluster.targets):
+        path.write_bytes(path.read_bytes().replace(INTACT_BLOCK, DAMAGED_BLOCK))
+    cluster.reopen_cluster()
+    cluster.wait_for_health("redundant")
+    stop_second_target(cluster)
+    old_store = get_store_path(peer).read_bytes()
+    peer.start_process()
+    cluster.wait_for_health("redundant")
+    # Once the change floor has passed a write, the old copy's whole extent counts as changed.
+    for _ in range(3):
+        run_qemu_io(host, "first", "write -P 5 9212k 4k")
+        time.sleep(0.5)
+    stop_second_target(cluster)
+
+    get_store_path(peer).write_bytes(old_store.replace(DAMAGED_BLOCK, INTACT_BLOCK))
+    peer.start_process()
+    cluster.run_cli("wait", "--timeout", "100s")
+    run_qemu_io(cluster.hosts[1], "first", "read -P 2 8M 900k")
