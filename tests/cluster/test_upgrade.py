@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from clients import run_qemu_io
+from harness import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 
@@ -74,4 +75,15 @@ def test_a_host_that_release_0_1_0_stopped_reserves_every_disk(unstarted_cluster
     cluster.reopen_cluster()
     run_qemu_io(second_host, cluster.create_disk(), "read -P 0 0 4k")
     second_host.stop_process()
+    cluster.run_cli("disk", "delete", "first")
+
+
+def test_a_host_that_is_removed_after_the_upgrade_reserves_no_disk(unstarted_cluster):
+    cluster = unstarted_cluster
+    install_fixture(cluster, "0.1.0-stopped")
+    for node in [*cluster.monitors, *cluster.targets, cluster.hosts[0]]:
+        node.start_process()
+    cluster.replace_config_text('name = "host-1"', 'name = "host-9"')
+    cluster.run_cli("config", "apply")
+    wait_until(lambda: cluster.list_events("fenced"), "the removed host is fenced", timeout=30)
     cluster.run_cli("disk", "delete", "first")

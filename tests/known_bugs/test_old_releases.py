@@ -44,3 +44,16 @@ def test_forced_copy_from_before_the_upgrade_shows_no_deleted_disk(unstarted_clu
         with open_disk(host, "first") as handle:
             byte_count = read_range(handle, 0, 16 * MIB).count(DELETED_PATTERN)
     report_bug_if(byte_count, f"the disk shows {byte_count} bytes of the deleted one")
+
+
+@expect_bug("K225", is_deterministic=True)
+def test_host_that_stays_stopped_after_the_upgrade_blocks_no_import(unstarted_cluster):
+    cluster = unstarted_cluster
+    path = cluster.scratch_directory / "image"
+    path.write_bytes(b"\1" * MIB)
+    with create_packet_filter(mtu=65535):
+        install_fixture(cluster, "0.1.0-stopped")
+        for node in [*cluster.monitors, *cluster.targets, cluster.hosts[0]]:
+            node.start_process()
+        result = cluster.try_cli("disk", "import", "--raw", "new", path)
+    report_bug_if("host-1 has stopped" in result.stderr, result.stderr)

@@ -150,7 +150,9 @@ Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_
 }
 
 bool ClientSummaryStore::was_stopped_at_upgrade(HostId host) const {
-  return std::ranges::count(store_.get_volume().get_view().hosts_stopped_at_upgrade, host) != 0;
+  const View& view = store_.get_volume().get_view();
+  return std::ranges::count(view.hosts_stopped_at_upgrade, host) != 0 &&
+         !view.find_host(host)->is_removed;
 }
 
 // An override that is verified without a new volume epoch has discarded no commit.
