@@ -17,6 +17,9 @@ constexpr Duration watch_interval = 50ms;
 constexpr Duration max_condition_wait = 1h;
 // How long another thread may take to handle input that has already arrived.
 constexpr Duration receiver_timeout = 5ms;
+// If the watch thread has not noticed the end of a promise for this long, the process was paused.
+// The host then has this long to send a current one, for which the socket may have had no room.
+constexpr Duration backlog_timeout = 1s;
 
 fencevol_status convert_error(uint32_t error) {
   switch (error) {
@@ -228,10 +231,16 @@ bool DiskConnection::receive_input(Guard& guard, TimePoint deadline) {
 // held throughout.
 void DiskConnection::check_promise(Guard& guard) {
   while (!failure_ && !held_locks_.empty() && read_clock() >= promise_end_) {
+    const TimePoint now = read_clock();
+    if (now - promise_end_ > backlog_timeout && backlog_deadline_ <= promise_end_) {
+      backlog_deadline_ = now + backlog_timeout;
+    }
+    const bool awaits_backlog = now < backlog_deadline_;
+    const TimePoint deadline = awaits_backlog ? now + receiver_timeout : TimePoint{};
     const bool has_progress = is_receiving_ ? input_handled_.wait_for(guard, receiver_timeout) ==
                                                   std::cv_status::no_timeout
-                                            : receive_input(guard, {});
-    if (!has_progress && !held_locks_.empty() && read_clock() >= promise_end_) {
+                                            : receive_input(guard, deadline);
+    if (!has_progress && !awaits_backlog && !held_locks_.empty() && read_clock() >= promise_end_) {
       record_failure({FENCEVOL_ERROR_CONNECTION,
                       "the host did not renew its promise; it is paused or has no lease"});
     }

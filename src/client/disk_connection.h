@@ -90,6 +90,7 @@ class DiskConnection {
   ReplyReader replies_;
   std::set<uint64_t> held_locks_;
   TimePoint promise_end_;
+  TimePoint backlog_deadline_;      // Until then, an ended promise is not yet a loss.
   std::optional<Failure> failure_;  // Permanent.
   std::thread watch_thread_;
 };

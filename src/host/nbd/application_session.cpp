@@ -178,9 +178,12 @@ void ApplicationSession::renew_promise() {
     longest_renewal_ = std::max(longest_renewal_.value_or(0s), remaining);
   }
   const uint64_t promise = make_promise();
-  // The bound applies to a client that has stopped reading.
-  if (promise_end_ > previous_end && socket_.get_queued_bytes() < limits_.connection_memory) {
+  // A client that has read nothing since the last promise gets no further one.
+  const bool is_unread =
+      socket_.has_queued_output() && socket_.get_queued_bytes() == promise_queue_size_;
+  if (promise_end_ > previous_end && !is_unread) {
     send_promise_chunk(socket_, promise);
+    promise_queue_size_ = socket_.get_queued_bytes();
   }
   promise_timer_->start(limits_.promise_interval);
   if (const TimePoint now = recorder_.get_time(); now >= next_exit_check_time_) {

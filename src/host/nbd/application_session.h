@@ -70,6 +70,7 @@ class ApplicationSession {
   uint64_t next_operation_number_ = 0;
   std::optional<Duration> longest_renewal_;  // The time that a just renewed lease had left.
   TimePoint promise_end_;
+  size_t promise_queue_size_ = 0;  // The queued output after the last promise.
   TimePoint next_exit_check_time_;
   std::unique_ptr<Timer> promise_timer_;
 };

@@ -46,10 +46,17 @@ void AdvisoryMaster::record_probe_answer(HostId host, uint64_t id) {
 
 void AdvisoryMaster::cancel_requests(HostId host) {
   std::erase_if(probes_, [host](const auto& entry) { return entry.second.host == host; });
-  remove_locks(host, [](Entry& entry) {
+  std::map<uint64_t, uint64_t> numbers;
+  remove_locks(host, [&](Entry& entry) {
     entry.needs_reclaim = true;
+    if (!entry.is_granted) {
+      numbers[entry.request.id] = numbers_.at({host, entry.request.id});
+    }
     return !entry.is_granted;
   });
+  if (!numbers.empty()) {
+    cancelled_numbers_[host] = std::move(numbers);
+  }
 }
 
 void AdvisoryMaster::reclaim_locks(HostId host, const std::vector<AdvisoryRequest>& locks) {
@@ -70,6 +77,7 @@ void AdvisoryMaster::finish_reclaim(HostId host) {
 }
 
 void AdvisoryMaster::drop_host(HostId host) {
+  cancelled_numbers_.erase(host);
   remove_locks(host, [](const Entry&) { return true; });
   for (auto& [id, pending] : probes_) {
     pending.awaited_hosts.erase(host);
@@ -144,7 +152,8 @@ void AdvisoryMaster::serve_waiters() {
 }
 
 std::optional<uint64_t> AdvisoryMaster::insert_entry(const Entry& entry) {
-  const uint64_t number = next_number_++;
+  const auto cancelled = cancelled_numbers_[entry.host].extract(entry.request.id);
+  const uint64_t number = cancelled ? cancelled.mapped() : next_number_++;
   if (!numbers_.try_emplace({entry.host, entry.request.id}, number).second) {
     return std::nullopt;
   }

@@ -81,6 +81,8 @@ class AdvisoryMaster {
   std::map<AdvisoryResource, Resource> resources_;
   std::map<uint64_t, Entry> entries_;  // By number, which is the order of arrival.
   std::map<LockKey, uint64_t> numbers_;
+  // By request id: the numbers of the waiters of an ended session, which their resends get again.
+  std::map<HostId, std::map<uint64_t, uint64_t>> cancelled_numbers_;
   uint64_t next_number_ = 0;
   std::map<uint64_t, PendingProbe> probes_;
   uint64_t next_probe_id_ = 1;

@@ -52,6 +52,19 @@ TEST_F(AdvisoryMasterTest, DoesNotLetReadersStarveAWriter) {
   EXPECT_FALSE(sender.has_message(host_c));
 }
 
+TEST_F(AdvisoryMasterTest, KeepsTheOrderOfAWaiterThatReconnects) {
+  EXPECT_EQ(request_lock(host_a, 0, 10, LockMode::exclusive), true);
+  EXPECT_EQ(request_lock(host_b, 0, 10, LockMode::exclusive), std::nullopt);
+  EXPECT_EQ(request_lock(host_c, 0, 10, LockMode::exclusive), std::nullopt);
+  master.cancel_requests(host_b);
+  master.finish_reclaim(host_b);
+  master.request_lock(host_b, {2, {resource, 0, 10, LockMode::exclusive}, true});
+  master.release_lock(host_a, 1);
+  simulator.run_for(1ms);
+  EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_b));
+  EXPECT_FALSE(sender.has_message(host_c));
+}
+
 TEST_F(AdvisoryMasterTest, KeepsAReclaimedLockAndDropsAFencedHostsLock) {
   EXPECT_EQ(request_lock(host_a, 0, 10, LockMode::exclusive), true);
   EXPECT_EQ(request_lock(host_b, 0, 10, LockMode::exclusive), std::nullopt);

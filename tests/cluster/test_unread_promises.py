@@ -1,0 +1,88 @@
+"""A lock's holder that reads nothing for longer than its socket can hold the promises."""
+
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import sys
+import termios
+import time
+
+import pytest
+
+from clients import REPLY_ACK, RawClient
+from harness import REPOSITORY, wait_until
+
+OPTION_STRUCTURED_REPLY = 8
+OPTION_APPLICATIONS = 0x46560001
+COMMAND_LOCK = 0x4600
+CHUNK = struct.Struct(">20xQ")
+LEASE_TIMEOUT = 4
+
+HOLDER = """
+import sys
+from pathlib import Path
+from harness import Node
+from library import Disk
+disks = [Disk(Node(Path(sys.argv[1]), "host-0"), sys.argv[2]) for _ in range(32)]
+for index, disk in enumerate(disks):
+    disk.acquire_lock(1 + index, 1)
+print(flush=True)
+sys.stdin.read()
+for disk in disks:
+    disk.check_locks()
+"""
+
+
+@pytest.fixture
+def cluster(unstarted_cluster):
+    settings = ["heartbeat_interval=10ms", f"lease_timeout={LEASE_TIMEOUT}s"]
+    unstarted_cluster.start_cluster(host_count=1, settings=settings)
+    return unstarted_cluster
+
+
+def hold_lock_until_socket_is_full(client, disk):
+    """Returns the number of chunks in the socket."""
+    assert client.run_option(OPTION_STRUCTURED_REPLY, b"")[0] == REPLY_ACK
+    assert client.run_option(OPTION_APPLICATIONS, struct.pack(">I", 1))[0] == REPLY_ACK
+    assert client.open_export(disk)[0] == REPLY_ACK
+    client.send_request(COMMAND_LOCK, 0, 8, struct.pack(">Q", 1))
+
+    def get_input_size():
+        return struct.unpack("i", fcntl.ioctl(client.socket, termios.FIONREAD, bytes(4)))[0]
+
+    def get_final_input_size():
+        size = get_input_size()
+        time.sleep(LEASE_TIMEOUT)
+        return size if size == get_input_size() else None
+
+    return wait_until(get_final_input_size, "the socket is full") // CHUNK.size
+
+
+def test_host_queues_no_promise_behind_an_unread_one(cluster):
+    with RawClient(cluster.hosts[0]) as client:
+        socket_chunk_count = hold_lock_until_socket_is_full(client, cluster.create_disk())
+        # A promise that is made from now on ends later.
+        limit = time.clock_gettime(time.CLOCK_BOOTTIME) + LEASE_TIMEOUT / 2
+        old_chunk_count = 0
+        while CHUNK.unpack(client.receive_bytes(CHUNK.size))[0] / 1e9 < limit:
+            old_chunk_count += 1
+        assert socket_chunk_count <= old_chunk_count < socket_chunk_count + 50
+
+
+def test_paused_holder_keeps_its_locks(cluster):
+    disk = cluster.create_disk(is_shared=True)
+    command = [sys.executable, "-c", HOLDER, cluster.directory, disk]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests/cluster")}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, env=environment, **pipes) as holder:
+        assert holder.stdout.readline()
+        holder.send_signal(signal.SIGSTOP)
+        try:
+            with RawClient(cluster.hosts[0]) as client:
+                hold_lock_until_socket_is_full(client, disk)
+            time.sleep(2)  # The last promise in the socket has then ended long ago.
+        finally:
+            holder.send_signal(signal.SIGCONT)
+    assert holder.returncode == 0
