@@ -5,6 +5,7 @@
 - **Found by** the hosts tester, a model. It is a regression from the fix of K12.
 - **Symptom.** An open took 4 to 41 s while another client of the exited holder's host zeroed many GiB. Nobody was fenced.
 - **Cause.** An open waits for the close of exited clients. A holder's close waits for the started writes of the disk on its host, before it releases the locks.
+  Since K214 it also waits for those of ending connections on other disks.
 - **Options.** Both were judged by reading; neither was built.
   - Answer the probe after the holder's own flush. Then a process that opens the disk after the holder's exit can find its lock still taken, whenever another client of that host
     is writing. That false `BUSY` needs less than the stall does. A process that closes and reopens would also keep its old state as a client.

@@ -9,6 +9,8 @@
   can have nothing to lose: it commits each write of such a process before the reply. That applies to every process that was forked without an exec, except QEMU's programs
   and `fio`, and to a list of names. New processes are still served at once. The machine had no NBD driver, so the test uses a process that only has the name `nbd-client`.
 - **Rejected.** Failing a flush on a connection without a write of its own. A guest's next request is as likely a write, and its next flush would then succeed.
+- **Tried.** Write-through for every program that the host does not know. It was built and run on 77 cluster tests: 74 passed, and three had not ended after 150 s, for a reason that was not
+  examined. It was not kept. It would make every write of every application wait for a commit, would leave the tests' own clients without unflushed writes, and would still not cover a QEMU on another host's socket.
 - **Not fixed.** Another host's socket; an unknown proxy that executes a program for each connection. Behind
   other proxies an old VM also counts as a new client, so its first write can take the disk from its successor. A fix needs a session identifier from the launcher, for example in the export name.
 - **Cost.** After a fence or crash, socat must be restarted before it can open that disk again. Each write of a write-through client takes as long as one with FUA.

@@ -4,6 +4,8 @@
 - **Symptom.** 2,048 opens of one disk stalled other clients for 7 to 11 s. 4,000 concurrent lists took up to 827 MiB. A list failed during others' writes.
 - **Cause.** Each open polled every connection of the disk. Each list ran its own scan of the catalog, and failed instead of waiting for its output to drain.
 - **Fix.** The probes of one batch of events share a scan of the connections. Lists share one scan of the catalog at a time, and are sent in parts of 4 KiB.
-- **Not fixed.** Unread replies still lower the throughput of other clients, and `check` of many large thin disks still stalls its host.
+- **Unread replies.** One process could take all 16 MiB of the host's request buffers, so that the reads of the others were split into parts of 16 KiB. Up to 16 MiB of other
+  processes' buffers no longer count against a process. That costs up to 16 MiB more for each host. The test is `LimitsTest.UnreadRepliesOfOneProcessDoNotSplitTheReadsOfAnother`.
+- **Not fixed.** Two or more such processes still lower the throughput of other clients, and `check` of many large thin disks still stalls its host.
 - **Cost.** An open takes one more turn of the event loop. A client that reads its list slowly keeps that scan's result in memory, until the handshake's timeout.
 - **Tests.** `OpenBurst.AsksNoConnectionOnceForEachOpen`; `HandshakeTest.ListsMoreExportsThanAConnectionHasMemoryFor` and `ConcurrentListsShareAScan`.

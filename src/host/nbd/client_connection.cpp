@@ -24,7 +24,8 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
       remaining_close_time_(server.limits.close_timeout),
       progress_timer_(server.loop.create_timer([this] { make_progress(); })),
       timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
-      socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage),
+      socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage,
+              server.process_memory_usage[client_pid_]),
       recorder_(server.loop, server.traffic),
       session_(*server.registry, *server.committer, recorder_, client,
                [this] { return check_client_closed(); }) {

@@ -2,6 +2,7 @@
 // the started requests, closes the disk and sends the remaining replies, in this order.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -29,6 +30,7 @@ struct ServerState {
   TrafficTable traffic;
   std::unique_ptr<PendingReconnects> pending_reconnects;
   std::optional<Error> refusal;
+  std::map<uint32_t, size_t> process_memory_usage;  // By pid, while it has a connection.
 };
 
 using LockHolders = std::set<ProcessIdentity>;

@@ -5,8 +5,12 @@
 
 namespace fencevol::nbd {
 
-ClientSocket::ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage)
-    : stream_(std::move(stream)), limits_(limits), host_usage_(host_usage) {}
+ClientSocket::ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage,
+                           size_t& process_usage)
+    : stream_(std::move(stream)),
+      limits_(limits),
+      host_usage_(host_usage),
+      process_usage_(process_usage) {}
 
 ClientSocket::~ClientSocket() {
   release_memory(usage_);

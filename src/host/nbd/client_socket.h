@@ -1,6 +1,7 @@
 // One client's stream, and the accounting of the memory that the client makes the host use.
 #pragma once
 
+#include <algorithm>
 #include <initializer_list>
 #include <memory>
 
@@ -13,8 +14,10 @@ namespace fencevol::nbd {
 // It therefore never waits for another connection.
 class ClientSocket {
  public:
-  // `host_usage` is the sum of the memory charged by all of the host's sockets.
-  ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage);
+  // `host_usage` is the sum of the memory charged by all of the host's sockets, and `process_usage`
+  // that of the sockets of the client's process.
+  ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage,
+               size_t& process_usage);
   ClientSocket(const ClientSocket&) = delete;
   ClientSocket& operator=(const ClientSocket&) = delete;
   ~ClientSocket();
@@ -35,27 +38,35 @@ class ClientSocket {
   // True if the connection holds no memory, whatever `size` is.
   bool can_charge(size_t size);
   // Whether `size` more bytes would exceed Limits::host_memory.
-  bool exceeds_host_memory(size_t size) const { return host_usage_ + size > limits_.host_memory; }
+  bool exceeds_host_memory(size_t size) const {
+    return get_counted_usage() + size > limits_.host_memory;
+  }
   bool exceeds_reserve_memory(size_t size) const {
-    return host_usage_ + size > limits_.host_memory + limits_.reserve_memory;
+    return get_counted_usage() + size > limits_.host_memory + limits_.reserve_memory;
   }
 
   void charge_memory(size_t size) {
     usage_ += size;
     host_usage_ += size;
+    process_usage_ += size;
   }
 
   void release_memory(size_t size) {
     usage_ -= size;
     host_usage_ -= size;
+    process_usage_ -= size;
   }
 
  private:
   bool is_within_limits(size_t size) const;
+  size_t get_counted_usage() const {
+    return host_usage_ - std::min(host_usage_ - process_usage_, limits_.isolation_memory);
+  }
 
   std::unique_ptr<Stream> stream_;
   const Limits& limits_;
   size_t& host_usage_;
+  size_t& process_usage_;
   size_t usage_ = 0;
   size_t output_usage_ = 0;  // The part of usage_ that is output; at least the queued bytes.
   bool is_input_paused_ = false;

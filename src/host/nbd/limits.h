@@ -22,6 +22,8 @@ struct Limits {
   size_t connection_memory = 4 * mebibyte;
   size_t host_memory = 16 * mebibyte;
   size_t reserve_memory = 2 * mebibyte;
+  // This much of other processes' memory does not count, so one of them cannot slow the rest.
+  size_t isolation_memory = 16 * mebibyte;
   // No read starts while this much output is unsent. More would only lengthen the queue, and its
   // buffers would cost page faults (journal/nbd-memory.md).
   size_t output_backlog = mebibyte;

@@ -141,6 +141,7 @@ void Server::remove_connection(uint64_t id, uint32_t pid) {
   connections_.erase(id);
   if (--connection_counts_[pid] == 0) {
     connection_counts_.erase(pid);
+    state_.process_memory_usage.erase(pid);
   }
   finish_shutdown_if_idle();
 }

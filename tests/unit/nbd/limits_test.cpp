@@ -164,5 +164,32 @@ TEST_F(LimitsTest, StalledClientsDoNotBlockAShutdown) {
   EXPECT_LT(simulator.get_time() - start_time, limits.close_timeout + 1s);
 }
 
+TEST_F(LimitsTest, UnreadRepliesOfOneProcessDoNotSplitTheReadsOfAnother) {
+  const auto stall_process = [this] {
+    SimulatedProcess& process = start_client_process();
+    for (int index = 0; index < 32; ++index) {
+      TestClient& client = connect_client(process);
+      ASSERT_EQ(client.open_export("disk").type, reply_ack);
+      client.get_stream().pause_input();
+      client.send_read(0, 16 * mebibyte);
+    }
+    simulator.run_for(1s);
+  };
+  stall_process();
+  ASSERT_GT(get_server().get_memory_usage(), limits.host_memory - mebibyte);
+  TestClient& client = open_client();
+  const size_t initial_usage = get_server().get_memory_usage();
+  get_manager().hold_operations();
+  client.send_read(0, mebibyte);
+  simulator.run_for(1s);
+  EXPECT_GE(get_server().get_memory_usage(), initial_usage + mebibyte);
+  get_manager().release_operations();
+  for (int index = 0; index < 3; ++index) {
+    stall_process();
+  }
+  EXPECT_LE(get_server().get_memory_usage(),
+            limits.host_memory + limits.isolation_memory + limits.reserve_memory + mebibyte);
+}
+
 }  // namespace
 }  // namespace fencevol::nbd

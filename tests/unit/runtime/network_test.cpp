@@ -156,6 +156,7 @@ TEST_F(NetworkTest, StalledThreadNeitherAccumulatesHandshakesNorBlocksAnotherCha
   });
   wait_until([&] { return is_stalled.load(); });
   std::vector<FileDescriptor> sockets;
+  sockets.reserve(100);
   for (int index = 0; index < 100; ++index) {
     sockets.push_back(connect_raw(encode(Preamble{.channel = 2})));
   }
