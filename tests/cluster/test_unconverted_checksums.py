@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from clients import run_qemu_io
 from store_files import get_store_path, stop_second_target
 from test_upgrade import install_fixture
@@ -10,6 +12,7 @@ INTACT_BLOCK = b"\x02" * 4096
 DAMAGED_BLOCK = INTACT_BLOCK[:-1] + b"\x03"
 
 
+@pytest.mark.usefixtures("fixed_addresses")
 def test_resync_keeps_the_peers_copy_of_an_unconverted_block(unstarted_cluster):
     cluster = unstarted_cluster
     install_fixture(cluster, "3321fdc")

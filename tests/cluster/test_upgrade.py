@@ -10,6 +10,8 @@ import pytest
 from clients import run_qemu_io
 from harness import wait_until
 
+pytestmark = pytest.mark.usefixtures("fixed_addresses")
+
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 
 

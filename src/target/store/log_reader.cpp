@@ -595,10 +595,18 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
         [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
     buffer = std::move(result.buffer);
     for (uint32_t index = 0; index < block_count; index += header_copy_count) {
-      if (result.is_unreadable(index) && result.is_unreadable(index + 1)) {
+      const auto is_bad = [&](uint32_t copy) {
+        return result.is_unreadable(copy) ||
+               has_damaged_batch_header(get_blocks(buffer, copy, 1), superblock.nonce);
+      };
+      if (is_bad(index) && is_bad(index + 1)) {
+        const SegmentIndex segment = first + index / header_copy_count;
         for (LogSegments& group : groups) {
-          group.unreadable_segments.push_back(first + index / header_copy_count);
-          group.read_status = file.make_read_error();
+          group.unreadable_segments.push_back(segment);
+          group.read_status =
+              file.get_unreadable_block_count() > 0
+                  ? file.make_read_error()
+                  : make_error(ErrorCode::stale, "both headers of segment {} are damaged", segment);
         }
       }
     }

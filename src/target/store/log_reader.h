@@ -12,7 +12,7 @@ struct LogSegments {
   // The segments that a batch of one group starts, by the batch's sequence number. Includes stale
   // segments, whose sequence numbers precede the checkpoint's.
   std::map<uint64_t, SegmentIndex> by_sequence;
-  // The segments whose two headers are both unreadable, so they may be missing above.
+  // The segments whose two headers are both unreadable or damaged, so they may be missing above.
   std::vector<SegmentIndex> unreadable_segments;
   Status read_status;  // An error if there is such a segment.
 };

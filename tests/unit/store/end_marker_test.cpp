@@ -105,6 +105,21 @@ TEST_F(EndMarkerTest, ErasedHeadersOfTheLastSegmentAreRestored) {
   }
 }
 
+TEST_F(EndMarkerTest, MisreadHeadersOfTheLastSegmentDoNotCutTheLog) {
+  const Location marker = write_batch(50) + 51;
+  const Location header = write_batch(20);
+  kill_process();
+  const auto flip_bits = [&](std::initializer_list<Location> locations) {
+    for (const Location location : locations) {
+      get_file().flip_bit(uint64_t{location} * block_size + 20, 0);
+    }
+  };
+  flip_bits({marker, header - 1, header});
+  EXPECT_FALSE(open());
+  flip_bits({marker});
+  expect_whole_log();
+}
+
 TEST_F(EndMarkerTest, ErasedLastBatchIsReported) {
   write_batch();
   const Location header = write_batch();
