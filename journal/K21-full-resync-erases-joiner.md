@@ -22,6 +22,7 @@ Two windows remained after those fixes, and are closed too.
 | After an override, a data shard was still cleared before its copy | The joiner drops only its log (`ShardStore::drop_history`). The source compares the lists of mapped blocks, and then overwrites the rest. The kept blocks are dated to LSN 1, because an LSN of the discarded log would look like an unfinished resync for as long as it is ahead of the new log |
 | A crash while the metadata was written from memory left none | The new copy is saved in `data_directory` first, and a start completes the replacement (`staging_file.h`) |
 
+Before it drops its log, the joiner commits the records that both logs share. Its commit mark lags, so they can be saved writes.
 The discard of a stamp block now also drops the extents whose stamps it changes, as a new stamp block does.
 
 **Cost.** A full copy after an override reads the shard twice. The third case needs memory for the metadata shard, about four times while it is written, and that much once in `data_directory`; without that space the pair stays degraded. The protocol between the targets changes, and store format 3 has a new log entry and checkpoint operation.

@@ -152,8 +152,8 @@ MUTATIONS = (
     Mutation(
         "I23-resync-drops-usable-copy",
         "src/target/replication/backup_link.cpp",
-        "if (base_lsn < status.committed_lsn ||",
-        "if (base_lsn != 0 ||",
+        "std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));",
+        "0;",
         ("I23",),
     ),
     Mutation(

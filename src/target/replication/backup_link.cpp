@@ -274,7 +274,8 @@ void BackupLink::begin_resync(const ReplicaStatus& status) {
   }
   const Lsn common_lsn =
       find_common_lsn(core_.store.get_committed_state(), status.epoch_starts, status.position);
-  Lsn base_lsn = std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));
+  const Lsn kept_lsn = std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));
+  Lsn base_lsn = kept_lsn;
   if (base_lsn < status.committed_lsn || status.resync_cursor || status.needs_full_copy ||
       get_position_at(core_.store.get_committed_state(), common_lsn).epoch <
           core_.get_entry().override_epoch) {
@@ -293,9 +294,10 @@ void BackupLink::begin_resync(const ReplicaStatus& status) {
                                  get_committed_lsn(), format_position(status.position)));
   // I15: a full copy of the metadata is staged from empty, so it lacks no discard.
   const bool begins_empty = base_lsn == 0 && core_.shard == metadata_shard;
-  start_copy(BeginResync{base_lsn}, {.base_lsn = base_lsn,
-                                     .discard_lsn = begins_empty ? get_committed_lsn() : base_lsn,
-                                     .stamp_lsn = base_lsn});
+  start_copy(BeginResync{base_lsn, kept_lsn},
+             {.base_lsn = base_lsn,
+              .discard_lsn = begins_empty ? get_committed_lsn() : base_lsn,
+              .stamp_lsn = base_lsn});
 }
 
 // The peer may have the only intact copy of a block.

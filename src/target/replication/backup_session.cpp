@@ -106,7 +106,7 @@ void BackupSession::apply_request(const PeerRequest& request) {
   } else if (std::holds_alternative<ResumeStreaming>(request) && state_ == State::greeted) {
     status = resume_streaming();
   } else if (resync && state_ == State::greeted) {
-    status = begin_resync(resync->base_lsn);
+    status = begin_resync(*resync);
   } else if (std::holds_alternative<ContinueResync>(request) && state_ == State::greeted &&
              core_.get_resync_cursor()) {
     status = continue_resync();
@@ -156,7 +156,8 @@ Status BackupSession::check_is_out_of_sync() const {
 }
 
 // I14: a backup truncates only here, to the last record that it shares with the primary.
-Status BackupSession::begin_resync(Lsn base_lsn) {
+Status BackupSession::begin_resync(const BeginResync& order) {
+  const Lsn base_lsn = order.base_lsn;
   if (Status status = check_is_out_of_sync(); !status) {
     return status;
   }
@@ -174,10 +175,12 @@ Status BackupSession::begin_resync(Lsn base_lsn) {
   core_.resync_copied_bytes = 0;
   core_.resync_start_time = core_.get_time();
   core_.schedule_update();
-  if (base_lsn > committed_lsn) {
-    store_.commit(base_lsn);
+  // The commit mark lags, so the tail can hold saved writes also without a base.
+  const Lsn kept_lsn =
+      std::max({base_lsn, committed_lsn, std::min(order.common_lsn, store_.get_durable_lsn())});
+  if (kept_lsn > committed_lsn) {
+    store_.commit(kept_lsn);
   }
-  const Lsn kept_lsn = std::max(base_lsn, committed_lsn);
   if (kept_lsn < last_lsn) {
     increment_counter<"replication.tail_truncated">();
     core_.record_event(

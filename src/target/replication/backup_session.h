@@ -44,7 +44,7 @@ class BackupSession {
   Task<> probe_primary();
   void apply_request(const PeerRequest& request);
   Status resume_streaming();
-  Status begin_resync(Lsn base_lsn);
+  Status begin_resync(const BeginResync& order);
   Status continue_resync();
   void save_cursor(const ResyncCursor& cursor);
   void list_blocks(ExtentIndex start);

@@ -52,6 +52,7 @@ struct ResumeStreaming {};
 // the copy replaces or discards them.
 struct BeginResync {
   Lsn base_lsn = 0;
+  Lsn common_lsn = 0;  // At least `base_lsn`. The receiver first commits its records up to it.
 };
 
 // Instead of BeginResync. The copy continues from ReplicaStatus::resync_cursor.

@@ -173,6 +173,22 @@ TEST_F(ResyncAfterOverride, JoinerKeepsNoBlockAndNoLsnOfTheDiscardedLog) {
   cluster_.verify_blocks();
 }
 
+TEST_F(ResyncSafety, FullCopyKeepsTheJoinersSavedWritesWithoutACommitMark) {
+  constexpr uint64_t block_count = 4 * blocks_per_extent;
+  write_blocks(cluster_, 0, block_count);
+  cluster_.get_machine(0).cut_power();
+  cluster_.get_machine(1).cut_power();
+  cluster_.start_target(1);
+  cluster_.run_for(2s);
+  cluster_.force_primary(1);
+  get_link().bytes_per_second = mebibyte;
+  cluster_.start_target(0);
+  ASSERT_TRUE(cluster_.wait_until([&] { return get_report(0).resync_copied_bytes > mebibyte; }));
+  EXPECT_EQ(get_report(0).live_bytes, block_count * block_size);
+  get_link() = {};
+  cluster_.verify_replicas();
+}
+
 TEST_F(ResyncSafety, KeepsItsProgressWhenTheJoinerPauses) {
   expect_progress_despite([&] {
     cluster_.get_process(0).pause_process();
