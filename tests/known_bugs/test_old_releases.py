@@ -1,49 +1,33 @@
-"""Data of release 0.1.0 lacks what later guards rely on.
+"""Data of release 0.1.0 lacks what later guards rely on."""
 
-A fixture has fixed addresses, so each test runs in the network namespace of a packet filter.
-"""
+import contextlib
 
-from clients import open_disk, read_range
-from harness import KIB, MIB, wait_until
+import nbd
+
+from clients import open_disk
+from harness import MIB
 from known_bug import expect_bug, report_bug_if
-from network import Network
 from packet_filter import create_packet_filter
-from proxy import Conditions
-from test_force import force_target
+from store_damage import corrupt_blocks
 from test_upgrade import install_fixture
 
-DELETED_PATTERN = 9
+SECOND_PATTERN = 9
 
 
-@expect_bug("K34", is_deterministic=False)
-def test_forced_copy_from_before_the_upgrade_shows_no_deleted_disk(unstarted_cluster):
-    """target-1 is forced after it has copied the metadata, but not the data."""
+@expect_bug("K34", is_deterministic=True)
+def test_lost_journal_of_release_0_1_0_shows_no_other_disk(unstarted_cluster):
     cluster = unstarted_cluster
-    with create_packet_filter(mtu=65535):
-        install_fixture(cluster, "0.1.0-reused")
-        host, (source, joiner) = cluster.hosts[0], cluster.targets
-        network = Network([(source.name, joiner.name)], cluster.config_path)
-        try:
-            network.set_conditions(Conditions(bytes_per_second=1024 * KIB))
-            port = network.settings[0].partition("=")[2]
-            entry = f'name = "{source.name}"\n'
-            cluster.replace_config_text(entry, f'{entry}peer_address.{joiner.name} = "{port}"\n')
-            for node in cluster.monitors + cluster.targets:
-                node.start_process()
-
-            def has_metadata():
-                shards = cluster.get_status()["shards"]
-                return shards and joiner.name in shards[0]["in_sync"]
-
-            wait_until(has_metadata, "target-1 has the metadata shard")
-            source.kill_process()
-        finally:
-            network.stop_proxies()
-        force_target(cluster, joiner)
-        host.start_process()
-        with open_disk(host, "first") as handle:
-            byte_count = read_range(handle, 0, 16 * MIB).count(DELETED_PATTERN)
-    report_bug_if(byte_count, f"the disk shows {byte_count} bytes of the deleted one")
+    install_fixture(cluster, "0.1.0-trimmed")
+    corrupt_blocks(cluster.targets, lambda block: block.startswith(b"FVOLJRNL", 4))
+    for node in cluster.nodes:
+        node.start_process()
+    cluster.wait_for_health("redundant")
+    cluster.run_cli("check", "--repair")
+    with open_disk(cluster.hosts[0], "first") as handle:
+        for offset in range(0, 8 * MIB, MIB):
+            with contextlib.suppress(nbd.Error):
+                value = handle.pread(1, offset)[0]
+                report_bug_if(value == SECOND_PATTERN, f"offset={offset} shows the second disk")
 
 
 @expect_bug("K225", is_deterministic=True)

@@ -269,7 +269,7 @@ void BackupLink::begin_resync(const ReplicaStatus& status) {
         "resync", peer_,
         fmt::format("from LSN {} to {}; it continues the copy of {}", cursor->base_lsn,
                     get_committed_lsn(), format_position(cursor->position)));
-    start_copy(ContinueResync{}, *cursor);
+    start_copy(ContinueResync{}, status, *cursor);
     return;
   }
   const Lsn common_lsn =
@@ -294,7 +294,7 @@ void BackupLink::begin_resync(const ReplicaStatus& status) {
                                  get_committed_lsn(), format_position(status.position)));
   // I15: a full copy of the metadata is staged from empty, so it lacks no discard.
   const bool begins_empty = base_lsn == 0 && core_.shard == metadata_shard;
-  start_copy(BeginResync{base_lsn, kept_lsn},
+  start_copy(BeginResync{base_lsn, kept_lsn}, status,
              {.base_lsn = base_lsn,
               .discard_lsn = begins_empty ? get_committed_lsn() : base_lsn,
               .stamp_lsn = base_lsn});
@@ -308,15 +308,19 @@ Task<> BackupLink::verify_own_copy(Lsn common_lsn) {
   verification_ = Verification::complete;
 }
 
-void BackupLink::start_copy(const PeerRequest& order, ResyncCursor cursor) {
+void BackupLink::start_copy(const PeerRequest& order, const ReplicaStatus& status,
+                            ResyncCursor cursor) {
   state_ = State::copying;
   verification_ = Verification::none;
   acknowledged_lsn_ = 0;
   acknowledged_progress_ = {};
   last_progress_ = last_contact_;
   connection_->send(order);
+  // Only a host reuses extents.
+  const bool is_unstamped = status.may_lack_stamps && !core_.view->hosts.empty();
   resync_ = std::make_unique<ResyncSource>(
       core_, repairer_, limiter_.emplace(core_), std::move(cursor),
+      is_unstamped ? std::optional(peer_) : std::nullopt,
       std::holds_alternative<ContinueResync>(order),
       [this](const PeerRequest& request) { connection_->send(request); });
   send_keepalive();

@@ -80,7 +80,7 @@ class BackupLink {
   void begin_resync(const ReplicaStatus& status);
   bool can_continue(const ResyncCursor& cursor) const;
   Task<> verify_own_copy(Lsn common_lsn);
-  void start_copy(const PeerRequest& order, ResyncCursor cursor);
+  void start_copy(const PeerRequest& order, const ReplicaStatus& status, ResyncCursor cursor);
   void start_streaming(Lsn peer_lsn);
   void send_keepalive();
   bool is_peer_stalled() const;

@@ -132,6 +132,7 @@ struct ReplicaStatus {
   Lsn committed_lsn = 0;
   std::optional<ResyncCursor> resync_cursor;
   bool needs_full_copy = false;  // See StagedCopy.
+  bool may_lack_stamps = false;  // The log may end before the upgrade from release 0.1.0.
   uint64_t data_capacity = 0;    // See ShardStore.
   DiskSpeed disk_speed;
 };

@@ -83,6 +83,8 @@ ReplicaStatus ReplicaCore::make_status() const {
           .committed_lsn = store.get_committed_state().position.lsn,
           .resync_cursor = get_resync_cursor(),
           .needs_full_copy = must_stage_in_memory,
+          // The release that added the stamps also added the record of the quota.
+          .may_lack_stamps = state.position.lsn != 0 && state.quota.reserved_count == 0,
           .data_capacity = store.get_data_capacity(),
           .disk_speed = disk_speed.get_speed()};
 }

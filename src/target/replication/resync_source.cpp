@@ -40,18 +40,24 @@ Bytes select_blocks(const BlockData& contents, const BlockMask& selection) {
 }  // namespace
 
 ResyncSource::ResyncSource(ReplicaCore& core, BlockRepairer& repairer, BacklogLimiter& limiter,
-                           ResyncCursor cursor, bool is_continued,
-                           Callback<const PeerRequest&> send_request)
+                           ResyncCursor cursor, std::optional<TargetId> unstamped_joiner,
+                           bool is_continued, Callback<const PeerRequest&> send_request)
     : core_(core),
       repairer_(repairer),
       limiter_(limiter),
       send_request_(std::move(send_request)),
       cursor_(std::move(cursor)),
+      unstamped_joiner_(unstamped_joiner),
       is_continued_(is_continued),
       copy_timer_(core.context.loop.create_timer([this] { continue_copy(); })) {
   start_pass(cursor_.discard_lsn < get_committed_lsn() ? Pass::discards : Pass::stamps);
   save_cursor();  // It replaces a cursor that this session does not continue.
   copy_timer_->start({});
+  core_.conditions.unprepared.set_membership(core_.shard, unstamped_joiner_.has_value());
+}
+
+ResyncSource::~ResyncSource() {
+  core_.conditions.unprepared.set_membership(core_.shard, true);
 }
 
 bool ResyncSource::has_untracked_discards() const {
@@ -188,7 +194,8 @@ void ResyncSource::continue_copy() {
         return;
       }
       break;
-    } else if (!is_pass_complete()) {
+    } else if (!is_pass_complete() ||
+               (pass_ == Pass::stamps && unreadable_blocks_.empty() && !try_finish_stamp_pass())) {
       return;
     } else if (is_complete()) {
       core_.schedule_update();
@@ -198,6 +205,29 @@ void ResyncSource::continue_copy() {
     }
   }
   copy_timer_->start(yield_delay);
+}
+
+bool ResyncSource::try_finish_stamp_pass() {
+  if (!unstamped_joiner_) {
+    return true;
+  }
+  const auto is_joiner_in_sync = [this](ShardId shard) {
+    return core_.view->get_shard(shard).is_in_sync(*unstamped_joiner_);
+  };
+  ShardSet& unprepared = core_.conditions.unprepared;
+  bool may_finish = true;
+  if (core_.shard != metadata_shard) {
+    unprepared.set_membership(core_.shard, durable_.copied_bytes != sent_.copied_bytes);
+    may_finish = is_joiner_in_sync(metadata_shard);
+  } else {
+    for (uint32_t index = 1; index < core_.view->shards.size(); ++index) {
+      may_finish &= is_joiner_in_sync(ShardId{index}) || !unprepared.contains(ShardId{index});
+    }
+  }
+  if (!may_finish) {
+    limiter_.set_lagging(false);  // The shard that this one waits for may need the turn.
+  }
+  return may_finish;
 }
 
 void ResyncSource::finish_pass() {
@@ -287,9 +317,12 @@ void ResyncSource::take_scanned_extent() {
   if (!is_comparing_lists_) {
     mask = core_.store.get_changed_blocks(extent, cursor_.discard_lsn);
   }
-  if (!mapped.contains(mask)) {
-    send_blocks({.blocks = {extent, mask - mapped}, .source_lsn = get_committed_lsn()},
-                sent_.copied_bytes);
+  const bool may_be_reused =
+      unstamped_joiner_ && core_.shard != metadata_shard && !is_stamp_extent(extent) &&
+      core_.store.get_changed_blocks(extent, get_base_lsn(extent)).contains(mapped);
+  mask = may_be_reused ? BlockMask::make_full() : mask - mapped;
+  if (!mask.is_empty()) {
+    send_blocks({.blocks = {extent, mask}, .source_lsn = get_committed_lsn()}, sent_.copied_bytes);
   }
 }
 

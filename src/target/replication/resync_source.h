@@ -18,6 +18,10 @@
 // tracking of another process had called rewritten. So a continued copy also sends, of each changed
 // extent, the blocks that the joiner lacks.
 //
+// Release 0.1.0 reused extents without stamps, so order must replace them if the joiner's log ends
+// before the upgrade. Its data shards first drop every extent that was rewritten completely, then
+// it receives the metadata, and only then any data.
+//
 // A block that may still have a copy is never sent as lost: its read is repeated until it succeeds
 // or the block is overwritten, unless the operator gives it up. The other extents are copied
 // meanwhile.
@@ -35,8 +39,11 @@ namespace fencevol {
 class ResyncSource {
  public:
   // The joiner has what `cursor` states. `is_continued`: an earlier session has saved it.
+  // `unstamped_joiner` is set if it may lack stamps.
   ResyncSource(ReplicaCore& core, BlockRepairer& repairer, BacklogLimiter& limiter,
-               ResyncCursor cursor, bool is_continued, Callback<const PeerRequest&> send_request);
+               ResyncCursor cursor, std::optional<TargetId> unstamped_joiner, bool is_continued,
+               Callback<const PeerRequest&> send_request);
+  ~ResyncSource();
 
   // Call in log order, once the store has committed the record.
   void forward_record(const RecordHeader& header, ByteView data);
@@ -81,6 +88,8 @@ class ResyncSource {
   void continue_copy();
   bool is_window_open(const CopyPacer::Limits& limits) const;
   bool is_pass_complete() const;
+  // Also tells the metadata shard whether this one has dropped its rewritten extents.
+  bool try_finish_stamp_pass();
   void finish_pass();
   void scan_extents();
   void request_mapped_blocks();
@@ -102,6 +111,7 @@ class ResyncSource {
   BacklogLimiter& limiter_;
   Callback<const PeerRequest&> send_request_;
   ResyncCursor cursor_;  // At the start of the current passes.
+  std::optional<TargetId> unstamped_joiner_;
   const bool is_continued_;
   TimePoint save_time_ = core_.get_time();
   uint64_t saved_bytes_ = 0;  // get_sent_bytes() at that time.

@@ -34,6 +34,7 @@ struct ShardConditions {
   explicit ShardConditions(size_t shard_count)
       : stale(shard_count, true),
         lagging(shard_count, false),
+        unprepared(shard_count, true),
         live_block_counts(shard_count),
         unused_quotas(shard_count) {}
 
@@ -49,6 +50,9 @@ struct ShardConditions {
   ShardSet stale;
   // The sources of resyncs that take turns (backlog_limiter.h).
   ShardSet lagging;
+  // Every shard but those whose joiner is known to hold no unstamped data of a reused extent
+  // (resync_source.h).
+  ShardSet unprepared;
   std::vector<std::atomic<uint64_t>> live_block_counts;  // At each shard's last report.
   // Likewise: the quota beyond the live blocks, or 0 unless this target is in sync.
   std::vector<std::atomic<uint64_t>> unused_quotas;

@@ -1,0 +1,38 @@
+"""The resync of a target that fell behind under release 0.1.0, which had no stamps."""
+
+from clients import open_disk, read_range
+from harness import KIB, MIB, wait_until
+from network import Network
+from proxy import Conditions
+from test_force import force_target
+from test_upgrade import install_fixture
+
+DELETED_PATTERN = 9
+
+
+def test_forced_copy_from_before_the_upgrade_shows_no_deleted_disk(unstarted_cluster):
+    """target-1 is forced after it has copied the metadata, but not the data."""
+    cluster = unstarted_cluster
+    install_fixture(cluster, "0.1.0-reused")
+    host, (source, joiner) = cluster.hosts[0], cluster.targets
+    network = Network([(source.name, joiner.name)], cluster.config_path)
+    try:
+        network.set_conditions(Conditions(bytes_per_second=1024 * KIB))
+        port = network.settings[0].partition("=")[2]
+        entry = f'name = "{source.name}"\n'
+        cluster.replace_config_text(entry, f'{entry}peer_address.{joiner.name} = "{port}"\n')
+        for node in cluster.monitors + cluster.targets:
+            node.start_process()
+
+        def has_metadata():
+            shards = cluster.get_status()["shards"]
+            return shards and joiner.name in shards[0]["in_sync"]
+
+        wait_until(has_metadata, "target-1 has the metadata shard")
+        source.kill_process()
+    finally:
+        network.stop_proxies()
+    force_target(cluster, joiner)
+    host.start_process()
+    with open_disk(host, "first") as handle:
+        assert read_range(handle, 0, 16 * MIB).count(DELETED_PATTERN) == 0
