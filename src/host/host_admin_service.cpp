@@ -99,6 +99,16 @@ void HostAdminService::start_disk_request(HostAdminRequest request,
   const auto finish = [this, id](auto result) {
     finish_disk_request(id, make_response(std::move(result)));
   };
+  // A clean stop has closed the clients' connections, so it does not wait for a scan.
+  const Cancellation scan_cancellation{
+      [this, cancellation] { return is_stopping_ || cancellation.is_requested(); }};
+  const auto finish_scan = [this, finish](auto result) {
+    if (!result && is_stopping_ && result.error().code == ErrorCode::timeout) {
+      result = make_error(ErrorCode::unavailable, "{} stopped during the request; run it again",
+                          context_.node.name);
+    }
+    finish(std::move(result));
+  };
   std::visit(
       Overloaded{
           [&](CreateDisksRequest& create) {
@@ -119,11 +129,13 @@ void HostAdminService::start_disk_request(HostAdminRequest request,
           [&](SetDiskPolicyRequest& change) {
             disks_->set_policy(std::move(change.name), change.policy, finish, cancellation);
           },
-          [&](DescribeDiskRequest& query) { disks_->describe_disk(std::move(query.name), finish); },
+          [&](DescribeDiskRequest& query) {
+            disks_->describe_disk(std::move(query.name), finish_scan, scan_cancellation);
+          },
           [&](ListDisksRequest&) { disks_->list_disks(finish); },
-          [&](CheckMetadataRequest&) { disks_->check_metadata(finish, cancellation); },
+          [&](CheckMetadataRequest&) { disks_->check_metadata(finish_scan, scan_cancellation); },
           [&](RepairMetadataRequest& repair) {
-            disks_->repair_metadata(std::move(repair.options), finish);
+            disks_->repair_metadata(std::move(repair.options), finish_scan, scan_cancellation);
           },
           [&](LocateExtentsRequest& locate) {
             disks_->locate_extents(std::move(locate.extents), finish);

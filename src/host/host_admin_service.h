@@ -19,7 +19,7 @@ class HostAdminService {
   void on_epoch_start(DiskManager& disks) { disks_ = &disks; }
   // Fails the disk requests in progress.
   void on_epoch_end();
-  // Refuses further disk requests, and returns when those in progress have ended.
+  // Refuses further disk requests, cancels scans, and returns when those in progress have ended.
   Task<> drain_requests();
 
  private:

@@ -71,8 +71,9 @@ class DiskManagerImpl final : public DiskManager {
     start_request(set_policy(std::move(name), policy, std::move(cancellation)), std::move(done));
   }
 
-  void describe_disk(std::string name, Callback<Result<DiskDescription>> done) override {
-    start_request(describe_disk(std::move(name)), std::move(done));
+  void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
+                     Cancellation cancellation) override {
+    start_request(describe_disk(std::move(name), std::move(cancellation)), std::move(done));
   }
 
   void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override {
@@ -118,12 +119,13 @@ class DiskManagerImpl final : public DiskManager {
     start_request(run_check(std::move(cancellation)), std::move(done));
   }
 
-  void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) override {
+  void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done,
+                       Cancellation cancellation) override {
     if (options.is_cache_only && !open_status_) {
       done(RepairReport{});  // It caches nothing yet, and its start may wait for this repair.
       return;
     }
-    start_request(run_repair(std::move(options)), std::move(done));
+    start_request(run_repair(std::move(options), std::move(cancellation)), std::move(done));
   }
 
   void locate_extents(std::vector<ExtentAddress> extents,
@@ -244,12 +246,12 @@ class DiskManagerImpl final : public DiskManager {
       co_return forward_error(status);
     }
     Result<DiskCheckReport> report = co_await check_disk_metadata(
-        inspection_.store, inspection_.catalog, inspection_.reservations, std::move(cancellation));
+        inspection_.store, inspection_.catalog, inspection_.reservations, cancellation);
     if (!report) {
       co_return report;
     }
     const Result<std::vector<std::string>> problems =
-        co_await inspection_.foreign_data.list_problems();
+        co_await inspection_.foreign_data.list_problems(std::move(cancellation));
     if (!problems) {
       co_return forward_error(problems);
     }
@@ -257,8 +259,8 @@ class DiskManagerImpl final : public DiskManager {
     co_return report;
   }
 
-  Task<Result<RepairReport>> run_repair(RepairOptions options) {
-    Result<RepairReport> report = co_await repair_.run_repair(options);
+  Task<Result<RepairReport>> run_repair(RepairOptions options, Cancellation cancellation) {
+    Result<RepairReport> report = co_await repair_.run_repair(options, std::move(cancellation));
     if (report && options.is_cache_only) {
       std::ranges::transform(open_disks_.list_disks(), std::back_inserter(report->open_disk_ids),
                              &DiskInfo::id);
@@ -288,13 +290,13 @@ class DiskManagerImpl final : public DiskManager {
     co_return record.map([](const WriterRecord& value) { return value.grant_revision; });
   }
 
-  Task<Result<DiskDescription>> describe_disk(std::string name) {
+  Task<Result<DiskDescription>> describe_disk(std::string name, Cancellation cancellation) {
     const Result<CatalogEntry> disk = co_await inspection_.catalog.find_entry(std::move(name));
     if (!disk) {
       co_return forward_error(disk);
     }
-    const Result<uint64_t> allocated_size =
-        co_await inspection_.map.count_allocated_bytes(disk->id, disk->size);
+    const Result<uint64_t> allocated_size = co_await inspection_.map.count_allocated_bytes(
+        disk->id, disk->size, std::move(cancellation));
     if (!allocated_size) {
       co_return forward_error(allocated_size);
     }

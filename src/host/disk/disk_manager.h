@@ -224,7 +224,8 @@ class DiskManager {
   // Completes when the policy applies to the disk's current clients on every host.
   virtual void set_policy(std::string name, DiskPolicy policy, Callback<Status> done,
                           Cancellation cancellation = {}) = 0;
-  virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done) = 0;
+  virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
+                             Cancellation cancellation = {}) = 0;
   virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
   virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
 
@@ -251,7 +252,8 @@ class DiskManager {
   virtual void check_metadata(Callback<Result<DiskCheckReport>> done,
                               Cancellation cancellation = {}) = 0;
   // Rebuilds damaged blocks, records what is lost, and frees leaked extents. Safe to interrupt.
-  virtual void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done) = 0;
+  virtual void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done,
+                               Cancellation cancellation = {}) = 0;
   // Finds those of `extents` that the cached maps of this host's open disks contain. Takes no lock.
   virtual void locate_extents(std::vector<ExtentAddress> extents,
                               Callback<Result<ExtentSearchResult>> done) = 0;

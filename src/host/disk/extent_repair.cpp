@@ -12,10 +12,11 @@ constexpr size_t extent_read_concurrency = 4;
 class ExtentRepair {
  public:
   ExtentRepair(MetadataStore& store, Catalog& catalog, Reservations& reservations,
-               RepairReport& report)
+               Cancellation cancellation, RepairReport& report)
       : store_(store),
         catalog_(catalog),
         reservations_(reservations),
+        cancellation_(std::move(cancellation)),
         report_(report),
         geometry_(store.get_geometry()) {}
 
@@ -47,7 +48,7 @@ class ExtentRepair {
 
   Task<Status> run_scan() {
     Result<MetadataFindings> findings =
-        co_await scan_disk_metadata(store_, catalog_, reservations_);
+        co_await scan_disk_metadata(store_, catalog_, reservations_, cancellation_);
     if (!findings) {
       co_return forward_error(findings);
     }
@@ -265,6 +266,7 @@ class ExtentRepair {
   MetadataStore& store_;
   Catalog& catalog_;
   Reservations& reservations_;
+  Cancellation cancellation_;
   RepairReport& report_;
   VolumeGeometry geometry_;  // For addresses only; growth does not change them.
   Bytes zero_extent_ = Bytes(extent_size);
@@ -280,14 +282,16 @@ class ExtentRepair {
 }  // namespace
 
 Task<Status> repair_extents(MetadataStore& store, Catalog& catalog, Reservations& reservations,
-                            std::vector<BlockIndex> map_blocks, RepairReport& report) {
-  ExtentRepair repair(store, catalog, reservations, report);
+                            std::vector<BlockIndex> map_blocks, Cancellation cancellation,
+                            RepairReport& report) {
+  ExtentRepair repair(store, catalog, reservations, cancellation, report);
   const Status status = co_await repair.run_repair(std::move(map_blocks));
   if (!status || !repair.has_dropped_mappings()) {
     co_return status;
   }
   // An extent that was mapped twice may have lost both mappings.
-  co_return co_await repair_extents(store, catalog, reservations, {}, report);
+  co_return co_await repair_extents(store, catalog, reservations, {}, std::move(cancellation),
+                                    report);
 }
 
 }  // namespace fencevol

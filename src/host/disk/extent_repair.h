@@ -11,6 +11,7 @@ namespace fencevol {
 // that is damaged becomes intact; its holes become lost data unless no unmapped extent holds any
 // data.
 Task<Status> repair_extents(MetadataStore& store, Catalog& catalog, Reservations& reservations,
-                            std::vector<BlockIndex> map_blocks, RepairReport& report);
+                            std::vector<BlockIndex> map_blocks, Cancellation cancellation,
+                            RepairReport& report);
 
 }  // namespace fencevol

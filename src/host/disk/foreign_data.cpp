@@ -160,8 +160,8 @@ Task<Status> ForeignData::restore_stamps(const MismatchedBlock& mismatched,
   co_return {};
 }
 
-Task<Result<std::vector<std::string>>> ForeignData::list_problems() {
-  Scan scan{.action = Action::report};
+Task<Result<std::vector<std::string>>> ForeignData::list_problems(Cancellation cancellation) {
+  Scan scan{.action = Action::report, .cancellation = std::move(cancellation)};
   if (const Status status = co_await scan_volume(scan); !status) {
     co_return forward_error(status);
   }
@@ -178,8 +178,8 @@ Task<Result<std::vector<std::string>>> ForeignData::list_problems() {
   co_return problems;
 }
 
-Task<Status> ForeignData::resolve_problems(RepairReport& report) {
-  Scan scan{.action = Action::report};
+Task<Status> ForeignData::resolve_problems(Cancellation cancellation, RepairReport& report) {
+  Scan scan{.action = Action::report, .cancellation = std::move(cancellation)};
   if (Status status = co_await scan_volume(scan); !status) {
     co_return status;
   }
@@ -216,6 +216,9 @@ Task<Status> ForeignData::scan_volume(Scan& scan) {
 
 // While the bitmap is pinned, no extent of the group is freed or reserved.
 Task<Status> ForeignData::scan_group(GroupIndex group, Scan& scan) {
+  if (Status status = scan.cancellation.check_caller(); !status) {
+    co_return status;
+  }
   const auto bitmap = co_await store_.pin_bitmap(group, LockMode::shared);
   if (!bitmap) {
     co_return forward_error(bitmap);

@@ -19,10 +19,10 @@ class ForeignData {
   // For a repair of a recovered volume: writes both records of the recovery, if one lacks it.
   Task<Status> restore_recovery_records();
   // Describes the foreign data, which a recovered volume does not have.
-  Task<Result<std::vector<std::string>>> list_problems();
+  Task<Result<std::vector<std::string>>> list_problems(Cancellation cancellation);
   // For a repair of a recovered volume: rewrites the data shards' copies of the stamps, and
   // allocates the free extents that hold data, which are then leaked.
-  Task<Status> resolve_problems(RepairReport& report);
+  Task<Status> resolve_problems(Cancellation cancellation, RepairReport& report);
 
  private:
   enum class Action : uint8_t { report, discard };
@@ -34,6 +34,7 @@ class ForeignData {
 
   struct Scan {
     Action action{};
+    Cancellation cancellation;
     std::vector<VolumeExtent> free_extents;          // They hold data.
     std::vector<VolumeExtent> mismatched_extents;    // They hold data, and their stamps differ.
     std::vector<MismatchedBlock> mismatched_blocks;  // Also those that lack a current mirror.

@@ -57,7 +57,8 @@ Task<Status> MetadataRepair::reset_block(BlockIndex block) {
   }
 }
 
-Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options) {
+Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options,
+                                                      Cancellation cancellation) {
   RepairReport report;
   Status status;
   if (options.is_cache_only) {
@@ -65,14 +66,14 @@ Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options) {
       return rewrite_cached_block(options.damaged_blocks[index], report);
     });
   } else {
-    Task<Status> rebuild = rebuild_metadata(options, report);
+    Task<Status> rebuild = rebuild_metadata(options, cancellation, report);
     if (options.allows_degraded) {
       rebuild = stamps_.run_degraded_repair(std::move(rebuild));
     }
     status = co_await rebuild;
   }
   if (status && !options.zeroed_disks.empty()) {
-    status = co_await zero_lost_data(options.zeroed_disks, report);
+    status = co_await zero_lost_data(options.zeroed_disks, cancellation, report);
   }
   co_await store_.get_journal().write_in_place();
   const NodeContext& context = store_.get_context();
@@ -111,7 +112,8 @@ Task<Status> MetadataRepair::rewrite_cached_block(BlockIndex block, RepairReport
 }
 
 // The creation lock of all buckets also excludes other repairs.
-Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options, RepairReport& report) {
+Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options,
+                                              Cancellation cancellation, RepairReport& report) {
   const std::vector<BlockIndex>& damaged_blocks = options.damaged_blocks;
   AdvisoryLockGuard lock;
   co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
@@ -139,10 +141,11 @@ Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options, Repa
     status = co_await mark_all_unwritten_maps(map_blocks);
   }
   if (status) {
-    status = co_await foreign_data_.resolve_problems(report);
+    status = co_await foreign_data_.resolve_problems(cancellation, report);
   }
   if (status) {
-    status = co_await repair_extents(store_, catalog_, reservations_, map_blocks, report);
+    status =
+        co_await repair_extents(store_, catalog_, reservations_, map_blocks, cancellation, report);
   }
   if (status) {
     status = co_await catalog_repair.repair_headers();
@@ -225,13 +228,14 @@ Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
 }
 
 Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& names,
-                                            RepairReport& report) {
+                                            Cancellation cancellation, RepairReport& report) {
   for (const std::string& name : names) {
     if (const Result<CatalogEntry> entry = co_await catalog_.find_entry(name); !entry) {
       co_return forward_error(entry);
     }
   }
-  const auto findings = co_await scan_disk_metadata(store_, catalog_, reservations_);
+  const auto findings =
+      co_await scan_disk_metadata(store_, catalog_, reservations_, std::move(cancellation));
   if (!findings) {
     co_return forward_error(findings);
   }

@@ -24,11 +24,12 @@ class MetadataRepair {
         writers_(writers) {}
 
   // As DiskManager::repair_metadata().
-  Task<Result<RepairReport>> run_repair(RepairOptions options);
+  Task<Result<RepairReport>> run_repair(RepairOptions options, Cancellation cancellation);
 
  private:
   Task<Status> rewrite_cached_block(BlockIndex block, RepairReport& report);
-  Task<Status> rebuild_metadata(const RepairOptions& options, RepairReport& report);
+  Task<Status> rebuild_metadata(const RepairOptions& options, Cancellation cancellation,
+                                RepairReport& report);
   // Rewrites a mirrored block that is intact. Otherwise adds a map block to `map_blocks`, leaves
   // others to CatalogRepair, and resets the rest.
   Task<Status> prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,
@@ -36,7 +37,8 @@ class MetadataRepair {
   Task<Status> reset_block(BlockIndex block);
   Task<Status> mark_all_unwritten_maps(std::vector<BlockIndex>& map_blocks);
   Task<Status> mark_unwritten_maps(CatalogEntry entry, std::vector<BlockIndex>& map_blocks);
-  Task<Status> zero_lost_data(const std::vector<std::string>& names, RepairReport& report);
+  Task<Status> zero_lost_data(const std::vector<std::string>& names, Cancellation cancellation,
+                              RepairReport& report);
 
   MetadataStore& store_;
   Catalog& catalog_;

@@ -70,12 +70,16 @@ class MemoryDiskManager final : public DiskManager {
   void rename_disk(std::string, std::string, Callback<Status>, Cancellation) override { abort(); }
   void set_policy(std::string, DiskPolicy, Callback<Status>, Cancellation) override { abort(); }
   void get_write_revision(uint64_t, Callback<Result<uint64_t>>) override { abort(); }
-  void describe_disk(std::string, Callback<Result<DiskDescription>>) override { abort(); }
+  void describe_disk(std::string, Callback<Result<DiskDescription>>, Cancellation) override {
+    abort();
+  }
   void delete_disks(std::vector<std::string>, Callback<Status>, Cancellation) override { abort(); }
   void resize_disk(std::string, uint64_t, bool, Callback<Status>, Cancellation) override {
     abort();
   }
-  void repair_metadata(RepairOptions, Callback<Result<RepairReport>>) override { abort(); }
+  void repair_metadata(RepairOptions, Callback<Result<RepairReport>>, Cancellation) override {
+    abort();
+  }
   void check_metadata(Callback<Result<DiskCheckReport>>, Cancellation) override { abort(); }
   void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
     abort();
