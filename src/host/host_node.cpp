@@ -150,6 +150,11 @@ class HostNode final : public Node, private HostMemberObserver {
         readiness.unreachable_shards.push_back(static_cast<ShardId>(shard));
       }
     }
+    // Without the metadata shard no other host can open a disk either.
+    if (readiness.waiting_reason.empty() && nbd_server_->is_reopening_disks() &&
+        !report.shards.empty() && report.shards[to_integer(metadata_shard)].is_reachable) {
+      readiness.waiting_reason = "the host is reopening the disks of its clients";
+    }
     readiness.is_ready = readiness.waiting_reason.empty();
     return readiness;
   }

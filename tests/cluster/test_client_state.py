@@ -64,6 +64,38 @@ def test_reading_vm_is_stale_after_a_write_during_a_restart_of_its_host(cluster)
         assert older.run_request("read -P 1 4k 4k")
 
 
+def test_read_only_node_does_not_pass_for_the_reconnect_of_a_writer(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    server = {"type": "unix", "path": str(host.socket_path)}
+    node = {"driver": "nbd", "server": server, "export": disk, "read-only": True}
+    with Vm(host, disk) as vm:
+        assert vm.run_request("write -f 0 4k")
+        host.restart_process()
+        vm.run_monitor_command("blockdev-add", {"node-name": "second", **node})
+        vm.run_monitor_command("blockdev-del", {"node-name": "second"})
+        assert "is open" in cluster.run_failing_cli("disk", "delete", disk)
+        assert REFUSAL in start_refused_vm(cluster.hosts[1], disk)
+        vm.run_monitor_command("blockdev-del", {"node-name": "root"})
+        cluster.run_cli("disk", "delete", disk)
+
+
+def test_restarted_host_is_ready_only_after_it_has_reopened_its_disks(unstarted_cluster):
+    """The reopen waits for the answer of a paused host that has the disk open too."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
+    with Vm(other_host, disk), Vm(host, disk), ThreadPoolExecutor() as executor:
+        host.stop_process()
+        other_host.pause_process()
+        try:
+            start = executor.submit(host.start_process)
+            with pytest.raises(TimeoutError):
+                start.result(timeout=3)
+        finally:
+            other_host.resume_process()
+        start.result()
+
+
 def test_writer_is_protected_until_its_last_connection_closes(host, disk):
     with open_disk(host, disk) as idle_connection:
         with open_disk(host, disk) as writing_connection:

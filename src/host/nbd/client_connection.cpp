@@ -154,6 +154,9 @@ size_t ClientConnection::consume_input(ByteView data) {
   enter_transmission_if_negotiated();
   if (transmission_) {
     consumed += transmission_->consume_input(data.subspan(consumed));
+    if (!has_reported_reconnect_) {
+      report_reconnect();
+    }
   }
   socket_.set_input_paused(!is_accepting_input());
   if (state_ != State::serving && consumed > 0) {
@@ -170,13 +173,22 @@ void ClientConnection::enter_transmission_if_negotiated() {
                         server_.pools, recorder_, server_.limits, *handshake_->get_result(),
                         session_.get_handle());
   handshake_.reset();
-  if (const DiskHandle* disk = session_.get_handle()) {
-    server_.pending_reconnects->on_disk_opened(session_.get_client(), disk->get_info().id);
-  }
+  report_reconnect();
   if (state_ == State::serving) {
     timeout_timer_->cancel();
   } else {
     transmission_->stop_requests();
+  }
+}
+
+// A VM's connection that only reads may be a second block node, while the one that has written is
+// still disconnected. QEMU flushes a writable node before it closes it.
+void ClientConnection::report_reconnect() {
+  const DiskHandle* disk = session_.get_handle();
+  if (disk != nullptr &&
+      (transmission_->has_received_write_or_flush() || !session_.is_vm_that_has_written())) {
+    has_reported_reconnect_ = true;
+    server_.pending_reconnects->on_disk_opened(session_.get_client(), disk->get_info().id);
   }
 }
 

@@ -69,6 +69,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
 
   size_t consume_input(ByteView data);
   void enter_transmission_if_negotiated();
+  void report_reconnect();
   bool is_accepting_input() const;
   void make_progress();
   void update_close_timeout();
@@ -83,6 +84,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   const uint32_t client_pid_;  // Zero if it is unknown.
   Callback<> on_finished_;
   State state_ = State::serving;
+  bool has_reported_reconnect_ = false;
   bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
   // The rest of Limits::close_timeout, as of the time when `timeout_timer_` was last started.
   Duration remaining_close_time_;

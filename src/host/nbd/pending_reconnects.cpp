@@ -44,6 +44,7 @@ PendingReconnects::PendingReconnects(const NodeContext& context, ClientRegistry&
 
 void PendingReconnects::on_epoch_start(DiskManager& disks) {
   if (registry_.has_suspended_clients() && !is_stopping_) {
+    first_attempt_count_ = 1;
     tasks_.spawn(reopen_disks(disks), [this](const Status& status) {
       if (!status) {
         log_warning("cannot reopen the disks of disconnected clients: {}", status.error().message);
@@ -56,6 +57,7 @@ void PendingReconnects::on_epoch_start(DiskManager& disks) {
 void PendingReconnects::on_epoch_end() {
   tasks_.cancel_all();
   entries_.clear();
+  first_attempt_count_ = 0;
   on_idle_();
 }
 
@@ -96,6 +98,7 @@ Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
   while (true) {
     listed_disks = co_await await_callback<Result<std::vector<DiskInfo>>>(
         [&](auto done) { disks.list_disks(std::move(done)); });
+    first_attempt_count_ = 0;
     if (listed_disks) {
       break;
     }
@@ -125,8 +128,10 @@ Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
 // I6: the open compares the disk's history with that of the clean stop, as a reconnect does. The
 // disk stays reserved until it is open, or the client can no longer use it.
 Task<Status> PendingReconnects::reopen_disk(Entry& entry, DiskManager& disks) {
-  while (true) {
+  ++first_attempt_count_;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
     Status status = co_await entry.session.open_disk(disks, entry.disk_name);
+    first_attempt_count_ -= is_first_attempt ? 1 : 0;
     if (status || is_stopping_) {
       co_return status;
     }

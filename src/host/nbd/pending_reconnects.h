@@ -33,6 +33,8 @@ class PendingReconnects {
   void shut_down();
   // As Server::abandon_shutdown().
   void abandon_shutdown();
+  // Whether the first attempt to open each disk has ended. Later attempts can go on without limit.
+  bool has_tried_all_disks() const { return first_attempt_count_ == 0; }
   // No disk is open, and none is being opened.
   bool is_idle() const { return tasks_.is_empty(); }
 
@@ -67,6 +69,7 @@ class PendingReconnects {
   TrafficTable& traffic_;
   Callback<> on_idle_;
   bool is_stopping_ = false;
+  size_t first_attempt_count_ = 0;  // The running ones, including that of the list of disks.
   std::map<Key, Entry> entries_;
   TaskScope tasks_;
 };

@@ -36,6 +36,11 @@ class Server {
 
   // False until the epoch has read its client summary.
   bool is_serving() const { return state_.disks != nullptr; }
+  // While it returns true, another host's open can still make a suspended client stale (I6).
+  bool is_reopening_disks() const {
+    return is_serving() ? !state_.pending_reconnects->has_tried_all_disks()
+                        : state_.registry->has_suspended_clients();
+  }
   size_t get_connection_count() const { return connections_.size(); }
   size_t get_memory_usage() const { return state_.memory_usage; }
   size_t count_stale_clients();

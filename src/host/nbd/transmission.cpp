@@ -187,6 +187,8 @@ bool Transmission::start_request(ByteView& input) {
   request->start_time = recorder_.get_time();
   request->command = header.command;
   request->flags = header.flags;
+  has_received_write_or_flush_ |=
+      request->command == command_flush || modifies_disk(request->command);
   const bool has_fua = features_.is_write_through || (request->flags & command_flag_fua) != 0;
   request->needs_flush =
       request->command == command_flush || (modifies_disk(request->command) && has_fua);
