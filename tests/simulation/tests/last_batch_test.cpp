@@ -1,4 +1,4 @@
-// A power cut directly after a commit, one bad block in that batch, and a blank peer.
+// A power cut directly after a commit, two bad blocks in that batch, and a blank peer.
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -21,10 +21,10 @@ class DamagedLastBatch : public Scenario {
     return value;
   }
 
-  void damage_first_block(CellValue value) {
+  void damage_block(CellValue value, uint64_t block) {
     SimulatedDisk& disk = get_target(0).machine.get_disk();
     FileImage& file = disk.get_file(disk.list_files().front());
-    const Bytes expected = encode_cells(0, CellRange::make_blocks(0), value);
+    const Bytes expected = encode_cells(0, CellRange::make_blocks(block), value);
     Bytes page(block_size);
     int copy_count = 0;
     for (const uint64_t offset : file.list_nonzero_pages()) {
@@ -40,7 +40,9 @@ class DamagedLastBatch : public Scenario {
 TEST_F(DamagedLastBatch, WaitsForAnOverrideIfNoHostRemembersTheCommit) {
   const CellValue value = save_and_cut_power(open_client(0));
   get_host(0).machine.cut_power();
-  ASSERT_NO_FATAL_FAILURE(damage_first_block(value));
+  // The batch's parity would restore a single block.
+  ASSERT_NO_FATAL_FAILURE(damage_block(value, 0));
+  ASSERT_NO_FATAL_FAILURE(damage_block(value, 1));
   cluster.start_node(get_target(0));
   cluster.start_node(get_target(1));
   allow_fence(0);
