@@ -132,8 +132,11 @@ are history; [docs/](../docs/) describes the present.
 - [K30](K30-forking-proxy.md): Behind a forking proxy, a flush succeeded after writes were lost
 - [K31](K31-vm-mistakes.md): A restored VM, a resumed source, or two guests behind one daemon overwrite saved data
 - [K32](K32-clock-set-back.md): Safety after old monitor disks depends on the wall clock
-- [K33](K33-cost-of-one-lost-block.md): One lost stamp or map block costs up to 1 GiB of intact data
+- [K33](K33-cost-of-one-lost-block.md): One lost stamp or map block cost up to 1 GiB of intact data
+- [K33](K33-torn-block-of-a-forced-copy.md): A forced copy of a running target fails a block that was only torn
 - [K34](K34-flush-on-deleted-store.md): Flushes succeeded briefly on a deleted store
+- [K34](K34-unchecked-medium.md): A format trusted a medium that it had not checked
+- [K34](K34-unstamped-extents.md): Data of release 0.1.0 can show another disk's bytes
 - [K35](K35-connections-without-a-lease.md): A long quorum loss exhausted the targets' descriptors
 - [K36](K36-readers-pass-without-bound.md): A first write to a busy shared disk never returned
 - [K37](K37-unbounded-read-ahead.md): One client's read-aheads took gigabytes on a target
@@ -243,3 +246,41 @@ are history; [docs/](../docs/) describes the present.
 - [K145](K145-partial-trim-after-a-concurrent-write.md): On a full store, a trim of part of a block still got ENOSPC
 - [K146](K146-bad-block-at-the-end-of-both-logs.md): One bad block at the end of each target's log stops all I/O after a power cut
 - [K147](K147-fence-while-waiting-for-a-client.md): A host was fenced while an open waited for one of its slow clients
+- [K150](K150-false-flags.md): `force --accept-data-loss=false` forces
+- [K151](K151-moved-monitor-majority.md): A majority of the monitors at new addresses never gets a quorum
+- [K160](K160-compaction-moves-a-misread-block.md): Compaction destroyed a block that was misread for 3 s
+- [K161](K161-restored-superblock-shard-count.md): `force` restored a superblock with the configuration's shard count
+- [K170](K170-sole-copies-freeze-quotas.md): Writes of new blocks wait while each target is the only copy of a different shard
+- [K180](K180-new-id-hides-open-client.md): A client read another disk's data after a repair gave its disk a new id
+- [K181](K181-shared-requests-never-pass.md): On real processes no shared request passed a waiter that a dead host blocked
+- [K191](K191-huge-command-line.md): A client's huge command line occupied the host's event loop
+- [K200](K200-salvage-fails-on-degraded-pair.md): `disk export --salvage` copied nothing if one block was unavailable
+- [K201](K201-second-node-name-ignored.md): `host fence A B` succeeded and fenced only A
+- [K202](K202-resync-waits-for-a-bad-sector.md): A resync waits for good for a bad sector in a disk's data
+- [K203](K203-unlock-burst-blocks-host.md): A burst of unlocks blocked a host's event loop
+- [K204](K204-promise-waits-fence-host.md): Lock holders that exited with a forked child got their host fenced
+- [K205](K205-write-behind-unsent-replies.md): An unlock failed the write of a client that read its replies slowly
+- [K206](K206-shared-header-awaits-paused-host.md): After an export of a shared disk, a read or a write still got a paused host fenced
+- [K207](K207-false-enospc-for-credit.md): Unflushed overwrites made other disks' writes fail with ENOSPC
+- [K208](K208-waiting-writes-outgrow-a-joiner.md): With `min_copies = 2`, writes wait for good for a smaller store
+- [K209](K209-bad-block-before-a-torn-batch.md): One bad block before a torn batch stopped all I/O after a power cut
+- [K210](K210-false-enospc-below-min-copies.md): With `min_copies = 2` and one target down, writes that fit failed with ENOSPC
+- [K211](K211-floor-of-old-monitors-cuts-a-log.md): The floor of old monitors let a start cut the only in-sync log
+- [K212](K212-resync-drops-unchanged-blocks.md): A resync drops intact extents on the joiner, and never copies them again
+- [K213](K213-stop-waits-for-a-scan.md): A clean stop closed the NBD socket, and then waited for a running `check`
+- [K214](K214-late-writes-to-another-disk.md): A lock holder's writes to another disk landed after the next grant
+- [K215](K215-requests-of-a-dying-command.md): A killed command's queued requests started after the next grant
+- [K216](K216-repeated-write-after-a-lost-lock.md): A lock holder's QEMU repeated a write after the next grant
+- [K217](K217-migration-of-a-writer.md): The migration of a writer erased the protection against a second instance
+- [K218](K218-socat-and-a-clean-stop.md): Behind socat, a VM continued after a clean stop although it ran elsewhere
+- [K219](K219-damaged-tail-overwrites-peer.md): A damaged, uncommitted record replaces the peer's saved block
+- [K220](K220-misread-segment-headers.md): Two misread headers of the last segment cut a log for good
+- [K221](K221-force-names-one-target.md): `force` reports shards that it left out, and `status` names the same target for ever
+- [K222](K222-withdrawal-flood.md): One connection that requested and withdrew a lock stalled its host's saved writes
+- [K223](K223-renamed-released-disk.md): A released client's record kept the former name of its disk
+- [K225](K225-removed-host-reserves-disks.md): After the upgrade, a removed host still reserves every disk
+- [K226](K226-second-node-passes-for-reconnect.md): A short second connection made the host forget a VM that had not reconnected
+- [K227](K227-ready-before-reopen.md): A restarted host counted as ready before it had reopened its clients' disks
+- [K228](K228-unread-promises.md): Unread promises used up a host's memory for clients
+- [K229](K229-paused-holder-loses-lock.md): A lock holder that was paused for 45 s got a false `LOCK_LOST`
+- [K230](K230-reset-reorders-waiters.md): A connection reset moved a lock's waiter behind later ones
