@@ -356,6 +356,7 @@ void Monitor::run_step() {
   links_.close_replaced_links();
   track_leadership();
   publish_committed_view();
+  record_applied_file_addresses();
   if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
     Evidence evidence = collect_current_evidence();
     // I22: most monitors were formatted after the cluster had served. Only a cold start makes an
@@ -369,6 +370,19 @@ void Monitor::run_step() {
   }
   save_state(now);
   send_peer_states(now);
+}
+
+void Monitor::record_applied_file_addresses() {
+  if (!consensus_.get_committed_view() || consensus_.is_view_unconfirmed()) {
+    return;
+  }
+  const std::vector<TargetEntry>& targets = get_view().targets;
+  for (size_t index = 0; index < std::min(targets.size(), context_.cluster.targets.size());
+       ++index) {
+    if (targets[index].address == context_.cluster.targets[index].address) {
+      applied_file_addresses_.insert(index);
+    }
+  }
 }
 
 // A recovered monitor accepts only the view's addresses. If those give no majority, the monitors
@@ -461,7 +475,7 @@ Evidence Monitor::collect_current_evidence() {
     // The view may be older than a move that the file has.
     evidence.targets[index].has_unknown_address =
         target->address != get_view().targets[index].address ||
-        (target->store.state == StoreState::blank &&
+        (target->store.state == StoreState::blank && !applied_file_addresses_.contains(index) &&
          target->address != context_.cluster.targets[index].address);
   }
   evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();

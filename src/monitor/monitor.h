@@ -77,6 +77,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void schedule_step(bool is_policy_due);
   // Draws the consequences of every input since the last step.
   void run_step();
+  void record_applied_file_addresses();
   void adopt_heard_addresses();
   void track_leadership();
   void publish_committed_view();
@@ -102,6 +103,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   std::optional<Leadership> leadership_;
   MemberViews member_views_;
   RequestedTargets requested_targets_;
+  // The targets whose address in the file a view has had. Any other address in the view is newer.
+  std::set<size_t> applied_file_addresses_;
   MonitorLocator locator_;
   AddressAnnouncer announcer_;
   bool is_policy_due_ = false;

@@ -100,5 +100,37 @@ TEST_F(TargetReplacement, ResyncThatEndsAfterAMoveDoesNotProveTheNextMachine) {
   expect_old_machine_to_wait();
 }
 
+using MovedTarget = Scenario;
+
+// The monitor that has run since before the move has read the old address from its file.
+TEST_F(MovedTarget, BlankStoreEndsAColdStartUnderALeaderThatHasAppliedTheMove) {
+  ClusterConfig& config = simulator.get_cluster_config();
+  const CellValue value = save_blocks(open_client(0), 0);
+  get_target(1).machine.cut_power();
+  get_target(1).machine.get_disk().erase_files();
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return !cluster.get_observer().get_view().is_in_any_sync_set(TargetId{1}); }));
+  config.targets[1].address += "0";
+  ASSERT_TRUE(simulator.run_task(apply_config(cluster.get_controller_loop(), config,
+                                              DesiredConfig::make_from_config(config), false, 5s)));
+  const std::vector<ClusterNode*>& monitors = cluster.get_nodes(Role::monitor);
+  for (ClusterNode* node : {monitors[1], monitors[2], &get_target(0)}) {
+    node->machine.cut_power();
+    cluster.start_node(*node);
+  }
+  simulator.run_for(3s);
+  for (size_t count = 0; fetch_status().monitors[0].state != MonitorState::leader; ++count) {
+    ASSERT_LT(count, 50U);
+    SimulatedProcess& process = *monitors[1 + count % 2]->process;
+    process.pause_process();
+    simulator.run_for(2s);
+    process.resume_process();
+    simulator.run_for(1s);
+  }
+  cluster.start_node(get_target(1));
+  ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
+  EXPECT_EQ(read_block(open_client(1), 0), value);
+}
+
 }  // namespace
 }  // namespace fencevol
