@@ -6,18 +6,25 @@ Found by a model that read the history of the tests.
 |---|---|---|
 | The fault suite's data | Random cells have different CRC32Cs, so K1 and K2 could not show | Each cell ends with its own CRC32C, which gives all blocks the same one |
 | `run-long`, `test_long_run` | The peer repaired damage that no fault had injected, and nobody noticed | Any repair or failed repair in a node's log fails the run. `test_repair_is_noticed_after_a_restart` shows that |
-| The simulator's fence checker | Any pause or cut of a host excused its fence | One of up to 500 ms does not. Seeds 1 to 1,000 pass. A longer one still excuses a fence at any later time of that epoch |
-| The fault suite's fence checker | A starved proxy or any fault of the host excuses a fence, and no proxy drops a packet | The checker is unchanged, because a starved proxy is a real cut. `tests/known_bugs/packet_filter.py` drops real packets, in tests that excuse no fence |
+| The simulator's fence checker | Any pause or cut of a host excused its fence | Pauses and cuts of that host must cover 1 s of the 2.5 s before the leader proposed the fence. The commit can be seconds later, which had defeated an earlier rule. A crash excuses no later epoch that has served a client |
+| The fault suite's fence checker | A starved proxy or any fault of the host excuses a fence, and no proxy drops a packet | In the long run, pauses and cuts of the host excuse a fence only if they last over 0.5 s and end at most 5 s before it. A starved proxy still counts, because it is a real cut, and the other scenarios still name the hosts that may be fenced at any time. `tests/known_bugs/packet_filter.py` drops real packets, in tests that excuse no fence |
 | The simulator's checks after a rollback | Required no data if a full store had cleared a shard, which hid K21 | The excuse is gone |
 | `run-long` | Opened a disk on every host after `force`, which avoided K66 | It does not |
 | `OracleService` | Read nothing below `min_copies` | It reads and checks the extents without an uncommitted change |
 | `OldDiskWithNewerLog` | Ran only the power loss that drops every write | `OldDiskAndPowerLoss` runs the recovery with kept and torn writes |
 | `test_flood_reports_the_neighbours_separately` | Repeated itself until the flood had any throughput | Runs once. A phase lasts 5 s instead of 1 s, because a disk that stalled for 1 s had caused the failure |
 | `StoreTest.ReadErrorsDoNotShortenTheLog` | Always knew the log's position | Also runs without it; see [K77](K77-log-cut-at-start.md) |
+| The simulator's copy of a target's disk | Paused the target first | Copies the running target. A simulated copy is of one instant, so it cannot show what remains of K33 |
+| The simulated operator | Knew the floor's epoch at the time of a fault | Puts a disk back only if `status` calls the present one stale or an old copy |
+| Two quota tests with a paused thread and a late view | Deleted | Restored. Their setups work. They asserted a freeze that quotas in the log no longer need, and now assert what it was for: the thread or primary with the older view cannot obtain the space of an excluded replica |
+| Repeated resets in the simulator | Not kept | Resets of some or all hosts' sessions every 15 to 500 ms, which excuse no fence. No link is slowed on purpose, because that is the open K55 |
 
-## Not restored
+## Failures of the stricter runs
 
-- The simulator still pauses a target before it copies its disk. Without that it finds the torn block of K33, which is open.
-- The simulated operator still knows the floor's epoch at the time of a fault.
-- The quota test with a paused thread, put back as it was, fails in its setup: the shard that it examines gets no primary. That was not traced.
-- The simulator has no fault of repeated resets. On real processes an expected failure of K55 shows the blocked waiter, and sometimes the fence of the slow host.
+| Seed | Cause | Change |
+|---|---|---|
+| 316 | [K260](K260-stale-file-blocks-cold-start.md) | The system |
+| 87 | Both targets failed half of their reads, and four attempts on one block failed. `EIO` is the specified answer, but the checker knew no such cause | It accepts the failure of a request that reads, during that fault only |
+| 432 | Old disks of all monitors, which no log could expose, had served one shard. The others waited because of a torn batch. The operator put back the monitors' former disks, which were then the old ones | It forces the target that `status` names |
+| 1002 of `old-disks` | A stale sole copy keeps every shard of a cold start waiting, which is a recorded cost of K141. The operator forced the peer only if the other shards served | It also does so if none serves |
+| 5490 | An old copy with a torn end is read for 5 s (K77), and the operator restarted that target at another address every 3.6 s | It allows more time at each further address |

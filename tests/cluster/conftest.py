@@ -1,7 +1,6 @@
 """Fixtures of the cluster tests. A failed test's report includes the end of each node's log."""
 
 import faulthandler
-import fcntl
 import os
 import sys
 import threading
@@ -19,14 +18,6 @@ def cluster(unstarted_cluster):
     """A running cluster of two hosts that the test may damage."""
     unstarted_cluster.start_cluster()
     return unstarted_cluster
-
-
-@pytest.fixture
-def fixed_addresses():
-    """Excludes the other tests that use the addresses of the clusters in fixtures/."""
-    with open(__file__) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        yield
 
 
 @pytest.fixture(scope="session")

@@ -118,6 +118,8 @@ class History:
     registry_losses: list[HostInterval] = field(default_factory=list)
     # A fault that can justify a fence of the host.
     fence_causes: list[HostInterval] = field(default_factory=list)
+    # The host was paused or cut off from some node. That justifies a fence only if it lasts.
+    silences: list[HostInterval] = field(default_factory=list)
     # A proxy of the test got no CPU time. That can justify a fence of any host.
     proxy_stalls: list[HostInterval] = field(default_factory=list)
 

@@ -46,6 +46,8 @@ class FaultInjector:
             time.sleep(self._random.choice([0, 0.05, 0.5, 1, 2.5, 2.5]))
         scenario.check_no_node_exited()
         scenario.heal_faults()
+        for silence in scenario.history.silences:
+            silence.end = min(silence.end, time.monotonic())
         self._is_healthy = False
         # Otherwise the next faults hit the recovery.
         if self._is_drained or self._are_proxies_bypassed or self._random.random() < 0.7:
@@ -111,21 +113,23 @@ class FaultInjector:
         }
         return self._random.choices(list(weights), list(weights.values()))[0]
 
-    def _draw_hosts(self) -> list[Node]:
-        """Returns a minority of the hosts, which may be fenced until the next recovery."""
+    def _draw_hosts(self, is_silence: bool = False) -> list[Node]:
+        """Returns a minority of the hosts, which may be fenced."""
         hosts = self._scenario.hosts
         count = min(self._random.choice([1, 1, 2, 4, 12]), (len(hosts) - 1) // 2)
-        return self._allow_fences(self._random.sample(hosts, count))
+        return self._allow_fences(self._random.sample(hosts, count), is_silence)
 
-    def _allow_fences(self, hosts: list[Node]) -> list[Node]:
+    def _allow_fences(self, hosts: list[Node], is_silence: bool = False) -> list[Node]:
+        """A silence lasts until the end of the episode, any other cause until the next recovery."""
+        history = self._scenario.history
         causes = [HostInterval(host.name, time.monotonic(), math.inf) for host in hosts]
-        self._scenario.history.fence_causes += causes
+        (history.silences if is_silence else history.fence_causes).extend(causes)
         return hosts
 
     def _allow_fences_if_cut_is_incomplete(self) -> None:
         """After a move, a cut of all hosts from that server affects only the restarted ones."""
         if self._are_proxies_bypassed:
-            self._allow_fences(self._scenario.hosts)
+            self._allow_fences(self._scenario.hosts, is_silence=True)
 
     def _draw_servers(self) -> list[Node]:
         groups = [self._scenario.targets, self._scenario.monitors, self._servers]
@@ -133,10 +137,10 @@ class FaultInjector:
             return list(self._random.choice(groups))
         return self._random.sample(self._servers, self._random.choice([1, 1, 1, 2]))
 
-    def _draw_nodes(self) -> list[Node]:
+    def _draw_nodes(self, is_silence: bool = False) -> list[Node]:
         draw = self._random.random()
         return (self._draw_servers() if draw < 0.65 else []) + (
-            self._draw_hosts() if draw > 0.45 else []
+            self._draw_hosts(is_silence) if draw > 0.45 else []
         )
 
     def _declare_lost_quorum(self) -> None:
@@ -155,7 +159,8 @@ class FaultInjector:
         self._scenario.start_nodes(*nodes)
 
     def _pause_nodes(self) -> None:
-        self._scenario.pause_nodes(*filter(self._scenario.is_responsive, self._draw_nodes()))
+        nodes = self._draw_nodes(is_silence=True)
+        self._scenario.pause_nodes(*filter(self._scenario.is_responsive, nodes))
         self._declare_lost_quorum()
 
     def _cut_power(self) -> None:
@@ -174,18 +179,18 @@ class FaultInjector:
         self._clients = {plan.start_client(scenario.load): plan for plan in self._clients.values()}
 
     def _partition_nodes(self) -> None:
-        scenario, nodes = self._scenario, self._draw_nodes()
+        scenario, nodes = self._scenario, self._draw_nodes(is_silence=True)
         has_majority = sum(monitor in nodes for monitor in scenario.monitors) >= 2
         isolated_hosts = [host for host in scenario.hosts if (host in nodes) != has_majority]
         if len(isolated_hosts) < len(scenario.hosts):
-            self._allow_fences(isolated_hosts)
+            self._allow_fences(isolated_hosts, is_silence=True)
         self._allow_fences_if_cut_is_incomplete()
         scenario.partition_nodes(nodes)
         if not self._are_proxies_bypassed:
             scenario.expect_no_service(*isolated_hosts)
 
     def _cut_links_one_way(self) -> None:
-        sides = [self._draw_nodes(), self._draw_servers()]
+        sides = [self._draw_nodes(is_silence=True), self._draw_servers()]
         self._random.shuffle(sides)
         self._scenario.cut_links(*sides)
 

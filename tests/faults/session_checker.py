@@ -19,6 +19,8 @@ from session_facts import Access, SessionFacts, Violation
 FENCE_TIMEOUT = 1.5
 # A pause of this length fences nobody, so the proxies must have stalled for longer in total.
 TOLERATED_STALL = 0.5
+# From the end of a silence until `status` shows the fence that it has caused, with slow monitors.
+MAX_FENCE_DELAY = 5.0
 ORDINARY_FAILURES = (NO_REPLY, DISCONNECTED, NO_SPACE, NOT_APPLIED)
 
 
@@ -109,10 +111,16 @@ def find_saved_writes(
                     yield Access(facts, request)
 
 
+def list_recent_silences(history: History, fence: HostInterval) -> list[HostInterval]:
+    silences = (silence for silence in history.silences if silence.host == fence.host)
+    return [s for s in silences if s.overlaps_interval(fence.start - MAX_FENCE_DELAY, fence.end)]
+
+
 def find_fences_without_fault(history: History) -> Iterator[HostInterval]:
     for fence in history.fences:
         causes = [cause for cause in history.fence_causes if cause.host == fence.host]
-        if not any(cause.overlaps_interval(fence.start, fence.end) for cause in causes):
+        has_cause = any(cause.overlaps_interval(fence.start, fence.end) for cause in causes)
+        if not has_cause and measure_union(list_recent_silences(history, fence)) <= TOLERATED_STALL:
             yield fence
 
 
@@ -129,5 +137,5 @@ def check_fences(history: History) -> Iterator[Violation]:
     for fence in find_fences_without_fault(history):
         start = fence.start - FENCE_TIMEOUT
         stalls = (s for s in history.proxy_stalls if s.overlaps_interval(start, fence.end))
-        if measure_union(stalls) <= TOLERATED_STALL:
+        if measure_union([*stalls, *list_recent_silences(history, fence)]) <= TOLERATED_STALL:
             yield Violation("false-fence", f"no fault of the host explains the fence {fence}")

@@ -182,6 +182,18 @@ def test_fence_needs_a_fault_of_its_host_at_that_time():
     assert count_violations(stalls=short_stalls) == 0
 
 
+def test_fence_needs_a_long_and_recent_silence_of_its_host():
+    def count_violations(*silences, stalls=()):
+        history = History(fences=[FENCE], silences=list(silences), proxy_stalls=list(stalls))
+        return len(list(check_fences(history)))
+
+    assert count_violations(HostInterval("a", 46, 48)) == 0
+    assert count_violations(HostInterval("b", 46, 48), HostInterval("a", 30, 43)) == 1
+    short_silence = HostInterval("a", 48, 48.4)
+    assert count_violations(short_silence, short_silence) == 1
+    assert count_violations(short_silence, stalls=[HostInterval("proxy", 48.4, 48.7)]) == 0
+
+
 @pytest.mark.parametrize("commit", ["fua", "unlock", "clean_stop", "reopen"])
 def test_p1_later_fence_does_not_excuse_the_loss_of_a_committed_write(commit):
     requests = {

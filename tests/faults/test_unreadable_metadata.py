@@ -6,7 +6,8 @@ import pytest
 
 from clients import run_qemu_io
 from harness import FENCEVOL, run_command, wait_until
-from store_damage import BLOCK_SIZE, match_journal_blocks, match_map_block
+from store_damage import BLOCK_SIZE, INVERTED_BYTES, corrupt_blocks
+from store_damage import match_journal_blocks, match_map_block
 from store_files import get_store_path, stop_second_target
 
 DATA_EXTENT = 7
@@ -27,6 +28,12 @@ def find_map_block(cluster, target):
     )
 
 
+def find_map_block_and_corrupt_its_mirror(cluster, target):
+    is_map_block = match_map_block(DATA_EXTENT)
+    corrupt_blocks([target], lambda block: is_map_block(block.translate(INVERTED_BYTES)))
+    return find_map_block(cluster, target)
+
+
 def find_journal_block(cluster, target):
     """Hosts get their ids in the order of their first joins."""
     names = list(dict.fromkeys(event["subject"] for event in cluster.list_events("joined")))
@@ -34,7 +41,9 @@ def find_journal_block(cluster, target):
     return find_newest_copy(target, is_selected, lambda block: struct.unpack_from("<I", block, 52))
 
 
-@pytest.mark.parametrize("find_block", [find_map_block, find_journal_block])
+@pytest.mark.parametrize(
+    "find_block", [find_map_block, find_map_block_and_corrupt_its_mirror, find_journal_block]
+)
 def test_degraded_repair_lets_a_resync_pass_an_unreadable_block(unstarted_scenario, find_block):
     scenario = unstarted_scenario
     scenario.start_cluster(settings=["target.cache_size=0"])
@@ -49,5 +58,7 @@ def test_degraded_repair_lets_a_resync_pass_an_unreadable_block(unstarted_scenar
     repair = [FENCEVOL, "--config", cluster.config_path, "check", "--repair", "--allow-degraded"]
     run_command(*repair, check=False)  # It also fails if the resync has not ended by then.
     cluster.wait_for_health("redundant")
-    assert "lost data" not in cluster.run_cli("check")
-    run_qemu_io(cluster.hosts[0], disk, f"read -P 1 {DATA_EXTENT}M 4k")
+    is_lost = find_block is find_map_block_and_corrupt_its_mirror
+    assert ("lost data" in cluster.run_cli("check")) == is_lost
+    if not is_lost:
+        run_qemu_io(cluster.hosts[0], disk, f"read -P 1 {DATA_EXTENT}M 4k")

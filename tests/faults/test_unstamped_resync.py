@@ -1,5 +1,7 @@
 """The resync of a target that fell behind under release 0.1.0, which had no stamps."""
 
+import pytest
+
 from clients import open_disk, read_range
 from harness import KIB, MIB, wait_until
 from network import Network
@@ -10,6 +12,7 @@ from test_upgrade import install_fixture
 DELETED_PATTERN = 9
 
 
+@pytest.mark.usefixtures("fixed_addresses")
 def test_forced_copy_from_before_the_upgrade_shows_no_deleted_disk(unstarted_cluster):
     """target-1 is forced after it has copied the metadata, but not the data."""
     cluster = unstarted_cluster

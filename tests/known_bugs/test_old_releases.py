@@ -3,6 +3,7 @@
 import contextlib
 
 import nbd
+import pytest
 
 from clients import open_disk
 from harness import MIB
@@ -15,6 +16,7 @@ SECOND_PATTERN = 9
 
 
 @expect_bug("K34", is_deterministic=True)
+@pytest.mark.usefixtures("fixed_addresses")
 def test_lost_journal_of_release_0_1_0_shows_no_other_disk(unstarted_cluster):
     cluster = unstarted_cluster
     install_fixture(cluster, "0.1.0-trimmed")

@@ -127,6 +127,37 @@ bool is_size_outdated(const History& history, const OperationRecord& operation) 
       });
 }
 
+// Returns whether `operation` failed while it needed old data, and both targets had read errors.
+bool may_have_read_error(const History& history, const OperationRecord& operation) {
+  const bool needs_data = operation.kind == OperationKind::read ||
+                          operation.cells.begin % cells_per_block != 0 ||
+                          operation.cells.end % cells_per_block != 0;
+  return operation.outcome == Outcome::failure && needs_data &&
+         overlaps_any(history.read_error_periods, {operation.start_time, operation.end_time});
+}
+
+// Returns the time within `window` that any of `intervals`, which are ordered by start, covers.
+Duration measure_union(const std::vector<Interval>& intervals, Interval window) {
+  Duration total{};
+  for (const Interval& interval : intervals) {
+    const Duration end = std::min(interval.end, window.end);
+    total += std::max<Duration>(end - std::max(interval.start, window.start), 0s);
+    window.start = std::max(window.start, end);
+  }
+  return total;
+}
+
+// Returns whether a fence was proposed in `period`, right after `host` had been silent for about
+// the default fence_timeout of 1.5 s.
+bool has_timeout_after_silence(const History& history, size_t host, Interval period) {
+  constexpr Duration min_silence = 1s;
+  constexpr Duration window = 2500ms;
+  return std::ranges::any_of(history.fence_timeout_times, [&](Duration time) {
+    return period.overlaps({time, time}) &&
+           measure_union(history.hosts[host].silences, {time - window, time}) >= min_silence;
+  });
+}
+
 }  // namespace
 
 std::optional<Violation> check_data_origin(const History& history) {
@@ -223,7 +254,7 @@ std::optional<Violation> check_stale_clients(const History& history) {
          operation.start_time > failure_time)) {
       return report_operation(history, "P7", "a stale client succeeded", index);
     }
-    if (operation.outcome == Outcome::failure) {
+    if (operation.outcome == Outcome::failure && !may_have_read_error(history, operation)) {
       failure_time = std::min(failure_time, operation.end_time);
     }
   }
@@ -279,6 +310,9 @@ std::optional<Violation> check_errors(const History& history) {
   }
   for (size_t index = 0; index < history.operations.size(); ++index) {
     const OperationRecord& operation = history.operations[index];
+    if (may_have_read_error(history, operation)) {
+      continue;
+    }
     const bool needs_no_space =
         operation.kind == OperationKind::read || operation.kind == OperationKind::flush;
     if ((operation.outcome == Outcome::no_space && needs_no_space) ||
@@ -300,8 +334,13 @@ std::optional<Violation> check_fences(const History& history) {
     const EpochRecord& epoch = history.epochs[index];
     const Duration join_time = std::exchange(previous_end_times[epoch.host], epoch.end_time);
     const Duration fencing_time = std::min(epoch.fencing_time, epoch.end_time);
+    const bool has_served = std::ranges::any_of(history.connections, [&](const auto& connection) {
+      return connection.outcome == Outcome::success && connection.epoch == index;
+    });
+    const Interval lifetime{has_served ? epoch.start_time : join_time - margin, fencing_time};
     if (epoch.is_fenced && !has_rollback(history, {fencing_time, fencing_time}) &&
-        !overlaps_any(history.hosts[epoch.host].disruptions, {join_time - margin, fencing_time})) {
+        !overlaps_any(history.hosts[epoch.host].disruptions, lifetime) &&
+        !has_timeout_after_silence(history, epoch.host, {epoch.start_time, fencing_time})) {
       return Violation{"fencing", "no fault justifies a fence: " + history.describe_epoch(index)};
     }
   }

@@ -38,7 +38,7 @@ std::optional<Violation> check_clients_after_rollback(const History& history);
 // A request fails only for a cause that the history shows.
 std::optional<Violation> check_errors(const History& history);
 
-// A host is fenced only after a fault that concerns it.
+// A host is fenced only after its crash, a command, a rollback, or its own recent silence.
 std::optional<Violation> check_fences(const History& history);
 
 // All of the above.

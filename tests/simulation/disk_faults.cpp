@@ -83,6 +83,8 @@ Task<> start_targets_with_read_errors(FaultContext& context) {
   context.record_fault(
       "failed_reads_at_start",
       fmt::format("both targets with probability {} for {} s", probability, format_time(duration)));
+  const Duration now = context.cluster.get_time();
+  context.cluster.get_history().read_error_periods.push_back({now, now + duration});
   std::vector<ClusterNode*> nodes;
   while (ClusterNode* node = context.claim_node(Role::target)) {
     nodes.push_back(node);

@@ -37,6 +37,7 @@ std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
                             isolate_node,
                             slow_down_links,
                             reset_connections,
+                            reset_host_sessions_repeatedly,
                             drain_target,
                             require_two_copies,
                             grow_volume,

@@ -33,9 +33,9 @@ void FaultContext::record_disruption(const ClusterNode& node, Duration duration)
 }
 
 void FaultContext::record_silence(const ClusterNode& node, Duration duration) {
-  constexpr Duration tolerated_silence = 500ms;
-  if (duration > tolerated_silence) {
-    record_disruption(node, duration);
+  if (node.role == Role::host) {
+    cluster.get_history().hosts[node.index].silences.push_back(
+        {cluster.get_time(), cluster.get_time() + duration});
   }
 }
 

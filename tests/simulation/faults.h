@@ -29,7 +29,7 @@ class FaultContext {
   void record_fault(const std::string& kind, const std::string& detail);
   // If `node` is a host, it may be fenced for a fault that lasts `duration` from now.
   void record_disruption(const ClusterNode& node, Duration duration);
-  // For a pause or a cut, which justifies a fence only if it is longer than the tolerated one.
+  // For a pause or a cut. See HostHistory::silences.
   void record_silence(const ClusterNode& node, Duration duration);
 
   // Only the episode that has claimed a node changes its process, disk or clock.
@@ -87,6 +87,7 @@ Task<> cut_links_by_role(FaultContext& context);
 Task<> isolate_node(FaultContext& context);
 Task<> slow_down_links(FaultContext& context);
 Task<> reset_connections(FaultContext& context);
+Task<> reset_host_sessions_repeatedly(FaultContext& context);
 
 // An operator's commands. Each does nothing while another one runs.
 Task<> drain_target(FaultContext& context);

@@ -25,8 +25,10 @@ struct HostHistory {
   // The times at which a majority of the monitors had a recent enough grant for the host to
   // hold a lease, ascending. Outside them it cannot have held one.
   std::vector<Interval> possible_leases;
-  // Faults that can justify fencing the host.
+  // Crashes and commands, which justify a fence without a timeout.
   std::vector<Interval> disruptions;
+  // Pauses and cuts, ordered by start. They justify a fence only if they make a timeout expire.
+  std::vector<Interval> silences;
 };
 
 // One epoch of one host. Each time is when a monitor first sent a view that shows the change.
@@ -143,6 +145,10 @@ struct History {
   std::vector<HostHistory> hosts;
   std::vector<EpochRecord> epochs;        // Ordered by start_time.
   std::vector<RollbackRecord> rollbacks;  // Ordered by time.
+  // When a leader proposed the fence of any host after a timeout. The commit can be much later.
+  std::vector<Duration> fence_timeout_times;
+  // The reads of both targets failed at random, so a block can have had no readable copy.
+  std::vector<Interval> read_error_periods;
   std::vector<DiskRecord> disks;
   std::vector<ClientRecord> clients;
   std::vector<ConnectionRecord> connections;  // Ordered by connect_time.

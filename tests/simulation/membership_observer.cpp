@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/counters.h"
 #include "cluster/heartbeat.h"
 #include "protocol/channels.h"
 
@@ -25,13 +26,22 @@ bool has_new_state(const View& previous, const View& next) {
                              &ShardEntry::revision);
 }
 
+uint64_t count_fence_timeouts() {
+  return named_counter<"membership.fence_awaited"> + named_counter<"membership.fence_idle"> +
+         named_counter<"membership.fence_unresponsive">;
+}
+
 }  // namespace
 
 MembershipObserver::MembershipObserver(Simulator& simulator, History& history,
                                        Callback<Violation> on_violation)
-    : simulator_(simulator), history_(history), on_violation_(std::move(on_violation)) {
+    : simulator_(simulator),
+      history_(history),
+      on_violation_(std::move(on_violation)),
+      fence_timeout_count_(count_fence_timeouts()) {
   simulator.get_network().set_output_observer([this](const OutputBatch& batch) {
     if (batch.channel == heartbeat_channel && batch.is_from_server) {
+      record_fence_timeouts();
       parse_output(batch);
     }
   });
@@ -129,6 +139,13 @@ void MembershipObserver::record_rollback() {
   history_.rollbacks.push_back({simulator_.get_time(), copy_time_.value_or(never)});
   if (!copy_time_) {
     on_violation_({"I23", "the volume epoch changed without an operator's override"});
+  }
+}
+
+void MembershipObserver::record_fence_timeouts() {
+  const uint64_t count = count_fence_timeouts();
+  if (std::exchange(fence_timeout_count_, count) != count) {
+    history_.fence_timeout_times.push_back(simulator_.get_time());
   }
 }
 

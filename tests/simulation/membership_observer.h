@@ -34,6 +34,7 @@ class MembershipObserver {
   void parse_output(const OutputBatch& batch);
   void check_succession(const View& view);
   void record_rollback();
+  void record_fence_timeouts();
   void update_epochs(const HostEntry& entry);
 
   Simulator& simulator_;
@@ -41,6 +42,7 @@ class MembershipObserver {
   Callback<Violation> on_violation_;
   Callback<> on_change_;
   bool may_views_be_lost_ = false;
+  uint64_t fence_timeout_count_;
   View view_;
   std::optional<Duration> copy_time_;
   std::map<uint64_t, View> views_;                       // By version.

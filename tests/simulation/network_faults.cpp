@@ -142,7 +142,7 @@ Task<> slow_down_links(FaultContext& context) {
                   describe_nodes(peers), conditions.max_latency / 1ms, conditions.bytes_per_second,
                   format_time(duration)));
   if (conditions.max_latency > 100ms) {
-    context.record_disruption(node, duration + conditions.max_latency);
+    context.record_silence(node, duration + conditions.max_latency);
   }
   const auto set_conditions = [&](const LinkConditions& value) {
     for (const ClusterNode* peer : peers) {
@@ -165,6 +165,28 @@ Task<> reset_connections(FaultContext& context) {
       context.cluster.get_network().reset_connections(node.machine, peer->machine, probability);
     }
     co_await context.sleep_until_burst(context.random.draw_duration(100us, 100ms));
+  }
+}
+
+// Each session is long enough for the largest message, so this justifies no fence.
+Task<> reset_host_sessions_repeatedly(FaultContext& context) {
+  const NodeSet hosts = choose_nodes(context, Role::host);
+  const NodeSet targets = choose_nodes(context, Role::target);
+  const Duration interval = context.random.draw_duration(15ms, 500ms);
+  const Duration duration = context.draw_fault_duration();
+  context.record_fault("repeated_resets",
+                       fmt::format("{} to {} every {} ms for {} s", describe_nodes(hosts),
+                                   describe_nodes(targets), interval / 1ms, format_time(duration)));
+  for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
+    for (const ClusterNode* host : hosts) {
+      for (const ClusterNode* target : targets) {
+        context.cluster.get_network().reset_connections(host->machine, target->machine);
+      }
+    }
+    if (context.random.draw_chance(std::chrono::duration<double>(interval).count())) {
+      context.workload.start_burst(context.random.draw_between(20, 120));
+    }
+    co_await context.cluster.sleep(interval);
   }
 }
 

@@ -1,5 +1,7 @@
-// I22: old disks on any nodes, as long as each commit stays known to one disk. The operator's only
-// remedy is the one that loses nothing: to put the current disks back.
+// I22: old disks on any nodes, as long as each commit stays known to one disk. The operator uses
+// only remedies that lose nothing: putting the current disks back, or forcing a torn, uncommitted
+// batch.
+#include "base/log.h"
 #include "simulation/faults.h"
 
 namespace fencevol {
@@ -65,24 +67,43 @@ void start_nodes(SimulatedCluster& cluster, const ClusterNode* absent_node = nul
   }
 }
 
-// Returns nothing while `status` shows neither that the target's disk is refused nor that it
-// serves. `fault_view` is the view in which the target got that disk.
-std::optional<bool> is_disk_refused(const ClusterStatus& status, const View& fault_view,
-                                    TargetId target) {
-  const TargetStatus& node = status.targets.at(to_integer(target));
-  bool is_accepted = node.shards.size() == status.shards.size();
-  for (const ShardReport& report : node.shards) {
-    const ShardEntry& entry = status.view.get_shard(report.shard);
-    // The last report of a serving target can be older than the floor. A floor of a later epoch
-    // was written after the fault, so the original disk does not reach it either.
-    if (entry.in_sync == std::vector{target} && report.role == ReplicaRole::waiting &&
-        report.last_position < entry.committed_floor &&
-        entry.committed_floor.epoch <= fault_view.get_shard(report.shard).epoch) {
+// Returns nothing while `status` shows neither that the target's disk is refused, in the words for
+// which docs/failures.md advises to put the current disk back, nor that every shard serves.
+std::optional<bool> is_disk_refused(const ClusterStatus& status, const ClusterNode& target) {
+  for (const ShardStatus& shard : status.shards) {
+    const std::string& reason = shard.waiting_reason;
+    if (reason.starts_with(fmt::format("primary {}:", target.get_name())) &&
+        (reason.find("its disk is stale") != std::string::npos ||
+         reason.find("is an old copy") != std::string::npos)) {
       return true;
     }
-    is_accepted = is_accepted && status.shards.at(to_integer(report.shard)).is_serving;
   }
-  return is_accepted ? std::optional(false) : std::nullopt;
+  return std::ranges::all_of(status.shards, &ShardStatus::is_serving) ? std::optional(false)
+                                                                      : std::nullopt;
+}
+
+// Once a shard serves under the monitors' old disks, their former disks are the outdated ones. A
+// target that then waits because of its torn batch needs `force`. Returns whether it was forced.
+Task<bool> force_target_with_torn_batch(FaultContext& context) {
+  SimulatedCluster& cluster = context.cluster;
+  const Result<ClusterStatus> status = co_await cluster.fetch_status();
+  if (!status || std::ranges::none_of(status->shards, &ShardStatus::is_serving)) {
+    co_return false;
+  }
+  for (const ClusterNode* target : cluster.get_nodes(Role::target)) {
+    const auto has_torn_batch = [target](const ShardStatus& shard) {
+      return shard.waiting_reason.starts_with(
+          fmt::format("primary {}: its last batch was torn", target->get_name()));
+    };
+    if (std::ranges::any_of(status->shards, has_torn_batch)) {
+      context.record_fault("operator_override", target->get_name());
+      cluster.get_observer().allow_rollback(never);
+      const auto shards = co_await force_primary(cluster.get_controller_loop(),
+                                                 cluster.get_config(), target->get_name());
+      co_return shards.has_value();
+    }
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -96,7 +117,6 @@ Task<> restore_old_sole_copy(FaultContext& context) {
   }
   context.stale_nodes[Role::target] = node;
   context.disk_replacement_times[Role::target] = never - 1h;
-  const auto target = static_cast<TargetId>(node->index);
   if (ClusterNode* peer = context.claim_node(Role::target)) {
     // A peer that stops only with the node stays in sync, so no exact floor exposes the copy.
     const bool is_peer_excluded = context.random.draw_chance(0.6);
@@ -119,7 +139,6 @@ Task<> restore_old_sole_copy(FaultContext& context) {
     node->machine.cut_power();
     const Snapshots current_disks = take_snapshots(cluster);
     restore_snapshots({node}, old_disks);
-    const View fault_view = cluster.get_observer().get_view();
     std::vector<ClusterNode*> hosts;
     while (ClusterNode* host = context.claim_node(Role::host)) {
       context.record_disruption(*host, 1s);
@@ -136,8 +155,7 @@ Task<> restore_old_sole_copy(FaultContext& context) {
     for (int count = 0; !is_refused && count < 300; ++count) {
       co_await context.sleep_until_burst(1s);
       const Result<ClusterStatus> status = co_await cluster.fetch_status();
-      is_refused = status && status->has_quorum ? is_disk_refused(*status, fault_view, target)
-                                                : std::nullopt;
+      is_refused = status && status->has_quorum ? is_disk_refused(*status, *node) : std::nullopt;
     }
     if (is_refused.value_or(false)) {
       context.record_fault("current_disks_restored", "by the operator");
@@ -181,10 +199,13 @@ Task<> restore_old_disks(FaultContext& context) {
   start_nodes(cluster, absent_target);
   co_await context.sleep_until_burst(random.draw_duration(0s, 6s));
   start_nodes(cluster);
-  if (!co_await cluster.wait_until_healthy(recovery_timeout)) {
-    context.record_fault("current_disks_restored", "by the operator");
-    restore_snapshots(old_nodes, current_disks);
-    start_nodes(cluster);
+  if (const Status status = co_await cluster.wait_until_healthy(recovery_timeout); !status) {
+    log_info("the operator sees: {}", status.error().message);
+    if (old_nodes.back()->role == Role::target || !co_await force_target_with_torn_batch(context)) {
+      context.record_fault("current_disks_restored", "by the operator");
+      restore_snapshots(old_nodes, current_disks);
+      start_nodes(cluster);
+    }
   }
   cluster.get_observer().set_views_may_be_lost(false);
 }

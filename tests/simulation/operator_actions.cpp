@@ -85,13 +85,19 @@ Task<> run_address_change(FaultContext& context, ClusterNode& node) {
       (node.role == Role::monitor ? config.monitors : config.targets)[node.index].address;
   std::string other_address =
       fmt::format("{}:{}", node.get_name(), 7001 + context.fault_log.size());
-  do {
+  // A start can read a doubtful log for 5 s, so the node gets more time at each further address.
+  for (size_t attempt_count = 1;; ++attempt_count) {
     node.process->kill_process();
     std::swap(address, other_address);
     context.record_fault("new_address", address);
     co_await context.cluster.sleep(silence_duration);
     context.cluster.start_node(node);
-  } while (!co_await try_apply_config(context.cluster));
+    for (size_t attempt = 0; attempt < attempt_count; ++attempt) {
+      if (co_await try_apply_config(context.cluster)) {
+        co_return;
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -47,6 +47,14 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
 }  // namespace
 
 bool may_force_peer(const ClusterStatus& status, TargetId stale) {
+  // A cold start lasts, and no shard serves, until each has an in-sync log that reaches its floor.
+  for (size_t shard = 0; shard < status.shards.size(); ++shard) {
+    if (status.has_quorum && status.view.shards[shard].in_sync == std::vector{stale} &&
+        status.shards[shard].waiting_reason.find("its disk is stale") != std::string::npos &&
+        std::ranges::none_of(status.shards, &ShardStatus::is_serving)) {
+      return true;
+    }
+  }
   for (size_t shard = 0; shard < status.shards.size(); ++shard) {
     const bool has_dropped_batch =
         status.view.shards[shard].in_sync == std::vector{get_peer(stale)} &&

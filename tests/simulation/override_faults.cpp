@@ -149,11 +149,7 @@ class TargetOverride {
 
   Task<> restore_old_copy() {
     copy_time_ = cluster_.get_time();
-    // A batch that the copy tears cannot always be told from a damaged one, whose reads fail.
-    current_.process->pause_process();
-    co_await cluster_.sleep(2 * DiskConditions{}.max_latency);
     const DiskSnapshot copy = current_.machine.get_disk().take_snapshot();
-    current_.process->resume_process();
     co_await run_workload();
     stop_target(current_);
     context_.record_fault("only_copy_restored",

@@ -264,10 +264,50 @@ TEST_F(RefusedTakeover, IsCausedByAnUnansweredWriteOnlyBeforeTheEpochBump) {
   EXPECT_EQ(find_broken_promise(), "error");
 }
 
+TEST_F(Checkers, ReadErrorsOfBothTargetsJustifyOnlyRequestsThatRead) {
+  const size_t index = add_request(OperationKind::read, 0, 3, 4, Outcome::failure);
+  add_request(OperationKind::flush, 0, 5, 6);
+  history.read_error_periods = {{1s, 2s}};
+  EXPECT_EQ(find_broken_promise(), "P7");
+  history.read_error_periods = {{1s, 3s}};
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations[index].kind = OperationKind::write;
+  history.operations[index].cells = CellRange::make_blocks(0);
+  EXPECT_EQ(find_broken_promise(), "P7");
+}
+
 TEST_F(Checkers, FenceNeedsAFaultOfThatHost) {
   fence_first_host(3);
   history.hosts[0].disruptions = {{4s, 5s}};
   EXPECT_EQ(find_broken_promise(), "fencing");
+}
+
+TEST_F(Checkers, FenceNeedsALongAndRecentSilenceOfThatHost) {
+  const auto find_promise = [this](size_t host, std::vector<Interval> silences) {
+    History copy = history;
+    copy.hosts[host].silences = std::move(silences);
+    return check_fences(copy).value_or(Violation{.promise = "none"}).promise;
+  };
+  fence_first_host(20);
+  history.hosts[0].disruptions.clear();
+  EXPECT_EQ(find_promise(0, {{18s, 20s}}), "fencing") << "no timeout has expired";
+  history.fence_timeout_times = {10s};
+  EXPECT_EQ(find_promise(0, {{8s, 10s}}), "none");
+  EXPECT_EQ(find_promise(0, {{8s, 8600ms}, {8700ms, 9300ms}}), "none");
+  EXPECT_EQ(find_promise(0, {{9s, 9900ms}, {9s, 9900ms}}), "fencing");
+  EXPECT_EQ(find_promise(0, {{1s, 8s}}), "fencing");
+  EXPECT_EQ(find_promise(0, {{9500ms, 20s}}), "fencing");
+  EXPECT_EQ(find_promise(1, {{8s, 10s}}), "fencing");
+}
+
+TEST_F(Checkers, CrashJustifiesNoFenceOfALaterEpochThatHasServed) {
+  const size_t epoch = fence_first_host(3);
+  history.hosts[0].disruptions = {{2s, 3s}};
+  history.epochs[epoch].is_fenced = true;
+  history.epochs[epoch].fencing_time = 10s;
+  EXPECT_FALSE(check_fences(history));
+  connect_client(0, epoch, 4);
+  EXPECT_TRUE(check_fences(history));
 }
 
 // A disk of one block is shrunk to one cell between 3 s and 4 s, and regrown at 5 s.

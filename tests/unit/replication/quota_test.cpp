@@ -55,6 +55,12 @@ class Quota : public testing::Test {
     cluster_.start_target(0);
   }
 
+  SimulatedLoop& get_first_group_loop(size_t target) {
+    return **std::ranges::find_if(cluster_.get_process(target).get_loops(), [](const auto& loop) {
+      return loop->get_name().ends_with("shard-group-0");
+    });
+  }
+
   uint64_t get_data_capacity(size_t target) {
     return cluster_.collect_statistics(target)[0].report.data_capacity_bytes / block_size;
   }
@@ -243,6 +249,60 @@ TEST_F(Quota, OfAnExcludedReplicaStaysReserved) {
   EXPECT_EQ(log.get_unassigned_block_count() + log.get_live_block_count(),
             get_data_capacity(1) - 1000);
   EXPECT_FALSE(log.may_raise_quota());
+}
+
+// The thread of data_shard is paused while another thread learns of its own shard's exclusion.
+TEST_F(Quota, LimitOfAThreadWithAnOlderViewLeavesTheSpaceOfAnExcludedReplica) {
+  constexpr size_t other_thread_shard = 3;
+  ASSERT_EQ(obtain_quota(cluster_, other_thread_shard, 1000), 1000U);
+  start_slow_resync();
+  wait_for_copy_count(other_thread_shard, 2);
+  const PrimaryLog& log = get_log(data_shard);
+  ASSERT_TRUE(log.may_raise_quota());
+
+  get_first_group_loop(1).pause_loop();
+  cluster_.get_network().isolate_machine(cluster_.get_machine(1));
+  ASSERT_TRUE(cluster_.wait_until([&] {
+    return cluster_.get_entry(other_thread_shard).primary == TargetId{0};
+  })) << cluster_.describe_state();
+  cluster_.get_network().heal_all_links();
+  cluster_.run_for(1s);
+  ASSERT_TRUE(log.may_raise_quota());
+  EXPECT_EQ(log.get_unassigned_block_count() + log.get_live_block_count(),
+            get_data_capacity(0) - 1000);
+  get_first_group_loop(1).resume_loop();
+  EXPECT_TRUE(cluster_.wait_until([&] {
+    OracleService* service = cluster_.get_oracle(data_shard).service;
+    return service != nullptr && !service->get_log().may_raise_quota();
+  }));
+}
+
+// Target 0 still trusts the limit of target 1, which has been excluded from another shard.
+TEST_F(Quota, RaiseAfterAnUnseenExclusionLeavesTheSpaceOfTheExcludedReplica) {
+  constexpr size_t excluded_shard = 2;
+  constexpr size_t raised_shard = 4;
+  ASSERT_EQ(obtain_quota(cluster_, excluded_shard, 1000), 1000U);
+  start_slow_resync();
+  wait_for_primary(raised_shard, "target-0");
+  ASSERT_TRUE(cluster_.wait_until([&] { return get_log(raised_shard).may_raise_quota(); }));
+  ASSERT_EQ(cluster_.get_entry(data_shard).in_sync.size(), 1U);
+  Simulator& simulator = cluster_.get_simulator();
+  for (const NodeConfig& monitor : simulator.get_cluster_config().monitors) {
+    cluster_.get_network()
+        .get_link(simulator.get_machine(monitor.name), cluster_.get_machine(0))
+        .conditions = {.min_latency = 600ms, .max_latency = 600ms};
+  }
+  get_first_group_loop(1).pause_loop();
+  ASSERT_TRUE(cluster_.wait_until([&] {
+    return cluster_.get_entry(excluded_shard).in_sync.size() == 1;
+  })) << cluster_.describe_state();
+  get_first_group_loop(1).resume_loop();
+  ASSERT_TRUE(get_log(raised_shard).may_raise_quota());
+  cluster_.run_for(200ms);
+  ASSERT_TRUE(get_log(raised_shard).may_raise_quota());
+  EXPECT_EQ(obtain_quota(cluster_, raised_shard, all_space),
+            get_data_capacity(1) - 1000 - get_log(data_shard).get_live_block_count());
+  EXPECT_TRUE(cluster_.wait_until([&] { return !get_log(raised_shard).may_raise_quota(); }));
 }
 
 // A refusal would mean that the store is full.

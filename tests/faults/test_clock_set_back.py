@@ -1,17 +1,16 @@
-"""Several faults together lose saved writes."""
+"""Two overrides from one backup of the monitors, whose clocks are set back in between."""
 
 import os
-import re
 import shutil
 from unittest import mock
 
 from clients import run_qemu_io
 from harness import wait_until
-from known_bug import expect_bug, report_bug_if
 from packet_filter import SERVER_NAMES
 from shim import FaultShim
 from test_force import force_target
 from test_old_disks import start_nodes
+from test_old_monitors import wait_for_detail
 
 
 def get_health_details(cluster):
@@ -31,7 +30,6 @@ def force_after_restore(cluster, target):
     wait_until(lambda: cluster.get_node_status(cluster.hosts[0])["has_lease"], "the host serves")
 
 
-@expect_bug("K32", is_deterministic=False)
 def test_status_does_not_name_a_discarded_log_after_the_clock_was_set_back(unstarted_cluster):
     cluster = unstarted_cluster
     shim = FaultShim(cluster.scratch_directory / "faults", [*SERVER_NAMES, "host-0"])
@@ -52,6 +50,5 @@ def test_status_does_not_name_a_discarded_log_after_the_clock_was_set_back(unsta
 
         cluster.cut_power(cluster.nodes)
         start_nodes(cluster.monitors + cluster.targets)
-    cluster.try_cli("wait", "--timeout", "6s")
-    details = get_health_details(cluster)
-    report_bug_if(re.search("state is old: target-0 has", details), details)
+    wait_for_detail(cluster, "either can be the newer one")
+    assert "state is old: target-0 has" not in get_health_details(cluster)
