@@ -388,7 +388,7 @@ void Primary::fill_report(ShardReport& report) const {
         "writes wait for another in-sync target, because min_copies is {}", core_.view->min_copies);
   } else if (!fencing_report_.waiting_reason.empty()) {
     report.waiting_reason = fencing_report_.waiting_reason;
-  } else if (!may_raise_quota()) {
+  } else if (fully_synced_targets_.empty()) {
     report.waiting_reason =
         "writes of new blocks beyond the quota wait until one target is in sync for every shard";
   } else {
