@@ -22,7 +22,8 @@ BlockMover::BlockMover(GroupContext& context, GroupContents& contents,
       write_buffer_(context.allocate_buffer(CompactionPacer::max_io_block_count)) {}
 
 Task<MoveOutcome> BlockMover::move_blocks(std::span<const LiveBlock> blocks,
-                                          bool moves_corrupt_blocks) {
+                                          bool moves_corrupt_blocks,
+                                          MismatchCounts& mismatch_counts) {
   // I18: a victim is started only with room for all its blocks, so each segment that compaction
   // takes from the reserve returns at least one.
   if (!destinations_.reserve_blocks(blocks.size())) {
@@ -30,9 +31,12 @@ Task<MoveOutcome> BlockMover::move_blocks(std::span<const LiveBlock> blocks,
   }
   moves_corrupt_blocks_ = moves_corrupt_blocks;
   has_skipped_block_ = false;
+  earlier_counts_ = std::move(mismatch_counts);
   while (!blocks.empty()) {
     blocks = blocks.subspan(co_await copy_blocks(blocks));
   }
+  mismatch_counts = std::exchange(new_counts_, {});
+  earlier_counts_.clear();
   co_return has_skipped_block_ ? MoveOutcome::damaged : MoveOutcome::moved;
 }
 
@@ -136,7 +140,13 @@ Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
     if (is_unreadable || !context_.checksums.is_intact(data, reference.stored.checksum)) {
       ++context_.statistics.corrupt_block_count;
       shard->report_damage(reference.block);
-      if (is_unreadable || !moves_corrupt_blocks_) {
+      const std::pair key(reference.stored.location, reference.stored.checksum);
+      const auto earlier = earlier_counts_.find(key);
+      const uint32_t count = earlier == earlier_counts_.end() ? 0 : earlier->second;
+      if (is_unreadable || !moves_corrupt_blocks_ || count < corruption_failure_count) {
+        if (!is_unreadable) {
+          new_counts_[key] = count + 1;
+        }
         increment_counter<"store.damaged_block_skipped">();
         is_skipped[indexes[index]] = true;
       } else {

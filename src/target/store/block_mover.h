@@ -4,6 +4,8 @@
 // them first, and only that checkpoint frees their sources.
 #pragma once
 
+#include <map>
+
 #include "target/store/destination_queue.h"
 #include "target/store/live_block_finder.h"
 
@@ -15,6 +17,13 @@ enum class MoveOutcome : uint8_t {
   damaged,   // Some blocks remain, because they could not be read or verified.
 };
 
+// A block that still differs from its checksum after this many attempts is probably corrupt.
+inline constexpr uint32_t corruption_failure_count = 5;
+
+// For each block of a segment that differs from its checksum, the number of such attempts in a row.
+// The key includes the checksum, because a dead location can be filled again.
+using MismatchCounts = std::map<std::pair<Location, uint32_t>, uint32_t>;
+
 class BlockMover {
  public:
   BlockMover(GroupContext& context, GroupContents& contents, DestinationQueue& destinations,
@@ -22,8 +31,9 @@ class BlockMover {
 
   // `blocks` are of one pinned segment, by location. Reports each damaged one to its shard. An
   // unreadable block is never moved; one that differs from its checksum only if
-  // `moves_corrupt_blocks`.
-  Task<MoveOutcome> move_blocks(std::span<const LiveBlock> blocks, bool moves_corrupt_blocks);
+  // `moves_corrupt_blocks` and it has reached corruption_failure_count. Updates `mismatch_counts`.
+  Task<MoveOutcome> move_blocks(std::span<const LiveBlock> blocks, bool moves_corrupt_blocks,
+                                MismatchCounts& mismatch_counts);
 
  private:
   // Copies a prefix of `blocks` to one segment, and returns its length.
@@ -44,6 +54,8 @@ class BlockMover {
   // Of the current call of move_blocks().
   bool moves_corrupt_blocks_ = false;
   bool has_skipped_block_ = false;
+  MismatchCounts earlier_counts_;
+  MismatchCounts new_counts_;
 };
 
 }  // namespace fencevol

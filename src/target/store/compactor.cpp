@@ -11,8 +11,6 @@ constexpr Duration garbage_check_interval = 2ms;
 // The delay before a segment with damaged blocks is evacuated again doubles with each failure.
 constexpr Duration min_retry_delay = 100ms;
 constexpr uint32_t max_retry_doubling_count = 7;
-// A block that still differs from its checksum after this many attempts is probably corrupt.
-constexpr uint32_t corruption_failure_count = 5;
 
 uint32_t get_pass_segment_count(const StoreLayout& layout) {
   return std::min(2 + layout.segment_count / 512, 16U);
@@ -137,21 +135,30 @@ Task<MoveOutcome> Compactor::evacuate_segment(ClosedSegment victim) {
   context_.segments.pin_segment(victim.index);
   co_await replenish_dead_runs();
   const std::vector<LiveBlock> blocks = co_await finder_.find_live_blocks(victim.index);
+  MismatchCounts& mismatch_counts = mismatch_counts_[victim.index];
+  if (context_.segments.get_failures(victim.index).count == 0) {
+    mismatch_counts.clear();  // They are of an earlier use of the segment.
+  }
   // A block that was only misread is destroyed by its move, so only the log's need justifies that.
-  const bool moves_corrupt_blocks =
-      context_.may_log_wait() &&
-      context_.segments.get_failures(victim.index).count >= corruption_failure_count;
-  const MoveOutcome outcome = co_await mover_.move_blocks(blocks, moves_corrupt_blocks);
+  const MoveOutcome outcome =
+      co_await mover_.move_blocks(blocks, context_.may_log_wait(), mismatch_counts);
   if (outcome == MoveOutcome::damaged) {
-    defer_segment(victim.index);
+    defer_segment(victim.index, mismatch_counts);
+  }
+  if (mismatch_counts.empty()) {
+    mismatch_counts_.erase(victim.index);
   }
   context_.segments.unpin_segment(victim.index);
   co_return outcome;
 }
 
-void Compactor::defer_segment(SegmentIndex segment) {
-  const uint32_t doubling_count =
+void Compactor::defer_segment(SegmentIndex segment, const MismatchCounts& mismatch_counts) {
+  uint32_t doubling_count =
       std::min(context_.segments.get_failures(segment).count, max_retry_doubling_count);
+  // Earlier failures of other blocks must not delay the attempts that a new mismatch needs.
+  for (const auto& [block, count] : mismatch_counts) {
+    doubling_count = std::min(doubling_count, count - 1);
+  }
   const TimePoint retry_time = context_.loop.get_time() + min_retry_delay * (1 << doubling_count);
   context_.segments.record_failure(segment, retry_time);
   context_.segments.promote_segment(segment);

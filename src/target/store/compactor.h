@@ -29,7 +29,7 @@ class Compactor {
   // Returns none if the group should not compact now.
   Task<std::vector<RankedSegment>> choose_victims();
   Task<MoveOutcome> evacuate_segment(ClosedSegment victim);
-  void defer_segment(SegmentIndex segment);
+  void defer_segment(SegmentIndex segment, const MismatchCounts& mismatch_counts);
   // Returns false unless the dead runs of one segment have made room for another victim.
   Task<bool> make_room_for_victim();
   Task<> replenish_dead_runs();
@@ -40,6 +40,7 @@ class Compactor {
   LiveBlockFinder finder_;
   DestinationQueue destinations_;
   BlockMover mover_;
+  std::map<SegmentIndex, MismatchCounts> mismatch_counts_;
   uint32_t old_live_count_ = 0;  // Of the best candidate for filling, at the last ranking.
   TimePoint last_retry_time_;    // Of any deferred segment.
   bool is_change_pending_ = false;

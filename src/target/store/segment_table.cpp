@@ -12,10 +12,10 @@ void SegmentTable::unpin_segment(SegmentIndex segment) {
   note_if_reclaimable(segment);
 }
 
+// The failures remain, because a segment whose dead runs are filled keeps its damaged blocks.
 void SegmentTable::open_segment(SegmentIndex segment, SegmentGeneration generation) {
   segments_[segment].state = SegmentState::open;
   segments_[segment].generation = generation;
-  segments_[segment].failures = {};
 }
 
 void SegmentTable::close_segment(SegmentIndex segment, uint64_t clock) {

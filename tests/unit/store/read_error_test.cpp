@@ -139,6 +139,37 @@ TEST_P(CompactionReadError, MisreadBlockIsNotMoved) {
   expect_contents();
 }
 
+TEST_P(CompactionReadError, EarlierReadErrorsDoNotMakeAMisreadBlockCorrupt) {
+  get_disk().set_conditions({.read_failure_probability = 1});
+  ASSERT_FALSE(overwrite_blocks(0, 5000, 2500ms));
+  std::map<uint64_t, Bytes> misread_pages;
+  Bytes page(block_size);
+  for (const uint64_t offset : get_file().list_nonzero_pages()) {
+    get_file().read_bytes(offset, page);
+    if (peek_version(page)) {
+      get_file().flip_bit(offset + 100, 0);
+      get_file().read_bytes(offset, misread_pages[offset] = Bytes(block_size));
+    }
+  }
+  get_disk().set_conditions({});
+  simulator.run_for(2s);
+  for (const auto& [offset, misread_page] : misread_pages) {
+    if (get_file().read_bytes(offset, page); page == misread_page) {
+      get_file().flip_bit(offset + 100, 0);
+    }
+  }
+  expect_contents();
+}
+
+TEST_P(CompactionReadError, EveryUnreadableSegmentIsDeferred) {
+  get_disk().set_conditions({.read_failure_probability = 1});
+  ASSERT_FALSE(overwrite_blocks(0, 5000, 20s));
+  const StoreStatistics statistics = get_store().get_statistics();
+  // The doubling delay permits 8 attempts on each segment.
+  EXPECT_LT(statistics.compaction_read_bytes,
+            8 * statistics.segment_count * statistics.segment_size);
+}
+
 INSTANTIATE_TEST_SUITE_P(, CompactionReadError, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
