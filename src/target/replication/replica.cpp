@@ -239,11 +239,17 @@ Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request) {
         find_common_lsn(store.get_appended_state(), request.epoch_starts, request.position);
     store.commit(std::min(common_lsn, store.get_durable_lsn()));
   }
-  store.read(request.blocks, [this, id, reply = describe_versions(store, request)](
+  const BlockMask staged = core_.staged_copy && !core_.is_self_in_sync()
+                               ? core_.staged_copy->get_staged_blocks(request.blocks.extent)
+                               : BlockMask{};
+  store.read(request.blocks, [this, id, staged, reply = describe_versions(store, request)](
                                  const StoreReadResult& result) mutable {
     reply.mapped = result.blocks.mapped;
     reply.data.assign(result.blocks.data.begin(), result.blocks.data.end());
     reply.unreadable = result.unreadable;
+    // A staged block becomes readable when the resync ends, even if its old copy is corrupt.
+    reply.pending |= staged;
+    reply.changed |= staged - reply.mapped;
     server_.send_reply(id, std::move(reply));
   });
   return {};

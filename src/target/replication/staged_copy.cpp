@@ -3,11 +3,13 @@
 namespace fencevol {
 
 uint32_t StagedCopy::count_new_blocks(const CopyBlocks& copy) const {
-  BlockMask blocks = copy.contents.mapped | copy.lost;
-  if (const auto staged = staged_blocks_.find(copy.blocks.extent); staged != staged_blocks_.end()) {
-    blocks -= staged->second;
-  }
-  return blocks.count_blocks();
+  return ((copy.contents.mapped | copy.lost) - get_staged_blocks(copy.blocks.extent))
+      .count_blocks();
+}
+
+BlockMask StagedCopy::get_staged_blocks(ExtentIndex extent) const {
+  const auto staged = staged_blocks_.find(extent);
+  return staged == staged_blocks_.end() ? BlockMask{} : staged->second;
 }
 
 uint64_t StagedCopy::count_blocks_with(const CopyBlocks& copy) const {

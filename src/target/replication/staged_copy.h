@@ -26,6 +26,7 @@ class StagedCopy {
   uint64_t count_blocks_with(const CopyBlocks& copy) const;
   // Returns a superset of the staged blocks.
   std::vector<BlockSet> list_staged_blocks() const;
+  BlockMask get_staged_blocks(ExtentIndex extent) const;  // Also a superset.
   void stage_blocks(const CopyBlocks& copy);
   // Unless is_in_memory().
   void publish_blocks(const ShardState& state);

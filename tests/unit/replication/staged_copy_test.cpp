@@ -100,6 +100,28 @@ TEST_F(MetadataResync, AFullStoreKeepsTheOldCopyUntilItHasReceivedTheNewOne) {
   EXPECT_EQ(get_counter("replication.metadata_staged_in_memory"), staged_count + 1);
 }
 
+TEST_F(MetadataResync, AStagedBlockIsNotLost) {
+  write_metadata(4 * blocks_per_extent);
+  exclude_target(1);
+  write_metadata(4 * blocks_per_extent);
+  LinkConditions& link =
+      cluster.get_network().get_link(cluster.get_machine(0), cluster.get_machine(1)).conditions;
+  link.bytes_per_second = 512 * kibibyte;
+  cluster.start_target(1);
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.find_block_copies(1, 0, 0).empty(); }));
+  cluster.corrupt_block(0, 0, 0);
+  std::optional<Status> status;
+  oracle.service->get_log().read(BlockSet::make_single(0), [&](const Result<BlockData>& contents) {
+    status = contents.map([](const BlockData&) {});
+  });
+  ASSERT_TRUE(cluster.wait_until([&] { return status.has_value(); }));
+  ASSERT_FALSE(*status);
+  EXPECT_EQ(status->error().code, ErrorCode::unavailable);
+  link = {};
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.verify_blocks();
+}
+
 // The parameter is the time from the drop of the old copy to the power cut.
 class MetadataReplacement : public MetadataResync, public testing::WithParamInterface<Duration> {};
 
