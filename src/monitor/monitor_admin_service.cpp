@@ -154,22 +154,34 @@ class RequestHandler {
     co_return status.map([&shards] { return MonitorResponse{std::move(shards)}; });
   }
 
-  Response handle_request(ReconfigureRequest request) {
-    if (const auto* change = std::get_if<ConfigChange>(&request.change);
-        change != nullptr && change->desired.cluster_id == monitor_->get_view().cluster_id) {
-      monitor_->accept_target_addresses(change->desired.targets);
-    }
-    Status status = co_await wait_for_confirmed_view();
-    if (!status) {
-      co_return forward_error(status);
-    }
+  Result<Decision> decide_request(const ReconfigureRequest& request) {
     if (const uint64_t revision = monitor_->get_view().operator_revision;
         revision != request.operator_revision) {
-      co_return make_error(ErrorCode::stale, "operator_revision is {}; the request is for {}",
-                           revision, request.operator_revision);
+      return make_error(ErrorCode::stale, "operator_revision is {}; the request is for {}",
+                        revision, request.operator_revision);
     }
     Result<Decision> decision =
         std::visit([this](const auto& change) { return decide_change(change); }, request.change);
+    if (const auto* change = std::get_if<ConfigChange>(&request.change); decision && change) {
+      monitor_->accept_target_addresses(change->desired.targets);
+    }
+    return decision;
+  }
+
+  Response handle_request(ReconfigureRequest request) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    // The addresses of a valid file can end the cold start.
+    if (status && monitor_->get_consensus().is_view_unconfirmed() &&
+        std::holds_alternative<ConfigChange>(request.change)) {
+      status = decide_request(request).map([](const Decision&) {});
+    }
+    if (status) {
+      status = co_await wait_for_confirmed_view();
+    }
+    if (!status) {
+      co_return forward_error(status);
+    }
+    Result<Decision> decision = decide_request(request);
     if (!decision) {
       co_return forward_error(decision);
     }

@@ -100,3 +100,19 @@ def test_config_apply_moves_a_target_that_a_cold_start_waits_for(cluster):
     assert address in cluster.run_cli("config", "apply")
     cluster.wait_for_health("redundant")
     verify_pattern(cluster, disk, NEW_PATTERN)
+
+
+def test_refused_config_apply_accepts_no_address(cluster):
+    target = cluster.targets[1]
+    cluster.cut_power([*cluster.monitors, target])
+    start_nodes(cluster.monitors)
+    address = cluster.make_unused_address(target)
+    cluster.replace_config_text(cluster.read_node_config(target)["address"], address)
+    target.start_process()
+    wait_for_unknown_address(cluster)
+    cluster.replace_config_text('volume_size = "8T"', 'volume_size = "1T"')
+    assert "cannot shrink" in cluster.run_failing_cli("config", "apply")
+    wait_for_unknown_address(cluster)
+    cluster.replace_config_text('volume_size = "1T"', 'volume_size = "8T"')
+    assert address in cluster.run_cli("config", "apply")
+    cluster.wait_for_health("redundant")
