@@ -42,3 +42,14 @@ def test_alert_fires_without_any_monitor(tmp_path):
     test_path = tmp_path / "test.yml"
     test_path.write_text(json.dumps({"rule_files": [str(rules_path)], "tests": [test]}))
     run_command("promtool", "test", "rules", test_path)
+
+
+def test_removed_host_has_a_state_while_it_is_active(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["idle_fence_timeout=300s"])
+    cluster.hosts[1].pause_process()
+    cluster.replace_config_text('name = "host-1"', 'name = "host-2"')
+    wait_until(lambda: "removed" in cluster.run_cli("config", "apply"), "host-1 has no lease")
+    labels = ('"host-1"', '"active"')
+    cluster.replace_config_text('name = "host-2"', 'name = "host-1"')
+    assert fetch_cluster_values(cluster, "fencevol_cluster_host_state", *labels) == [1]

@@ -210,6 +210,21 @@ def test_sparse_copy_of_a_store_is_allocated_or_waits_for_space(cluster):
         assert path.stat().st_blocks * 512 >= 64 * MIB
 
 
+def test_store_grows_behind_a_link_on_a_small_file_system(cluster):
+    target = cluster.targets[1]
+    stop_second_target(cluster)
+    image = create_sparse_file(cluster.scratch_directory / "image", 16 * MIB)
+    run_command("mkfs.ext4", "-q", image)
+    link = cluster.scratch_directory / "mount" / "link"
+    with mount_image(cluster, image, link.parent):
+        link.symlink_to(get_store_path(target))
+        name = f'name = "{target.name}"'
+        cluster.replace_config_text(name, f'{name}\nstore_path = "{link}"')
+        cluster.replace_config_text('store_size = "64M"', 'store_size = "128M"')
+        cluster.run_cli("target", "grow", target.name)
+        assert get_store_path(target).stat().st_size == 128 * MIB
+
+
 def has_shared_extents(path):
     return re.search(r"\bshared\b", run_command("filefrag", "-sv", path).stdout) is not None
 

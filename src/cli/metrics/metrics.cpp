@@ -90,7 +90,7 @@ void add_cluster_nodes(MetricSet& metrics, const ClusterStatus& status) {
                       target.state == TargetState::in_sync, labels);
   }
   for (const HostEntry& host : status.view.hosts) {
-    if (host.is_removed) {
+    if (host.is_removed && host.state != HostState::active) {
       continue;
     }
     metrics.add_gauge("fencevol_cluster_host_held", "1 if the host cannot rejoin until `unfence`.",

@@ -147,7 +147,7 @@ Status remove_file_durably(const std::string& path) {
 Status extend_file(const std::string& path, uint64_t size) {
   return get_file_size(path)
       .and_then([&](uint64_t old_size) {
-        return check_free_space(get_parent_directory(path), size - std::min(size, old_size));
+        return check_free_space(path, size - std::min(size, old_size));
       })
       .and_then([&] { return open_descriptor(path, O_WRONLY); })
       .and_then([&](const FileDescriptor& file) { return allocate_file(file, path, size); });
