@@ -88,10 +88,17 @@ struct AbandonBlocksResponse {
 };
 // To the primary of the metadata shard: `blocks`, and the blocks for which a fence waits, count as
 // lost if they are still unavailable. A later primary knows nothing of it. Those in the journal of
-// a host without an epoch are unmapped.
+// a host without an epoch are unmapped. The order expires unless requests, with any `blocks`,
+// follow every few seconds.
 struct AbandonBlocksRequest {
   using Response = AbandonBlocksResponse;
   std::vector<BlockIndex> blocks;
+};
+
+struct EndAbandonmentResponse {};
+// Revokes every AbandonBlocksRequest.
+struct EndAbandonmentRequest {
+  using Response = EndAbandonmentResponse;
 };
 
 struct AbandonResyncBlocksResponse {
@@ -105,12 +112,13 @@ struct AbandonResyncBlocksRequest {
 using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
                  LockReportRequest, CheckJournalRequest, SalvageStoreRequest,
-                 FindDamagedBlocksRequest, AbandonBlocksRequest, AbandonResyncBlocksRequest>;
+                 FindDamagedBlocksRequest, AbandonBlocksRequest, AbandonResyncBlocksRequest,
+                 EndAbandonmentRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,
                  SalvageStoreResponse, FindDamagedBlocksRequest::Response, AbandonBlocksResponse,
-                 AbandonResyncBlocksResponse>;
+                 AbandonResyncBlocksResponse, EndAbandonmentResponse>;
 
 // Sends `request` to the target at `address` (HOST:PORT) and returns its answer.
 template <class Request>

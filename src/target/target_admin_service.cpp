@@ -58,6 +58,10 @@ Answer answer_request(ReplicaSet& replicas, AbandonBlocksRequest request) {
       [](bool is_fence_waiting) { return AbandonBlocksResponse{is_fence_waiting}; });
 }
 
+Answer answer_request(ReplicaSet& replicas, EndAbandonmentRequest /*request*/) {
+  co_return (co_await replicas.end_abandonment()).map([] { return EndAbandonmentResponse{}; });
+}
+
 Answer answer_request(ReplicaSet& replicas, AbandonResyncBlocksRequest /*request*/) {
   co_return (co_await replicas.abandon_resync_blocks()).map([](auto shards) {
     return AbandonResyncBlocksResponse{std::move(shards)};

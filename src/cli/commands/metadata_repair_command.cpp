@@ -11,6 +11,7 @@ constexpr int max_repair_attempt_count = 3;
 constexpr Duration rewrite_timeout = 1min;
 constexpr Duration fence_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 1s;
+constexpr Duration revocation_timeout = 5s;
 
 // The damaged blocks, and those that lack their mirror.
 Task<Result<std::vector<DamagedBlock>>> fetch_repairable_blocks(AdminContext context,
@@ -91,7 +92,7 @@ Task<Status> abandon_blocks(AdminContext context, const View& view, std::vector<
   co_return make_error(ErrorCode::timeout, "a fence still waits after {} ms", timeout / 1ms);
 }
 
-// A repair can itself cause the fence of a dead host.
+// A repair can itself cause the fence of a dead host. Each request also renews the order.
 Task<> keep_ending_fence_waits(AdminContext context, const View& view, Duration timeout) {
   while (true) {
     co_await sleep_for(context.loop, idle_poll_interval);
@@ -174,6 +175,30 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
                                          timeout, report);
 }
 
+Task<Status> run_repair_attempts(AdminContext context, const View& view,
+                                 const CheckOptions& options, Duration timeout,
+                                 RepairReport& report) {
+  TaskScope background;
+  if (options.allows_degraded) {
+    // No host has a copy of a block that a fenced host has locked, so this can come first.
+    if (const Status status = co_await abandon_blocks(context, view, {}, timeout); !status) {
+      co_return status;
+    }
+    background.spawn(keep_ending_fence_waits(context, view, timeout));
+  }
+  for (int attempt = 1;; ++attempt) {
+    const Status status = co_await attempt_repair(context, view, options, timeout, report);
+    if (attempt == max_repair_attempt_count ||
+        (!status && status.error().code != ErrorCode::busy)) {
+      co_return status;
+    }
+    const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
+    if (status && blocks && blocks->empty()) {
+      co_return {};
+    }
+  }
+}
+
 }  // namespace
 
 Status check_no_fence_waits(const ClusterStatus& status) {
@@ -199,25 +224,13 @@ Task<Result<std::vector<DamagedBlock>>> fetch_damaged_blocks(AdminContext contex
 
 Task<Status> repair_metadata(AdminContext context, const View& view, const CheckOptions& options,
                              Duration timeout, RepairReport& report) {
-  TaskScope background;
+  const Status status = co_await run_repair_attempts(context, view, options, timeout, report);
   if (options.allows_degraded) {
-    // No host has a copy of a block that a fenced host has locked, so this can come first.
-    if (const Status status = co_await abandon_blocks(context, view, {}, timeout); !status) {
-      co_return status;
-    }
-    background.spawn(keep_ending_fence_waits(context, view, timeout));
+    // If this fails, the order expires.
+    static_cast<void>(co_await call_metadata_primary(context, view, EndAbandonmentRequest{},
+                                                     std::min(timeout, revocation_timeout)));
   }
-  for (int attempt = 1;; ++attempt) {
-    const Status status = co_await attempt_repair(context, view, options, timeout, report);
-    if (attempt == max_repair_attempt_count ||
-        (!status && status.error().code != ErrorCode::busy)) {
-      co_return status;
-    }
-    const auto blocks = co_await fetch_damaged_blocks(context, view, timeout);
-    if (status && blocks && blocks->empty()) {
-      co_return {};
-    }
-  }
+  co_return status;
 }
 
 }  // namespace fencevol

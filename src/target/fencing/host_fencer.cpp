@@ -107,6 +107,12 @@ bool HostFencer::abandon_unavailable_blocks() {
   return !get_waiting_reason().empty();
 }
 
+void HostFencer::end_abandonment() {
+  for (auto& [host, fence] : fences_) {
+    fence.abandons_unavailable_blocks = false;
+  }
+}
+
 void HostFencer::discard_obsolete_ring_blocks(const View& view,
                                               std::span<const BlockIndex> blocks) {
   // I23: the rollback of an unverified log replays the journal of every host.

@@ -30,6 +30,8 @@ class HostFencer {
   // On an operator's order: each replay that waits takes its unavailable blocks as lost. Returns
   // whether one still waits.
   bool abandon_unavailable_blocks();
+  // Applies to the attempts of a replay that start afterwards.
+  void end_abandonment();
   // Unmaps those of `blocks` that are in the ring of a host without an epoch, which no host
   // rewrites.
   void discard_obsolete_ring_blocks(const View& view, std::span<const BlockIndex> blocks);

@@ -85,6 +85,8 @@ class ShardService {
   virtual ShardLockReport finish_lock_sample() = 0;
   // As AbandonBlocksRequest. Returns whether a fence still waits.
   virtual bool abandon_unavailable_blocks(std::span<const BlockIndex> blocks) = 0;
+  // As EndAbandonmentRequest.
+  virtual void end_abandonment() = 0;
 };
 
 using ShardServiceFactory =

@@ -163,7 +163,11 @@ Task<Result<std::vector<ScrubReport>>> ReplicaSet::scrub_replicas() {
   }
   auto reports = co_await call_replicas<ScrubReport>(
       [](Replica& replica, auto done) { replica.scrub_now(std::move(done)); });
-  co_return check_store().and_then([&] { return std::move(reports); });
+  Status status = check_store();
+  if (status && reports) {
+    status = co_await store_->scrub_superblocks();
+  }
+  co_return status.and_then([&] { return std::move(reports); });
 }
 
 Task<Result<std::vector<ReplicaStatistics>>> ReplicaSet::collect_statistics() {
@@ -209,17 +213,31 @@ Task<Result<Bytes>> ReplicaSet::read_metadata_blocks(BlockSet blocks) {
   co_return results ? std::move(results->at(to_integer(metadata_shard))) : forward_error(results);
 }
 
-Task<Result<bool>> ReplicaSet::abandon_metadata_blocks(std::vector<BlockIndex> blocks) {
-  const auto abandon_blocks = [blocks = std::move(blocks)](Replica& replica, auto done) {
+template <class Value, class Operation>
+Task<Result<Value>> ReplicaSet::call_metadata_service(Operation operation) {
+  const auto call_service = [operation = std::move(operation)](Replica& replica, auto done) {
     ShardService* service = replica.get_service();
     if (service == nullptr || replica.get_shard() != metadata_shard) {
       done(make_error(ErrorCode::unavailable, "the target does not serve the metadata shard"));
     } else {
-      done(service->abandon_unavailable_blocks(blocks));
+      done(operation(*service));
     }
   };
-  auto results = co_await call_replicas<Result<bool>>(abandon_blocks);
+  auto results = co_await call_replicas<Result<Value>>(call_service);
   co_return results ? std::move(results->at(to_integer(metadata_shard))) : forward_error(results);
+}
+
+Task<Result<bool>> ReplicaSet::abandon_metadata_blocks(std::vector<BlockIndex> blocks) {
+  return call_metadata_service<bool>([blocks = std::move(blocks)](ShardService& service) {
+    return service.abandon_unavailable_blocks(blocks);
+  });
+}
+
+Task<Status> ReplicaSet::end_abandonment() {
+  return call_metadata_service<void>([](ShardService& service) {
+    service.end_abandonment();
+    return Status{};
+  });
 }
 
 // A repair of the metadata overwrites its unavailable blocks instead.

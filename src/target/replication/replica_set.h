@@ -42,10 +42,13 @@ class ReplicaSet {
   Task<Result<std::vector<std::vector<BlockSet>>>> abandon_resync_blocks();
   // See ShardService::abandon_unavailable_blocks().
   Task<Result<bool>> abandon_metadata_blocks(std::vector<BlockIndex> blocks);
+  Task<Status> end_abandonment();
   // Empty until the store is open.
   std::optional<StoreStatistics> get_store_statistics() const;
 
  private:
+  template <class Value, class Operation>
+  Task<Result<Value>> call_metadata_service(Operation operation);
   Task<Status> start_replicas();
   Status check_store() { return watcher_ ? watcher_->check_store() : Status(); }
   Status start_replica(ShardId shard, EventLoop& loop);

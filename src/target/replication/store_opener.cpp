@@ -64,7 +64,10 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
       report_failure(store.error());
       if (is_replaceable()) {
         store = co_await replace_store(store.error());
-        is_final = true;
+        is_final = store || store.error().code != ErrorCode::io_error;
+        if (!is_final) {
+          report_failure(store.error());
+        }
       }
     }
     if (accepts_data_loss || is_final) {

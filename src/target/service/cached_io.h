@@ -20,10 +20,11 @@ class CachedIo {
   Status handle_zero(HostIdentity host, const ZeroRequest& request);
 
   // On an operator's order: each of `blocks` counts as lost, until it is written or becomes
-  // readable.
+  // readable, or until end_abandonment().
   void abandon_unavailable_blocks(std::span<const BlockIndex> blocks) {
     abandoned_blocks_.insert(blocks.begin(), blocks.end());
   }
+  void end_abandonment() { abandoned_blocks_.clear(); }
 
   bool has_pending_read(HostId host) const;
   // No reply to an earlier request of `host` is sent afterwards.

@@ -21,6 +21,9 @@ constexpr Duration tick_interval = 50ms;
 constexpr Duration lease_poll_interval = 2ms;
 constexpr Duration silent_connection_timeout = 60s;
 
+// A running command renews its AbandonBlocksRequest every second.
+constexpr Duration abandonment_timeout = 5s;
+
 class ShardServer final : public ShardService, HostSessions::Delegate, LockMaster::Delegate {
  public:
   ShardServer(const NodeContext& context, ShardId shard, HostListener& listener, PrimaryLog& log,
@@ -49,7 +52,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         start_timer_(context.loop.create_timer([this] { start_serving(); })),
         tick_timer_(context.loop.create_timer([this] { run_tick(); })),
         report_timer_(context.loop.create_timer([this] { send_report(); })),
-        resume_timer_(context.loop.create_timer([this] { resume_input(); })) {
+        resume_timer_(context.loop.create_timer([this] { resume_input(); })),
+        abandonment_timer_(context.loop.create_timer([this] { end_abandonment(); })) {
     // I10: any host of the view may hold locks that an earlier primary granted.
     for (uint32_t index = 0; index < view_->hosts.size(); ++index) {
       const HostEntry& entry = view_->hosts[index];
@@ -107,9 +111,15 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   }
 
   bool abandon_unavailable_blocks(std::span<const BlockIndex> blocks) override {
+    abandonment_timer_->start(abandonment_timeout);
     cached_io_.abandon_unavailable_blocks(blocks);
     fencer_.discard_obsolete_ring_blocks(*view_, blocks);
     return fencer_.abandon_unavailable_blocks();
+  }
+
+  void end_abandonment() override {
+    cached_io_.end_abandonment();
+    fencer_.end_abandonment();
   }
 
   void set_paused(bool is_paused) override {
@@ -479,6 +489,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> report_timer_;
   std::unique_ptr<Timer> resume_timer_;
+  std::unique_ptr<Timer> abandonment_timer_;
 };
 
 }  // namespace

@@ -88,6 +88,28 @@ class GroupedStore final : public Store {
 
   std::string get_mount_point() const override { return file_->get_file().get_mount_point(); }
 
+  Task<Status> scrub_superblocks() override {
+    if (co_await are_superblocks_intact(*file_, shared_.superblock)) {
+      co_return {};
+    }
+    const Result<Superblock> stored =
+        co_await identify_store(*file_, StoreOwner::make_for_node(context_));
+    if (!stored && stored.error().code != ErrorCode::corruption) {
+      co_return forward_error(stored);
+    }
+    if (Status status = check_presence(); !status) {
+      co_return status;
+    }
+    log_warning("rewriting a damaged superblock of {}", file_->get_path());
+    const Status status = co_await repair_superblock(*file_, shared_.superblock);
+    const bool is_intact = co_await are_superblocks_intact(*file_, shared_.superblock);
+    if (status && !is_intact) {
+      co_return make_error(ErrorCode::io_error, "a superblock of {} is damaged after its rewrite",
+                           file_->get_path());
+    }
+    co_return status;
+  }
+
  private:
   Task<> watch_superblocks() {
     const StoreParameters& owner = shared_.superblock.parameters;

@@ -66,6 +66,8 @@ class Store {
   // overwritten the superblocks. That code is permanent.
   virtual Status check_presence() = 0;
   virtual std::string get_mount_point() const = 0;
+  // Rewrites a damaged copy of the superblock, unless the file may have another owner by now.
+  virtual Task<Status> scrub_superblocks() = 0;
 };
 
 // For each shard, indexed by ShardId, the highest position that is known to have been durable in

@@ -50,6 +50,17 @@ Task<Result<Superblock>> read_superblock(StoreFile& file) {
   co_return make_error(ErrorCode::not_found, "store {} has no intact superblock", path);
 }
 
+Task<bool> are_superblocks_intact(StoreFile& file, Superblock superblock) {
+  const AlignedBuffer expected = encode_superblock(superblock);
+  for (Location copy = 0; copy < superblock_copy_count; ++copy) {
+    const AlignedBuffer stored = co_await file.read_blocks(copy, 1);
+    if (!std::ranges::equal(stored.get_bytes(), expected.get_bytes())) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
 Task<Status> repair_superblock(StoreFile& file, Superblock superblock) {
   const AlignedBuffer expected = encode_superblock(superblock);
   std::vector<Location> copies;  // The intact ones come last.

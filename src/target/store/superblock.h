@@ -30,6 +30,9 @@ AlignedBuffer encode_superblock(const Superblock& superblock);
 // to a read error, and with ErrorCode::invalid_argument for an unsupported format version.
 Task<Result<Superblock>> read_superblock(StoreFile& file);
 
+// Returns whether both copies can be read, and equal `superblock`.
+Task<bool> are_superblocks_intact(StoreFile& file, Superblock superblock);
+
 // Writes `superblock`, which read_superblock() has returned, to both copies. One may be damaged or
 // of an older version, or have another size after an interrupted growth. One that reads as equal
 // may be only in a cache, after a failed write.

@@ -35,6 +35,22 @@ TEST_F(AbandonedBlockTest, TheOrderEndsOnceTheBlockIsReadable) {
   EXPECT_EQ(repair_and_check(), (Ranges{{0, map_block_span}}));
 }
 
+TEST_F(AbandonedBlockTest, TheOrderExpiresUnlessItIsRenewed) {
+  restart_hosts();
+  const std::vector<BlockIndex> blocks{get_map_block(victim_id, 0)};
+  make_block_unavailable(blocks.front());
+  logs[0]->service->abandon_unavailable_blocks(blocks);
+  simulator.run_for(6s);
+  logs[0]->service->abandon_unavailable_blocks({});
+  ASSERT_EQ(get_error_code(run_repair(0, {blocks})), ErrorCode::unavailable);
+  logs[0]->service->abandon_unavailable_blocks(blocks);
+  for (int index = 0; index < 10; ++index) {
+    simulator.run_for(1s);
+    logs[0]->service->abandon_unavailable_blocks({});
+  }
+  EXPECT_TRUE(run_repair(0, {blocks}));
+}
+
 TEST_F(AbandonedBlockTest, ADegradedRepairRewritesAnUnavailableCopyOfStamps) {
   for (GroupIndex group = 0; group < 4; ++group) {
     const ExtentAddress address = VolumeGeometry{4, 0}.get_stamp_extent(group);
