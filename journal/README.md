@@ -284,3 +284,14 @@ are history; [docs/](../docs/) describes the present.
 - [K228](K228-unread-promises.md): Unread promises used up a host's memory for clients
 - [K229](K229-paused-holder-loses-lock.md): A lock holder that was paused for 45 s got a false `LOCK_LOST`
 - [K230](K230-reset-reorders-waiters.md): A connection reset moved a lock's waiter behind later ones
+- [K240](K240-abandoned-blocks-outlast-repair.md): A failed `--allow-degraded` stayed in effect
+- [K241](K241-mismatches-counted-by-segment.md): After read errors, compaction destroyed a block that was misread once
+- [K242](K242-staged-block-counts-as-lost.md): A metadata block that a joiner had staged counted as lost
+- [K243](K243-scrub-omits-superblocks.md): `scrub` passed with damaged superblocks
+- [K244](K244-refused-apply-accepts-address.md): A refused `config apply` ended a cold start
+- [K245](K245-read-error-during-format.md): A read error during the format of a replacement ended the target
+- [K246](K246-removed-host-and-linked-store.md): The metrics omitted a removed host that was active, and `target grow` checked the wrong file system
+- [K247](K247-readers-delay-a-writer.md): Short-lived readers delay a single writer
+- [K248](K248-grown-store-is-larger.md): A new store holds less than a grown one of the same size
+- [K249](K249-compaction-without-delay.md): Compaction retried a damaged segment without a delay
+- [K260](K260-stale-file-blocks-cold-start.md): A monitor that had run since before a target's move did not end a cold start
