@@ -1,6 +1,8 @@
 """Data of release 0.1.0 lacks what later guards rely on."""
 
 import contextlib
+import subprocess
+from pathlib import Path
 
 import nbd
 import pytest
@@ -8,8 +10,10 @@ import pytest
 from clients import open_disk
 from harness import MIB
 from known_bug import expect_bug, report_bug_if
+from loop_device import attach_loop_device
 from packet_filter import create_packet_filter
 from store_damage import corrupt_blocks
+from store_files import get_store_path, stop_second_target
 from test_upgrade import install_fixture
 
 SECOND_PATTERN = 9
@@ -43,3 +47,28 @@ def test_host_that_stays_stopped_after_the_upgrade_blocks_no_import(unstarted_cl
             node.start_process()
         result = cluster.try_cli("disk", "import", "--raw", "new", path)
     report_bug_if("host-1 has stopped" in result.stderr, result.stderr)
+
+
+@expect_bug("K34", is_deterministic=False)
+def test_existing_store_is_not_used_on_a_misaligned_partition(unstarted_cluster):
+    """Shows only the condition: no test can tear a physical sector."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, store_size="32M")
+    target = cluster.targets[1]
+    stop_second_target(cluster)
+    path, image = get_store_path(target), cluster.scratch_directory / "image"
+    image.write_bytes(bytes(63 * 512) + path.read_bytes() + bytes(MIB))
+    with attach_loop_device(image) as device:
+        subprocess.run(["addpart", device, "1", "63", str(path.stat().st_size // 512)], check=False)
+        try:
+            partition = Path(f"{device}p1")
+            if not partition.is_block_device():
+                pytest.skip(f"this machine does not create {partition}")
+            path.unlink()
+            path.symlink_to(partition)
+            cluster.try_cli("cluster", "start", "--dir", cluster.directory, target.name)
+            is_used = cluster.try_cli("wait", "--timeout", "15s").returncode == 0
+        finally:
+            cluster.kill_nodes()
+            subprocess.run(["delpart", device, "1"], check=False)
+    report_bug_if(is_used, "the target uses a partition that starts at sector 63")

@@ -26,6 +26,19 @@ bool has_new_state(const View& previous, const View& next) {
                              &ShardEntry::revision);
 }
 
+// A cold start can replace a monitor's address without a new version. It marks that address with
+// the view's version. See Consensus::set_monitor_address().
+bool is_same_view(View first, const View& second) {
+  for (size_t index = 0; index < std::min(first.monitors.size(), second.monitors.size()); ++index) {
+    const MonitorEntry& entry = second.monitors[index];
+    if (std::max(first.monitors[index].address_version, entry.address_version) == second.version) {
+      first.monitors[index].address = entry.address;
+      first.monitors[index].address_version = entry.address_version;
+    }
+  }
+  return encode(first) == encode(second);
+}
+
 uint64_t count_fence_timeouts() {
   return named_counter<"membership.fence_awaited"> + named_counter<"membership.fence_idle"> +
          named_counter<"membership.fence_unresponsive">;
@@ -61,7 +74,7 @@ void MembershipObserver::record_view(const View& view) {
     views_.erase(views_.lower_bound(view.version), views_.end());
     view_ = {};
   }
-  if (encode(views_.try_emplace(view.version, view).first->second) != encode(view)) {
+  if (!is_same_view(views_.try_emplace(view.version, view).first->second, view)) {
     on_violation_({"I16", fmt::format("two different views have version {}", view.version)});
   }
   if (view.version <= view_.version && !view_.shards.empty()) {
