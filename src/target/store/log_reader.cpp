@@ -108,6 +108,12 @@ class LogReader {
           break;
         }
       }
+      if (cursor.location != no_location) {
+        replayed_segments_.insert(layout_.get_segment(cursor.location));
+      }
+      replayed_segments_.insert(layout_.get_segment(batch->placement.start));
+      replayed_segments_.insert(batch->placement.continuations.begin(),
+                                batch->placement.continuations.end());
       if (const Status status = apply_batch(std::move(*batch)); !status) {
         co_return forward_error(status);
       }
@@ -164,9 +170,9 @@ class LogReader {
     // Of the header and the end marker of a complete batch, one bad block hides at most one.
     const bool may_hide_batch = is_started || !cursor.is_marked() || damaged_count > 1;
     Status doubt;
-    if (may_hide_batch &&
-        (co_await has_damaged_header(cursor) || (is_started && !unreadable_locations_.empty()) ||
-         unreadable_locations_.contains(cursor.location))) {
+    if (may_hide_batch && (co_await has_damaged_header(cursor) ||
+                           (is_started && has_unreadable_end(cursor, torn_batch_end)) ||
+                           unreadable_locations_.contains(cursor.location))) {
       doubt = make_damage_error(ErrorCode::stale, "may have been acknowledged");
     } else if (has_unreadable_segment()) {
       doubt = log_segments_.read_status;
@@ -204,6 +210,22 @@ class LogReader {
       increment_counter<"store.unreadable_block_ignored">();
     }
     co_return {};
+  }
+
+  // Whether an unreadable block can belong to the batch at `cursor`, or hide the next one.
+  bool has_unreadable_end(LogCursor cursor, std::optional<LogCursor> torn_batch_end) const {
+    return std::ranges::any_of(unreadable_locations_, [&](Location location) {
+      const SegmentIndex segment = layout_.get_segment(location);
+      const auto is_in_segment = [&](LogCursor other) {
+        return other.location != no_location && layout_.get_segment(other.location) == segment;
+      };
+      if (torn_batch_end && is_in_segment(*torn_batch_end) &&
+          location >= torn_batch_end->location + max_end_marker_block_count) {
+        return false;
+      }
+      return is_in_segment(cursor) ? location >= cursor.location
+                                   : !replayed_segments_.contains(segment);
+    });
   }
 
   // A torn write can leave one bad block, so such an end is dropped like a torn batch. Wider
@@ -568,6 +590,7 @@ class LogReader {
   GroupContents& contents_;
   LogSegments log_segments_;
   std::set<Location> unreadable_locations_;  // In any read of the replay.
+  std::set<SegmentIndex> replayed_segments_;
   std::optional<KnownPositions> known_positions_;
   bool is_end_left_to_peer_ = false;
   const StoreRecoveryOptions options_;

@@ -1,6 +1,7 @@
 // Damage at the end of a log that no later batch reveals (I17).
 #include <gtest/gtest.h>
 
+#include "target/store/log_format.h"
 #include "target/store/store_layout.h"
 #include "unit/store/store_harness.h"
 
@@ -174,6 +175,31 @@ TEST_F(EndMarkerTest, UnreadableBlocksBeyondTheEndNeedNoPeer) {
   }
   expect_whole_log();
   EXPECT_EQ(get_shard(0).get_log_end(), LogEnd::complete);
+}
+
+TEST_F(EndMarkerTest, UnreadableBlocksOutsideATornBatchNeedNoPeer) {
+  const Location earlier_segment_block = write_batch(50) + 1;
+  const Location same_segment_block = write_batch(20) + 1;
+  const Location header = write_batch(4);
+  kill_process();
+  erase_blocks(header + 2, 3 + max_end_marker_block_count);
+  for (const Location location : {earlier_segment_block, same_segment_block, header + 20}) {
+    get_file().make_unreadable(uint64_t{location} * block_size);
+  }
+  expect_reported_loss();
+  EXPECT_EQ(get_shard(0).get_durable_lsn(), last_lsn_ - 1);
+}
+
+TEST_F(EndMarkerTest, UnreadableDataOfTheLastBatchIsNotTakenForTorn) {
+  write_batch();
+  const Location header = write_batch(4);
+  kill_process();
+  for (const Location location : {header + 1, header + 2}) {
+    get_file().make_unreadable(uint64_t{location} * block_size);
+  }
+  EXPECT_FALSE(open());
+  get_file().make_all_readable();
+  expect_whole_log();
 }
 
 // An interrupted start can put its marker into the segment that the last one names.
