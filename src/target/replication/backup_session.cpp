@@ -4,7 +4,6 @@
 #include "base/units.h"
 #include "protocol/stamp_table.h"
 #include "target/replication/log_history.h"
-#include "target/replication/restamped_extents.h"
 
 namespace fencevol {
 namespace {
@@ -239,6 +238,9 @@ void BackupSession::save_cursor(const ResyncCursor& cursor) {
     core_.staged_copy->cursor = cursor;
     return;
   }
+  if (!deferred_stamps_.is_empty()) {
+    return;  // Another session must send those stamps again.
+  }
   ShardState state = store_.get_committed_state();
   state.resync_cursor = cursor;
   store_.install_state(state);
@@ -324,13 +326,16 @@ Status BackupSession::reserve_copy_quota(const CopyBlocks& copy) {
 // I23: `copy` is applied afterwards, so no stamp is stored over another reservation's data.
 void BackupSession::drop_restamped_extents(const CopyBlocks& copy) {
   is_suspended_ = true;
-  store_.read(copy.blocks, [this, encoded = encode(copy), lifetime = lifetime_.get_observer()](
-                               const StoreReadResult& old_stamps) {
+  const BlockSet blocks{copy.blocks.extent, add_stamp_mirrors(copy.blocks.mask)};
+  store_.read(blocks, [this, encoded = encode(copy),
+                       lifetime = lifetime_.get_observer()](const StoreReadResult& old_stamps) {
     if (lifetime.expired()) {
       return;
     }
     CopyBlocks stamps = *decode<CopyBlocks>(encoded);
-    for (const ExtentIndex extent : list_restamped_extents(stamps, old_stamps)) {
+    const StampComparison comparison = compare_stamps(stamps, old_stamps);
+    deferred_stamps_.defer_blocks({stamps.blocks.extent, comparison.unknown_blocks});
+    for (const ExtentIndex extent : comparison.restamped_extents) {
       increment_counter<"replication.restamped_extent_dropped">();
       store_.install_blocks({extent, BlockMask::make_full()}, {}, {}, stamps.source_lsn);
     }
@@ -359,7 +364,7 @@ Status BackupSession::copy_blocks(const CopyBlocks& copy) {
   if (core_.staged_copy) {
     core_.staged_copy->stage_blocks(copy);
   } else {
-    store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
+    deferred_stamps_.install_copy(store_, copy);
   }
   core_.resync_copied_bytes += copy.contents.data.size();
   installed_progress_ = copy.progress;
@@ -404,6 +409,7 @@ Status BackupSession::install_state(const ShardState& state) {
     core_.staged_copy->publish_blocks(state);
     core_.staged_copy.reset();
   } else {
+    deferred_stamps_.install_deferred_blocks(store_);
     store_.install_state(state);
   }
   stream_when_durable();

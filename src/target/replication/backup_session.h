@@ -5,6 +5,7 @@
 
 #include "target/replication/peer_channel.h"
 #include "target/replication/replica_core.h"
+#include "target/replication/restamped_extents.h"
 
 namespace fencevol {
 
@@ -92,6 +93,7 @@ class BackupSession {
   bool is_suspended_ = false;
   std::deque<Bytes> queued_requests_;  // Bounded by the source's window and backlog.
   std::optional<bool> can_connect_;
+  DeferredStamps deferred_stamps_;
   LifetimeToken lifetime_;
   TaskScope tasks_;
 };

@@ -5,6 +5,8 @@
 // ends with equal blocks whatever the stamps are. That holds for one session; see resync_source.h.
 #pragma once
 
+#include <map>
+
 #include "target/replication/messages.h"
 #include "target/store/shard_store.h"
 
@@ -16,9 +18,35 @@ std::vector<ExtentIndex> list_rewritten_extents(const ShardStore& store,
                                                 const BlockSet& stamp_blocks,
                                                 Function<Lsn(ExtentIndex)> get_base_lsn);
 
-// On the joiner. Returns those of `copy.rewritten_extents` whose stamp in `copy` is not known to
-// equal that in `old_stamps`.
-std::vector<ExtentIndex> list_restamped_extents(const CopyBlocks& copy,
-                                                const StoreReadResult& old_stamps);
+// Returns `mask` with the mirror of each block, and the block of each mirror.
+BlockMask add_stamp_mirrors(const BlockMask& mask);
+
+struct StampComparison {
+  std::vector<ExtentIndex> restamped_extents;  // Those of `rewritten_extents` whose stamp changes.
+  BlockMask unknown_blocks;  // The blocks, with their mirrors, that cannot be compared.
+};
+
+// On the joiner. `old_stamps` covers add_stamp_mirrors(copy.blocks.mask).
+StampComparison compare_stamps(const CopyBlocks& copy, const StoreReadResult& old_stamps);
+
+// On the joiner. Stamp blocks that cannot be compared are stored as lost until all data has been
+// copied, so their extents are neither dropped nor given another reservation's stamp.
+class DeferredStamps {
+ public:
+  bool is_empty() const { return masks_.empty(); }
+  void defer_blocks(const BlockSet& blocks);
+  // Installs `copy`, but keeps the contents of the deferred blocks in memory.
+  void install_copy(ShardStore& store, const CopyBlocks& copy);
+  void install_deferred_blocks(ShardStore& store);
+
+ private:
+  struct DeferredBlock {
+    Bytes data;
+    Lsn source_lsn = 0;
+  };
+
+  std::map<ExtentIndex, BlockMask> masks_;
+  std::map<std::pair<ExtentIndex, uint32_t>, DeferredBlock> blocks_;  // By extent and offset.
+};
 
 }  // namespace fencevol

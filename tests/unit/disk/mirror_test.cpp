@@ -131,7 +131,7 @@ TEST(MirrorResyncTest, AMirrorThatPrecedesItsBlockDropsTheRestampedExtents) {
   const CopyBlocks copy{.blocks = {first_stamp_extent, mask},
                         .contents = {mask, mirror},
                         .rewritten_extents = {2, 3}};
-  EXPECT_EQ(list_restamped_extents(copy, {.blocks = {mask, old_mirror}}),
+  EXPECT_EQ(compare_stamps(copy, {.blocks = {mask, old_mirror}}).restamped_extents,
             std::vector<ExtentIndex>{3});
 }
 
