@@ -6,10 +6,14 @@ Found by the second core tester, a model.
 
 **Cause.** The longer log won by its position alone. Its damaged record was committed, and the resync copied the block as lost over the peer's intact, saved version.
 
-**Fix.** Before a target acts on a peer's shorter log, it reads the records that the peer lacks. If one is damaged, it truncates its log to the peer's end. That needs a peer that is in sync,
-and that no marker, floor or commit mark shows to be an old copy. Serving the peer's older block instead would be wrong: a host's resend would count as a duplicate of the damaged record.
+**Fix.** Before a target acts on a peer's shorter log, it reads the records that the peer lacks. If one is damaged, and the peer is proven, it truncates its log to the peer's end.
+Serving the peer's older block instead would be wrong: a host's resend would count as a duplicate of the damaged record. The first version also truncated for an unproven peer, which was
+[K231](K231-read-error-drops-saved-tail.md), and ignored a silent one, which was [K232](K232-damaged-tail-with-late-peer.md).
 
-**Cost.** A recovery reads those records once. If the peer is in fact an old copy that lacks only records without a commit mark, which follows within 20 ms, and one of those is damaged here too, they revert
-silently, where one block used to fail. The two cases look the same, and the first needs only one fault. A target whose peer does not answer still commits its whole log.
+**Cost.** A recovery reads those records once.
+
+**What remains, and why.** After a reboot of both targets, lasting damage in those records needs `force`. Two executions leave the same bytes on every disk: the peer never wrote the records, or
+it acknowledged them and returned with an old disk. Dropping them reverts saved writes in the second, and keeping them destroys the peer's saved block in the first. Only waiting loses nothing in both.
+`test_damaged_unacknowledged_record_needs_no_override` in `tests/known_bugs` shows the wait.
 
 **Tests.** `DamagedTail.*` in `replication_test`.

@@ -7,7 +7,10 @@
 namespace fencevol {
 
 Recovery::Recovery(ReplicaCore& core, bool had_session)
-    : core_(core), revision_(core.get_entry().revision), had_session_(had_session) {
+    : core_(core),
+      revision_(core.get_entry().revision),
+      had_session_(had_session),
+      unverified_lsn_(core.store.get_durable_lsn()) {
   for (const TargetId target : core_.get_entry().in_sync) {
     if (target != core_.get_self()) {
       peers_.push_back({.target = target});
@@ -24,12 +27,6 @@ Task<> Recovery::probe_repeatedly(size_t peer_index) {
     Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
         core_.context.loop, get_peer_endpoint(*core_.view, core_.shard, peer.target),
         PeerProbe{core_.make_sender()}, core_.timeouts.get_timeout());
-    if (status && status->revision == revision_ && peers_.size() == 1 &&
-        has_tail_that_peer_lacks(*status) && status->position.lsn != verified_lsn_) {
-      is_verifying_tail_ = true;
-      co_await drop_damaged_tail(*status);
-      is_verifying_tail_ = false;
-    }
     peer.is_refusing = !status && (status.error().code == ErrorCode::connection_refused ||
                                    status.error().code == ErrorCode::connection_closed);
     peer.status.reset();
@@ -45,7 +42,7 @@ Task<> Recovery::probe_repeatedly(size_t peer_index) {
 }
 
 // I12: a record that an in-sync peer lacks is uncommitted, unless that peer's disk is an old copy.
-// It is none as far as the floor, its marker and the commit marks of this log show.
+// Returns false if the floor, its marker or the commit marks of this log show that it is one.
 bool Recovery::has_tail_that_peer_lacks(const ReplicaStatus& peer) const {
   const ShardStore& store = core_.store;
   return (peer.disk == DiskState::proven || peer.disk == DiskState::unproven) &&
@@ -57,18 +54,44 @@ bool Recovery::has_tail_that_peer_lacks(const ReplicaStatus& peer) const {
          contains_position(store.get_appended_state(), peer.position);
 }
 
-// The longer log wins, so its damaged block would replace the peer's saved version as lost.
-Task<> Recovery::drop_damaged_tail(const ReplicaStatus& peer) {
+// Whether this log could win with an unverified record that the peer may lack.
+bool Recovery::has_unverified_tail() const {
+  if (peers_.size() != 1) {
+    return false;
+  }
+  if (const std::optional<ReplicaStatus>& peer = peers_.front().status) {
+    return has_tail_that_peer_lacks(*peer) && unverified_lsn_ > peer->position.lsn;
+  }
+  // After a session the tail has just been written, so a failover does not read it.
+  return (!had_session_ || is_tail_damaged_) && core_.get_disk_state() == DiskState::proven &&
+         unverified_lsn_ > std::max(core_.store.get_committed_state().position.lsn,
+                                    core_.get_entry().committed_floor.lsn);
+}
+
+// The longer log wins, so its damaged block would replace the peer's saved version as lost. Only a
+// proven peer shows that the record was never acknowledged. Otherwise it is read until it is
+// intact.
+Task<> Recovery::verify_tail() {
+  while (has_unverified_tail()) {
+    is_tail_damaged_ = co_await await_callback<bool>(
+        [&](auto done) { core_.store.verify_tail_record(unverified_lsn_, std::move(done)); });
+    const std::optional<ReplicaStatus>& peer = peers_.front().status;
+    if (!is_tail_damaged_) {
+      --unverified_lsn_;
+    } else if (peer && peer->disk == DiskState::proven && has_unverified_tail()) {
+      drop_damaged_tail(*peer);
+    } else {
+      co_await sleep_for(core_.context.loop, core_.timeouts.get_tick_interval());
+    }
+  }
+  is_verifying_tail_ = false;
+  core_.schedule_update();
+}
+
+void Recovery::drop_damaged_tail(const ReplicaStatus& peer) {
   ShardStore& store = core_.store;
-  bool is_damaged = false;
-  for (Lsn lsn = peer.position.lsn + 1; lsn <= store.get_durable_lsn() && !is_damaged; ++lsn) {
-    is_damaged = co_await await_callback<bool>(
-        [&](auto done) { store.verify_tail_record(lsn, std::move(done)); });
-  }
-  verified_lsn_ = peer.position.lsn;
-  if (!is_damaged || !has_tail_that_peer_lacks(peer)) {
-    co_return;
-  }
+  unverified_lsn_ = peer.position.lsn;
+  is_tail_damaged_ = false;
   increment_counter<"replication.damaged_tail_dropped">();
   core_.record_event("truncation", core_.get_self(),
                      fmt::format("dropping damaged records after LSN {}, which the peer lacks",
@@ -76,18 +99,33 @@ Task<> Recovery::drop_damaged_tail(const ReplicaStatus& peer) {
   core_.proof.mark_unproven();  // The marker may be beyond the new end.
   core_.is_truncating = true;
   store.commit(std::min(peer.durable_lsn, peer.position.lsn));  // A full store needs the space.
-  co_await await_callback([&](auto done) {
-    store.truncate(peer.position.lsn, [&core = core_, done = std::move(done)]() mutable {
-      core.is_truncating = false;
-      core.schedule_update();
-      done();
-    });
+  store.truncate(peer.position.lsn, [&core = core_] {
+    core.is_truncating = false;
+    core.schedule_update();
   });
 }
 
+std::string Recovery::describe_tail_wait() const {
+  if (!is_tail_damaged_) {
+    return "verifying the records that its peer lacks";
+  }
+  const std::string& name = core_.get_target_name(peers_.front().target);
+  if (!peers_.front().status) {
+    return fmt::format("record {} is damaged or unreadable; waiting for {} to compare logs",
+                       unverified_lsn_, name);
+  }
+  return fmt::format(
+      "record {0}, which {1} lacks, is damaged or unreadable, and is read again. If the fault "
+      "lasts, force {1} unless its disk is an old copy, and otherwise this target",
+      unverified_lsn_, name);
+}
+
 void Recovery::decide_recovery_action(TimePoint last_contact, ShardReport& report) {
-  if (is_verifying_tail_ || core_.is_truncating) {
-    report.waiting_reason = "verifying the records that its peer lacks";
+  if (has_unverified_tail() && !std::exchange(is_verifying_tail_, true)) {
+    tasks_.spawn(verify_tail());
+  }
+  if (has_unverified_tail() || core_.is_truncating) {
+    report.waiting_reason = describe_tail_wait();
     return;
   }
   const TimePoint wait_start = std::max(last_contact, first_restart_seen_.value_or(last_contact));

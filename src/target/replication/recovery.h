@@ -20,7 +20,10 @@ class Recovery {
  private:
   Task<> probe_repeatedly(size_t peer_index);
   bool has_tail_that_peer_lacks(const ReplicaStatus& peer) const;
-  Task<> drop_damaged_tail(const ReplicaStatus& peer);
+  bool has_unverified_tail() const;
+  Task<> verify_tail();
+  void drop_damaged_tail(const ReplicaStatus& peer);
+  std::string describe_tail_wait() const;
 
   ReplicaCore& core_;
   const uint64_t revision_;
@@ -28,7 +31,8 @@ class Recovery {
   std::vector<PeerObservation> peers_;
   // A peer that has just restarted gets a full timeout to take its own step.
   std::optional<TimePoint> first_restart_seen_;
-  std::optional<Lsn> verified_lsn_;  // The records after it are intact.
+  Lsn unverified_lsn_;            // The records after it are intact.
+  bool is_tail_damaged_ = false;  // The last read of record `unverified_lsn_` failed.
   bool is_verifying_tail_ = false;
   TaskScope tasks_;
 };
