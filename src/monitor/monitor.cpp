@@ -138,6 +138,10 @@ const View& Monitor::get_view() const {
   return committed ? *committed : get_accepted_view();
 }
 
+const std::string& Monitor::get_heard_address(MonitorId monitor) const {
+  return monitor == get_id() ? context_.node.address : peers_.at(to_integer(monitor)).heard_address;
+}
+
 std::string Monitor::describe_wait() const {
   std::vector<std::string_view> missing;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
@@ -269,6 +273,7 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
   // The answer to a first status may carry a view.
   if (!std::exchange(record.is_heard, true)) {
     record.sent_status.reset();
+    record.heard_address = links_.get_peer_address(peer);
   }
   record.observation = std::move(state.observation);
   record.conflicts = std::move(state.conflicts);
@@ -294,7 +299,9 @@ std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
 }
 
 void Monitor::on_peer_disconnect(MonitorId peer) {
-  peers_[to_integer(peer)] = {};
+  PeerRecord& record = peers_[to_integer(peer)];
+  // A peer that ends its recovery first closes its link to a moved monitor.
+  record = {.heard_address = consensus_.is_collecting_reports() ? record.heard_address : ""};
   consensus_.handle_disconnect(peer);
   schedule_step(false);
 }
@@ -396,14 +403,10 @@ void Monitor::adopt_heard_addresses() {
   std::map<MonitorId, std::string> moved;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     const MonitorId monitor{index};
-    if (monitor != get_id() && !peers_[index].is_heard) {
-      continue;
-    }
-    const std::string& address =
-        monitor == get_id() ? context_.node.address : links_.get_peer_address(monitor);
+    const std::string& address = get_heard_address(monitor);
     if (address == entries[index].address) {
       ++unmoved_count;
-    } else {
+    } else if (!address.empty()) {
       moved.emplace(monitor, address);
     }
   }

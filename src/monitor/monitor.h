@@ -34,6 +34,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   const View& get_view() const;
   // Describes get_view(). Valid until control returns to the loop.
   Evidence collect_current_evidence();
+  // Where `monitor` was last heard. See PeerRecord::heard_address.
+  const std::string& get_heard_address(MonitorId monitor) const;
   // What a monitor that is not current waits for.
   std::string describe_wait() const;
 
@@ -53,6 +55,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
     std::vector<std::string> conflicts;
     std::optional<ConsensusStatus> sent_status;  // Reset to have the state sent again.
     bool is_heard = false;                       // On the current connection.
+    // Like the peer's report, it outlasts a connection that ends during a recovery.
+    std::string heard_address;
   };
 
   struct RequestedTargets {

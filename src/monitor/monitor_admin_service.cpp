@@ -199,7 +199,12 @@ class RequestHandler {
   Result<Decision> decide_change(const ConfigChange& change) {
     std::vector<bool> is_running;
     for (const MonitorStatus& status : make_cluster_status(context_, *monitor_).monitors) {
-      is_running.push_back(status.state != MonitorState::down);
+      const auto index = static_cast<uint32_t>(is_running.size());
+      // An announcement can have admitted it at the new address already.
+      const bool has_moved =
+          index < change.desired.monitors.size() &&
+          change.desired.monitors[index].address == monitor_->get_heard_address(MonitorId{index});
+      is_running.push_back(status.state != MonitorState::down && !has_moved);
     }
     return decide_reconfiguration(monitor_->get_view(), monitor_->collect_current_evidence(),
                                   is_running, change.desired, change.accepts_data_loss);
