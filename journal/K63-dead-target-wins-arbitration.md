@@ -19,3 +19,6 @@ A winner that fails after it has served alone is the loss of the only in-sync ta
 
 **Test.** `Arbitration.LoserTakesOverFromAWinnerThatHasCommittedNothing` and `WinnerThatFailsAtAnyMomentLosesNoCommit`. They replace an expected
 failure that required the monitors not to choose that winner, which no rule can ensure.
+
+`models/floor.pml` has the withdrawal, for any unconfirmed exclusion, and lets the winner commit between the leader's comparison and the view that promotes the loser.
+Its variant `WITHDRAW_IN_SAME_EPOCH` loses a commit. The model grew from 1.3 to 3.6 million states.

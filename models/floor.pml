@@ -21,6 +21,7 @@
 // variant: RETURN_BEFORE_RECORD     a command returns once the monitors have committed its setting
 // variant: IGNORE_LOGGED_SETTING    a cold start compares only epochs
 // variant: CHANGE_UNCONFIRMED_VIEW  a command takes effect during a cold start
+// variant: WITHDRAW_IN_SAME_EPOCH   an arbitration is withdrawn before the winner's floor is final
 
 #define MAX_LENGTH 2
 #define MAX_VIEW_CHANGES 5
@@ -93,6 +94,12 @@ byte self, index, absent, rebooted, merged_floor;
 #define UNCONFIRMED 0
 #else
 #define UNCONFIRMED 1
+#endif
+
+#ifdef WITHDRAW_IN_SAME_EPOCH
+#define is_floor_final true
+#else
+#define is_floor_final (!is_named(view) && views[1 - absent] == views[2])
 #endif
 
 #ifdef IGNORE_ABSENT_TARGET
@@ -175,6 +182,30 @@ inline start_epoch() {
   adopted[self] = adopted[self] & ~4  // An earlier view named another process.
 }
 
+// The leader compares a log with the floor before a majority accepts the view that promotes it.
+inline let_peer_commit_alone() {
+  if
+  :: is_primary(peer) && is_alone(adopted[peer]) && logs[peer].length < MAX_LENGTH &&
+     majority_accepts(epoch_of(adopted[peer])) ->
+     self = peer;
+     append_as_primary();
+     commit_alone(logs[self]);
+     self = peer
+  :: true
+  fi
+}
+
+// `self` has lost an arbitration. Here that is any unconfirmed exclusion, also of another process.
+inline withdraw_arbitration() {
+  if
+#ifndef WITHDRAW_IN_SAME_EPOCH
+  :: is_named(view) -> commit_view(next_epoch, peer, 0, 1, 1)
+#endif
+  :: is_floor_final -> commit_view(epoch_of(view), peer, is_named(view), 0, 0)
+  :: else
+  fi
+}
+
 // The monitors act on a request of `self`, which has adopted the newest view.
 inline change_view() {
   if
@@ -189,13 +220,14 @@ inline change_view() {
      adopted[self] = adopted[self] & ~3;  // It waits for the joiner until it adopts a view (I15).
      adopted[peer] = view
   :: !is_primary(self) && is_proven[self] ->
+     let_peer_commit_alone();
      start_epoch()
   :: !is_proven[self] && !is_alone(view) && position_of(logs[self]) >= position_of(logs[peer]) ->
      is_proven[self] = true;
      start_epoch()
   :: !is_proven[self] && is_alone(view) && is_named(view) ->
      commit_view(next_epoch, self, 0, 1, is_unconfirmed(view))
-  :: !is_proven[self] && !is_named(view) && views[1 - absent] == views[2] &&
+  :: !is_proven[self] && is_alone(view) && !is_named(view) && views[1 - absent] == views[2] &&
      (!is_unconfirmed(view) || position_of(logs[self]) >= position_of(logs[peer])) ->
      commit_view(epoch_of(view), self, 1, 1, is_unconfirmed(view));
      is_proven[self] = true;
@@ -287,6 +319,8 @@ inline take_step() {
   :: adopted[self] < view -> adopted[self] = view
   :: !is_cold && view_change_count < MAX_VIEW_CHANGES && adopted[self] == view && is_in_sync(self) &&
      position_of(logs[self]) >= majority_floor -> change_view()
+  :: !is_cold && view_change_count < MAX_VIEW_CHANGES && !is_in_sync(self) && is_unconfirmed(view) &&
+     position_of(logs[self]) >= majority_floor -> withdraw_arbitration()
   :: is_cold && is_covered_by_view(0) && is_covered_by_view(1) &&
      is_setting_known(0) && is_setting_known(1) &&
      majority_floor / 4 <= epoch_of(view) -> end_cold_start()
