@@ -132,8 +132,11 @@ bool may_have_read_error(const History& history, const OperationRecord& operatio
   const bool needs_data = operation.kind == OperationKind::read ||
                           operation.cells.begin % cells_per_block != 0 ||
                           operation.cells.end % cells_per_block != 0;
-  return operation.outcome == Outcome::failure && needs_data &&
-         overlaps_any(history.read_error_periods, {operation.start_time, operation.end_time});
+  const Interval interval{operation.start_time, operation.end_time};
+  return operation.outcome == Outcome::failure &&
+         ((needs_data && overlaps_any(history.read_error_periods, interval)) ||
+          (operation.kind == OperationKind::write &&
+           overlaps_any(history.metadata_error_periods, interval)));
 }
 
 // Returns the time within `window` that any of `intervals`, which are ordered by start, covers.

@@ -76,6 +76,14 @@ void flip_bits(FaultContext& context, ClusterNode& node) {
   }
 }
 
+bool has_reported_unavailable_metadata(const ClusterNode& target) {
+  const std::string prefix = fmt::format("shard {}: ", metadata_shard);
+  return std::ranges::any_of(
+      target.process->get_context().events.get_events(), [&prefix](const Event& event) {
+        return event.detail.starts_with(prefix) && event.detail.ends_with("no readable copy now");
+      });
+}
+
 // The stored bytes stay intact.
 Task<> start_targets_with_read_errors(FaultContext& context) {
   const double probability = context.random.draw_one_of({0.01, 0.1, 0.5});
@@ -96,6 +104,9 @@ Task<> start_targets_with_read_errors(FaultContext& context) {
   }
   co_await context.sleep_until_burst(duration);
   for (ClusterNode* node : nodes) {
+    if (has_reported_unavailable_metadata(*node)) {
+      context.cluster.get_history().metadata_error_periods.push_back({now, now + duration});
+    }
     node->machine.get_disk().set_conditions({});
     context.release_node(*node);
   }

@@ -149,6 +149,8 @@ struct History {
   std::vector<Duration> fence_timeout_times;
   // The reads of both targets failed at random, so a block can have had no readable copy.
   std::vector<Interval> read_error_periods;
+  // Those in which a target reported that of a metadata block, which any write can need.
+  std::vector<Interval> metadata_error_periods;
   std::vector<DiskRecord> disks;
   std::vector<ClientRecord> clients;
   std::vector<ConnectionRecord> connections;  // Ordered by connect_time.

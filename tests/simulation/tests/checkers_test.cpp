@@ -276,6 +276,18 @@ TEST_F(Checkers, ReadErrorsOfBothTargetsJustifyOnlyRequestsThatRead) {
   EXPECT_EQ(find_broken_promise(), "P7");
 }
 
+TEST_F(Checkers, UnavailableMetadataJustifiesTheFailureOfAWholeBlockWriteButOfNoFlush) {
+  const size_t index = add_request(OperationKind::write, 0, 3, 4, Outcome::failure);
+  history.operations[index].cells = CellRange::make_blocks(0);
+  add_request(OperationKind::flush, 0, 5, 6);
+  history.metadata_error_periods = {{1s, 2s}};
+  EXPECT_EQ(find_broken_promise(), "P7");
+  history.metadata_error_periods = {{1s, 3s}};
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations[index].kind = OperationKind::flush;
+  EXPECT_EQ(find_broken_promise(), "P7");
+}
+
 TEST_F(Checkers, FenceNeedsAFaultOfThatHost) {
   fence_first_host(3);
   history.hosts[0].disruptions = {{4s, 5s}};
