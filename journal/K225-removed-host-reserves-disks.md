@@ -1,6 +1,6 @@
 # K225: After the upgrade, a removed host still reserves every disk
 
-Found by the operator tester, a model. Partly fixed.
+Found by the operator tester, a model.
 
 **How it showed.** A host stayed stopped after the upgrade from 0.1.0, and was removed. `disk delete` failed for every disk, and so did the rename at the end of each import.
 
@@ -8,10 +8,11 @@ Found by the operator tester, a model. Partly fixed.
 
 **Fix.** It skips every removed host.
 
-**What remains.** Until such a host is started, fenced or removed, it also reserves the disks that are created later, so an import fails after its copy.
-The error names the remedy. No fix was built; it needs a record of which disks existed at the upgrade.
+Until such a host was started, fenced or removed, it also reserved the disks that were created later, so an import failed after its copy. It now reserves no disk whose header shows that it has never opened it.
 
-**Cost.** None.
+**What remains.** A header shows that only while at most one host has opened the disk, and it has not been shrunk or rebuilt. Every other disk stays reserved, as [K116](K116-upgrade-drops-reservations.md) requires; the error names the remedy.
 
-**Test.** `test_a_host_that_is_removed_after_the_upgrade_reserves_no_disk`, which fails without the fix, and the expected failure
-`test_host_that_stays_stopped_after_the_upgrade_blocks_no_import`.
+**Cost.** One read of the header while such a host exists.
+
+**Tests.** `test_a_host_that_is_removed_after_the_upgrade_reserves_no_disk` and `test_a_host_that_stays_stopped_after_the_upgrade_blocks_no_import`, which fail without their fixes.
+In K116's two fixtures the stopped host had never opened the disk, so they were created again with `--stop-after-use`.

@@ -80,6 +80,18 @@ def test_a_host_that_release_0_1_0_stopped_reserves_every_disk(unstarted_cluster
     cluster.run_cli("disk", "delete", "first")
 
 
+def test_a_host_that_stays_stopped_after_the_upgrade_blocks_no_import(unstarted_cluster):
+    cluster = unstarted_cluster
+    path = cluster.scratch_directory / "image"
+    path.write_bytes(b"\1" * 4096)
+    install_fixture(cluster, "0.1.0-stopped")
+    for node in [*cluster.monitors, *cluster.targets, cluster.hosts[0]]:
+        node.start_process()
+    cluster.run_cli("disk", "import", "--raw", "new", path)
+    run_qemu_io(cluster.hosts[0], "new", "read -P 1 0 4k")
+    cluster.run_cli("disk", "delete", "new")
+
+
 def test_a_host_that_is_removed_after_the_upgrade_reserves_no_disk(unstarted_cluster):
     cluster = unstarted_cluster
     install_fixture(cluster, "0.1.0-stopped")

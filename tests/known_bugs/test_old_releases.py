@@ -36,19 +36,6 @@ def test_lost_journal_of_release_0_1_0_shows_no_other_disk(unstarted_cluster):
                 report_bug_if(value == SECOND_PATTERN, f"offset={offset} shows the second disk")
 
 
-@expect_bug("K225", is_deterministic=True)
-def test_host_that_stays_stopped_after_the_upgrade_blocks_no_import(unstarted_cluster):
-    cluster = unstarted_cluster
-    path = cluster.scratch_directory / "image"
-    path.write_bytes(b"\1" * MIB)
-    with create_packet_filter(mtu=65535):
-        install_fixture(cluster, "0.1.0-stopped")
-        for node in [*cluster.monitors, *cluster.targets, cluster.hosts[0]]:
-            node.start_process()
-        result = cluster.try_cli("disk", "import", "--raw", "new", path)
-    report_bug_if("host-1 has stopped" in result.stderr, result.stderr)
-
-
 @expect_bug("K34", is_deterministic=False)
 def test_existing_store_is_not_used_on_a_misaligned_partition(unstarted_cluster):
     """Shows only the condition: no test can tear a physical sector."""

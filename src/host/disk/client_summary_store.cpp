@@ -108,7 +108,8 @@ void ClientSummaryStore::update_summaries(ClientSummaryBlock& block) const {
 
 // Release 0.1.0 writes neither block, so only the host's own registry names its clients' disks.
 // Commit 3321fdc writes the summary, and leaves the other block unwritten if it reserves nothing.
-Task<Result<ReservedDiskBlock>> ClientSummaryStore::read_reserved_disks(HostId host) {
+Task<Result<ReservedDiskBlock>> ClientSummaryStore::read_reserved_disks(HostId host,
+                                                                        uint64_t disk_id) {
   const BlockIndex index = get_reserved_disk_block(host);
   Result<ReservedDiskBlock> block = co_await store_.read_value<ReservedDiskBlock>(index);
   if (!block || block->epoch != HostEpoch{} || !was_stopped_at_upgrade(host)) {
@@ -123,16 +124,25 @@ Task<Result<ReservedDiskBlock>> ClientSummaryStore::read_reserved_disks(HostId h
                                   summary->value.override_epoch != ClientSummaryBlock::lost_epoch;
   summary->pin.unpin();
   transient_locks_.schedule_release(get_client_summary_block(host));
-  if (!is_summary_written) {
+  if (!is_summary_written && co_await may_have_opened_disk(host, disk_id)) {
     co_return ReservedDiskBlock::make_substitute(0);
   }
   // The host may have written both blocks since the first read.
   co_return co_await store_.read_value<ReservedDiskBlock>(index);
 }
 
+// A header shows who has opened its disk only as long as at most one host has.
+Task<bool> ClientSummaryStore::may_have_opened_disk(HostId host, uint64_t disk_id) {
+  const BlockIndex index = get_header_block(disk_id);
+  const Result<DiskHeader> header = co_await store_.read_value<DiskHeader>(index);
+  transient_locks_.schedule_release(index);
+  co_return !header || header->id != disk_id || header->last_foreign_open != 0 ||
+      (header->open_count != 0 && header->last_opener == host);
+}
+
 Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_id,
                                                      std::vector<ReservingHost>& hosts) {
-  const Result<ReservedDiskBlock> block = co_await read_reserved_disks(host);
+  const Result<ReservedDiskBlock> block = co_await read_reserved_disks(host, disk_id);
   transient_locks_.schedule_release(get_reserved_disk_block(host));
   if (!block) {
     co_return forward_error(block);

@@ -79,7 +79,10 @@ class ClientSummaryStore {
   Task<Status> update_block(BlockIndex block, void (ClientSummaryStore::*update)(Value&) const);
   void update_summaries(ClientSummaryBlock& block) const;
   void update_reserved_disks(ReservedDiskBlock& block) const { block = reserved_disks_; }
-  Task<Result<ReservedDiskBlock>> read_reserved_disks(HostId host);
+  // The result is valid only for `disk_id`.
+  Task<Result<ReservedDiskBlock>> read_reserved_disks(HostId host, uint64_t disk_id);
+  // Also true if the disk's header cannot be read.
+  Task<bool> may_have_opened_disk(HostId host, uint64_t disk_id);
   Task<Status> append_if_reserving(HostId host, uint64_t disk_id,
                                    std::vector<ReservingHost>& hosts);
   bool was_stopped_at_upgrade(HostId host) const;
