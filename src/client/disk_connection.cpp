@@ -207,6 +207,12 @@ bool DiskConnection::receive_input(Guard& guard, TimePoint deadline) {
       size = socket_.receive_available(replies_.reserve_input());
     }
     guard.lock();
+    // The host withholds promises behind an unread reply, so a current one follows that reply.
+    if (const TimePoint now = read_clock(); size > 0 && !calls_.empty() && !held_locks_.empty() &&
+                                            now >= promise_end_ &&
+                                            backlog_deadline_ <= promise_end_) {
+      backlog_deadline_ = now + backlog_timeout;
+    }
     replies_.commit_input(size);
     while (const std::optional<Chunk> chunk = replies_.take_chunk()) {
       handle_chunk(chunk->header, chunk->data);

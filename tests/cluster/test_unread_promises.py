@@ -13,6 +13,7 @@ import pytest
 
 from clients import REPLY_ACK, RawClient
 from harness import REPOSITORY, wait_until
+from library import Disk
 
 OPTION_STRUCTURED_REPLY = 8
 OPTION_APPLICATIONS = 0x46560001
@@ -32,6 +33,26 @@ print(flush=True)
 sys.stdin.read()
 for disk in disks:
     disk.check_locks()
+"""
+READER = """
+import os, sys, threading
+from pathlib import Path
+from harness import Node
+from library import Disk
+disks = [Disk(Node(Path(sys.argv[1]), "host-0"), sys.argv[2]) for _ in range(8)]
+for index, disk in enumerate(disks):
+    disk.acquire_lock(index, 1)
+def read_repeatedly(disk):
+    while True:
+        disk.read_bytes(0, 4 << 20)
+threading.excepthook = lambda _: os._exit(1)
+for disk in disks:
+    threading.Thread(target=read_repeatedly, args=[disk], daemon=True).start()
+print(flush=True)
+sys.stdin.read()
+for disk in disks:
+    disk.check_locks()
+os._exit(0)
 """
 
 
@@ -85,4 +106,24 @@ def test_paused_holder_keeps_its_locks(cluster):
             time.sleep(2)  # The last promise in the socket has then ended long ago.
         finally:
             holder.send_signal(signal.SIGCONT)
+    assert holder.returncode == 0
+
+
+def test_holder_that_is_paused_during_a_read_keeps_its_locks(unstarted_cluster):
+    """The holder resumes less than 1 s after the end of the last promise that it has read."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=[f"lease_timeout={LEASE_TIMEOUT}s"])
+    disk = cluster.create_disk(is_shared=True)
+    with Disk(cluster.hosts[0], disk) as writer:
+        writer.write_bytes(0, b"x" * (4 << 20))
+    command = [sys.executable, "-c", READER, cluster.directory, disk]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests/cluster")}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, env=environment, **pipes) as holder:
+        assert holder.stdout.readline()
+        time.sleep(0.3)
+        holder.send_signal(signal.SIGSTOP)
+        time.sleep(LEASE_TIMEOUT)
+        holder.send_signal(signal.SIGCONT)
+        time.sleep(0.3)
     assert holder.returncode == 0
