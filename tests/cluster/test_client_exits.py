@@ -149,3 +149,20 @@ def test_holders_qemu_repeats_no_write_after_a_clean_restart(cluster, locked_dis
             refusal = f"process {writer.process.pid} is stale"
             wait_until(lambda: write.done() or refusal in host.read_log(), "QEMU has reconnected")
             assert next_holder.read_bytes(0, 4) == (b"next" if holds_lock else b"\1" * 4)
+
+
+def test_holders_qemu_that_has_not_reconnected_repeats_no_write(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    with Disk(cluster.hosts[1], disk) as next_holder, QemuClient(host, disk, 100) as writer:
+        host.restart_process()
+        with Disk(host, disk) as holder, ThreadPoolExecutor() as executor:
+            holder.acquire_lock(0, 512)
+            host.stop_process()
+            write = executor.submit(writer.run_request, "write -P 1 0 512")
+            next_holder.acquire_lock(0, 512, timeout_ms=30000)
+            next_holder.write_bytes(0, b"next")
+            host.start_process()
+            refusal = f"process {writer.process.pid} is stale"
+            wait_until(lambda: write.done() or refusal in host.read_log(), "QEMU has reconnected")
+            writer.process.kill()
+            assert next_holder.read_bytes(0, 4) == b"next"

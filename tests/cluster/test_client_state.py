@@ -64,18 +64,54 @@ def test_reading_vm_is_stale_after_a_write_during_a_restart_of_its_host(cluster)
         assert older.run_request("read -P 1 4k 4k")
 
 
-def test_read_only_node_does_not_pass_for_the_reconnect_of_a_writer(cluster):
+@pytest.mark.parametrize(
+    "first_request, is_read_only",
+    [("write -f 0 4k", True), ("write -f 0 4k", False), ("read 0 4k", True)],
+)
+def test_second_node_does_not_pass_for_the_reconnect_of_a_vm(cluster, first_request, is_read_only):
     host, disk = cluster.hosts[0], cluster.create_disk()
     server = {"type": "unix", "path": str(host.socket_path)}
-    node = {"driver": "nbd", "server": server, "export": disk, "read-only": True}
+    node = {"driver": "nbd", "server": server, "export": disk, "read-only": is_read_only}
     with Vm(host, disk) as vm:
-        assert vm.run_request("write -f 0 4k")
+        assert vm.run_request(first_request)
         host.restart_process()
         vm.run_monitor_command("blockdev-add", {"node-name": "second", **node})
         vm.run_monitor_command("blockdev-del", {"node-name": "second"})
         assert "is open" in cluster.run_failing_cli("disk", "delete", disk)
-        assert REFUSAL in start_refused_vm(cluster.hosts[1], disk)
+        if first_request.startswith("write"):  # Only a writer refuses a second start.
+            assert REFUSAL in start_refused_vm(cluster.hosts[1], disk)
+        assert vm.run_request("write -f 0 4k")
         vm.run_monitor_command("blockdev-del", {"node-name": "root"})
+        cluster.run_cli("disk", "delete", disk)
+
+
+class StorageDaemon(Vm):
+    def __init__(self):
+        command = ["qemu-storage-daemon", "--chardev", "stdio,id=qmp", "--monitor", "qmp"]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self.process = subprocess.Popen(command, text=True, **pipes)
+        self.run_monitor_command("qmp_capabilities", {})
+
+
+def test_second_node_does_not_pass_for_the_reconnect_of_a_storage_daemon(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    server = {"type": "unix", "path": str(host.socket_path)}
+    node = {"driver": "nbd", "server": server, "export": disk, "reconnect-delay": 100}
+    with StorageDaemon() as daemon:
+        daemon.run_monitor_command("blockdev-add", {"node-name": "root", **node})
+        host.restart_process()
+        daemon.run_monitor_command("blockdev-add", {"node-name": "second", **node})
+        daemon.run_monitor_command("blockdev-del", {"node-name": "second"})
+        assert "is open" in cluster.run_failing_cli("disk", "delete", disk)
+
+
+def test_disk_that_a_vm_has_detached_without_a_write_can_be_released(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    with Vm(host, disk) as vm:
+        host.restart_process()
+        vm.run_monitor_command("blockdev-del", {"node-name": "root"})
+        assert "disk release" in cluster.run_failing_cli("disk", "delete", disk)
+        cluster.run_cli("disk", "release", disk)
         cluster.run_cli("disk", "delete", disk)
 
 
@@ -180,6 +216,36 @@ def test_migration_of_a_writer_keeps_the_protection(shared_cluster, disk, has_se
             if has_second_written:
                 second.pwrite(b"data", 4096, nbd.CMD_FLAG_FUA)
             assert destination.run_request("write -f -P 2 4k 4k") != has_second_written
+
+
+def test_migration_keeps_the_protection_against_a_vm_that_has_migrated(shared_cluster, disk):
+    hosts, directory = shared_cluster.hosts, shared_cluster.scratch_directory
+    with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as second:
+        with Vm(hosts[2], shared_cluster.create_disk()) as predecessor:
+            assert predecessor.migrate_to(second, directory / f"{disk}-1.sock")
+        assert source.run_request("write -f -P 1 4k 4k")
+        with Vm(hosts[2], disk, *INCOMING) as destination:
+            assert source.migrate_to(destination, directory / f"{disk}-2.sock")
+            assert second.run_request("write -f -P 2 4k 4k")
+            assert not destination.run_request("write -f -P 3 4k 4k")
+
+
+def test_first_write_of_the_source_may_coincide_with_the_open_of_its_destination(shared_cluster):
+    hosts = shared_cluster.hosts
+    with Vm(hosts[2], shared_cluster.create_disk(), *INCOMING) as destination:
+        with ThreadPoolExecutor() as executor:
+            for index in range(40):
+                disk = shared_cluster.create_disk()
+                with open_disk(hosts[0], disk) as earlier_writer:
+                    earlier_writer.pwrite(b"old", 0)
+                server = {"type": "unix", "path": str(hosts[2].socket_path)}
+                node = {"driver": "nbd", "server": server, "export": disk, "node-name": f"n{index}"}
+                with open_disk(hosts[1], disk) as source:
+                    opening = executor.submit(destination.run_monitor_command, "blockdev-add", node)
+                    time.sleep(index * 0.0001)
+                    source.pwrite(b"new", 0)
+                    opening.result()
+                assert destination.run_request("read 0 4k", node["node-name"]), disk
 
 
 def test_vm_with_outdated_reads_cannot_migrate(shared_cluster, disk):

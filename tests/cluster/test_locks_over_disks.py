@@ -1,18 +1,34 @@
 """A lock of one disk protects the writes of its holder to another disk."""
 
+import os
 import signal
 import struct
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from clients import REQUEST_MAGIC, RawClient
-from harness import MIB, wait_until
+from harness import MIB, REPOSITORY, wait_until
 from library import Disk
+from test_client_exits import LIBC, PTRACE_DETACH, PTRACE_O_TRACEEXIT, PTRACE_SEIZE
 
 COMMAND_WRITE_ZEROES = 6
 FLAG_NO_HOLE = 2
 REQUEST_LENGTH = 1024 * MIB
 REQUEST_COUNT = 32
+WRITER = """
+import sys
+from pathlib import Path
+from harness import Node
+from library import Disk
+disk = Disk(Node(Path(sys.argv[1]), "host-0"), sys.argv[2])
+print(flush=True)
+input()
+disk.compare_and_write(0, bytes(1), b"O") if sys.argv[3] == "atomic" else disk.write_bytes(0, b"O")
+"""
 
 
 @pytest.mark.parametrize("release", ["unlock", "clean_stop"])
@@ -46,3 +62,43 @@ def test_zeroing_of_another_disk_does_not_follow_the_next_grant(cluster, release
         writer.socket.close()
         Disk(cluster.hosts[1], data_disk).close_handle()
         assert {data.read_bytes(size - offset - 1, 1) for offset in offsets} == {b"N"}
+
+
+@pytest.mark.parametrize("operation, has_exited", [("write", False), ("atomic", True)])
+def test_killed_command_changes_no_other_disk_after_the_next_grant(
+    unstarted_cluster, operation, has_exited
+):
+    """The command's operation waits for a paused host that has read its block."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=3, settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
+    hosts = cluster.hosts
+    lock_disk, data_disk = (cluster.create_disk(is_shared=True) for _ in range(2))
+    command = [sys.executable, "-c", WRITER, cluster.directory, data_disk, operation]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests/cluster")}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with (
+        Disk(hosts[0], lock_disk) as holder,
+        Disk(hosts[2], data_disk) as reader,
+        subprocess.Popen(command, env=environment, **pipes) as writer,
+        ThreadPoolExecutor() as executor,
+    ):
+        lock = holder.acquire_lock(0, 1)
+        assert writer.stdout.readline()
+        reader.read_bytes(0, 1)
+        hosts[2].pause_process()
+        try:
+            writer.stdin.write(b"\n")
+            time.sleep(1)  # An operation that has not started by then must never start.
+            if not has_exited:
+                # The tracer stops the process at its exit, as the release of much memory would.
+                assert LIBC.ptrace(PTRACE_SEIZE, writer.pid, None, PTRACE_O_TRACEEXIT) == 0
+            writer.kill()
+            os.waitpid(writer.pid, 0)
+            release = executor.submit(holder.release_lock, lock)
+            is_released_early = bool(wait([release], timeout=1).done)
+        finally:
+            hosts[2].resume_process()
+            LIBC.ptrace(PTRACE_DETACH, writer.pid, None, None)
+        release.result()
+        with Disk(hosts[1], data_disk) as data:  # The open waits for the closed connection.
+            assert not is_released_early or data.read_bytes(0, 1) == bytes(1)

@@ -51,9 +51,9 @@ class Vm(contextlib.AbstractContextManager):
             output += line
         return output
 
-    def run_request(self, command):
+    def run_request(self, command, node_name="root"):
         """Runs a read or write command of qemu-io, and returns False after an I/O error."""
-        arguments = {"command-line": f'qemu-io root "{command}"'}
+        arguments = {"command-line": f'qemu-io {node_name} "{command}"'}
         output = self.run_monitor_command("human-monitor-command", arguments)
         return is_request_successful(command, output)
 

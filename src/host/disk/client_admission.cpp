@@ -24,7 +24,11 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
   if (traits.discards_early_reads && is_new_client_ &&
       gate_->record_.policy == DiskPolicy::single_writer) {
     const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
-    state_->source_open_number = has_writer ? gate_->record_.open_number : 0;
+    if (has_writer) {
+      // A writer's claim precedes its record, so the record may still name an earlier writer.
+      state_->source_open_number = co_await gate_->claims_.find_newest_claim(
+          ClaimKind::writer, gate_->record_.open_number, state_->open_number);
+    }
     if (state_->source_open_number == 0) {
       state_->has_ambiguous_source = co_await has_several_possible_sources();
     }

@@ -56,6 +56,15 @@ Task<bool> ClientClaims::has_several_older_claims(ClaimKind kind, uint64_t open_
   co_return false;
 }
 
+Task<uint64_t> ClientClaims::find_newest_claim(ClaimKind kind, uint64_t lower, uint64_t upper) {
+  // The first step tests the whole range, which usually has no claim.
+  for (uint64_t middle = lower + 1; lower + 1 < upper; middle = lower + (upper - lower) / 2) {
+    const bool has_upper = co_await has_claim(kind, middle, upper);
+    (has_upper ? lower : upper) = middle;
+  }
+  co_return lower;
+}
+
 // The lock is shared, so that two concurrent calls do not conflict.
 Task<bool> ClientClaims::has_claim(ClaimKind kind, uint64_t begin, uint64_t end) {
   const AdvisoryLock lock{resource_, get_claim_offset(kind, begin), get_claim_offset(kind, end),

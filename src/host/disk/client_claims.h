@@ -34,6 +34,8 @@ class ClientClaims {
     return has_claim(kind, 0, open_number);
   }
   Task<bool> has_several_older_claims(ClaimKind kind, uint64_t open_number);
+  // Returns the greatest open number with a claim strictly between the bounds, or else `lower`.
+  Task<uint64_t> find_newest_claim(ClaimKind kind, uint64_t lower, uint64_t upper);
 
  private:
   // Takes a range of open numbers.

@@ -1,5 +1,7 @@
 #include "host/nbd/application_session.h"
 
+#include <algorithm>
+
 #include "base/counters.h"
 #include "base/overloaded.h"
 #include "host/nbd/reply.h"
@@ -47,6 +49,10 @@ void ApplicationSession::start_request(const RequestHeader& header, ByteView pay
   if (!status) {
     send_result(cookie, forward_error(status));
   }
+}
+
+bool ApplicationSession::has_running_atomic() const {
+  return std::ranges::any_of(operations_, [](const auto& entry) { return entry.second.is_atomic; });
 }
 
 void ApplicationSession::stop_requests() {
@@ -117,7 +123,7 @@ Status ApplicationSession::start_unlock(uint64_t cookie, uint64_t lock_cookie) {
   if (found == locks_.end() || found->second.state == LockState::releasing) {
     return make_error(ErrorCode::invalid_argument, "the connection has no lock {}", lock_cookie);
   }
-  const uint64_t number = start_operation(cookie, 0);
+  const uint64_t number = start_operation(cookie, 0, /*is_atomic=*/false);
   Lock& lock = found->second;
   if (lock.state == LockState::waiting) {
     increment_counter<"nbd.lock_wait_cancelled">();
@@ -136,7 +142,7 @@ Status ApplicationSession::start_unlock(uint64_t cookie, uint64_t lock_cookie) {
 }
 
 void ApplicationSession::start_atomic(uint64_t cookie, AtomicCommand command, size_t payload_size) {
-  auto finish = [this, number = start_operation(cookie, payload_size),
+  auto finish = [this, number = start_operation(cookie, payload_size, /*is_atomic=*/true),
                  length = get_operand_size(command.operation),
                  start_time = recorder_.get_time()](const Result<uint64_t>& result) {
     recorder_.record_request(RequestKind::write, length, start_time, !result);
@@ -145,10 +151,10 @@ void ApplicationSession::start_atomic(uint64_t cookie, AtomicCommand command, si
   disk_->execute_atomic(command.offset, std::move(command.operation), finish);
 }
 
-uint64_t ApplicationSession::start_operation(uint64_t cookie, size_t payload_size) {
+uint64_t ApplicationSession::start_operation(uint64_t cookie, size_t payload_size, bool is_atomic) {
   const size_t memory = operation_overhead + payload_size;
   socket_.charge_memory(memory);
-  operations_[next_operation_number_] = {cookie, memory};
+  operations_[next_operation_number_] = {cookie, memory, is_atomic};
   return next_operation_number_++;
 }
 
@@ -178,15 +184,18 @@ void ApplicationSession::renew_promise() {
     longest_renewal_ = std::max(longest_renewal_.value_or(0s), remaining);
   }
   const uint64_t promise = make_promise();
-  // A client that has read nothing since the last promise gets no further one.
+  // A client that has read nothing since the last promise gets only one more, halfway through that
+  // one. If it resumes after the end of the promise that it knows, it waits for a current one.
+  const TimePoint now = recorder_.get_time();
   const bool is_unread =
       socket_.has_queued_output() && socket_.get_queued_bytes() == promise_queue_size_;
-  if (promise_end_ > previous_end && !is_unread) {
+  if (promise_end_ > previous_end && (!is_unread || now >= extra_promise_time_)) {
+    extra_promise_time_ = is_unread ? TimePoint::max() : now + (promise_end_ - now) / 2;
     send_promise_chunk(socket_, promise);
     promise_queue_size_ = socket_.get_queued_bytes();
   }
   promise_timer_->start(limits_.promise_interval);
-  if (const TimePoint now = recorder_.get_time(); now >= next_exit_check_time_) {
+  if (now >= next_exit_check_time_) {
     next_exit_check_time_ = now + exit_check_interval;
     control_.close_if_client_exited();
   }

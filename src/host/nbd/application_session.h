@@ -25,6 +25,7 @@ class ApplicationSession {
   // No atomic operation or unlock is in progress.
   bool holds_locks() const { return held_count_ > 0; }
   bool is_idle() const { return operations_.empty(); }
+  bool has_running_atomic() const;
 
   // Cancels the waiting locks and makes no further promise. DiskHandle::close() releases the rest.
   void stop_requests();
@@ -45,13 +46,14 @@ class ApplicationSession {
   struct PendingOperation {
     uint64_t cookie = 0;
     size_t charged_memory = 0;
+    bool is_atomic = false;
   };
 
   Status start_lock(uint64_t cookie, const LockCommand& command);
   void finish_lock(uint64_t cookie, bool is_granted);
   Status start_unlock(uint64_t cookie, uint64_t lock_cookie);
   void start_atomic(uint64_t cookie, AtomicCommand command, size_t payload_size);
-  uint64_t start_operation(uint64_t cookie, size_t payload_size);
+  uint64_t start_operation(uint64_t cookie, size_t payload_size, bool is_atomic);
   void finish_operation(uint64_t number, const Result<uint64_t>& result);
 
   // Returns the time to tell the client.
@@ -71,6 +73,7 @@ class ApplicationSession {
   std::optional<Duration> longest_renewal_;  // The time that a just renewed lease had left.
   TimePoint promise_end_;
   size_t promise_queue_size_ = 0;  // The queued output after the last promise.
+  TimePoint extra_promise_time_;   // When a client that reads nothing gets its last promise.
   TimePoint next_exit_check_time_;
   std::unique_ptr<Timer> promise_timer_;
 };

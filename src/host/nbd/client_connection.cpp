@@ -69,15 +69,8 @@ void ClientConnection::forbid_resume_if_under_lock(const LockHolders& holders) {
   if (disk == nullptr || !transmission_ || transmission_->has_applications() || holders.empty()) {
     return;
   }
-  const uint64_t disk_id = disk->get_info().id;
-  std::optional<ProcessIdentity> process = session_.get_client();
-  while (process && !holders.contains(*process)) {
-    process = server_.registry->find_parent_process(*process);
-  }
-  if (process) {
-    increment_counter<"nbd.stale_after_lost_lock">();
-    server_.registry->forbid_resume(session_.get_client(), disk_id);
-  }
+  server_.registry->forbid_resume_if_under_lock(session_.get_client(), disk->get_info().id,
+                                                holders);
 }
 
 void ClientConnection::abandon_shutdown() {
@@ -181,12 +174,12 @@ void ClientConnection::enter_transmission_if_negotiated() {
   }
 }
 
-// A VM's connection that only reads may be a second block node, while the one that has written is
-// still disconnected. QEMU flushes a writable node before it closes it.
+// A VM's connection that only reads and flushes may be a second block node, while the first is
+// still disconnected.
 void ClientConnection::report_reconnect() {
   const DiskHandle* disk = session_.get_handle();
   if (disk != nullptr &&
-      (transmission_->has_received_write_or_flush() || !session_.is_vm_that_has_written())) {
+      (transmission_->has_received_modification() || !session_.has_block_nodes())) {
     has_reported_reconnect_ = true;
     server_.pending_reconnects->on_disk_opened(session_.get_client(), disk->get_info().id);
   }

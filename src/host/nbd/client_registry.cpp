@@ -323,6 +323,18 @@ void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_
   }
 }
 
+void ClientRegistry::forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
+                                                 const std::set<ProcessIdentity>& holders) {
+  std::optional<ProcessIdentity> process = client;
+  while (process && !holders.contains(*process)) {
+    process = find_parent_process(*process);
+  }
+  if (process) {
+    increment_counter<"nbd.stale_after_lost_lock">();
+    forbid_resume(client, disk_id);
+  }
+}
+
 void ClientRegistry::reserve_disk(const ProcessIdentity& client, uint64_t disk_id) {
   records_.at({client, disk_id}).reserves_disk = true;
 }

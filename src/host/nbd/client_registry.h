@@ -17,6 +17,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "host/nbd/registry_file.h"
@@ -88,6 +89,9 @@ class ClientRegistry {
 
   // Makes the client stale where a clean stop would suspend it.
   void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);
+  // The same, if `client` or one of its ancestors is among the lock holders `holders`.
+  void forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
+                                   const std::set<ProcessIdentity>& holders);
 
   // Reserves the disk for the client until it resumes or becomes stale; see ReservedDiskBlock.
   void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);

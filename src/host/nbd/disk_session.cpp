@@ -31,7 +31,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name) {
   disks_ = &disks;
   const std::vector<std::string> arguments = co_await read_arguments(*client_);
   const ClientTraits traits = classify_client(arguments);
-  is_vm_ = traits.is_vm;
+  has_block_nodes_ = traits.is_vm || traits.discards_early_reads;
   needs_write_through_ = may_be_intermediary(arguments, registry_.is_client_forked(*client_));
   forking_proxy_ = traits.is_proxy ? registry_.find_parent_process(*client_) : std::nullopt;
   if (forking_proxy_) {

@@ -30,11 +30,8 @@ class DiskSession {
   DiskHandle* get_handle() const { return handle_.get(); }
   // Requires that a disk is open.
   const ProcessIdentity& get_client() const { return *client_; }
-  // Requires that a disk is open.
-  bool is_vm_that_has_written() const {
-    return is_vm_ &&
-           registry_.find_writer_state(*client_, handle_->get_info().id)->has_written != 0;
-  }
+  // Whether the client is a VM or a qemu-storage-daemon. Requires that a disk is open.
+  bool has_block_nodes() const { return has_block_nodes_; }
   // P7: if it returns true the client's reconnect would look like a new client, so each of its
   // writes must be committed before the reply.
   bool needs_write_through() const { return needs_write_through_; }
@@ -66,7 +63,7 @@ class DiskSession {
   Result<ProcessIdentity> client_;
   // It has a handle in the registry too, so that its later children are stale after a loss (P7).
   std::optional<ProcessIdentity> forking_proxy_;
-  bool is_vm_ = false;
+  bool has_block_nodes_ = false;
   bool needs_write_through_ = false;
   bool is_suspendable_ = false;  // The open has succeeded, and the handle is not marked as flushed.
   Function<bool()> is_client_closed_;

@@ -86,6 +86,14 @@ void PendingReconnects::shut_down() {
   }
 }
 
+void PendingReconnects::forbid_resume_if_under_lock(const std::set<ProcessIdentity>& holders) {
+  for (const auto& [key, entry] : entries_) {
+    if (!holders.empty() && !entry.close_reason) {
+      registry_.forbid_resume_if_under_lock(entry.client, entry.disk_id, holders);
+    }
+  }
+}
+
 void PendingReconnects::abandon_shutdown() {
   for (auto& [key, entry] : entries_) {
     entry.session.suspend_without_lease();

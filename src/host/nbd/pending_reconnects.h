@@ -31,6 +31,8 @@ class PendingReconnects {
   std::vector<uint32_t> release_disk(const std::string& name);
   // Closes every disk, and suspends its client again.
   void shut_down();
+  // As ClientRegistry::forbid_resume_if_under_lock(), for every client that has not reconnected.
+  void forbid_resume_if_under_lock(const std::set<ProcessIdentity>& holders);
   // As Server::abandon_shutdown().
   void abandon_shutdown();
   // Whether the first attempt to open each disk has ended. Later attempts can go on without limit.

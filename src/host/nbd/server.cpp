@@ -94,6 +94,7 @@ void Server::shut_down(Callback<> done) {
   for (const auto& [id, connection] : connections_) {
     connection->add_lock_holder(holders);
   }
+  state_.pending_reconnects->forbid_resume_if_under_lock(holders);
   for (const auto& [id, connection] : connections_) {
     connection->shut_down();
     connection->forbid_resume_if_under_lock(holders);

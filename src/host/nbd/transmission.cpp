@@ -96,7 +96,7 @@ size_t Transmission::consume_input(ByteView data) {
   if (!submission_waiters_.empty() && !has_unsubmitted_modification()) {
     submission_timer_->start(0s);
   }
-  if (!modification_waiters_.empty() && !has_running_modification()) {
+  if (!modification_waiters_.empty() && !has_running_write_or_atomic()) {
     modification_timer_->start(0s);
   }
   return data.size() - input.size();
@@ -153,6 +153,10 @@ bool Transmission::has_running_modification() const {
                              [](const Request& request) { return modifies_disk(request.command); });
 }
 
+bool Transmission::has_running_write_or_atomic() const {
+  return has_running_modification() || (applications_ && applications_->has_running_atomic());
+}
+
 bool Transmission::start_request(ByteView& input) {
   if (is_stopped_) {
     return false;
@@ -187,8 +191,7 @@ bool Transmission::start_request(ByteView& input) {
   request->start_time = recorder_.get_time();
   request->command = header.command;
   request->flags = header.flags;
-  has_received_write_or_flush_ |=
-      request->command == command_flush || modifies_disk(request->command);
+  has_received_modification_ |= modifies_disk(request->command);
   const bool has_fua = features_.is_write_through || (request->flags & command_flag_fua) != 0;
   request->needs_flush =
       request->command == command_flush || (modifies_disk(request->command) && has_fua);
@@ -314,12 +317,12 @@ bool Transmission::has_unsubmitted_modification() const {
 
 void Transmission::run_barrier(bool is_same_disk, Callback<> done) {
   // A killed command of the lock's holder closes its socket only after its memory is freed.
-  if (was_ever_blocked_ && !is_stopped_) {
+  if (!is_stopped_ && (was_ever_blocked_ || (!is_same_disk && has_running_write_or_atomic()))) {
     control_.close_if_client_killed();
   }
   if (is_same_disk) {
     wait_for_submission(std::move(done));
-  } else if (is_stopped_ && has_running_modification()) {
+  } else if (is_stopped_ && has_running_write_or_atomic()) {
     increment_counter<"nbd.release_waited_for_other_disk">();
     modification_waiters_.push_back(std::move(done));
   } else {

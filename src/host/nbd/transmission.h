@@ -86,7 +86,7 @@ class Transmission {
   bool has_unanswered_modification() const;
   // Whether a modification was acknowledged after the start of the last successful flush.
   bool has_unflushed_modification() const { return flushed_count_ < acknowledged_count_; }
-  bool has_received_write_or_flush() const { return has_received_write_or_flush_; }
+  bool has_received_modification() const { return has_received_modification_; }
   void on_output_sent() { has_queued_modification_reply_ = false; }
 
  private:
@@ -108,6 +108,7 @@ class Transmission {
   void run_barrier(bool is_same_disk, Callback<> done);
   void wait_for_submission(Callback<> done);
   bool has_running_modification() const;
+  bool has_running_write_or_atomic() const;
   void start_submission_timeout();
   void on_submission_timer();
   void fail_current_request(Error error);
@@ -148,7 +149,7 @@ class Transmission {
   uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
   bool has_queued_modification_reply_ = false;
-  bool has_received_write_or_flush_ = false;
+  bool has_received_modification_ = false;
   bool is_blocked_ = false;        // Until an operation finishes or the output drains.
   bool was_ever_blocked_ = false;  // So requests may have accumulated in the socket.
   bool is_stopped_ = false;
