@@ -11,7 +11,6 @@ from clients import open_disk
 from harness import MIB
 from known_bug import expect_bug, report_bug_if
 from loop_device import attach_loop_device
-from packet_filter import create_packet_filter
 from store_damage import corrupt_blocks
 from store_files import get_store_path, stop_second_target
 from test_upgrade import install_fixture
