@@ -284,6 +284,11 @@ are history; [docs/](../docs/) describes the present.
 - [K228](K228-unread-promises.md): Unread promises used up a host's memory for clients
 - [K229](K229-paused-holder-loses-lock.md): A lock holder that was paused for 45 s got a false `LOCK_LOST`
 - [K230](K230-reset-reorders-waiters.md): A connection reset moved a lock's waiter behind later ones
+- [K231](K231-read-error-drops-saved-tail.md): A temporary read error dropped saved records that an old peer lacked
+- [K232](K232-damaged-tail-with-late-peer.md): A damaged tail was committed unread if the peer started later
+- [K233](K233-bad-stamp-block-drops-extents.md): One bad stamp block made a joiner drop intact extents
+- [K234](K234-dead-bad-sector-blocks-start.md): A bad sector in dead data kept the store closed after a torn batch
+- [K235](K235-force-fails-during-election.md): `force` of a target failed during an election
 - [K240](K240-abandoned-blocks-outlast-repair.md): A failed `--allow-degraded` stayed in effect
 - [K241](K241-mismatches-counted-by-segment.md): After read errors, compaction destroyed a block that was misread once
 - [K242](K242-staged-block-counts-as-lost.md): A metadata block that a joiner had staged counted as lost
@@ -295,3 +300,5 @@ are history; [docs/](../docs/) describes the present.
 - [K248](K248-grown-store-is-larger.md): A new store holds less than a grown one of the same size
 - [K249](K249-compaction-without-delay.md): Compaction retried a damaged segment without a delay
 - [K260](K260-stale-file-blocks-cold-start.md): A monitor that had run since before a target's move did not end a cold start
+- [K270](K270-moved-monitor-votes-under-old-address.md): After a cold start, a moved monitor voted under its old address
+- [K271](K271-checker-ignores-unavailable-metadata.md): The simulator's checker allowed no write to fail for an unavailable metadata block

@@ -10,6 +10,7 @@ namespace fencevol {
 namespace {
 
 constexpr Duration retry_delay = 100ms;
+constexpr Duration force_retry_timeout = 10s;
 constexpr Duration change_call_timeout = 3 * monitor_request_timeout;
 
 // Asks every monitor at once. Returns the answers when one `is_final` or all calls have ended.
@@ -233,13 +234,24 @@ Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster,
 
 Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
                                                  std::string target_name) {
-  const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
-  if (!leader) {
-    co_return forward_error(leader);
-  }
   const MonitorRequest request = ForcePrimaryRequest{std::move(target_name)};
-  co_return co_await call_monitor<std::vector<ShardId>>(loop, leader->leader.address, request,
-                                                        change_call_timeout);
+  const TimePoint deadline = loop.get_time() + force_retry_timeout;
+  while (true) {
+    const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
+    Result<std::vector<ShardId>> shards;
+    if (leader) {
+      shards = co_await call_monitor<std::vector<ShardId>>(loop, leader->leader.address, request,
+                                                           change_call_timeout);
+    } else {
+      shards = forward_error(leader);
+    }
+    // A second override can discard more than the first, so only an unproposed one is repeated.
+    if (shards || shards.error().code != (leader ? ErrorCode::stale : ErrorCode::unavailable) ||
+        loop.get_time() >= deadline) {
+      co_return shards;
+    }
+    co_await sleep_for(loop, retry_delay);
+  }
 }
 
 }  // namespace fencevol

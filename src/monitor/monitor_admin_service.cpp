@@ -134,6 +134,8 @@ class RequestHandler {
              !is_log_report_pending(monitor_->get_view(), monitor_->collect_current_evidence());
     });
     if (!status) {
+      // Tells the command that nothing is proposed, so that it can repeat the request.
+      status.error().code = ErrorCode::stale;
       co_return forward_error(status);
     }
     const View& view = monitor_->get_view();

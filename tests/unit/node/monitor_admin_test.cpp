@@ -128,6 +128,15 @@ TEST_F(MonitorAdminTest, ForcePrimaryPromotesATargetThatIsNotInSync) {
   EXPECT_TRUE(wait_until([this] { return fetch_status().shards[0].is_serving; }));
 }
 
+TEST_F(MonitorAdminTest, ForcePrimaryWaitsForAnElection) {
+  get_process("target-0").kill_process();
+  simulator.run_for(2s);
+  get_process(fetch_status().monitor_name).kill_process();
+  const auto shards = simulator.run_task(force_primary(loop, config, "target-0"));
+  ASSERT_FALSE(shards);
+  EXPECT_EQ(shards.error().message, "target-0 sends no heartbeats");
+}
+
 TEST_F(MonitorAdminTest, TargetsAreSelectedByName) {
   ClusterConfig reordered = config;
   std::ranges::reverse(reordered.targets);
