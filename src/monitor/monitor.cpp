@@ -383,6 +383,7 @@ void Monitor::record_applied_file_addresses() {
   if (!consensus_.get_committed_view() || consensus_.is_view_unconfirmed()) {
     return;
   }
+  has_had_confirmed_view_ = true;
   const std::vector<TargetEntry>& targets = get_view().targets;
   for (size_t index = 0; index < std::min(targets.size(), context_.cluster.targets.size());
        ++index) {
@@ -476,10 +477,12 @@ Evidence Monitor::collect_current_evidence() {
       continue;
     }
     // The view may be older than a move that the file has.
+    const bool may_file_be_newer =
+        !has_had_confirmed_view_ ||
+        (target->store.state == StoreState::blank && !applied_file_addresses_.contains(index));
     evidence.targets[index].has_unknown_address =
         target->address != get_view().targets[index].address ||
-        (target->store.state == StoreState::blank && !applied_file_addresses_.contains(index) &&
-         target->address != context_.cluster.targets[index].address);
+        (may_file_be_newer && target->address != context_.cluster.targets[index].address);
   }
   evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
   evidence.wall_time = context_.loop.get_wall_time();

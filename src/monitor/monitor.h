@@ -109,6 +109,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   RequestedTargets requested_targets_;
   // The targets whose address in the file a view has had. Any other address in the view is newer.
   std::set<size_t> applied_file_addresses_;
+  // This process has had a current view, which has every move from before the file was read.
+  bool has_had_confirmed_view_ = false;
   MonitorLocator locator_;
   AddressAnnouncer announcer_;
   bool is_policy_due_ = false;

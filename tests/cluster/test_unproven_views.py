@@ -107,7 +107,7 @@ def test_blank_store_at_another_address_than_in_the_file_ends_no_cold_start(clus
     moved_target.start_process()
     cluster.replace_config_text(*addresses)
     start_nodes([*cluster.monitors, old_target])
-    wait_for_detail(cluster, "if the blank store at")
+    wait_for_detail(cluster, "if the store at")
 
     attach_disk(cluster, moved_target)
     moved_target.start_process()
@@ -115,6 +115,69 @@ def test_blank_store_at_another_address_than_in_the_file_ends_no_cold_start(clus
     wait_for_reports(cluster, cluster.targets)
     cluster.run_cli("force", moved_target.name, "--accept-data-loss")
     cluster.reopen_cluster()
+    verify_pattern(cluster, disk, NEW_PATTERN)
+
+
+def test_former_machine_with_its_store_ends_no_cold_start(cluster):
+    (old_target, moved_target), disk = cluster.targets, cluster.create_disk()
+    save_pattern(cluster.hosts[0], disk, OLD_PATTERN)
+    cluster.cut_power([old_target])
+    cluster.wait_for_exclusion(old_target)
+    copy_disks(cluster.monitors)
+    moved_target.stop_process()
+    shutil.copytree(moved_target.directory / "data", moved_target.directory / "other-data")
+    addresses = move_target(cluster, moved_target)
+    moved_target.start_process()
+    save_pattern(cluster.hosts[0], disk, NEW_PATTERN)
+    cluster.cut_power(cluster.nodes)
+
+    exchange_disks(cluster, [*cluster.monitors, moved_target])
+    cluster.replace_config_text(*reversed(addresses))
+    moved_target.start_process()
+    cluster.replace_config_text(*addresses)
+    start_nodes([*cluster.monitors, old_target])
+    wait_for_detail(cluster, "at the address in their file")
+
+    cluster.cut_power([moved_target])
+    exchange_disks(cluster, [moved_target])
+    moved_target.start_process()
+    wait_for_detail(cluster, "state is old: target-1")
+    wait_for_reports(cluster, cluster.targets)
+    cluster.run_cli("force", moved_target.name, "--accept-data-loss")
+    cluster.reopen_cluster()
+    verify_pattern(cluster, disk, NEW_PATTERN)
+
+
+def test_config_apply_ends_a_cold_start_of_monitors_with_an_outdated_file(cluster):
+    target, disk = cluster.targets[1], cluster.create_disk()
+    target.stop_process()
+    cluster.wait_for_exclusion(target)
+    addresses = move_target(cluster, target)
+    target.start_process()
+    save_pattern(cluster.hosts[0], disk, NEW_PATTERN)
+    cluster.cut_power(cluster.nodes)
+    cluster.replace_config_text(*reversed(addresses))
+    start_nodes(cluster.monitors)
+    cluster.replace_config_text(*addresses)
+    start_nodes(cluster.targets)
+    wait_for_detail(cluster, "at the address in their file")
+    cluster.run_cli("config", "apply")
+    cluster.reopen_cluster()
+    verify_pattern(cluster, disk, NEW_PATTERN)
+
+
+def test_force_records_the_address_that_a_failed_config_apply_has_named(cluster):
+    target, disk = cluster.targets[1], cluster.create_disk()
+    save_pattern(cluster.hosts[0], disk, NEW_PATTERN)
+    cluster.cut_power(cluster.nodes)
+    address = cluster.read_node_config(target)["address"]
+    cluster.replace_config_text(address, cluster.make_unused_address(target))
+    start_nodes([*cluster.monitors, target])
+    wait_for_reports(cluster, [target])
+    cluster.run_failing_cli("config", "apply", "--timeout", "2s")
+    cluster.run_cli("force", target.name, "--accept-data-loss")
+    start_nodes(cluster.hosts)
+    assert "changes applied: 0" in cluster.run_cli("config", "apply")
     verify_pattern(cluster, disk, NEW_PATTERN)
 
 

@@ -50,8 +50,8 @@ struct TargetEvidence : MemberEvidence {
   Duration get_disk_stall() const;
 
   // I22: it may be a former machine of the target, because the operator has not named its address,
-  // and the view has another one, or its store is blank and the monitor's file has another one. Its
-  // logs can show that the view is old, but not that it is current.
+  // and the view or a file that may be newer has another one. Its logs can show that the view is
+  // old, but not that it is current.
   bool has_unknown_address = false;
 };
 

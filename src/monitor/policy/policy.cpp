@@ -245,7 +245,7 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
   }
   // The monitors would otherwise refuse the forced process, whose move their view lacks.
   if (const std::string& address = candidate.find_heartbeat()->address;
-      candidate.has_unknown_address && address != view.get_target(target).address) {
+      address != view.get_target(target).address) {
     move_target(draft, target, address);
   }
   for (const ShardId shard : shards) {

@@ -170,7 +170,7 @@ std::optional<std::string> find_view_wait_reason(const View& view, const Evidenc
                    ? fmt::format(" at {}; if it has moved to {}, run `fencevol config apply`",
                                  expected, actual)
                    : fmt::format(
-                         " at the address in their file; if the blank store at {} is its current "
+                         " at the address in their file; if the store at {} is its current "
                          "one, run `fencevol config apply` with that address",
                          actual);
   }
