@@ -5,6 +5,7 @@
 
 #include <climits>
 #include <csignal>
+#include <filesystem>
 #include <set>
 
 #include "base/posix.h"
@@ -20,6 +21,7 @@ constexpr size_t thread_count_index = 17;
 constexpr size_t start_time_index = 19;
 
 constexpr uint32_t fork_without_exec_flag = 0x40;  // The kernel's PF_FORKNOEXEC.
+constexpr uint32_t exiting_flag = 0x4;             // The kernel's PF_EXITING.
 
 // A command line can have millions of arguments, which each open would copy on the event loop.
 constexpr size_t max_operand_count = 256;
@@ -32,6 +34,38 @@ std::vector<std::string> split_stat_fields(const std::string& text) {
 // Empty if the file cannot be read.
 std::vector<std::string> read_stat_fields(uint32_t pid) {
   return split_stat_fields(read_text_file(fmt::format("/proc/{}/stat", pid)).value_or(""));
+}
+
+// `label` names a signal mask in `status`, which is the text of /proc/PID/status.
+bool contains_kill_signal(const std::string& status, std::string_view label) {
+  constexpr size_t digit_count = 16;
+  const size_t position = status.find(label);
+  uint64_t signals = 0;
+  return position != std::string::npos &&
+         absl::SimpleHexAtoi(status.substr(position + label.size(), digit_count), &signals) &&
+         (signals >> (SIGKILL - 1) & 1) != 0;
+}
+
+bool has_flag(const std::vector<std::string>& stat_fields, uint32_t flag) {
+  uint32_t flags = 0;
+  return stat_fields.size() > flags_index && absl::SimpleAtoi(stat_fields[flags_index], &flags) &&
+         (flags & flag) != 0;
+}
+
+// The main thread alone may have exited from a process that goes on.
+bool are_all_threads_exiting(uint32_t pid) {
+  if (!has_flag(read_stat_fields(pid), exiting_flag)) {
+    return false;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error);
+       !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    const Result<std::string> text = read_text_file((thread->path() / "stat").string());
+    if (text && !has_flag(split_stat_fields(*text), exiting_flag)) {
+      return false;
+    }
+  }
+  return !error;
 }
 
 }  // namespace
@@ -78,16 +112,14 @@ bool has_fork_flag(const ProcessIdentity& process) {
          (flags & fork_without_exec_flag) != 0 || !is_process_running(process);
 }
 
-// SIGKILL stays among the signals of the thread group until the process is reaped.
+// SIGKILL stays among the signals of the thread group until the process is reaped. Another fatal
+// signal starts a core dump, or is a SIGKILL of each thread until that thread begins its exit.
 bool has_pending_kill(const ProcessIdentity& process) {
-  constexpr std::string_view label = "\nShdPnd:\t";
-  constexpr size_t digit_count = 16;
   const std::string text = read_text_file(fmt::format("/proc/{}/status", process.pid)).value_or("");
-  const size_t position = text.find(label);
-  uint64_t signals = 0;
-  return position != std::string::npos &&
-         absl::SimpleHexAtoi(text.substr(position + label.size(), digit_count), &signals) &&
-         (signals >> (SIGKILL - 1) & 1) != 0 && is_process_running(process);
+  return (contains_kill_signal(text, "\nShdPnd:\t") || contains_kill_signal(text, "\nSigPnd:\t") ||
+          text.find("\nCoreDumping:\t1") != std::string::npos ||
+          are_all_threads_exiting(process.pid)) &&
+         is_process_running(process);
 }
 
 bool is_process_running(const ProcessIdentity& process) {

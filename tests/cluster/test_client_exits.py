@@ -3,9 +3,11 @@
 import contextlib
 import ctypes
 import os
+import signal
 import socket
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -40,6 +42,15 @@ client.send_request(2, 0, 0)  # DISC
 client.socket.recv(1, socket.MSG_PEEK)
 socket.send_fds(socket.socket(fileno=0), [b"x"], [client.socket.fileno()])
 signal.pause()
+"""
+LARGE_WRITER = """
+ballast = b"x" * (1 << 30)
+index = 0
+while True:
+    while h.aio_in_flight() < 3000:
+        h.aio_zero(4096, index % 8 * 4096, completion=lambda error: 1)
+        index += 1
+    h.poll(-1)
 """
 LIBC = ctypes.CDLL(None)
 PTRACE_DETACH = 17
@@ -166,3 +177,26 @@ def test_holders_qemu_that_has_not_reconnected_repeats_no_write(cluster):
             wait_until(lambda: write.done() or refusal in host.read_log(), "QEMU has reconnected")
             writer.process.kill()
             assert next_holder.read_bytes(0, 4) == b"next"
+
+
+def test_terminated_command_starts_no_request_after_the_next_grant(cluster):
+    """The command's socket stays open while the kernel frees its memory."""
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    command = [sys.executable, "-m", "nbd", "-u", host.get_uri(disk), "-c", LARGE_WRITER]
+    with Disk(host, disk) as holder, Disk(cluster.hosts[1], disk) as next_holder:
+        for _ in range(4):
+            lock = holder.acquire_lock(0, 4096, timeout_ms=30000)
+            next_holder.write_bytes(0, b"M")
+            with subprocess.Popen(command) as writer:
+                try:
+                    wait_until(lambda: next_holder.read_bytes(0, 1) == b"\0", "a write has started")
+                    time.sleep(0.3)  # The queue fills.
+                finally:
+                    writer.send_signal(signal.SIGTERM)
+                holder.release_lock(lock)
+                lock = next_holder.acquire_lock(0, 4096, timeout_ms=30000)
+                next_holder.write_bytes(0, b"next" * 1024)
+                next_holder.flush_writes()
+            Disk(host, disk).close_handle()  # An open waits for the closed connection.
+            assert next_holder.read_bytes(0, 4) == b"next"
+            next_holder.release_lock(lock)

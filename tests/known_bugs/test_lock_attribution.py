@@ -1,0 +1,46 @@
+"""A host cannot tell which requests of other connections a lock protects."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from clients import COMMAND_WRITE, RawClient, run_qemu_io
+from known_bug import expect_bug, report_bug_if
+from library import Disk
+
+
+@expect_bug("K287", is_deterministic=False)
+def test_unlock_does_not_wait_for_an_unrelated_client(unstarted_cluster):
+    """The unrelated client's write waits for a paused host that has read its block."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
+    host, other_host = cluster.hosts
+    lock_disk, data_disk = (cluster.create_disk(is_shared=True) for _ in range(2))
+    with Disk(host, lock_disk) as holder, Disk(other_host, data_disk) as reader:
+        lock = holder.acquire_lock(0, 1)
+        with RawClient(host) as writer, ThreadPoolExecutor() as executor:
+            writer.open_export(data_disk)
+            reader.read_bytes(0, 1)
+            other_host.pause_process()
+            try:
+                writer.send_request(COMMAND_WRITE, 0, 4, b"data")
+                time.sleep(0.5)  # The write starts.
+                writer.socket.close()
+                release = executor.submit(holder.release_lock, lock)
+                is_blocked = bool(wait([release], timeout=3).not_done)
+            finally:
+                other_host.resume_process()
+    report_bug_if(is_blocked, "the unlock waited for the write to another disk")
+
+
+@expect_bug("K288", is_deterministic=True)
+def test_new_child_of_a_former_holder_does_not_write_after_the_next_grant(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster()
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    with Disk(host, disk) as holder, Disk(cluster.hosts[1], disk) as next_holder:
+        holder.acquire_lock(0, 512)
+        host.restart_process()
+        next_holder.acquire_lock(0, 512, timeout_ms=30000)
+        next_holder.write_bytes(0, b"next")
+        run_qemu_io(host, disk, "write -P 1 0 512")
+        report_bug_if(next_holder.read_bytes(0, 4) != b"next", "the child's write has landed")
