@@ -49,8 +49,10 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
 bool may_force_peer(const ClusterStatus& status, TargetId stale) {
   // A cold start lasts, and no shard serves, until each has an in-sync log that reaches its floor.
   for (size_t shard = 0; shard < status.shards.size(); ++shard) {
+    const std::string& reason = status.shards[shard].waiting_reason;
     if (status.has_quorum && status.view.shards[shard].in_sync == std::vector{stale} &&
-        status.shards[shard].waiting_reason.find("its disk is stale") != std::string::npos &&
+        (reason.find("its disk is stale") != std::string::npos ||
+         reason.find("no usable store") != std::string::npos) &&
         std::ranges::none_of(status.shards, &ShardStatus::is_serving)) {
       return true;
     }
@@ -88,6 +90,9 @@ bool may_force_stale_target(const ClusterStatus& status, TargetId stale) {
 Task<Status> recover_with_overrides(FaultContext& context, Duration timeout) {
   Status status = co_await context.cluster.wait_until_healthy(timeout);
   const ClusterNode* stale_node = context.stale_nodes[Role::target];
+  if (!status) {
+    log_info("before the overrides: {}", status.error().message);
+  }
   if (status || stale_node == nullptr) {
     co_return status;
   }
