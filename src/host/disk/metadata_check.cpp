@@ -83,6 +83,7 @@ class MetadataScan {
       status = co_await read_batches(&GroupState::reserved_before);
     }
     if (status) {
+      co_await recall_headers();
       status = co_await catalog_.for_each_page(
           [this](uint32_t bucket, const CatalogPage& page) { return check_page(bucket, page); });
     }
@@ -161,6 +162,22 @@ class MetadataScan {
           report_.reserved_extent_count += batch.count;
         },
         &damaged_blocks_);
+  }
+
+  // A passive wait for a silent host must hold no lock of the catalog, or other commands would wait
+  // too without getting that host fenced. The scan that follows reports the errors.
+  Task<> recall_headers() {
+    const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+    if (entries) {
+      std::ignore = co_await for_each_index(entries->size(), scan_concurrency, [&](uint64_t index) {
+        return recall_header((*entries)[index].id);
+      });
+    }
+  }
+
+  Task<Status> recall_header(uint64_t disk_id) {
+    std::ignore = co_await store_.scan_value<DiskHeader>(get_header_block(disk_id));
+    co_return {};
   }
 
   // The page's pin keeps its disks from being removed while their headers are read.

@@ -1,0 +1,26 @@
+"""A command that waits passively for a silent host delays no other command."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from clients import open_disk, run_qemu_io
+
+
+def test_check_that_waits_for_a_header_blocks_no_rename(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=3, settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
+    host, disk, other_disk = cluster.hosts[2], cluster.create_disk(), cluster.create_disk()
+    run_qemu_io(host, disk, "write -f 0 4k")
+    cluster.run_cli("check")  # Afterwards the host keeps no other lock that a check waits for.
+    with open_disk(host, disk), ThreadPoolExecutor() as executor:
+        time.sleep(0.5)  # The host releases its transient locks.
+        host.pause_process()
+        try:
+            check = executor.submit(cluster.run_cli, "check")
+            time.sleep(1)  # The check reaches the disk's header.
+            rename = executor.submit(cluster.run_cli, "disk", "rename", other_disk, "renamed")
+            rename.result(timeout=20)
+            assert not check.done()
+        finally:
+            host.resume_process()
+        check.result()
