@@ -25,7 +25,7 @@ Found by a model that read the history of the tests.
 |---|---|---|
 | 316 | [K260](K260-stale-file-blocks-cold-start.md) | The system |
 | 87 | Both targets failed half of their reads, and four attempts on one block failed. `EIO` is the specified answer, but the checker knew no such cause | It accepts the failure of a request that reads, during that fault only |
-| 432 | Old disks of all monitors, which no log could expose, had served one shard. The others waited because of a torn batch. The operator put back the monitors' former disks, which were then the old ones | It forces the target that `status` names |
+| 432 | Old disks of all monitors, which no log could expose, had served one shard. The others had waited since the previous fault (a torn batch and the peer's old disk), which an outdated status had ended. The operator put back the monitors' former disks, which were then the old ones | It forces the target that `status` names |
 | 1002 of `old-disks` | A stale sole copy keeps every shard of a cold start waiting, which is a recorded cost of K141. The operator forced the peer only if the other shards served | It also does so if none serves |
 | 5490 | An old copy with a torn end is read for 5 s (K77), and the operator restarted that target at another address every 3.6 s | It allows more time at each further address |
 | 2728 of `overrides` | A cold start puts a moved monitor's address into the view without a new version (K151), so two views had one version. Each update carries all addresses, so nothing diverges | The observer accepts that one difference |

@@ -100,6 +100,10 @@ Task<bool> force_target_with_torn_batch(FaultContext& context) {
       cluster.get_observer().allow_rollback(never);
       const auto shards = co_await force_primary(cluster.get_controller_loop(),
                                                  cluster.get_config(), target->get_name());
+      co_await cluster.sleep(1s);  // The status must be newer than the override.
+      if (shards && co_await cluster.wait_until_healthy(60s)) {
+        cluster.get_observer().forbid_rollback();
+      }
       co_return shards.has_value();
     }
   }
