@@ -302,3 +302,16 @@ are history; [docs/](../docs/) describes the present.
 - [K260](K260-stale-file-blocks-cold-start.md): A monitor that had run since before a target's move did not end a cold start
 - [K270](K270-moved-monitor-votes-under-old-address.md): After a cold start, a moved monitor voted under its old address
 - [K271](K271-checker-ignores-unavailable-metadata.md): The simulator's checker allowed no write to fail for an unavailable metadata block
+- [K272](K272-former-machine-with-its-store.md): A former machine with its store ended a cold start, although the monitors' files had the move
+- [K273](K273-force-after-failed-config-apply.md): After a failed `config apply`, `force` left a moved target refused
+- [K274](K274-simulated-operator-misses-absent-store.md): The simulated operator did not force during a cold start that waited for an absent store
+- [K280](K280-first-write-during-a-destinations-open.md): A source's first write during its destination's open made the migrated VM stale
+- [K281](K281-destination-finds-the-previous-source.md): A destination takes the VM's previous source for its own
+- [K282](K282-holder-paused-during-a-read.md): A lock holder that was paused for 1.3 s during a read got a false `LOCK_LOST`
+- [K283](K283-killed-command-writes-another-disk.md): A killed command's writes to another disk landed after the next grant
+- [K284](K284-atomic-operation-on-another-disk.md): An ended command's atomic operation on another disk landed after the next grant
+- [K285](K285-idle-qemu-of-a-holder.md): A holder's QEMU that had not reconnected wrote after the next grant
+- [K286](K286-terminated-child-starts-requests.md): A child that died of SIGTERM started its queued writes after the next grant
+- [K287](K287-unlock-waits-for-an-unrelated-client.md): An unlock waits for an ended client of an unrelated disk
+- [K288](K288-new-child-of-a-former-holder.md): A former holder's new child writes after the next grant
+- [K289](K289-check-holds-the-catalog.md): A `check` that waited for a dead host blocked renames

@@ -35,10 +35,12 @@ class DiskSpeedTracker {
     const auto count = static_cast<int64_t>(write_count - std::exchange(write_count_, write_count));
     const Duration duration = write_time - std::exchange(write_time_, write_time);
     if (count != 0) {
-      const bool is_slow = duration >= count * get_slow_write_duration();
+      // The first count is the log's sequence number, which is too large for a product.
+      const Duration mean_duration = duration / count;
+      const bool is_slow = mean_duration >= get_slow_write_duration();
       // One write can span a long pause of the process.
       slow_time_ = is_slow ? slow_time_ + std::min(duration, timeout_) : Duration{};
-      if (2 * duration >= count * get_slow_write_duration()) {
+      if (2 * mean_duration >= get_slow_write_duration()) {
         fast_since_ = now;
       }
     }
