@@ -22,10 +22,11 @@ function(add_module path)
   endif()
 endfunction()
 
-# Adds the subdirectories ARGN of src/<name> to fencevol_<name>.
-function(add_module_directories name)
+# Adds the subdirectories ARGN of src/<path> to its library.
+function(add_module_directories path)
+  string(REPLACE / _ name ${path})
   foreach(directory ${ARGN})
-    file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/${directory}/*.cpp)
+    file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${path}/${directory}/*.cpp)
     target_sources(fencevol_${name} PRIVATE ${sources})
   endforeach()
 endfunction()

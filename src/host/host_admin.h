@@ -9,7 +9,7 @@
 #include <variant>
 #include <vector>
 
-#include "host/disk/traffic.h"
+#include "host/disk/access/traffic.h"
 #include "protocol/channels.h"
 #include "protocol/rpc.h"
 #include "runtime/event_log.h"

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "host/disk/traffic.h"
+#include "host/disk/access/traffic.h"
 #include "runtime/loop/task.h"
 
 namespace fencevol {

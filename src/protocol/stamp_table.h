@@ -23,7 +23,8 @@ inline constexpr uint32_t stamp_blocks_per_group =
 // The last extents of a data shard hold the stamps: one extent for each group, in its first blocks.
 inline constexpr ExtentIndex stamp_extent_count = ExtentIndex{1} << 17;
 inline constexpr ExtentIndex first_stamp_extent = max_extent_count - stamp_extent_count;
-// Each of those blocks has a mirror this many blocks later; see host/disk/extent_stamps.h.
+// Each of those blocks has a mirror this many blocks later; see
+// host/disk/allocation/extent_stamps.h.
 inline constexpr uint32_t stamp_mirror_offset = blocks_per_extent / 2;
 
 constexpr bool is_stamp_extent(ExtentIndex extent) {

@@ -1,7 +1,7 @@
 // Damages the metadata blocks of a volume, and then uses its disks. Requests may fail; the host
 // must not.
 #include "fuzz/fuzz_target.h"
-#include "host/disk/catalog.h"
+#include "host/disk/catalog/catalog.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {

@@ -53,14 +53,14 @@ MUTATIONS = (
     ),
     Mutation(
         "I6-takeover-without-probe",
-        "src/host/disk/writer_gate.cpp",
+        "src/host/disk/access/writer_gate.cpp",
         "co_await table.announce_change(gate_->disk_id_);",
         "",
         ("single-writer",),
     ),
     Mutation(
         "I6-takeover-with-changed-reads",
-        "src/host/disk/read_tracking.cpp",
+        "src/host/disk/access/read_tracking.cpp",
         "reads.compute_checksum(content) != entry.checksum",
         "content.empty()",
         ("single-writer",),
@@ -95,7 +95,7 @@ MUTATIONS = (
     ),
     Mutation(
         "I16-target-trusts-its-disk",
-        "src/target/replication/recovery_decision.cpp",
+        "src/target/replication/recovery/recovery_decision.cpp",
         "is_proven ? decide_with_proof",
         "is_proven || input.disk != DiskState::absent ? decide_with_proof",
         WRONG_DATA,
@@ -123,14 +123,14 @@ MUTATIONS = (
     ),
     Mutation(
         "P8-growth-exposes-old-data",
-        "src/host/disk/disk_maintenance.cpp",
+        "src/host/disk/catalog/disk_maintenance.cpp",
         "if (begin >= end) {",
         "begin = round_up(begin, block_size); if (begin >= end) {",
         ("P8",),
     ),
     Mutation(
         "I23-stamps-not-compared",
-        "src/host/disk/foreign_data.cpp",
+        "src/host/disk/repair/foreign_data.cpp",
         "(is_free || is_mismatched)",
         "is_free",
         ("P8",),
@@ -165,7 +165,7 @@ MUTATIONS = (
     ),
     Mutation(
         "applications-unlock-without-flush",
-        "src/host/disk/range_locks.cpp",
+        "src/host/disk/access/range_locks.cpp",
         "io_.flush(disk_, std::move(done));",
         "(void)this; (void)io_; done();",
         ("applications",),

@@ -15,7 +15,7 @@
 #include "base/codec.h"
 #include "base/posix.h"
 #include "runtime/system_runtime.h"
-#include "target/store/checkpoint_writer.h"
+#include "target/store/checkpoint/checkpoint_writer.h"
 #include "target/store/store.h"
 
 namespace fencevol {

@@ -1,8 +1,8 @@
 #include "cli/commands/block_names.h"
 
 #include "base/units.h"
-#include "host/disk/block_kind.h"
-#include "host/disk/client_summary_store.h"
+#include "host/disk/access/client_summary_store.h"
+#include "host/disk/repair/block_kind.h"
 
 namespace fencevol {
 namespace {

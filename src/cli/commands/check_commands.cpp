@@ -6,7 +6,7 @@
 
 #include "cli/commands/disk_commands.h"
 #include "cli/commands/metadata_repair_command.h"
-#include "host/disk/block_kind.h"
+#include "host/disk/repair/block_kind.h"
 #include "monitor/monitor_admin.h"
 
 namespace fencevol {

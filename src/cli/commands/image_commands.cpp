@@ -10,7 +10,7 @@
 #include "cli/commands/image_file.h"
 #include "cli/commands/image_format.h"
 #include "cli/transfer_client.h"
-#include "host/disk/disk_name.h"
+#include "host/disk/catalog/disk_name.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/loop/reactor.h"
 

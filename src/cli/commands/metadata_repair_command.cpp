@@ -1,7 +1,7 @@
 #include "cli/commands/metadata_repair_command.h"
 
 #include "cluster/journal_format.h"
-#include "host/disk/block_kind.h"
+#include "host/disk/repair/block_kind.h"
 
 namespace fencevol {
 namespace {

@@ -1,12 +1,12 @@
 #include "host/disk/disk_manager.h"
 
 #include "base/log.h"
-#include "host/disk/client_handle.h"
-#include "host/disk/extent_search.h"
-#include "host/disk/foreign_data.h"
-#include "host/disk/metadata_check.h"
-#include "host/disk/metadata_repair.h"
-#include "host/disk/recovery_cleanup.h"
+#include "host/disk/access/client_handle.h"
+#include "host/disk/allocation/extent_search.h"
+#include "host/disk/allocation/recovery_cleanup.h"
+#include "host/disk/repair/foreign_data.h"
+#include "host/disk/repair/metadata_check.h"
+#include "host/disk/repair/metadata_repair.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {

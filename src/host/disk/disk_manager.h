@@ -11,10 +11,10 @@
 
 #include "base/cancellation.h"
 #include "host/cache/volume.h"
-#include "host/disk/client_summary.h"
-#include "host/disk/client_traits.h"
+#include "host/disk/access/client_summary.h"
+#include "host/disk/access/client_traits.h"
+#include "host/disk/access/read_set.h"
 #include "host/disk/disk_range.h"
-#include "host/disk/read_set.h"
 
 namespace fencevol {
 

@@ -237,7 +237,7 @@ struct StampBlock {
 // A map block is an array of entries: 0 for a hole, otherwise the VolumeExtent plus one, either
 // with or without lost_entry_flag. Bit 30 is reserved for snapshots and clones.
 using MapEntry = uint32_t;
-inline constexpr MapEntry lost_entry_flag = MapEntry{1} << 31;  // See host/disk/lost_data.h.
+inline constexpr MapEntry lost_entry_flag = MapEntry{1} << 31;  // See host/disk/repair/lost_data.h.
 inline constexpr uint32_t entries_per_map_block = metadata_payload_size / sizeof(MapEntry);
 inline constexpr uint64_t map_block_span = uint64_t{entries_per_map_block} * extent_size;
 using MapEntries = std::array<MapEntry, entries_per_map_block>;

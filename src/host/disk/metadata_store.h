@@ -5,8 +5,8 @@
 // bitmaps ascending, stamps; then data locks.
 #pragma once
 
-#include "host/disk/block_kind.h"
-#include "host/disk/transient_locks.h"
+#include "host/disk/allocation/transient_locks.h"
+#include "host/disk/repair/block_kind.h"
 #include "host/journal/journal.h"
 
 namespace fencevol {

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "host/disk/traffic.h"
+#include "host/disk/access/traffic.h"
 #include "host/nbd/application_request.h"
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"

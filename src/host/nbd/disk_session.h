@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "host/disk/access/traffic.h"
 #include "host/disk/disk_manager.h"
-#include "host/disk/traffic.h"
 #include "host/nbd/registry_committer.h"
 #include "runtime/loop/task.h"
 

@@ -8,7 +8,7 @@
 #include <list>
 #include <optional>
 
-#include "host/disk/traffic.h"
+#include "host/disk/access/traffic.h"
 #include "host/nbd/application_session.h"
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"

@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "target/replication/copy_verifier.h"
-#include "target/replication/resync_source.h"
+#include "target/replication/resync/copy_verifier.h"
+#include "target/replication/resync/resync_source.h"
 
 namespace fencevol {
 

@@ -5,7 +5,7 @@
 
 #include "target/replication/peer_channel.h"
 #include "target/replication/replica_core.h"
-#include "target/replication/restamped_extents.h"
+#include "target/replication/resync/restamped_extents.h"
 
 namespace fencevol {
 

@@ -5,7 +5,7 @@
 #include "target/replication/backup_link.h"
 #include "target/replication/fail_back.h"
 #include "target/replication/primary_log.h"
-#include "target/replication/replica_comparison.h"
+#include "target/replication/repair/replica_comparison.h"
 
 namespace fencevol {
 

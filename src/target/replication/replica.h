@@ -9,8 +9,8 @@
 
 #include "target/replication/backup_session.h"
 #include "target/replication/primary.h"
-#include "target/replication/recovery.h"
-#include "target/replication/scrubber.h"
+#include "target/replication/recovery/recovery.h"
+#include "target/replication/repair/scrubber.h"
 
 namespace fencevol {
 

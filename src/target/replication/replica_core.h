@@ -1,12 +1,12 @@
 // The state of a replica that outlives its roles.
 #pragma once
 
-#include "target/replication/block_versions.h"
-#include "target/replication/disk_proof.h"
 #include "target/replication/peer_timeouts.h"
+#include "target/replication/recovery/disk_proof.h"
+#include "target/replication/repair/block_versions.h"
 #include "target/replication/replica_reports.h"
+#include "target/replication/resync/staged_copy.h"
 #include "target/replication/shard_set.h"
-#include "target/replication/staged_copy.h"
 
 namespace fencevol {
 

@@ -3,9 +3,9 @@
 
 #include <functional>
 
+#include "target/replication/recovery/store_opener.h"
+#include "target/replication/recovery/store_watcher.h"
 #include "target/replication/replica.h"
-#include "target/replication/store_opener.h"
-#include "target/replication/store_watcher.h"
 
 namespace fencevol {
 

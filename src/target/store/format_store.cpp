@@ -1,5 +1,5 @@
 #include "base/counters.h"
-#include "target/store/checkpoint_format.h"
+#include "target/store/checkpoint/checkpoint_format.h"
 #include "target/store/checksummed_value.h"
 #include "target/store/store_ownership.h"
 

@@ -4,11 +4,11 @@
 #include <atomic>
 
 #include "target/store/block_checksum.h"
+#include "target/store/compaction/segment_summaries.h"
+#include "target/store/compaction/young_generation.h"
 #include "target/store/quota_table.h"
 #include "target/store/segment_pool.h"
-#include "target/store/segment_summaries.h"
 #include "target/store/superblock.h"
-#include "target/store/young_generation.h"
 
 namespace fencevol {
 

@@ -1,8 +1,8 @@
 // The ShardStore of one shard: its durable contents, and the calls that are not durable yet.
 #pragma once
 
-#include "target/store/compactor.h"
-#include "target/store/log_writer.h"
+#include "target/store/compaction/compactor.h"
+#include "target/store/log/log_writer.h"
 #include "target/store/shard_store.h"
 
 namespace fencevol {

@@ -1,6 +1,6 @@
 // Grows a store that is not open. Only the segment count in the superblock changes.
 #include "base/units.h"
-#include "target/store/log_reader.h"
+#include "target/store/log/log_reader.h"
 #include "target/store/store_ownership.h"
 
 namespace fencevol {

@@ -1,6 +1,6 @@
 #include "base/check.h"
 #include "base/log.h"
-#include "target/store/segment_prewriter.h"
+#include "target/store/log/segment_prewriter.h"
 #include "target/store/shard_group.h"
 #include "target/store/store_ownership.h"
 

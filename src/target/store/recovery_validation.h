@@ -2,7 +2,7 @@
 // passes each structure through these functions before it uses the values as indexes.
 #pragma once
 
-#include "target/store/shard_contents.h"
+#include "target/store/index/shard_contents.h"
 
 namespace fencevol {
 

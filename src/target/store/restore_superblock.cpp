@@ -1,6 +1,6 @@
 // Derives a lost superblock from the configuration, the file's size and the checkpoint roots.
 #include "base/counters.h"
-#include "target/store/checkpoint_format.h"
+#include "target/store/checkpoint/checkpoint_format.h"
 #include "target/store/checksummed_value.h"
 #include "target/store/superblock.h"
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "target/store/log_cache.h"
+#include "target/store/log/log_cache.h"
 #include "target/store/store_layout.h"
 
 namespace fencevol {

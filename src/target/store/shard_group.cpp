@@ -1,8 +1,8 @@
 #include "target/store/shard_group.h"
 
 #include "base/check.h"
-#include "target/store/checkpoint_reader.h"
-#include "target/store/checksum_converter.h"
+#include "target/store/checkpoint/checkpoint_reader.h"
+#include "target/store/index/checksum_converter.h"
 #include "target/store/recovery_validation.h"
 
 namespace fencevol {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "target/store/group_shard.h"
-#include "target/store/log_reader.h"
+#include "target/store/log/log_reader.h"
 
 namespace fencevol {
 

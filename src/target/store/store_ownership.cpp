@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "runtime/loop/concurrency.h"
-#include "target/store/checkpoint_format.h"
+#include "target/store/checkpoint/checkpoint_format.h"
 #include "target/store/checksummed_value.h"
 
 namespace fencevol {

@@ -1,4 +1,4 @@
-#include "host/disk/read_set.h"
+#include "host/disk/access/read_set.h"
 #include "host/host_admin.h"
 #include "simulation/tests/scenario.h"
 

@@ -1,5 +1,5 @@
 // `check --repair --allow-degraded`: the operator gives up blocks that stay unavailable.
-#include "host/disk/client_summary_store.h"
+#include "host/disk/access/client_summary_store.h"
 #include "unit/disk/repair_fixture.h"
 
 namespace fencevol {

@@ -1,4 +1,4 @@
-#include "host/disk/client_traits.h"
+#include "host/disk/access/client_traits.h"
 
 #include <gtest/gtest.h>
 

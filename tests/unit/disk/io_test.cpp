@@ -1,4 +1,4 @@
-#include "host/disk/flush_predictor.h"
+#include "host/disk/access/flush_predictor.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {

@@ -1,6 +1,6 @@
 // The mirrors of map and stamp blocks.
 #include "target/fencing/mirrored_io.h"
-#include "target/replication/restamped_extents.h"
+#include "target/replication/resync/restamped_extents.h"
 #include "unit/disk/repair_fixture.h"
 
 namespace fencevol {

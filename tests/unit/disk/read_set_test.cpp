@@ -1,4 +1,4 @@
-#include "host/disk/read_set.h"
+#include "host/disk/access/read_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
-#include "host/disk/catalog.h"
-#include "host/disk/disk_name.h"
+#include "host/disk/catalog/catalog.h"
+#include "host/disk/catalog/disk_name.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {

@@ -1,7 +1,7 @@
 // A cluster whose metadata blocks a test makes unreadable, and the steps of `check --repair`.
 #pragma once
 
-#include "host/disk/catalog.h"
+#include "host/disk/catalog/catalog.h"
 #include "unit/disk/disk_cluster.h"
 
 namespace fencevol {

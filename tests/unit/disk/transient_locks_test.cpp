@@ -1,4 +1,4 @@
-#include "host/disk/transient_locks.h"
+#include "host/disk/allocation/transient_locks.h"
 
 #include "unit/shard/shard_fixture.h"
 

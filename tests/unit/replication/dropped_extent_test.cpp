@@ -5,7 +5,7 @@
 #include "idle_cluster.h"
 #include "known_bugs/known_bug.h"
 #include "protocol/stamp_table.h"
-#include "target/replication/restamped_extents.h"
+#include "target/replication/resync/restamped_extents.h"
 
 namespace fencevol {
 namespace {

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/counters.h"
-#include "target/store/log_format.h"
+#include "target/store/log/log_format.h"
 #include "test_cluster.h"
 
 namespace fencevol {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "idle_cluster.h"
-#include "target/replication/copy_pacer.h"
+#include "target/replication/resync/copy_pacer.h"
 
 namespace fencevol {
 namespace {

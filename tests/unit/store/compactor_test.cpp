@@ -1,5 +1,5 @@
 // Runs a Compactor without a log, so that a test can start a checkpoint between two of its steps.
-#include "target/store/compactor.h"
+#include "target/store/compaction/compactor.h"
 
 #include <gtest/gtest.h>
 

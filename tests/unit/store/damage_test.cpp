@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/counters.h"
-#include "target/store/checkpoint_format.h"
+#include "target/store/checkpoint/checkpoint_format.h"
 #include "target/store/checksummed_value.h"
 #include "unit/store/store_harness.h"
 

@@ -3,7 +3,7 @@
 #include <random>
 
 #include "base/codec.h"
-#include "target/store/shard_contents.h"
+#include "target/store/index/shard_contents.h"
 
 namespace fencevol {
 namespace {

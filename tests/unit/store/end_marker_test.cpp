@@ -1,7 +1,7 @@
 // Damage at the end of a log that no later batch reveals (I17).
 #include <gtest/gtest.h>
 
-#include "target/store/log_format.h"
+#include "target/store/log/log_format.h"
 #include "target/store/store_layout.h"
 #include "unit/store/store_harness.h"
 

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
-#include "target/store/checkpoint_format.h"
+#include "target/store/checkpoint/checkpoint_format.h"
+#include "target/store/checkpoint/chunk_assembler.h"
 #include "target/store/checksummed_value.h"
-#include "target/store/chunk_assembler.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {

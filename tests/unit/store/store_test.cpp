@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/codec.h"
-#include "target/store/log_format.h"
+#include "target/store/log/log_format.h"
 #include "unit/store/store_harness.h"
 
 namespace fencevol {

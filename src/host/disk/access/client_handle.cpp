@@ -1,0 +1,381 @@
+#include "host/disk/access/client_handle.h"
+
+#include "base/check.h"
+#include "base/counters.h"
+#include "host/locks/advisory_client.h"
+
+namespace fencevol {
+
+ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+                           std::unique_ptr<OpenDiskTable::Reference> reference,
+                           std::shared_ptr<WriterGate> gate, uint64_t open_number,
+                           Function<bool()> is_client_closed)
+    : volume_(volume),
+      map_(map),
+      io_(io),
+      info_(std::move(info)),
+      reference_(std::move(reference)),
+      write_state_(reference_->get_write_state()),
+      permit_(std::move(gate), *reference_, open_number) {
+  reference_->set_closed_predicate(
+      [this, is_client_closed = std::move(is_client_closed)]() mutable {
+        return is_closing_ || is_client_closed();
+      });
+}
+
+ClientHandle::~ClientHandle() {
+  for (const AdvisoryLockId id : ancestor_lock_ids_) {
+    volume_.release_advisory_lock(id);
+  }
+}
+
+// A handle's close() completes after its release and under the lease. The probe and the wait for
+// the lease put `done` behind that.
+void ClientHandle::wait_for_closed_handles(const WriterState& state, Callback<> done) {
+  OpenDiskTable& table = reference_->get_table();
+  table.wait_for_lock_releases(
+      info_.id, &state, [&volume = volume_, done = std::move(done)]() mutable {
+        volume.probe_holders(unheld_resource, [&volume, done = std::move(done)]() mutable {
+          volume.wait_for_lease(std::move(done));
+        });
+      });
+}
+
+void ClientHandle::admit_client(ClientTraits traits, Callback<Status> done) {
+  run_task(permit_.admit_client(traits), std::move(done));
+}
+
+bool ClientHandle::check_writes_committed() {
+  const auto is_committed = std::make_shared<bool>(false);
+  reference_->commit_writes([is_committed] { *is_committed = true; });
+  return *is_committed;
+}
+
+void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
+  volume_.record_read(*write_state_.group);
+  if (permit_.is_read_tracked(offset, output.size())) {
+    run_task(permit_.read_tracked(offset, output), std::move(done));
+    return;
+  }
+  PinnedExtent extent = permit_.is_stale() ? PinnedExtent{} : try_pin_range(offset, output.size());
+  if (!extent.pin) {
+    run_task(io_.read(info_.id, offset, output), std::move(done));
+    return;
+  }
+  Request& request = start_request(std::move(extent.pin), std::move(done));
+  if (!extent.address) {
+    std::fill(output.begin(), output.end(), 0);
+    finish_request(request, {});
+    return;
+  }
+  volume_.read(*extent.address, offset % extent_size, output,
+               [this, &request](Status status) { finish_request(request, std::move(status)); });
+}
+
+void ClientHandle::verify_stored_range(uint64_t offset, uint64_t length, Callback<Status> done) {
+  run_task(io_.verify_stored_range(info_.id, offset, length), std::move(done));
+}
+
+void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
+  const bool is_flush_expected = flush_predictor_.record_write();
+  write_state_.discarded_ranges.remove_range(offset, offset + data.size());
+  if (DiskIo::covers_partial_last_block(info_, offset, data.size())) {
+    run_modification(io_.write_to_end(write_state_, info_, data), std::move(done));
+    return;
+  }
+  PinnedExtent extent = permit_.may_write() ? try_pin_range(offset, data.size()) : PinnedExtent{};
+  if (extent.pin && !extent.address) {
+    extent.pin.unpin();
+    if (map_.try_map_hole(write_state_, offset / extent_size)) {
+      extent = try_pin_range(offset, data.size());
+    }
+  }
+  if (!extent.address) {
+    run_modification(io_.write(write_state_, offset, data), std::move(done));
+    return;
+  }
+  Request& request = start_request(std::move(extent.pin), std::move(done));
+  request.is_flush_expected = is_flush_expected;
+  request.generation = reference_->get_modifications().start_modification();
+  permit_.start_write();
+  volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
+                [this, &request](Status status) {
+                  permit_.finish_write();
+                  reference_->get_modifications().finish_modification(request.generation);
+                  if (request.is_flush_expected) {
+                    increment_counter<"disk.early_write_back">();
+                    io_.flush(write_state_, [] {});
+                  }
+                  finish_request(request, std::move(status));
+                });
+}
+
+void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
+  run_modification(
+      DiskIo::covers_partial_last_block(info_, offset, length)
+          ? io_.zero_to_end(write_state_, info_, length, deallocate, zero_cancellation_)
+          : io_.zero(write_state_, offset, length, deallocate, zero_cancellation_),
+      std::move(done));
+}
+
+void ClientHandle::confirm_modification(uint64_t offset, uint64_t length, ByteView data,
+                                        bool allocate, Callback<Status> done) {
+  run_task(compare_content(offset, length, data, allocate), std::move(done));
+}
+
+// The earlier connection's modification may still run. As in release_after_modifications(), the
+// wait for it does not count as an operation.
+Task<Status> ClientHandle::compare_content(uint64_t offset, uint64_t length, ByteView data,
+                                           bool allocate) {
+  constexpr uint64_t max_read_length = 64 * kibibyte;
+  permit_.finish_operation();
+  co_await await_callback([this](auto done) {
+    reference_->get_modifications().wait_for_modifications(std::move(done));
+  });
+  permit_.start_operation();
+  for (uint64_t position = 0; position < length;) {
+    if (data.empty()) {
+      const auto runs =
+          co_await map_.get_allocation(info_.id, offset + position, length - position);
+      if (runs && !runs->front().is_allocated) {
+        position += runs->front().length;
+        continue;
+      }
+    }
+    Bytes content(std::min(length - position, max_read_length));
+    if (Status status = co_await io_.read(info_.id, offset + position, content); !status) {
+      co_return status;
+    }
+    if (data.empty() ? content != Bytes(content.size())
+                     : !std::ranges::equal(content, data.subspan(position, content.size()))) {
+      permit_.record_refused_repeat();
+      co_return make_error(ErrorCode::stale, "the write at offset {} may be a repeat", offset);
+    }
+    position += content.size();
+  }
+  if (allocate) {
+    co_return co_await run_with_permit(map_holes(offset, length));
+  }
+  co_return {};
+}
+
+Task<Status> ClientHandle::map_holes(uint64_t offset, uint64_t length) {
+  write_state_.discarded_ranges.remove_range(offset, offset + length);
+  for (uint64_t index = offset / extent_size; index * extent_size < offset + length; ++index) {
+    if (Status status = co_await run_unless_cancelled(map_hole(index), zero_cancellation_);
+        !status) {
+      co_return status;
+    }
+  }
+  co_return {};
+}
+
+Task<Status> ClientHandle::map_hole(uint64_t disk_extent) {
+  const Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(write_state_, disk_extent);
+  if (!extent) {
+    co_return forward_error(extent);
+  }
+  co_return {};
+}
+
+void ClientHandle::flush(Callback<Status> done) {
+  if (permit_.is_stale()) {
+    done(permit_.make_superseded_error());
+    return;
+  }
+  flush_predictor_.record_flush();
+  if (permit_.needs_source_validation()) {
+    start_task(flush_and_validate(), std::move(done));
+    return;
+  }
+  Request& request = start_request({}, std::move(done));
+  io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
+}
+
+Task<Status> ClientHandle::flush_and_validate() {
+  co_await await_callback([this](auto done) { io_.flush(write_state_, std::move(done)); });
+  co_return co_await permit_.validate_source();
+}
+
+void ClientHandle::get_allocation(uint64_t offset, uint64_t length,
+                                  Callback<Result<std::vector<AllocationRun>>> done) {
+  run_task(read_allocation(offset, length), std::move(done));
+}
+
+Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t offset,
+                                                                       uint64_t length) {
+  if (const Status status = co_await permit_.track_block_status(offset, length); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await map_.get_allocation(info_.id, offset, length);
+}
+
+void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
+                                  Callback<Result<uint64_t>> done) {
+  run_modification(io_.execute_atomic(write_state_, offset, std::move(operation)), std::move(done));
+}
+
+void ClientHandle::release_lock(RangeLockId id, Callback<Status> done) {
+  start_task(release_after_modifications(id), std::move(done));
+}
+
+// The lock may cover the requests of other connections, such as those of a command under `fencevol
+// lock`. The wait does not count as an operation, because a takeover among them waits for those.
+Task<Status> ClientHandle::release_after_modifications(RangeLockId id) {
+  permit_.finish_operation();
+  co_await await_callback([this](auto done) { wait_for_protected_writes(std::move(done)); });
+  permit_.start_operation();
+  co_return co_await locks_.release_lock(id);
+}
+
+// These requests never conflict, so the master grants them before any lock of the client.
+void ClientHandle::track_nested_locks(uint64_t process_key,
+                                      const std::vector<uint64_t>& ancestor_keys) {
+  nesting_resource_ = get_nesting_resource(process_key);
+  ancestor_lock_ids_.push_back(volume_.acquire_advisory_lock(
+      {*nesting_resource_, 0, nesting_owner_lock_end, LockMode::shared}, true, [](bool) {}));
+  for (const uint64_t key : ancestor_keys) {
+    ancestor_lock_ids_.push_back(volume_.acquire_advisory_lock(
+        {.resource = get_nesting_resource(key), .mode = LockMode::shared}, true, [](bool) {}));
+  }
+}
+
+void ClientHandle::wait_for_protected_writes(Callback<> done) {
+  if (!nesting_resource_) {
+    reference_->wait_for_modifications(std::move(done));
+    return;
+  }
+  volume_.probe_holders(*nesting_resource_, [this, done = std::move(done)]() mutable {
+    reference_->wait_for_modifications(std::move(done));
+  });
+}
+
+void ClientHandle::close(Callback<> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  is_closing_ = true;
+  on_closed_ = std::move(done);
+  if (operation_count_ == 0) {
+    finish_close();
+  }
+}
+
+PinnedExtent ClientHandle::try_pin_range(uint64_t offset, size_t length) const {
+  if (offset % extent_size + length > extent_size) {
+    return {};
+  }
+  return map_.try_pin_extent(info_.id, offset / extent_size);
+}
+
+ClientHandle::Request& ClientHandle::start_request(BlockPin map_pin, Callback<Status> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  ++operation_count_;
+  permit_.start_operation();
+  if (free_requests_.empty()) {
+    free_requests_.push_back(&requests_.emplace_back());
+  }
+  Request& request = *free_requests_.back();
+  free_requests_.pop_back();
+  request.map_pin = std::move(map_pin);
+  request.done = std::move(done);
+  return request;
+}
+
+// I21: the map stays pinned until the data is in the cache or committed.
+void ClientHandle::finish_request(Request& request, Status status) {
+  request.map_pin.unpin();
+  free_requests_.push_back(&request);
+  complete_operation<void>(std::move(request.done), std::move(status));
+}
+
+template <class Value>
+void ClientHandle::run_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  if (permit_.is_stale()) {
+    done(permit_.make_superseded_error());
+  } else {
+    start_task(std::move(task), std::move(done));
+  }
+}
+
+template <class Value>
+void ClientHandle::start_task(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  FENCEVOL_CHECK(!is_closing_);
+  ++operation_count_;
+  permit_.start_operation();
+  tasks_.spawn(std::move(task), [this, done = std::move(done)](Result<Value> result) mutable {
+    complete_operation<Value>(std::move(done), std::move(result));
+  });
+}
+
+template <class Value>
+void ClientHandle::run_modification(Task<Result<Value>> task, Callback<Result<Value>> done) {
+  run_task(run_with_permit(std::move(task)), std::move(done));
+}
+
+template <class Value>
+Task<Result<Value>> ClientHandle::run_with_permit(Task<Result<Value>> task) {
+  ModificationTracker& modifications = reference_->get_modifications();
+  const uint64_t generation = modifications.start_modification();
+  if (!permit_.may_write()) {
+    if (const Status status = co_await permit_.acquire(); !status) {
+      modifications.finish_modification(generation);
+      co_return forward_error(status);
+    }
+  }
+  permit_.start_write();
+  Result<Value> result = co_await task;
+  permit_.finish_write();
+  modifications.finish_modification(generation);
+  co_return result;
+}
+
+// I1: the lease is checked after the operation, immediately before the client learns its result.
+template <class Value>
+void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value> result) {
+  if (!volume_.is_lease_held()) {
+    increment_counter<"disk.completion_waited_for_lease">();
+    volume_.wait_for_lease([this, done = std::move(done), result = std::move(result)]() mutable {
+      complete_operation<Value>(std::move(done), std::move(result));
+    });
+    return;
+  }
+  if (permit_.is_awaiting_record()) {
+    permit_.wait_for_record([this, done = std::move(done), result = std::move(result)]() mutable {
+      complete_operation<Value>(std::move(done), std::move(result));
+    });
+    return;
+  }
+  // I6: nothing is acknowledged to a superseded client, although the operation may have happened.
+  if (permit_.is_stale()) {
+    result = permit_.make_superseded_error();
+  }
+  permit_.finish_operation();
+  // `done` may close and destroy the handle, unless a close is waiting for this operation.
+  const bool is_close_waiting = --operation_count_ == 0 && is_closing_;
+  done(std::move(result));
+  if (is_close_waiting) {
+    finish_close();
+  }
+}
+
+void ClientHandle::finish_close() {
+  if (locks_.has_locks()) {
+    io_.flush(write_state_, [this] {
+      permit_.close_permit();
+      wait_for_protected_writes([this] { flush_and_release(); });
+      reference_->start_lock_release();
+    });
+  } else {
+    flush_and_release();
+  }
+}
+
+void ClientHandle::flush_and_release() {
+  io_.flush(write_state_, [this] {
+    locks_.release_all_locks();
+    permit_.close_permit();
+    reference_->release();
+    volume_.wait_for_lease(std::move(on_closed_));
+  });
+}
+
+}  // namespace fencevol

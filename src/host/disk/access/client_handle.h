@@ -1,0 +1,136 @@
+// The DiskHandle implementation. A read or write within one extent whose map block is cached runs
+// without a coroutine or an allocation; every other request goes to DiskIo.
+#pragma once
+
+#include <deque>
+
+#include "host/disk/access/flush_predictor.h"
+#include "host/disk/access/open_disk_table.h"
+#include "host/disk/access/range_locks.h"
+#include "host/disk/access/writer_gate.h"
+
+namespace fencevol {
+
+class ClientHandle final : public DiskHandle {
+ public:
+  ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+               std::unique_ptr<OpenDiskTable::Reference> reference,
+               std::shared_ptr<WriterGate> gate, uint64_t open_number,
+               Function<bool()> is_client_closed);
+  ~ClientHandle() override;
+
+  const DiskInfo& get_info() const override { return info_; }
+  void wait_for_closed_handles(const WriterState& state, Callback<> done) override;
+  void track_writer(WriterState& state) override {
+    reference_->set_owner(state);
+    permit_.track_writer(state);
+  }
+  void admit_client(ClientTraits traits, Callback<Status> done) override;
+  void record_dropped_reply() override { permit_.record_dropped_reply(); }
+  bool is_shared() const override { return permit_.is_disk_shared(); }
+  void confirm_modification(uint64_t offset, uint64_t length, ByteView data, bool allocate,
+                            Callback<Status> done) override;
+  ClientPosition get_position() const override { return permit_.get_position(); }
+  void resume_position(uint64_t address, const std::optional<ClientPosition>& saved,
+                       bool is_forked_proxy) override {
+    permit_.resume_position(address, saved, is_forked_proxy);
+  }
+  void discard_inherited_position() override { permit_.discard_inherited_position(); }
+  void mark_replaced() override { permit_.mark_replaced(); }
+  bool has_newer_writer(const WriterState& state) const override {
+    return permit_.has_newer_writer(state);
+  }
+  Status check_staleness() const override {
+    return permit_.is_stale() ? permit_.make_superseded_error() : Status{};
+  }
+  bool check_writes_committed() override;
+
+  void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
+  void verify_stored_range(uint64_t offset, uint64_t length, Callback<Status> done) override;
+  void write(uint64_t offset, ByteView data, Callback<Status> done) override;
+  void prepare_full_overwrite() override { permit_.prepare_full_overwrite(); }
+  void prepare_range_overwrite(uint64_t offset, uint64_t length, bool may_continue) override {
+    permit_.prepare_range_overwrite(offset, length, may_continue);
+  }
+  void set_submission_barrier(SubmissionBarrier barrier) override {
+    reference_->set_submission_barrier(std::move(barrier));
+  }
+  void set_exit_predicate(Function<bool()> is_exited_holder) override {
+    reference_->set_exit_predicate(std::move(is_exited_holder));
+  }
+  void track_nested_locks(uint64_t process_key,
+                          const std::vector<uint64_t>& ancestor_keys) override;
+  void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) override;
+  void cancel_zeroing() override {
+    zero_cancellation_.is_requested = [] { return true; };
+  }
+  void flush(Callback<Status> done) override;
+  void get_allocation(uint64_t offset, uint64_t length,
+                      Callback<Result<std::vector<AllocationRun>>> done) override;
+  void execute_atomic(uint64_t offset, AtomicOperation operation,
+                      Callback<Result<uint64_t>> done) override;
+  RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) override {
+    return locks_.acquire_lock(lock, wait, std::move(done));
+  }
+  void cancel_lock(RangeLockId id) override { locks_.cancel_lock(id); }
+  void release_lock(RangeLockId id, Callback<Status> done) override;
+  TimePoint promise_locks() override { return volume_.promise_lease_expiry(); }
+  void close(Callback<> done) override;
+
+ private:
+  // Pooled, so that the volume's callback is two pointers, which a Callback stores inline.
+  struct Request {
+    BlockPin map_pin;
+    Callback<Status> done;
+    // Of a write.
+    bool is_flush_expected = false;
+    uint64_t generation = 0;
+  };
+
+  // Returns an empty pin unless the range lies in one extent whose map block is available.
+  PinnedExtent try_pin_range(uint64_t offset, size_t length) const;
+  Request& start_request(BlockPin map_pin, Callback<Status> done);
+  void finish_request(Request& request, Status status);
+  template <class Value>
+  void run_task(Task<Result<Value>> task, Callback<Result<Value>> done);
+  // As run_task(), also for a stale client.
+  template <class Value>
+  void start_task(Task<Result<Value>> task, Callback<Result<Value>> done);
+  // As run_task(), for a task that modifies the disk.
+  template <class Value>
+  void run_modification(Task<Result<Value>> task, Callback<Result<Value>> done);
+  template <class Value>
+  Task<Result<Value>> run_with_permit(Task<Result<Value>> task);
+  template <class Value>
+  void complete_operation(Callback<Result<Value>> done, Result<Value> result);
+  Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
+  Task<Status> flush_and_validate();
+  Task<Status> compare_content(uint64_t offset, uint64_t length, ByteView data, bool allocate);
+  Task<Status> map_holes(uint64_t offset, uint64_t length);
+  Task<Status> map_hole(uint64_t disk_extent);
+  Task<Status> release_after_modifications(RangeLockId id);
+  void wait_for_protected_writes(Callback<> done);
+  void finish_close();
+  void flush_and_release();
+
+  Volume& volume_;
+  ExtentMap& map_;
+  DiskIo& io_;
+  DiskInfo info_;
+  std::unique_ptr<OpenDiskTable::Reference> reference_;
+  DiskWriteState& write_state_;
+  WriterPermit permit_;
+  RangeLocks locks_{volume_, io_, write_state_, reference_->get_table()};
+  std::optional<AdvisoryResource> nesting_resource_;
+  std::vector<AdvisoryLockId> ancestor_lock_ids_;
+  FlushPredictor flush_predictor_;
+  Cancellation zero_cancellation_;
+  uint64_t operation_count_ = 0;
+  bool is_closing_ = false;
+  Callback<> on_closed_;
+  std::deque<Request> requests_;
+  std::vector<Request*> free_requests_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,229 @@
+#include "host/disk/access/open_disk_table.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/counters.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+Callback<> combine_callbacks(std::vector<Callback<>> callbacks) {
+  return [callbacks = std::move(callbacks)]() mutable {
+    for (Callback<>& callback : callbacks) {
+      callback();
+    }
+  };
+}
+
+}  // namespace
+
+OpenDiskTable::Reference::Reference(OpenDiskTable& table, const DiskInfo& info)
+    : table_(table),
+      disk_(&table.disks_[info.id]),
+      client_(disk_->clients.emplace(disk_->clients.end())) {
+  if (disk_->clients.size() == 1) {
+    disk_->write_state = table.io_.create_write_state(info.id);
+  }
+  disk_->info = info;
+}
+
+Task<> OpenDiskTable::Reference::wait_for_open_lock() {
+  if (disk_->is_locked) {
+    co_return;
+  }
+  if (disk_->clients.size() > 1) {
+    co_await disk_->locked.wait();
+    co_return;
+  }
+  co_await disk_->open_lock.acquire(table_.volume_, get_open_resource(disk_->write_state.disk_id),
+                                    LockMode::shared, true);
+  disk_->is_locked = true;
+  disk_->locked.notify_all();
+}
+
+void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
+  client_->modification_waiters.push_back(std::move(done));
+  table_.releasing_disks_.insert(disk_->info.id);
+  table_.scan_timer_->start_unless_pending(0s);
+}
+
+// The last release destroys the write group with its flush callbacks, so a release completes too.
+void OpenDiskTable::Reference::commit_writes(Callback<> done) {
+  if (disk_ == nullptr) {
+    done();
+    return;
+  }
+  const auto finish_once = [done = std::make_shared<Callback<>>(std::move(done))] {
+    if (*done) {
+      std::exchange(*done, nullptr)();
+    }
+  };
+  client_->release_waiters.emplace_back(finish_once);
+  table_.io_.flush(disk_->write_state, finish_once);
+}
+
+void OpenDiskTable::Reference::start_lock_release() {
+  client_->is_releasing_locks = true;
+  if (!client_->probe_waiters.empty() && has_connected_client(*disk_)) {
+    combine_callbacks(std::exchange(client_->probe_waiters, {}))();
+  }
+}
+
+// The lock's release is sent before the probe answers, so a try-lock after a probe finds it gone.
+void OpenDiskTable::Reference::release() {
+  std::vector<Callback<>> waiters = std::move(client_->release_waiters);
+  std::ranges::move(client_->probe_waiters, std::back_inserter(waiters));
+  remove_client();
+  for (Callback<>& waiter : waiters) {
+    waiter();
+  }
+}
+
+void OpenDiskTable::Reference::remove_client() {
+  if (OpenDisk* disk = std::exchange(disk_, nullptr)) {
+    disk->clients.erase(client_);
+    if (disk->clients.empty()) {
+      table_.disks_.erase(uint64_t{disk->write_state.disk_id});
+    }
+  }
+}
+
+// I7: an open completes only after this probe.
+Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {
+  co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
+  co_await await_callback(
+      [&](auto done) { volume_.probe_holders(get_open_resource(disk_id), std::move(done)); });
+}
+
+std::vector<DiskInfo> OpenDiskTable::list_disks() const {
+  std::vector<DiskInfo> disks;
+  disks.reserve(disks_.size());
+  for (const auto& [id, disk] : disks_) {
+    disks.push_back(disk.info);
+  }
+  return disks;
+}
+
+void OpenDiskTable::wait_for_closed_clients(uint64_t disk_id, Callback<> done) {
+  scan_waiters_[disk_id].push_back(std::move(done));
+  scan_timer_->start_unless_pending(0s);
+}
+
+void OpenDiskTable::wait_for_lock_releases(uint64_t disk_id, const WriterState* owner,
+                                           Callback<> done) {
+  const auto disk = disks_.find(disk_id);
+  if (disk == disks_.end()) {
+    done();
+    return;
+  }
+  const Countdown countdown(disk->second.clients.size() + 1, std::move(done));
+  for (Client& client : disk->second.clients) {
+    if (client.is_releasing_locks && (owner == nullptr || client.owner == owner)) {
+      client.release_waiters.emplace_back(countdown);
+    } else {
+      countdown();
+    }
+  }
+  countdown();
+}
+
+void OpenDiskTable::wait_for_ending_clients(Callback<> done) {
+  ending_client_waiters_.push_back(std::move(done));
+  scan_timer_->start_unless_pending(0s);
+}
+
+bool OpenDiskTable::has_connected_client(OpenDisk& disk) {
+  return std::ranges::any_of(
+      disk.clients, [](Client& client) { return client.is_closed && !client.is_closed(); });
+}
+
+void OpenDiskTable::scan_clients() {
+  for (auto& [disk_id, waiters] : std::exchange(scan_waiters_, {})) {
+    wait_for_releases(disk_id, combine_callbacks(std::move(waiters)));
+  }
+  for (const uint64_t disk_id : std::exchange(releasing_disks_, {})) {
+    if (const auto disk = disks_.find(disk_id); disk != disks_.end()) {
+      wait_for_submissions(disk->second);
+    }
+  }
+  if (!ending_client_waiters_.empty()) {
+    wait_for_other_disks(nullptr, combine_callbacks(std::exchange(ending_client_waiters_, {})));
+  }
+}
+
+void OpenDiskTable::wait_for_submissions(OpenDisk& disk) {
+  std::vector<Callback<>> waiters;
+  for (Client& client : disk.clients) {
+    std::ranges::move(std::exchange(client.modification_waiters, {}), std::back_inserter(waiters));
+  }
+  if (waiters.empty()) {
+    return;
+  }
+  const Countdown countdown(disk.clients.size() + 2,
+                            [&disk, done = combine_callbacks(std::move(waiters))]() mutable {
+                              wait_for_submitted_modifications(disk, std::move(done));
+                            });
+  for (Client& client : disk.clients) {
+    if (client.submission_barrier) {
+      client.submission_barrier(/*is_same_disk=*/true, countdown);
+    } else {
+      countdown();
+    }
+  }
+  wait_for_other_disks(&disk, countdown);
+  countdown();
+}
+
+// A lock may protect any disk that its holder writes.
+void OpenDiskTable::wait_for_other_disks(const OpenDisk* disk, Callback<> done) {
+  std::vector<Client*> clients;
+  for (auto& [id, other_disk] : disks_) {
+    for (Client& client : other_disk.clients) {
+      if (&other_disk != disk && client.submission_barrier) {
+        clients.push_back(&client);
+      }
+    }
+  }
+  const Countdown countdown(clients.size() + 1, std::move(done));
+  for (Client* client : clients) {
+    client->is_closed();  // Ends the connection if its client has closed it.
+    client->submission_barrier(/*is_same_disk=*/false, countdown);
+  }
+  countdown();
+}
+
+// A client that is being killed can start further requests during the first wait. Once its
+// predicate has returned true it starts none, even from the input that its socket still holds.
+void OpenDiskTable::wait_for_submitted_modifications(OpenDisk& disk, Callback<> done) {
+  disk.modifications.wait_for_modifications([&disk, done = std::move(done)]() mutable {
+    for (Client& client : disk.clients) {
+      if (client.is_closed) {
+        client.is_closed();
+      }
+    }
+    disk.modifications.wait_for_modifications(std::move(done));
+  });
+}
+
+void OpenDiskTable::wait_for_releases(uint64_t disk_id, Callback<> done) {
+  std::vector<Client*> closed_clients;
+  if (const auto disk = disks_.find(disk_id); disk != disks_.end()) {
+    for (Client& client : disk->second.clients) {
+      if (client.is_closed &&
+          (client.is_closed() || (client.is_exited_holder && client.is_exited_holder())) &&
+          !(client.is_releasing_locks && has_connected_client(disk->second))) {
+        increment_counter<"disk.probe_waited_for_client">();
+        closed_clients.push_back(&client);
+      }
+    }
+  }
+  const Countdown countdown(closed_clients.size() + 1, std::move(done));
+  for (Client* client : closed_clients) {
+    client->probe_waiters.emplace_back(countdown);
+  }
+  countdown();
+}
+
+}  // namespace fencevol

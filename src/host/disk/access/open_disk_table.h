@@ -1,0 +1,119 @@
+// The disks that this host has open: their open locks, and the answers to probes (I7).
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "host/disk/access/disk_io.h"
+#include "host/disk/access/modification_tracker.h"
+
+namespace fencevol {
+
+class OpenDiskTable {
+  struct Client {
+    Function<bool()> is_closed;            // Null until the open has completed.
+    SubmissionBarrier submission_barrier;  // May be null.
+    Function<bool()> is_exited_holder;     // May be null.
+    const WriterState* owner = nullptr;    // The same for all handles of a process.
+    bool is_releasing_locks = false;       // Nothing else remains of its close.
+    std::vector<Callback<>> release_waiters;
+    std::vector<Callback<>> probe_waiters;
+    std::vector<Callback<>> modification_waiters;  // Until the next scan.
+  };
+
+  struct OpenDisk {
+    DiskInfo info;  // As of the latest open.
+    DiskWriteState write_state;
+    ModificationTracker modifications;
+    AdvisoryLockGuard open_lock;
+    bool is_locked = false;
+    Condition locked;
+    std::list<Client> clients;
+  };
+
+ public:
+  // One client's share of an open disk. The last share gives up the open lock.
+  class Reference {
+   public:
+    Reference(OpenDiskTable& table, const DiskInfo& info);
+    Reference(const Reference&) = delete;
+    Reference& operator=(const Reference&) = delete;
+    ~Reference() { remove_client(); }
+
+    // Call it once, immediately after construction.
+    Task<> wait_for_open_lock();
+    OpenDiskTable& get_table() const { return table_; }
+    DiskWriteState& get_write_state() const { return disk_->write_state; }
+    ModificationTracker& get_modifications() const { return disk_->modifications; }
+    // Completes when the modifications that any client of this host has started have ended, and its
+    // disconnected clients can start no more. On other disks it awaits only the ending connections.
+    // The calls of one batch of events share a scan.
+    void wait_for_modifications(Callback<> done);
+    // As DiskHandle::set_submission_barrier().
+    void set_submission_barrier(SubmissionBarrier barrier) {
+      client_->submission_barrier = std::move(barrier);
+    }
+    // As DiskHandle::set_exit_predicate().
+    void set_exit_predicate(Function<bool()> is_exited_holder) {
+      client_->is_exited_holder = std::move(is_exited_holder);
+    }
+    // While `is_closed` returns true, probes of the disk wait for release().
+    void set_closed_predicate(Function<bool()> is_closed) {
+      client_->is_closed = std::move(is_closed);
+    }
+    // Completes when the client's finished writes are committed. It may be called after release().
+    void commit_writes(Callback<> done);
+    void set_owner(const WriterState& owner) { client_->owner = &owner; }
+    // For a closing lock holder whose writes are committed. If the disk has a connected client, for
+    // whose requests the release may wait, probes no longer wait for this one.
+    void start_lock_release();
+    // Requires that the client's writes are committed.
+    void release();
+
+   private:
+    void remove_client();
+
+    OpenDiskTable& table_;
+    OpenDisk* disk_;
+    std::list<Client>::iterator client_;
+  };
+
+  OpenDiskTable(EventLoop& loop, Volume& volume, DiskIo& io)
+      : volume_(volume), io_(io), scan_timer_(loop.create_timer([this] { scan_clients(); })) {}
+
+  // Completes when, on every host, each handle of the disk whose client has disconnected is closed,
+  // or the host is fenced. Closing waits for no probe, so two probes cannot deadlock. A handle may
+  // still hold locks if another client of its host keeps the disk open.
+  Task<> probe_disk(uint64_t disk_id);
+  // This host's part of a probe. The calls of one batch of events share a scan of the clients.
+  void wait_for_closed_clients(uint64_t disk_id, Callback<> done);
+  // Completes when the handles of this host that a probe may have skipped are closed. With `owner`,
+  // it waits only for those of that process.
+  void wait_for_lock_releases(uint64_t disk_id, const WriterState* owner, Callback<> done);
+  // Completes when the disconnected and killed clients of all disks can modify them no more.
+  void wait_for_ending_clients(Callback<> done);
+  std::vector<DiskInfo> list_disks() const;
+
+ private:
+  static bool has_connected_client(OpenDisk& disk);
+  void scan_clients();
+  void wait_for_releases(uint64_t disk_id, Callback<> done);
+  void wait_for_submissions(OpenDisk& disk);
+  void wait_for_other_disks(const OpenDisk* disk, Callback<> done);
+  static void wait_for_submitted_modifications(OpenDisk& disk, Callback<> done);
+
+  Volume& volume_;
+  DiskIo& io_;
+  std::map<uint64_t, OpenDisk> disks_;
+  std::map<uint64_t, std::vector<Callback<>>> scan_waiters_;  // By disk id.
+  std::set<uint64_t> releasing_disks_;  // Their clients have modification_waiters.
+  std::vector<Callback<>> ending_client_waiters_;
+  const std::unique_ptr<Timer> scan_timer_;
+};
+
+constexpr AdvisoryResource get_open_resource(uint64_t disk_id) {
+  return {AdvisoryNamespace::open_disk, disk_id};
+}
+
+}  // namespace fencevol

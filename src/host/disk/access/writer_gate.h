@@ -1,0 +1,259 @@
+// The single-writer policy (I6): a client's first write makes the older writers stale, on its own
+// host too.
+//
+// The first write commits the client's open number in the disk's header, and then probes the hosts
+// that have the disk open. Each of them, and the client's own, reads the header, marks its
+// superseded writers stale, waits for their requests and flushes. Later writes test one flag.
+//
+// The takeover is refused if the client's earlier reads are out of date. Its first reads are
+// compared by content. For the others it commits a read barrier, which revokes every permission to
+// write, so that any later write of another client shows in the header.
+//
+// A client that cannot be a migration takes over only if no older writer or VM is connected.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "host/disk/access/client_claims.h"
+#include "host/disk/access/open_disk_table.h"
+#include "host/disk/catalog/catalog.h"
+
+namespace fencevol {
+
+class WriterGate;
+
+constexpr std::string_view shared_policy_hint =
+    "A disk that several processes write needs `fencevol disk set NAME --shared`";
+
+// The gates of the disks that this host has open.
+class WriterTable {
+ public:
+  WriterTable(EventLoop& loop, Volume& volume, Catalog& catalog, DiskIo& io)
+      : loop_(loop), volume_(volume), catalog_(catalog), io_(io) {}
+
+  // Requires the disk's open lock, so that the gate learns of every later change of the header.
+  std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
+  // Completes when every host that has the disk open obeys its current header, or is fenced.
+  Task<> announce_change(uint64_t disk_id);
+  // Revokes every permission to write, so that each later write changes the record's
+  // `grant_revision`. Completes when the earlier writes have ended.
+  Task<Result<WriterRecord>> commit_read_barrier(uint64_t disk_id);
+  void handle_probe(uint64_t disk_id, Callback<> answer);
+  // Completes when no client of this host is obtaining the permission to write to the disk.
+  Task<std::monostate> wait_for_takeovers(uint64_t disk_id);
+
+ private:
+  friend class WriterGate;
+  friend class WriterPermit;
+
+  // The calls of one loop iteration share an announcement, which visits every handle of the disk.
+  void start_announcements();
+  Task<std::monostate> run_announcement(uint64_t disk_id);
+  Task<std::monostate> enforce_header(uint64_t disk_id);
+  // Repeats the read of the header until it succeeds, or the gate is gone.
+  Task<> refresh_record(std::weak_ptr<WriterGate> weak_gate);
+
+  EventLoop& loop_;
+  Volume& volume_;
+  Catalog& catalog_;
+  DiskIo& io_;
+  const uint64_t checksum_key_ = loop_.get_random() | 1;
+  std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
+  std::map<uint64_t, std::vector<Callback<>>> announcement_waiters_;  // By disk id.
+  std::unique_ptr<Timer> announcement_timer_ =
+      loop_.create_timer([this] { start_announcements(); });
+  TaskScope tasks_;
+};
+
+// One handle's permission to modify its disk.
+class WriterPermit {
+ public:
+  // `open_number` applies unless track_writer() provides an earlier one.
+  WriterPermit(std::shared_ptr<WriterGate> gate, OpenDiskTable::Reference& reference,
+               uint64_t open_number);
+  WriterPermit(const WriterPermit&) = delete;
+  WriterPermit& operator=(const WriterPermit&) = delete;
+  ~WriterPermit();
+
+  // As DiskHandle::track_writer().
+  void track_writer(WriterState& state);
+  // As DiskHandle::admit_client(). Call it within an operation.
+  Task<Status> admit_client(ClientTraits traits);
+  void release_claims() { claims_ = {}; }
+  // As DiskHandle::record_dropped_reply().
+  void record_dropped_reply();
+  // The same under either policy, for a repeat of a write that was started under the shared one.
+  void record_refused_repeat();
+  // As those of DiskHandle.
+  ClientPosition get_position() const;
+  void resume_position(uint64_t address, std::optional<ClientPosition> saved, bool is_forked_proxy);
+  void discard_inherited_position();
+  void mark_replaced() { is_replaced_ = !has_other_connection(); }
+  // As DiskHandle::has_newer_writer().
+  bool has_newer_writer(const WriterState& state) const;
+  void close_permit() {
+    is_closed_ = true;
+    release_claims();
+  }
+
+  bool is_disk_shared() const;
+  bool may_write() const { return may_write_; }
+  bool is_stale() const { return state_->is_superseded != 0; }
+  tl::unexpected<Error> make_superseded_error() const;
+  // While it returns true the client may be stale, so no operation completes.
+  bool is_awaiting_record() const;
+  void wait_for_record(Callback<> done);
+
+  // Every operation of the handle lies between these two calls. None starts once is_stale().
+  void start_operation() { ++running_count_; }
+  void finish_operation() {
+    if (--running_count_ == 0 && !drain_waiters_.empty()) {
+      flush_stale_writes();
+    }
+  }
+
+  // Call it within an operation. After a success, may_write() holds until the caller suspends.
+  Task<Status> acquire();
+  // Every modification lies between these two calls. The first requires may_write().
+  void start_write() { ++write_count_; }
+  void finish_write();
+
+  // If it returns true, the read must go through read_tracked().
+  bool is_read_tracked(uint64_t offset, size_t length) const {
+    return state_->has_written == 0 ? state_->reads.needs_content(offset, length)
+                                    : needs_pinned_barrier();
+  }
+  // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
+  Task<Status> read_tracked(uint64_t offset, MutableByteView output);
+  // Whether a flush must go through validate_source(). A migration's source ends with a flush, and
+  // its destination inherits its memory but not its ReadSet.
+  bool needs_source_validation() const {
+    return traits_.discards_early_reads && is_tracking_reads();
+  }
+  // Fails if the ReadSet is out of date. Call it within an operation.
+  Task<Status> validate_source();
+  // As DiskHandle::prepare_full_overwrite().
+  void prepare_full_overwrite();
+  // As DiskHandle::prepare_range_overwrite().
+  void prepare_range_overwrite(uint64_t offset, uint64_t length, bool may_continue);
+  // Makes the ReadSet cover a block status of the range. Call it within an operation.
+  Task<Status> track_block_status(uint64_t offset, uint64_t length);
+  // Makes the ReadSet cover all later reads. Call it within an operation.
+  Task<Status> ensure_read_barrier();
+
+ private:
+  friend class WriterGate;
+
+  Task<Status> wait_for_permission();
+  // Runs `update` unless another one is running; then it only waits for that one.
+  Task<Status> run_header_update(Task<Status> update);
+  Task<Status> run_counted_takeover();
+  Task<Status> take_over_disk();
+  Task<Status> record_shared_writer();
+  // Returns whether a client that has not written needs what another one may have overwritten.
+  bool has_lost_snapshot() const;
+  void update_staleness();
+  // Requires is_stale(). Completes when the handle's writes have ended and are committed.
+  void drain_writes(Callback<> done);
+  void flush_stale_writes();
+
+  // In client_admission.cpp.
+  // Makes the client stale if its first write would displace a client that it may not displace.
+  Task<Status> check_claims();
+  // Refuses a destination if a VM is connected that is newer than the writer.
+  Task<Status> check_earlier_migration();
+  // For a destination that finds no writer.
+  Task<> find_unwritten_source();
+  Task<bool> has_several_possible_sources();
+  Task<bool> has_blocking_claim(ClaimKind kind);
+  void add_claim(ClaimKind kind);
+  void add_client_claims();
+  bool has_other_connection() const;
+  void replace_state(const WriterState& state);
+
+  // In read_tracking.cpp.
+  // Reads are recorded under both policies, because the policy can change. This says whether they
+  // are validated.
+  bool is_tracking_reads() const;
+  // Whether an earlier writer's barrier is absent, or could move past a read that starts now.
+  bool needs_pinned_barrier() const {
+    return state_->has_written == WriterState::shared_writer &&
+           !state_->reads.is_barrier_deferred() && state_->reads.is_barrier_pinned == 0;
+  }
+  // Makes a writer's next takeover validate its reads, if the header does not name that writer.
+  void update_shared_writer();
+  bool try_record_read(uint64_t offset, ByteView content);
+  Task<Status> commit_read_barrier();
+  Task<Status> set_shared_read_barrier();
+  // Makes the client stale if its ReadSet is out of date.
+  Task<Status> validate_reads();
+  // Before a first write under the shared policy, which discards the entries. If an unverified one
+  // is out of date, the client gets a barrier that refuses each later takeover.
+  Task<Status> verify_earlier_reads();
+  Task<Result<bool>> are_reads_current(const ReadSet& reads);
+  Task<Result<bool>> are_entries_current(const ReadSet& reads);
+
+  std::shared_ptr<WriterGate> gate_;
+  std::list<WriterPermit*>::iterator position_;
+  OpenDiskTable::Reference& reference_;
+  WriterState own_state_;
+  WriterState* state_ = &own_state_;
+  std::array<std::shared_ptr<ClientClaims::Claim>, claim_kinds.size()> claims_;
+  uint64_t relayed_address_ = 0;  // That of resume_position().
+  ClientTraits traits_;
+  bool is_new_client_ = false;  // This is the client's first connection.
+  bool is_geometry_probe_expected_ = false;
+  bool is_closed_ = false;
+  bool is_replaced_ = false;              // Another process has the client's position.
+  bool are_writer_claims_added_ = false;  // To every connection of the client.
+  bool may_write_ = false;
+  bool is_updating_header_ = false;  // For a takeover or a read barrier.
+  Condition header_updated_;
+  uint64_t running_count_ = 0;
+  uint64_t write_count_ = 0;
+  enum class DrainState : uint8_t { not_started, flushing, finished };
+  DrainState drain_state_ = DrainState::not_started;
+  std::vector<Callback<>> drain_waiters_;
+};
+
+// What this host knows about the writer of one disk.
+class WriterGate {
+ public:
+  WriterGate(WriterTable& table, uint64_t disk_id) : table_(table), disk_id_(disk_id) {}
+  WriterGate(const WriterGate&) = delete;
+  WriterGate& operator=(const WriterGate&) = delete;
+  ~WriterGate() { table_.gates_.erase(disk_id_); }
+
+  // Ignores a record that is older than the known one.
+  void apply_record(const DiskHeader& header);
+
+ private:
+  friend class WriterPermit;
+  friend class WriterTable;
+
+  bool is_superseded(const WriterState& state) const;
+  bool has_revoked_writes() const;
+  // Revokes every permission to write, after a failed read of a header that has changed.
+  void invalidate_record(const Error& error);
+  void commit_all_writes(Callback<> done);
+  void release_stale_claims();
+  // Gives the writer's claim to every connection of the client, so that it ends with the last one.
+  void add_writer_claims(const WriterState& state);
+  void drain_stale_writers(Callback<> done);
+
+  WriterTable& table_;
+  const uint64_t disk_id_;
+  WriterRecord record_;
+  ErasedWriters erased_writers_;  // From the header of `record_`.
+  bool is_record_outdated_ = false;
+  uint64_t invalidation_count_ = 0;
+  std::vector<Callback<>> record_waiters_;
+  ClientClaims claims_{table_.volume_, disk_id_};
+  std::list<WriterPermit*> permits_;
+  Condition revoked_writes_finished_;
+  uint64_t running_takeover_count_ = 0;
+  Condition takeover_finished_;
+};
+
+}  // namespace fencevol

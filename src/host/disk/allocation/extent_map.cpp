@@ -1,0 +1,329 @@
+#include "host/disk/allocation/extent_map.h"
+
+#include <map>
+
+#include "base/counters.h"
+#include "host/disk/repair/lost_data.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+// A large disk moves on to the next shard after this many extents.
+constexpr uint64_t extents_per_home_shard = 4 * gibibyte / extent_size;
+constexpr size_t extents_per_free_transaction = 64;
+constexpr size_t free_concurrency = 8;
+constexpr uint64_t max_allocation_query_size = 4 * gibibyte;
+
+// Each extent changes a map entry, two bytes of a bitmap and at worst that bitmap's free count.
+constexpr uint32_t get_free_transaction_size(uint64_t extent_count) {
+  const size_t count = std::min<uint64_t>(extent_count, extents_per_free_transaction);
+  return get_transaction_size(4 * count,
+                              (sizeof(MapEntry) + 2 + sizeof(GroupBitmap::free_count)) * count);
+}
+static_assert(get_free_transaction_size(UINT64_MAX) <= max_transaction_size);
+
+// The hole's lost_entry_flag remains.
+void write_mapping(Transaction& transaction, BlockPin& pin, uint64_t disk_extent,
+                   VolumeExtent extent) {
+  transaction.write_value(pin, get_map_entry(pin.get_bytes(), disk_extent) | (extent + 1),
+                          get_map_entry_offset(disk_extent));
+}
+
+Result<MapEntry> read_map_entry(const BlockPin& pin, uint64_t disk_extent) {
+  const MapEntry entry = get_map_entry(pin.get_bytes(), disk_extent);
+  if (get_mapping(entry) > max_volume_extent_count) {
+    return make_error(ErrorCode::corruption, "map block {} has the invalid entry {:#x}",
+                      pin.get_block(), entry);
+  }
+  return entry;
+}
+
+uint64_t skip_holes(const BlockPin& pin, uint64_t begin, uint64_t end) {
+  while (begin < end && get_map_entry(pin.get_bytes(), begin) == 0) {
+    ++begin;
+  }
+  return begin;
+}
+
+}  // namespace
+
+DataShardIndex ExtentMap::get_home_shard(uint64_t disk_id, uint64_t disk_extent) const {
+  return (get_disk_slot(disk_id) + disk_extent / extents_per_home_shard) % geometry_.shard_count;
+}
+
+Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk_extent) {
+  Result<BlockPin> pin =
+      co_await store_.pin_block(get_map_block(disk_id, disk_extent), LockMode::shared);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  const Result<MapEntry> entry = read_map_entry(*pin, disk_extent);
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  co_return PinnedExtent{std::move(*pin), get_address(get_mapping(*entry)), is_entry_lost(*entry)};
+}
+
+// I11: the pin is never upgraded. The map is read again after a failure, because a concurrent write
+// to the same hole may have taken the volume's last extent.
+Task<Result<PinnedExtent>> ExtentMap::pin_mapped_extent(DiskWriteState& disk,
+                                                        uint64_t disk_extent) {
+  for (Status status;;
+       status = co_await disk.allocation_limiter.run_task(try_map_extent(disk, disk_extent))) {
+    Result<PinnedExtent> extent = co_await pin_extent(disk.disk_id, disk_extent);
+    if (!extent || extent->address) {
+      co_return extent;
+    }
+    if (!status) {
+      co_return forward_error(status);
+    }
+  }
+}
+
+bool ExtentMap::try_map_hole(DiskWriteState& disk, uint64_t disk_extent) {
+  std::optional<Transaction> transaction =
+      store_.get_journal().try_start_transaction(ExtentAllocator::transaction_size);
+  BlockPin pin =
+      volume_.try_pin_block(get_map_block(disk.disk_id, disk_extent), LockMode::exclusive);
+  // I18: the first write of a map block waits for ensure_block_space().
+  if (!transaction || !pin || get_block_version(pin.get_bytes()) == 0 ||
+      get_map_entry(pin.get_bytes(), disk_extent) != 0) {
+    return false;
+  }
+  transaction->defer_write_back();
+  const std::optional<JournalPosition> position = allocator_.try_allocate_extent(
+      get_home_shard(disk.disk_id, disk_extent), *transaction,
+      [&](VolumeExtent extent) { write_mapping(*transaction, pin, disk_extent, extent); });
+  disk.mapping_position = position.value_or(disk.mapping_position);
+  return position.has_value();
+}
+
+Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_extent) {
+  const DataShardIndex shard = get_home_shard(disk.disk_id, disk_extent);
+  if (Status status = co_await allocator_.wait_for_extent(shard); !status) {
+    co_return status;
+  }
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(ExtentAllocator::transaction_size);
+  Result<BlockPin> pin = co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
+                                                          LockMode::exclusive);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  if (get_mapping(get_map_entry(pin->get_bytes(), disk_extent)) != 0) {
+    increment_counter<"disk.hole_mapped_concurrently">();
+    co_return {};
+  }
+  if (Status status = co_await store_.ensure_block_space(*pin); !status) {
+    co_return status;
+  }
+  // In an incomplete block, only an entry of zero is known to be unreliable.
+  if (get_map_entry(pin->get_bytes(), disk_extent) == 0) {
+    transaction.defer_write_back();
+  }
+  const auto position = co_await allocator_.allocate_extent(
+      shard, transaction,
+      [&](VolumeExtent extent) { write_mapping(transaction, *pin, disk_extent, extent); });
+  if (!position) {
+    co_return forward_error(position);
+  }
+  disk.mapping_position = position->value_or(disk.mapping_position);
+  co_return {};
+}
+
+Task<Status> ExtentMap::free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                                     const Cancellation& cancellation) {
+  const uint64_t first_block = begin / entries_per_map_block;
+  const uint64_t block_count = divide_round_up(end, entries_per_map_block) - first_block;
+  return for_each_index(
+      block_count, free_concurrency, [=, this, &disk, &cancellation](uint64_t index) {
+        const uint64_t block_begin = (first_block + index) * entries_per_map_block;
+        return run_unless_cancelled(
+            free_block_range(disk, std::max(begin, block_begin),
+                             std::min(end, block_begin + entries_per_map_block)),
+            cancellation);
+      });
+}
+
+Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end) {
+  // A range of holes leaves the other hosts' shared locks in place.
+  Result<BlockPin> pin =
+      co_await store_.pin_block(get_map_block(disk.disk_id, begin), LockMode::shared);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  if (disk.is_truncating && is_block_damaged(pin->get_bytes()) &&
+      begin % entries_per_map_block == 0) {
+    pin->unpin();
+    pin = co_await store_.pin_block(get_map_block(disk.disk_id, begin), LockMode::exclusive);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    // The extents whose entries are lost stay leaked until a repair.
+    store_.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
+  }
+  begin = skip_holes(*pin, begin, end);
+  pin->unpin();
+  while (begin < end) {
+    const Result<uint64_t> next = co_await free_next_extents(disk, begin, end);
+    if (!next) {
+      co_return forward_error(next);
+    }
+    begin = *next;
+  }
+  co_return {};
+}
+
+Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64_t begin,
+                                                    uint64_t end) {
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(get_free_transaction_size(end - begin));
+  Result<BlockPin> pin =
+      co_await store_.pin_intact_block(get_map_block(disk.disk_id, begin), LockMode::exclusive);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  co_return co_await free_pinned_extents(disk, transaction, *pin, begin, end);
+}
+
+// An error leaves the extent mapped, which the discard allows.
+Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent) {
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(get_free_transaction_size(1));
+  Result<BlockPin> pin = co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
+                                                          LockMode::exclusive);
+  if (!pin) {
+    co_return;
+  }
+  const Result<MapEntry> entry = read_map_entry(*pin, disk_extent);
+  if (!entry || *entry == 0 || is_entry_lost(*entry)) {
+    co_return;
+  }
+  const uint64_t generation =
+      volume_.get_lock_generation(geometry_.get_address(*entry - 1), BlockMask::make_full());
+  if (!disk.discarded_ranges.contains_extent(disk_extent, generation)) {
+    co_return;
+  }
+  disk.discarded_ranges.remove_range(disk_extent * extent_size, (disk_extent + 1) * extent_size);
+  // P6: no host can write to the extent between this read and its unmapping.
+  Bytes data(extent_size);
+  const Status status = co_await await_callback<Status>([&](auto done) {
+    volume_.read(geometry_.get_address(*entry - 1), 0, data, std::move(done));
+  });
+  if (status && std::ranges::count(data, 0) == std::ssize(data)) {
+    increment_counter<"disk.discarded_extent_freed">();
+    static_cast<void>(
+        co_await free_pinned_extents(disk, transaction, *pin, disk_extent, disk_extent + 1));
+  }
+}
+
+// P8: the exclusive map pin excludes every request to these extents, on all hosts, and zeroing
+// supersedes what those requests left in any cache.
+Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
+                                                      Transaction& transaction, BlockPin& pin,
+                                                      uint64_t begin, uint64_t end) {
+  std::vector<VolumeExtent> extents;
+  std::map<GroupIndex, Pinned<GroupBitmap>> bitmaps;
+  uint64_t next = skip_holes(pin, begin, end);
+  for (size_t count = 0; next < end && count < extents_per_free_transaction;
+       ++count, next = skip_holes(pin, next + 1, end)) {
+    const Result<MapEntry> entry = read_map_entry(pin, next);
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    if (get_mapping(*entry) != 0) {
+      extents.push_back(get_mapping(*entry) - 1);
+      bitmaps.try_emplace(geometry_.get_group(extents.back()));
+    }
+  }
+  co_await store_.zero_extents(extents);
+  store_.release_extent_locks(extents);
+
+  for (auto& [group, bitmap] : bitmaps) {
+    auto pinned = co_await store_.pin_bitmap(group, LockMode::exclusive);
+    if (!pinned) {
+      co_return forward_error(pinned);
+    }
+    bitmap = std::move(*pinned);
+  }
+  for (const VolumeExtent extent : extents) {
+    bitmaps[geometry_.get_group(extent)].value.free(geometry_.get_bit(extent));
+  }
+  for (auto& [group, bitmap] : bitmaps) {
+    transaction.write_value(bitmap.pin, bitmap.value);
+  }
+  const Bytes holes((next - begin) * sizeof(MapEntry));
+  transaction.write_bytes(pin, get_map_entry_offset(begin), holes);
+  disk.mapping_position = transaction.finish();
+  co_return next;
+}
+
+Task<Result<std::vector<AllocationRun>>> ExtentMap::get_allocation(uint64_t disk_id,
+                                                                   uint64_t offset,
+                                                                   uint64_t length) {
+  const uint64_t end = offset + std::min(length, max_allocation_query_size);
+  std::vector<AllocationRun> runs;
+  while (offset < end) {
+    const BlockIndex block = get_map_block(disk_id, offset / extent_size);
+    const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
+    if (!pin && !is_unavailable(pin)) {
+      co_return forward_error(pin);
+    }
+    while (offset < end && get_map_block(disk_id, offset / extent_size) == block) {
+      bool is_allocated = true;
+      bool is_lost = true;
+      if (pin) {
+        const MapEntry entry = get_map_entry(pin->get_bytes(), offset / extent_size);
+        is_allocated = entry != 0;
+        is_lost = is_entry_lost(entry) &&
+                  co_await read_lost_blocks(store_, *pin, disk_id, offset / extent_size) ==
+                      BlockMask::make_full();
+      }
+      if (runs.empty() || runs.back().is_allocated != is_allocated ||
+          runs.back().is_lost != is_lost) {
+        runs.push_back({0, is_allocated, is_lost});
+      }
+      const uint64_t run_length = std::min(end - offset, extent_size - offset % extent_size);
+      runs.back().length += run_length;
+      offset += run_length;
+    }
+  }
+  co_return runs;
+}
+
+Task<Result<uint64_t>> ExtentMap::count_allocated_bytes(uint64_t disk_id, uint64_t size,
+                                                        Cancellation cancellation) {
+  uint64_t sum = 0;
+  const Status status = co_await for_each_index(
+      divide_round_up(size, map_block_span), scan_concurrency, [&](uint64_t index) {
+        const BlockIndex block = get_map_block(disk_id, index * entries_per_map_block);
+        const uint64_t length = std::min(map_block_span, size - index * map_block_span);
+        return store_.run_with_transient_lock<void>(
+            block, add_allocated_bytes(block, length, cancellation, sum));
+      });
+  co_return status.map([&sum] { return sum; });
+}
+
+Task<Status> ExtentMap::add_allocated_bytes(BlockIndex block, uint64_t length,
+                                            const Cancellation& cancellation, uint64_t& sum) {
+  if (Status status = cancellation.check_caller(); !status) {
+    co_return status;
+  }
+  const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  // Most map blocks of a large disk were never written.
+  if (get_block_version(pin->get_bytes()) == 0) {
+    co_return {};
+  }
+  for (uint64_t offset = 0; offset < length; offset += extent_size) {
+    if (get_map_entry(pin->get_bytes(), offset / extent_size) != 0) {
+      sum += std::min<uint64_t>(extent_size, length - offset);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace fencevol

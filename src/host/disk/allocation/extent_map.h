@@ -1,0 +1,98 @@
+// Translates the extents of a disk to extents of the volume, and maps and frees them.
+#pragma once
+
+#include "host/disk/allocation/discarded_ranges.h"
+#include "host/disk/allocation/extent_allocator.h"
+#include "host/disk/disk_manager.h"
+#include "runtime/loop/cancellable.h"
+#include "runtime/loop/task_limiter.h"
+
+namespace fencevol {
+
+// What a flush of one disk commits on this host.
+struct DiskWriteState {
+  // These bound the memory, the journal space and the share of new extents that the requests to one
+  // disk can take, over all its connections.
+  static constexpr size_t max_large_zero_count = 4;
+  static constexpr size_t max_allocation_count = 256;
+
+  uint64_t disk_id = 0;
+  std::unique_ptr<WriteGroup> group;
+  JournalPosition mapping_position = 0;  // The end of the disk's last map transaction.
+  // Only zeroes ranges beyond the disk's size, so it may discard a damaged map block or lost data.
+  bool is_truncating = false;
+  TaskLimiter large_zero_limiter{max_large_zero_count};
+  TaskLimiter allocation_limiter{max_allocation_count};
+  DiscardedRanges discarded_ranges;
+};
+
+// I21: `pin` keeps the extent from being freed, so it must outlast the volume operation.
+struct PinnedExtent {
+  BlockPin pin;
+  std::optional<ExtentAddress> address;  // Empty for a hole.
+  bool has_lost_blocks = false;          // See host/disk/repair/lost_data.h.
+};
+
+class ExtentMap {
+ public:
+  ExtentMap(MetadataStore& store, ExtentAllocator& allocator)
+      : store_(store),
+        volume_(store.get_volume()),
+        allocator_(allocator),
+        geometry_(store.get_geometry()) {}
+
+  DataShardIndex get_home_shard(uint64_t disk_id, uint64_t disk_extent) const;
+
+  // Returns an empty pin unless pin_extent() would succeed at once, without lost blocks.
+  PinnedExtent try_pin_extent(uint64_t disk_id, uint64_t disk_extent) const {
+    BlockPin pin = volume_.try_pin_block(get_map_block(disk_id, disk_extent), LockMode::shared);
+    const MapEntry entry = pin ? get_map_entry(pin.get_bytes(), disk_extent) : 0;
+    if (entry > max_volume_extent_count) {
+      return {};
+    }
+    return {std::move(pin), get_address(entry)};
+  }
+
+  // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
+  bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
+
+  Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent);
+  // As pin_extent(), but first maps a zeroed extent in place of a hole.
+  Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent);
+  // Zeroes and frees the mapped extents in [begin, end).
+  Task<Status> free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                            const Cancellation& cancellation = no_cancellation);
+  // Frees the extent if `disk.discarded_ranges` still covers it, and it reads as zeros.
+  Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
+  // As DiskHandle::get_allocation().
+  Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t disk_id, uint64_t offset,
+                                                          uint64_t length);
+  // Returns how many of the disk's first `size` bytes lie in mapped extents.
+  Task<Result<uint64_t>> count_allocated_bytes(uint64_t disk_id, uint64_t size,
+                                               Cancellation cancellation);
+
+ private:
+  // Covers the first `length` bytes that the map block translates.
+  Task<Status> add_allocated_bytes(BlockIndex block, uint64_t length,
+                                   const Cancellation& cancellation, uint64_t& sum);
+  std::optional<ExtentAddress> get_address(MapEntry entry) const {
+    return entry == 0 ? std::nullopt : std::optional(geometry_.get_address(entry - 1));
+  }
+
+  // May leave the hole unmapped, if the extent that it waited for is gone.
+  Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent);
+  // These two take a range within one map block.
+  Task<Status> free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end);
+  // Frees as many extents as fit into one transaction. Returns where to continue.
+  Task<Result<uint64_t>> free_next_extents(DiskWriteState& disk, uint64_t begin, uint64_t end);
+  // The same, with a transaction of get_free_transaction_size() and the map block's exclusive pin.
+  Task<Result<uint64_t>> free_pinned_extents(DiskWriteState& disk, Transaction& transaction,
+                                             BlockPin& pin, uint64_t begin, uint64_t end);
+
+  MetadataStore& store_;
+  Volume& volume_;
+  ExtentAllocator& allocator_;
+  VolumeGeometry geometry_;  // For addresses only; growth does not change them.
+};
+
+}  // namespace fencevol

@@ -1,0 +1,345 @@
+#include "host/disk/catalog/disk_maintenance.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "base/units.h"
+#include "host/disk/catalog/disk_name.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+// A deletion is about ten round trips and two commits, which concurrent deletions share.
+constexpr size_t delete_concurrency = 64;
+constexpr Duration reservation_poll_interval = 50ms;
+
+uint64_t round_up(uint64_t value, uint64_t alignment) {
+  return divide_round_up(value, alignment) * alignment;
+}
+
+// Covers the catalog buckets of `names`, so creations in different buckets run concurrently.
+AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
+  const auto [first, last] = std::ranges::minmax_element(names, {}, Catalog::get_bucket);
+  return {.resource = creation_resource,
+          .begin = Catalog::get_bucket(*first),
+          .end = Catalog::get_bucket(*last) + 1,
+          .mode = LockMode::exclusive};
+}
+
+Status validate_names(const std::vector<std::string>& names) {
+  std::set<std::string_view> seen_names;
+  for (const std::string& name : names) {
+    if (Status status = validate_disk_name(name); !status) {
+      return status;
+    }
+    if (!seen_names.insert(name).second) {
+      return make_error(ErrorCode::invalid_argument, "disk name '{}' is repeated", name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> confirm_change(Cancellation cancellation) {
+  Status status = cancellation.check_caller();
+  if (status && cancellation.probe_caller) {
+    status = co_await await_callback<Status>(
+        [&](auto done) { cancellation.probe_caller(std::move(done)); });
+  }
+  co_return status;
+}
+
+Status DiskMaintenance::validate_size(uint64_t size) const {
+  const uint64_t volume_size = uint64_t{store_.get_geometry().extent_count} * extent_size;
+  if (size == 0 || size > volume_size) {
+    return make_error(ErrorCode::invalid_argument,
+                      "disk size is {} bytes, expected 1 to {} (the volume size)", size,
+                      volume_size);
+  }
+  return {};
+}
+
+Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint64_t size,
+                                           DiskPolicy policy, Cancellation cancellation) {
+  Status status = validate_size(size).and_then([&] { return validate_names(names); });
+  if (!status || names.empty()) {
+    co_return status;
+  }
+  AdvisoryLockGuard lock;
+  co_await lock.acquire(store_.get_volume(), make_creation_lock(names), true);
+  status = co_await for_each_index(names.size(), scan_concurrency, [&](uint64_t index) {
+    return check_name_is_free(names[index]);
+  });
+  if (status) {
+    status = co_await confirm_change(cancellation);
+  }
+  if (!status) {
+    co_return status;
+  }
+  JournalPosition position = 0;
+  size_t created_count = 0;
+  for (std::string& name : names) {
+    const Result<JournalPosition> inserted =
+        co_await catalog_.insert_entry(std::move(name), size, policy);
+    if (!inserted) {
+      status = forward_error(inserted);
+      break;
+    }
+    position = *inserted;
+    ++created_count;
+  }
+  co_await store_.get_journal().commit(position);
+  co_return created_count == 0
+      ? status
+      : add_error_context(
+            fmt::format("only the first {} of {} disks were created", created_count, names.size()),
+            status);
+}
+
+Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
+  const Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+  if (entry) {
+    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists", name);
+  }
+  co_return entry.error().code == ErrorCode::not_found ? Status{} : forward_error(entry);
+}
+
+Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
+                                           Cancellation cancellation) {
+  std::vector<Status> results(names.size());
+  static_cast<void>(co_await for_each_index(names.size(), delete_concurrency, [&](uint64_t index) {
+    return store_result(delete_disk(names[index], cancellation), results[index]);
+  }));
+  std::erase_if(results, [](const Status& status) { return status.has_value(); });
+  if (results.empty()) {
+    co_return {};
+  }
+  co_return names.size() == 1 ? results.front()
+                              : add_error_context(fmt::format("{} of {} disks were not deleted",
+                                                              results.size(), names.size()),
+                                                  results.front());
+}
+
+Task<Status> DiskMaintenance::delete_disk(std::string name, Cancellation cancellation) {
+  AdvisoryLockGuard lock;
+  const Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  co_return co_await truncate_disk(*entry, 0, true, cancellation);
+}
+
+Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool may_shrink,
+                                          Cancellation cancellation) {
+  if (Status status = validate_size(size); !status) {
+    co_return status;
+  }
+  AdvisoryLockGuard lock;
+  Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  // Checked under the maintenance lock, because another command may have grown the disk.
+  if (size < entry->size && !may_shrink) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "shrinking {} from {} to {} discards the data beyond the new size; add "
+                         "--shrink to confirm",
+                         entry->name, format_size(entry->size), format_size(size));
+  }
+  if (size < entry->size) {
+    co_return co_await truncate_disk(*entry, size, false, cancellation);
+  }
+  if (Status status = co_await confirm_change(cancellation); !status) {
+    co_return status;
+  }
+  // I23: an override can keep a shrink and undo its zeroing of the last extent.
+  const Status status =
+      co_await discard_range(entry->id, entry->size, round_up(entry->size, extent_size));
+  if (!status) {
+    co_return status;
+  }
+  entry->size = size;
+  co_return co_await catalog_.update_entry(*entry);
+}
+
+// Clients reconnect by name, so a disk is not renamed while it is open.
+Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name,
+                                          Cancellation cancellation) {
+  Status status = validate_disk_name(new_name);
+  if (!status) {
+    co_return status;
+  }
+  AdvisoryLockGuard disk_lock;
+  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  AdvisoryLockGuard open_lock;
+  if (status = co_await exclude_clients(open_lock, *entry); !status) {
+    co_return status;
+  }
+  AdvisoryLockGuard creation_lock;
+  co_await creation_lock.acquire(store_.get_volume(), make_creation_lock({new_name}), true);
+  if (status = co_await check_name_is_free(new_name); !status) {
+    co_return status;
+  }
+  if (status = co_await confirm_change(cancellation); !status) {
+    co_return status;
+  }
+  co_return co_await catalog_.rename_entry(*entry, std::move(new_name));
+}
+
+Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
+  const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  Status result;
+  for (const CatalogEntry& listed : *entries) {
+    if (!listed.needs_cleanup()) {
+      continue;
+    }
+    AdvisoryLockGuard lock;
+    if (!co_await acquire_lock(lock, listed.id, false)) {
+      result = make_error(ErrorCode::busy, "another host is cleaning up disk '{}'", listed.name);
+      continue;
+    }
+    Result<CatalogEntry> entry = co_await catalog_.reload_entry(listed);
+    Status status = entry ? Status{} : forward_error(entry);
+    if (entry && entry->needs_cleanup()) {
+      increment_counter<"disk.interrupted_cleanup_finished">();
+      status = co_await finish_cleanup(*entry);
+    }
+    if (!status && status.error().code != ErrorCode::not_found) {
+      result = status;
+    }
+  }
+  co_return result;
+}
+
+Task<bool> DiskMaintenance::acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait) {
+  return lock.acquire(store_.get_volume(), {AdvisoryNamespace::disk_maintenance, disk_id},
+                      LockMode::exclusive, wait);
+}
+
+Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, std::string name) {
+  Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+  if (!entry) {
+    co_return entry;
+  }
+  co_await acquire_lock(lock, entry->id, true);
+  entry = co_await catalog_.reload_entry(*entry);
+  if (entry && entry->needs_cleanup()) {
+    increment_counter<"disk.interrupted_cleanup_finished">();
+    if (const Status status = co_await finish_cleanup(*entry); !status) {
+      co_return forward_error(status);
+    }
+  }
+  if (entry && entry->is_deleted) {
+    co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+  }
+  co_return entry;
+}
+
+// A host reserves a disk before it releases the open lock, and holds that lock again before it ends
+// the reservation. The reservations are therefore read under the exclusive lock.
+Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry) {
+  const NodeContext& context = store_.get_context();
+  const TimePoint deadline = context.loop.get_time() + context.node.settings.idle_fence_timeout;
+  while (true) {
+    // The probe closes the handles of clients that have just exited, and fences silent hosts.
+    co_await open_disks_.probe_disk(entry.id);
+    if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(entry.id),
+                                    LockMode::exclusive, false)) {
+      co_return make_error(ErrorCode::busy,
+                           "disk '{}' is open; `fencevol disk info` lists its hosts. If no client "
+                           "is connected, run `fencevol disk release`",
+                           entry.name);
+    }
+    const auto hosts = co_await summaries_.list_reserving_hosts(entry.id);
+    if (!hosts || hosts->empty()) {
+      co_return hosts ? Status{} : forward_error(hosts);
+    }
+    open_lock.release();
+    // A host that is restarting may still find that the client has exited or is stale.
+    const ReservingHost& host = *std::ranges::min_element(*hosts, {}, &ReservingHost::is_active);
+    if (!host.is_active || context.loop.get_time() >= deadline) {
+      increment_counter<"disk.reserved_disk_refused">();
+      co_return make_error(
+          ErrorCode::busy,
+          "disk '{0}' is open: {1} has stopped, and a client may wait to reconnect "
+          "to it. Start {1}; or, if it is gone permanently, run `fencevol host "
+          "fence {1}`, which makes all its clients stale",
+          entry.name, host.name);
+    }
+    co_await sleep_for(context.loop, reservation_poll_interval);
+  }
+}
+
+Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted,
+                                            Cancellation cancellation) {
+  AdvisoryLockGuard open_lock;
+  if (Status status = co_await exclude_clients(open_lock, entry); !status) {
+    co_return status;
+  }
+  if (Status status = co_await confirm_change(cancellation); !status) {
+    co_return status;
+  }
+  // P7: a client that `disk release` has suspended would otherwise resume without its data.
+  if (!is_deleted) {
+    if (const auto header = co_await catalog_.record_shrink(entry.id); !header) {
+      co_return forward_error(header);
+    }
+  }
+  entry.cleanup_limit = std::exchange(entry.size, size);
+  entry.is_deleted = is_deleted;
+  if (Status status = co_await catalog_.update_entry(entry); !status) {
+    co_return status;
+  }
+  open_lock.release();
+  co_return co_await finish_cleanup(entry);
+}
+
+Task<Status> DiskMaintenance::finish_cleanup(CatalogEntry& entry) {
+  const Status status =
+      co_await discard_range(entry.id, round_up(entry.size, block_size),
+                             round_up(entry.cleanup_limit, extent_size), cleanup_cancellation_);
+  if (!status && !cleanup_cancellation_.check_caller()) {
+    co_return make_error(ErrorCode::unavailable,
+                         "{} is stopping; the space that disk '{}' has given up is freed later",
+                         store_.get_context().node.name, entry.name);
+  }
+  if (!status) {
+    co_return status;
+  }
+  // P8: the rest of the last block. A full store refuses that only if the block holds no data.
+  // An unreadable block must not block the cleanup; a growth tries again.
+  const Status tail_status =
+      co_await discard_range(entry.id, entry.size, round_up(entry.size, block_size));
+  if (!tail_status && tail_status.error().code != ErrorCode::no_space) {
+    log_warning("cannot zero the end of disk '{}' after its shrink: {}", entry.name,
+                tail_status.error().message);
+  }
+  entry.cleanup_limit = 0;
+  Task<Status> task =
+      entry.is_deleted ? catalog_.remove_entry(entry) : catalog_.update_entry(entry);
+  co_return co_await task;
+}
+
+Task<Status> DiskMaintenance::discard_range(uint64_t disk_id, uint64_t begin, uint64_t end,
+                                            const Cancellation& cancellation) {
+  if (begin >= end) {
+    co_return {};
+  }
+  DiskWriteState disk = io_.create_write_state(disk_id);
+  disk.is_truncating = true;
+  const Status status = co_await io_.zero(disk, begin, end - begin, true, cancellation);
+  co_await await_callback([&](auto done) { io_.flush(disk, std::move(done)); });
+  co_return status;
+}
+
+}  // namespace fencevol

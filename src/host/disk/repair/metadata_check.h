@@ -1,0 +1,35 @@
+// Verifies the catalog, headers, maps, reservations and bitmaps while hosts keep changing them.
+#pragma once
+
+#include <map>
+
+#include "host/disk/allocation/reservations.h"
+#include "host/disk/catalog/catalog.h"
+
+namespace fencevol {
+
+enum class ExtentProblem : uint8_t { leaked, mapped_twice, reserved_twice, wrongly_free };
+
+struct ExtentSuspicion {
+  ExtentProblem problem{};
+  bool is_proven = false;  // Otherwise a free during the scan may explain it.
+};
+
+struct MetadataFindings {
+  DiskCheckReport report;  // Without the suspicions.
+  std::map<VolumeExtent, ExtentSuspicion> suspicions;
+  std::map<uint32_t, uint64_t> slot_sizes;  // For each disk's slot, where its mappings end.
+  std::vector<BlockIndex> damaged_blocks;   // Bitmaps, batches, and maps within `slot_sizes`.
+};
+
+Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog& catalog,
+                                                  Reservations& reservations,
+                                                  Cancellation cancellation = {});
+
+// Reports only proven problems. Fails with ErrorCode::busy if concurrent frees keep it from either
+// proving or refuting a suspicion.
+Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
+                                                  Reservations& reservations,
+                                                  Cancellation cancellation = {});
+
+}  // namespace fencevol

@@ -1,0 +1,268 @@
+#include "host/disk/repair/metadata_repair.h"
+
+#include "host/disk/repair/catalog_repair.h"
+#include "host/disk/repair/extent_repair.h"
+#include "host/disk/repair/lost_data.h"
+#include "host/disk/repair/metadata_check.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+template <class Value>
+Task<Status> discard_value(Task<Result<Value>> task) {
+  const Result<Value> result = co_await task;
+  co_return result ? Status{} : forward_error(result);
+}
+
+template <class Value>
+Task<Status> store_substitute(MetadataStore& store, BlockIndex block) {
+  return discard_value(store.pin_value<Value>(block, LockMode::exclusive));
+}
+
+// Restores both the block and its mirror. Returns false, and writes nothing, if neither is intact.
+Task<Result<bool>> rewrite_intact_block(MetadataStore& store, BlockIndex block) {
+  Result<BlockPin> pin = co_await store.pin_block(block, LockMode::exclusive);
+  if (!pin) {
+    co_return forward_error(pin);
+  }
+  if (is_block_damaged(pin->get_bytes())) {
+    co_return false;
+  }
+  store.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
+  co_return true;
+}
+
+}  // namespace
+
+// An exclusive pin replaces a damaged block of these kinds.
+Task<Status> MetadataRepair::reset_block(BlockIndex block) {
+  switch (get_block_kind(block)) {
+    case BlockKind::superblock:
+      return store_substitute<VolumeSuperblock>(store_, block);
+    case BlockKind::recovery_record:
+      return store_substitute<RecoveryRecord>(store_, block);
+    case BlockKind::clients:
+      return block % 2 == get_client_summary_block({}) % 2
+                 ? store_substitute<ClientSummaryBlock>(store_, block)
+                 : store_substitute<ReservedDiskBlock>(store_, block);
+    case BlockKind::reservation_batch:
+      return store_substitute<ReservationBatch>(store_, block);
+    case BlockKind::bitmap:
+      return store_substitute<GroupBitmap>(store_, block);
+    case BlockKind::stamps:
+      return discard_value(stamps_.pin_block(get_stamp_position(block), LockMode::exclusive));
+    default:
+      return store_substitute<OverwriteMasks>(store_, block);
+  }
+}
+
+Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options,
+                                                      Cancellation cancellation) {
+  RepairReport report;
+  Status status;
+  if (options.is_cache_only) {
+    status = co_await for_each_index(options.damaged_blocks.size(), 1, [&](uint64_t index) {
+      return rewrite_cached_block(options.damaged_blocks[index], report);
+    });
+  } else {
+    // The creation lock of all buckets also excludes other repairs.
+    AdvisoryLockGuard lock;
+    co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
+    if (status = co_await confirm_change(cancellation); !status) {
+      co_return forward_error(status);
+    }
+    Task<Status> rebuild = rebuild_metadata(options, lock, cancellation, report);
+    if (options.allows_degraded) {
+      rebuild = stamps_.run_degraded_repair(std::move(rebuild));
+    }
+    status = co_await rebuild;
+  }
+  if (status && !options.zeroed_disks.empty()) {
+    status = co_await zero_lost_data(options.zeroed_disks, cancellation, report);
+  }
+  co_await store_.get_journal().write_in_place();
+  const NodeContext& context = store_.get_context();
+  for (const std::string& action : report.actions) {
+    context.events.record_event("repair", context.node.name, action);
+  }
+  co_return status.map([&report] { return std::move(report); });
+}
+
+// A cached copy is current for as long as its lock is held, and an upgrade of the lock keeps it.
+Task<Status> MetadataRepair::rewrite_cached_block(BlockIndex block, RepairReport& report) {
+  Volume& volume = store_.get_volume();
+  Status status;
+  if (is_journal_block(block) && get_ring_owner(block) == volume.get_identity().host) {
+    status = co_await store_.get_journal().rewrite_ring_block(block);
+  } else if (block == get_reserved_disk_block(volume.get_identity().host)) {
+    status = co_await summaries_.restore_reserved_disks();
+    if (is_unavailable(status)) {
+      co_return {};  // It is not cached, so it can be replaced only once it counts as lost.
+    }
+  } else {
+    if (const BlockPin cached = volume.try_pin_block(block, LockMode::shared);
+        !cached || is_block_damaged(cached.get_bytes())) {
+      co_return {};
+    }
+    Result<BlockPin> pin = co_await store_.pin_intact_block(block, LockMode::exclusive);
+    if (!pin) {
+      co_return {};  // Another host has taken the lock first.
+    }
+    store_.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
+  }
+  report.actions.push_back(fmt::format("rewrote {} from the cache of {}",
+                                       describe_metadata_block(block),
+                                       store_.get_context().node.name));
+  co_return status;
+}
+
+// Releases `lock`, which is the creation lock.
+Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options, AdvisoryLockGuard& lock,
+                                              Cancellation cancellation, RepairReport& report) {
+  const std::vector<BlockIndex>& damaged_blocks = options.damaged_blocks;
+  CatalogRepair catalog_repair(store_, catalog_, options, report);
+  std::vector<BlockIndex> map_blocks;
+  Status status = co_await catalog_repair.repair_pages();
+  // The recovery can need the whole catalog.
+  if (status) {
+    status = co_await foreign_data_.recover_volume();
+  }
+  size_t rewritten_count = 0;
+  if (status) {
+    status = co_await for_each_index(damaged_blocks.size(), 1, [&](uint64_t index) {
+      return prepare_block(damaged_blocks[index], map_blocks, rewritten_count, report);
+    });
+  }
+  if (rewritten_count != 0) {
+    report.actions.push_back(
+        fmt::format("rewrote {} blocks of maps or stamps with their mirrors", rewritten_count));
+  }
+  if (status) {
+    status = co_await foreign_data_.restore_recovery_records();
+  }
+  if (status) {
+    status = co_await mark_all_unwritten_maps(map_blocks);
+  }
+  if (status) {
+    status = co_await foreign_data_.resolve_problems(cancellation, report);
+  }
+  if (status) {
+    status =
+        co_await repair_extents(store_, catalog_, reservations_, map_blocks, cancellation, report);
+  }
+  if (status) {
+    status = co_await catalog_repair.repair_headers();
+  }
+  if (status) {
+    status = co_await catalog_repair.repair_slot_pools();
+  }
+  lock.release();
+  // I6: a rebuilt header supersedes every client, whose host may still have the old one.
+  for (const uint64_t disk_id : catalog_repair.get_rebuilt_disk_ids()) {
+    co_await writers_.announce_change(disk_id);
+  }
+  if (!status) {
+    co_return status;
+  }
+  status = co_await maintenance_.finish_interrupted_cleanups();
+  co_return status || status.error().code == ErrorCode::busy ? Status{} : status;
+}
+
+Task<Status> MetadataRepair::prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,
+                                           size_t& rewritten_count, RepairReport& report) {
+  if (is_mirrored_block(block)) {
+    const Result<bool> is_intact =
+        co_await store_.run_with_transient_lock(block, rewrite_intact_block(store_, block));
+    if (!is_intact || *is_intact) {
+      rewritten_count += is_intact ? 1 : 0;
+      co_return is_intact ? Status{} : forward_error(is_intact);
+    }
+  }
+  const BlockKind kind = get_block_kind(block);
+  if (kind == BlockKind::map) {
+    map_blocks.push_back(block);
+  } else if (kind != BlockKind::journal && kind != BlockKind::catalog_page &&
+             kind != BlockKind::header && kind != BlockKind::slot_pool) {
+    report.actions.push_back("rebuilt " + describe_metadata_block(block));
+    co_return co_await store_.run_with_transient_lock<void>(block, reset_block(block));
+  }
+  co_return {};
+}
+
+Task<Status> MetadataRepair::mark_all_unwritten_maps(std::vector<BlockIndex>& map_blocks) {
+  const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  co_return co_await for_each_index(entries->size(), scan_concurrency, [&](uint64_t index) {
+    const CatalogEntry& entry = (*entries)[index];
+    return store_.run_with_transient_lock<void>(get_header_block(entry.id),
+                                                mark_unwritten_maps(entry, map_blocks));
+  });
+}
+
+// Only a lost journal of a release without write intents leaves a header incomplete or unwritten.
+// That journal may have held every mapping of a map block, so that the primary had no block to
+// mark.
+Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
+                                                 std::vector<BlockIndex>& map_blocks) {
+  Result<BlockPin> pin = co_await store_.pin_block(get_header_block(entry.id), LockMode::shared);
+  if (!pin || (get_block_state(pin->get_bytes()) != BlockState::incomplete &&
+               get_block_version(pin->get_bytes()) != 0)) {
+    co_return pin ? Status{} : forward_error(pin);
+  }
+  pin->unpin();
+  for (uint64_t offset = 0; offset < entry.size; offset += map_block_span) {
+    pin = co_await store_.pin_block(get_map_block(entry.id, offset / extent_size),
+                                    LockMode::exclusive);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    if (get_block_version(pin->get_bytes()) == 0) {
+      if (Status status = co_await store_.ensure_block_space(*pin); !status) {
+        co_return status;
+      }
+      store_.get_journal().replace_block(*pin, {}, BlockState::incomplete);
+      map_blocks.push_back(pin->get_block());
+    }
+    pin->unpin();
+  }
+  co_return {};
+}
+
+Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& names,
+                                            Cancellation cancellation, RepairReport& report) {
+  for (const std::string& name : names) {
+    if (const Result<CatalogEntry> entry = co_await catalog_.find_entry(name); !entry) {
+      co_return forward_error(entry);
+    }
+  }
+  const auto findings = co_await scan_disk_metadata(store_, catalog_, reservations_, cancellation);
+  if (!findings) {
+    co_return forward_error(findings);
+  }
+  for (const LostData& lost : findings->report.lost_data) {
+    if (std::ranges::count(names, lost.disk_name) == 0) {
+      continue;
+    }
+    // The maintenance lock keeps the disk's slot from passing to another disk.
+    AdvisoryLockGuard lock;
+    const Result<CatalogEntry> entry = co_await maintenance_.lock_disk(lock, lost.disk_name);
+    if (!entry) {
+      co_return forward_error(entry);
+    }
+    // The name may belong to another disk than when the request was sent.
+    if (Status status = co_await confirm_change(cancellation); !status) {
+      co_return status;
+    }
+    if (Status status = co_await zero_lost_blocks(store_, entry->id, entry->size); !status) {
+      co_return status;
+    }
+    report.actions.push_back(fmt::format("zeroed the lost data of disk '{}'", lost.disk_name));
+    report.zeroed_data.push_back(lost);
+  }
+  co_return {};
+}
+
+}  // namespace fencevol

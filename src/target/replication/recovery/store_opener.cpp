@@ -1,0 +1,354 @@
+#include "target/replication/recovery/store_opener.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "target/replication/recovery/position_marker.h"
+#include "target/replication/resync/staging_file.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration min_retry_delay = 500ms;
+// Failing recoveries of a large store take at most this fraction of the time.
+constexpr int retry_delay_factor = 10;
+// A damaged store or end of a log is read for this long before the peer's data replaces it.
+constexpr Duration min_retry_time = 5s;
+constexpr Duration probe_timeout = 1s;
+constexpr Duration hello_poll_interval = 5ms;
+
+// Each attempt claims the device exclusively, which would disturb the owner of another device.
+bool is_fatal(ErrorCode code) {
+  return code == ErrorCode::already_exists || code == ErrorCode::invalid_argument ||
+         code == ErrorCode::busy;
+}
+
+}  // namespace
+
+// Consecutive data shards prefer different primaries, so each pair goes to one group: every thread
+// then has as many primaries as backups.
+StoreParameters make_store_parameters(const ClusterConfig& cluster, TargetId target,
+                                      uint32_t data_shard_count) {
+  const auto pair_count = static_cast<uint32_t>(divide_round_up(data_shard_count, 2));
+  const uint32_t group_count = std::clamp(pair_count, 1U, std::max(cluster.shard_group_count, 1U));
+  StoreParameters parameters{cluster.cluster_id, target, {group_count - 1}};
+  for (uint32_t index = 0; index < data_shard_count; ++index) {
+    parameters.shard_groups.push_back(index / 2 % group_count);
+  }
+  return parameters;
+}
+
+StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
+    : context_(context),
+      member_(member),
+      retry_timer_(context.loop.create_timer([this] { is_attempt_due_.notify_all(); })) {
+  member_.subscribe_without_store(context_.loop, [this](ViewPointer view) {
+    if (!std::exchange(view_, std::move(view))) {
+      request_attempt();
+      has_view_.notify_all();
+    }
+  });
+}
+
+void StoreOpener::request_attempt() {
+  is_attempt_requested_ = true;
+  retry_timer_->start({});
+}
+
+Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
+  while (true) {
+    const TimePoint start_time = context_.loop.get_time();
+    is_attempt_requested_ = false;
+    const bool accepts_data_loss = !salvage_requests_.empty();
+    OpenResult store = co_await open_existing_store(accepts_data_loss);
+    bool is_final = store || is_fatal(store.error().code);
+    if (!is_final) {
+      first_failure_time_ = first_failure_time_.value_or(start_time);
+      report_failure(store.error());
+      const bool is_format_due = is_replaceable() && !may_be_misread(start_time);
+      if (is_format_due) {
+        co_await confirm_serving_peers();
+      }
+      if (is_format_due && is_replaceable()) {
+        store = co_await replace_store(store.error());
+        // Once the format has succeeded, the store is an existing one.
+        is_final =
+            store || (fault_ == Fault::unavailable ? is_fatal(store.error().code)
+                                                   : store.error().code != ErrorCode::io_error);
+        if (!is_final) {
+          report_failure(store.error());
+        }
+      }
+    }
+    if (accepts_data_loss || is_final) {
+      for (Callback<Status>& done : std::exchange(salvage_requests_, {})) {
+        done(store ? Status() : forward_error(store));
+      }
+    }
+    if (is_final) {
+      absent_replicas_.clear();
+      co_return store;
+    }
+    if (const Status status = start_absent_replicas(); !status) {
+      co_return forward_error(status);
+    }
+    const Duration delay = retry_delay_factor * (context_.loop.get_time() - start_time);
+    retry_timer_->start(is_attempt_requested_ ? Duration{} : std::max(delay, min_retry_delay));
+    co_await is_attempt_due_.wait();
+  }
+}
+
+Task<Status> StoreOpener::salvage_store() {
+  request_attempt();
+  const std::string problem = problem_;
+  const Status status = co_await await_callback<Status>(
+      [this](auto done) { salvage_requests_.emplace_back(std::move(done)); });
+  co_return status.map(
+      [&] { context_.events.record_event("store_salvaged", context_.node.name, problem); });
+}
+
+// The configuration's data_shard_count counts only at the format of the cluster.
+StoreParameters StoreOpener::make_own_parameters() const {
+  return make_store_parameters(
+      context_.cluster, member_.get_target_id(),
+      view_ ? static_cast<uint32_t>(view_->shards.size() - 1) : context_.cluster.data_shard_count);
+}
+
+Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
+  Result<StoreParameters> parameters = co_await read_store_parameters(context_);
+  if (!parameters && accepts_data_loss && !is_fatal(parameters.error().code) &&
+      parameters.error().code != ErrorCode::not_found) {
+    const Status status = co_await restore_superblock(context_, make_own_parameters());
+    parameters = status ? co_await read_store_parameters(context_) : forward_error(status);
+  }
+  co_return parameters.map([this](const StoreParameters& value) { parameters_ = value; });
+}
+
+Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data_loss) {
+  if (const Status status = co_await load_parameters(accepts_data_loss); !status) {
+    co_return forward_error(status);
+  }
+  if (fault_ == Fault::blank) {
+    report_fault(Fault::unavailable, "it is being opened", "wait until its log is replayed");
+  }
+  while (group_loops_.size() < parameters_.get_group_count()) {
+    EventLoop& loop =
+        context_.runtime.create_loop(fmt::format("shard-group-{}", group_loops_.size()));
+    loop.post([&loop, poll_time = context_.node.settings.target.poll_time] {
+      loop.set_poll_time(poll_time);
+    });
+    group_loops_.push_back(&loop);
+  }
+  std::vector<EventLoop*> loops(group_loops_.begin(),
+                                group_loops_.begin() + parameters_.get_group_count());
+  const DurablePositionQuery query_positions = [this](Callback<KnownPositions> done) {
+    tasks_.spawn(find_durable_positions(), std::move(done));
+  };
+  co_return co_await open_store(context_, member_.get_target_id(), std::move(loops),
+                                {query_positions, accepts_data_loss});
+}
+
+// A marker is written before its position is acknowledged, but another machine may have used the
+// disk since. A committed record has been durable on every target that is in sync (I12), and the
+// floor covers every commit of a target that is the only one (I22).
+Task<KnownPositions> StoreOpener::find_durable_positions() {
+  if (!view_) {
+    log_info("the end of the log is torn or damaged; waiting for the monitors' view");
+    co_await has_view_.wait();
+  }
+  const bool may_use_peer =
+      first_failure_time_ && context_.loop.get_time() - *first_failure_time_ >= min_retry_time;
+  if (may_use_peer) {
+    co_await confirm_serving_peers();
+  }
+  const ViewPointer view = view_;
+  const TargetId self = member_.get_target_id();
+  KnownPositions known{.positions = DurablePositions(get_shard_count()),
+                       .is_view_unconfirmed = member_.is_view_unconfirmed(),
+                       .has_retried = may_use_peer};
+  for (uint32_t index = 0; index < std::min(get_shard_count(), view->shards.size()); ++index) {
+    const ShardId shard{index};
+    const ShardEntry& entry = view->get_shard(shard);
+    const Result<PositionMarker> marker = PositionMarker::open_marker(context_, shard);
+    const auto marked = marker ? marker->read_position() : std::nullopt;
+    const bool is_sole_copy =
+        entry.in_sync == std::vector{self} && entry.unconfirmed_exclusions.empty();
+    const bool is_covered = !entry.is_replica(self) || (may_use_peer && is_served_by_peer(shard));
+    if (!is_covered) {
+      known.positions[index] =
+          std::max(marked ? marked->position : LogPosition{},
+                   entry.is_in_sync(self) ? entry.committed_floor : LogPosition{});
+    }
+    if (is_covered || is_sole_copy ||
+        (marked && marked->generation == view->get_target(self).generation)) {
+      known.exact_shards.insert(shard);
+    }
+    if (may_use_peer && !is_covered) {
+      if (const std::optional<LogPosition> position = co_await query_peer_position(shard)) {
+        known.peer_positions[shard] = *position;
+      }
+    }
+  }
+  co_return known;
+}
+
+// A primary repeats its hello at each tick, which is at most heartbeat_interval.
+Task<> StoreOpener::confirm_serving_peers() {
+  const Duration timeout = probe_timeout + 2 * context_.node.settings.heartbeat_interval;
+  const TimePoint start_time = context_.loop.get_time();
+  const auto is_unconfirmed = [start_time](const auto& replica) {
+    return replica->is_hello_older_than(start_time);
+  };
+  while (std::ranges::any_of(absent_replicas_, is_unconfirmed) &&
+         context_.loop.get_time() - start_time < timeout) {
+    co_await sleep_for(context_.loop, hello_poll_interval);
+  }
+  // A hello may have been in the receive buffer for all of a pause of this process.
+  const bool was_paused = context_.loop.get_time() - start_time > timeout + probe_timeout;
+  for (const auto& replica : absent_replicas_) {
+    if (was_paused || is_unconfirmed(replica)) {
+      replica->discard_hello();
+    }
+  }
+}
+
+bool StoreOpener::is_served_by_peer(ShardId shard) const {
+  return std::ranges::any_of(absent_replicas_, [&](const auto& replica) {
+    return replica->get_shard() == shard && replica->is_replaceable();
+  });
+}
+
+// After a power cut, an in-sync peer has no proof either, and waits for this target.
+Task<std::optional<LogPosition>> StoreOpener::query_peer_position(ShardId shard) {
+  const ViewPointer view = view_;
+  const ShardEntry& entry = view->get_shard(shard);
+  const Sender sender{member_.get_target_id(), member_.get_incarnation(), *view};
+  for (const TargetId peer : entry.in_sync) {
+    if (peer == sender.target) {
+      continue;
+    }
+    const Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
+        context_.loop, get_peer_endpoint(*view, shard, peer),
+        PeerProbe{.sender = sender, .is_position_query = true}, probe_timeout);
+    if (status && status->position.lsn != 0 &&
+        (status->disk == DiskState::unproven || status->disk == DiskState::proven)) {
+      co_return status->position;
+    }
+  }
+  co_return std::nullopt;
+}
+
+// A missing file is a lost store only in an empty data directory.
+Status StoreOpener::check_may_create_file() const {
+  const std::string& path = context_.node.store_path;
+  const std::string mount_point =
+      view_ ? view_->get_target(member_.get_target_id()).store_mount_point : "";
+  return context_.runtime.check_file_location(path, mount_point).and_then([&]() -> Status {
+    if (!view_ || !path.starts_with(context_.node.data_directory + "/")) {
+      return make_error(ErrorCode::unavailable, "{} does not exist", path);
+    }
+    return {};
+  });
+}
+
+void StoreOpener::report_failure(const Error& cause) {
+  if (cause.code == ErrorCode::corruption) {
+    report_fault(Fault::damaged, cause.message,
+                 "it is replaced once another target serves every shard and has verified its own "
+                 "blocks. If an in-sync one waits for it after a reboot, or this error keeps "
+                 "changing, move this store aside");
+  } else if (cause.code == ErrorCode::unavailable) {
+    report_fault(Fault::unavailable, cause.message,
+                 "check store_path, and erase the store if another target serves every shard");
+  } else if (cause.code == ErrorCode::stale || cause.code == ErrorCode::io_error) {
+    report_fault(Fault::unavailable, cause.message,
+                 "it is read again until it opens. If the fault lasts, and an in-sync peer has "
+                 "opened a store that is no old copy, stop this target, move this store aside, and "
+                 "start it. If neither target opens its store, keep both, and force one. Otherwise "
+                 "put its current disk back, or force this target first");
+  } else if (cause.code != ErrorCode::not_found) {
+    report_fault(Fault::unavailable, cause.message, "correct that, and the target opens it");
+  } else if (const Status status = check_may_create_file();
+             !status && !context_.loop.open_file(context_.node.store_path)) {
+    report_fault(
+        Fault::unavailable, status.error().message,
+        "attach or mount it, and the target opens it. Only if it is lost for good, provide "
+        "a blank device or an empty file instead");
+  } else {
+    report_fault(Fault::blank, cause.message,
+                 "stop the target and restore it, or else an empty one is created once another "
+                 "target serves every shard");
+  }
+}
+
+void StoreOpener::report_fault(Fault fault, const std::string& cause, std::string_view remedy) {
+  if (std::exchange(fault_, fault) != fault) {
+    absent_replicas_.clear();
+  }
+  const std::string problem = fmt::format("no usable store ({}); {}", cause, remedy);
+  if (std::exchange(problem_, problem) != problem) {
+    problem_time_ = context_.loop.get_time();
+    log_warning("{}", problem);
+  }
+  member_.set_store_report(
+      {fault == Fault::blank ? StoreState::blank : StoreState::unavailable, problem});
+}
+
+Status StoreOpener::start_absent_replicas() {
+  if (!view_ || !absent_replicas_.empty()) {
+    return {};
+  }
+  const auto on_replaceable = [this] {
+    if (is_replaceable()) {
+      request_attempt();
+    }
+  };
+  for (uint32_t shard = 0; shard < view_->shards.size(); ++shard) {
+    if (!view_->shards[shard].is_replica(member_.get_target_id())) {
+      continue;
+    }
+    absent_replicas_.push_back(
+        std::make_unique<AbsentReplica>(context_, ShardId{shard}, member_, fault_, on_replaceable));
+    if (Status status = absent_replicas_.back()->start_listening(); !status) {
+      return status;
+    }
+  }
+  return {};
+}
+
+bool StoreOpener::is_replaceable() const {
+  const auto is_own_shard = [this](const ShardEntry& entry) {
+    return entry.is_replica(member_.get_target_id());
+  };
+  return fault_ != Fault::unavailable && view_ &&
+         (fault_ == Fault::blank ||
+          std::ranges::all_of(absent_replicas_, &AbsentReplica::is_peer_verified)) &&
+         std::ranges::count_if(absent_replicas_, &AbsentReplica::is_replaceable) ==
+             std::ranges::count_if(view_->shards, is_own_shard);
+}
+
+// The error names a checksum of the damaged bytes, so it changes if they differ between reads.
+bool StoreOpener::may_be_misread(TimePoint attempt_time) const {
+  return fault_ == Fault::damaged && attempt_time - problem_time_ < min_retry_time;
+}
+
+// I3: an empty store is created only once another target serves every shard.
+Task<StoreOpener::OpenResult> StoreOpener::replace_store(Error cause) {
+  uint64_t peer_data_capacity = 0;
+  for (const auto& replica : absent_replicas_) {
+    peer_data_capacity = std::max(peer_data_capacity, replica->get_peer_capacity());
+  }
+  const Status status = co_await format_store(
+      context_, make_own_parameters(),
+      fault_ == Fault::damaged ? FormatMode::reinitialize : FormatMode::preserve_data,
+      peer_data_capacity);
+  if (!status) {
+    co_return forward_error(status);
+  }
+  remove_staging_file(context_);
+  increment_counter<"replication.store_replaced">();
+  context_.events.record_event("store_replaced", context_.node.name, cause.message);
+  fault_ = Fault::unavailable;
+  co_return co_await open_existing_store(false);
+}
+
+}  // namespace fencevol

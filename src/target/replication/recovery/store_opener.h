@@ -1,0 +1,73 @@
+// Opens a target's store. Until that succeeds it retries, reports the cause to the monitors, and
+// replaces a blank or unrecoverable store once that loses nothing.
+#pragma once
+
+#include "target/replication/recovery/absent_replica.h"
+#include "target/store/store.h"
+
+namespace fencevol {
+
+StoreParameters make_store_parameters(const ClusterConfig& cluster, TargetId target,
+                                      uint32_t data_shard_count);
+
+// Used on context.loop, and destroyed after all loops have stopped.
+class StoreOpener {
+ public:
+  StoreOpener(const NodeContext& context, TargetMember& member);
+
+  // Fails if the path holds other data or is in use, or if a replacement cannot be formatted.
+  Task<Result<std::unique_ptr<Store>>> wait_for_store();
+  // Makes wait_for_store(), which has not returned, accept the loss of what it cannot recover.
+  // Returns the result of that attempt.
+  Task<Status> salvage_store();
+
+  // These require that wait_for_store() has succeeded.
+  size_t get_shard_count() const { return parameters_.shard_groups.size(); }
+  EventLoop& get_loop(ShardId shard) const {
+    return *group_loops_[parameters_.shard_groups[to_integer(shard)]];
+  }
+
+ private:
+  using Fault = AbsentReplica::Fault;
+  using OpenResult = Result<std::unique_ptr<Store>>;
+
+  Task<OpenResult> open_existing_store(bool accepts_data_loss);
+  StoreParameters make_own_parameters() const;
+  Task<Status> load_parameters(bool accepts_data_loss);
+  Task<KnownPositions> find_durable_positions();
+  // Waits for a new hello for each shard that counts as served by a peer, which may have failed
+  // since its last one. A shard without a new hello no longer counts.
+  Task<> confirm_serving_peers();
+  // Whether another target serves `shard` without this one.
+  bool is_served_by_peer(ShardId shard) const;
+  // Returns where the log of an in-sync peer ends, unless its disk is blank or known to be stale.
+  Task<std::optional<LogPosition>> query_peer_position(ShardId shard);
+  Task<OpenResult> replace_store(Error cause);
+  Status check_may_create_file() const;
+  void report_failure(const Error& cause);
+  void report_fault(Fault fault, const std::string& cause, std::string_view remedy);
+  Status start_absent_replicas();
+  bool is_replaceable() const;
+  bool may_be_misread(TimePoint attempt_time) const;
+  void request_attempt();
+
+  NodeContext context_;
+  TargetMember& member_;
+  ViewPointer view_;  // Null until the monitors answer.
+  Condition has_view_;
+  StoreParameters parameters_;
+  std::vector<EventLoop*> group_loops_;
+
+  std::optional<TimePoint> first_failure_time_;
+  Fault fault_ = Fault::unavailable;
+  std::string problem_;
+  TimePoint problem_time_;  // When `problem_` last changed.
+  std::vector<std::unique_ptr<AbsentReplica>> absent_replicas_;
+  std::vector<Callback<Status>> salvage_requests_;
+  Condition is_attempt_due_;
+  bool is_attempt_requested_ = false;
+  std::unique_ptr<Timer> retry_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol

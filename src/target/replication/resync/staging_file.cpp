@@ -1,0 +1,139 @@
+#include "target/replication/resync/staging_file.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "target/store/checksummed_value.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint32_t staging_format_version = 1;
+constexpr Duration read_retry_delay = 1s;
+
+struct SavedCopy {
+  uint32_t version = staging_format_version;
+  ClusterId cluster_id{};
+  uint64_t data_capacity = 0;  // Of the store in which it fitted.
+  ShardState state;
+  MemoryBlocks blocks;
+};
+
+std::string get_staging_path(const NodeContext& context) {
+  return context.node.data_directory + "/metadata.staged";
+}
+
+Task<Status> save_copy(const NodeContext& context, const SavedCopy& copy) {
+  const std::string path = get_staging_path(context);
+  const AlignedBuffer buffer = encode_checksummed(copy);
+  const Result<std::unique_ptr<File>> file =
+      context.runtime.remove_file(path)
+          .and_then([&] { return context.runtime.create_file(path, buffer.get_bytes().size()); })
+          .and_then([&] { return context.loop.open_file(path); });
+  if (!file) {
+    co_return forward_error(file);
+  }
+  co_return co_await await_callback<Status>([&](auto done) {
+    (*file)->write(0, buffer.get_bytes(), WriteMode::durable, std::move(done));
+  });
+}
+
+// The file may have the only metadata, so it is read until it is intact or has been removed.
+Task<Result<AlignedBuffer>> read_staging_file(EventLoop& loop, std::string path) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    AlignedBuffer buffer;  // It outlives the file's operations.
+    const Result<std::unique_ptr<File>> file = loop.open_file(path);
+    Status status;
+    if (file) {
+      buffer = AlignedBuffer((*file)->get_size());
+      status = co_await await_callback<Status>(
+          [&](auto done) { (*file)->read(0, buffer.get_bytes(), std::move(done)); });
+    } else if (file.error().code == ErrorCode::not_found) {
+      co_return forward_error(file);
+    } else {
+      status = forward_error(file);
+    }
+    if (status && !get_checksummed_payload(buffer.get_bytes()).empty()) {
+      co_return buffer;
+    }
+    if (is_first_attempt) {
+      log_warning(
+          "{}; the metadata shard waits until {} is readable. Remove it only if the peer is in "
+          "sync",
+          status ? "wrong checksum" : status.error().message, path);
+    }
+    co_await sleep_for(loop, read_retry_delay);
+  }
+}
+
+Task<Result<SavedCopy>> load_copy(const NodeContext& context) {
+  const std::string path = get_staging_path(context);
+  const Result<AlignedBuffer> buffer = co_await read_staging_file(context.loop, path);
+  if (!buffer) {
+    co_return forward_error(buffer);
+  }
+  std::optional<SavedCopy> copy = decode<SavedCopy>(get_checksummed_payload(buffer->get_bytes()));
+  if (!copy || copy->version != staging_format_version ||
+      copy->cluster_id != context.cluster.cluster_id) {
+    co_return make_error(ErrorCode::corruption, "{} is incomplete, damaged or foreign", path);
+  }
+  co_return std::move(*copy);
+}
+
+Task<> wait_until_durable(ShardStore& store) {
+  co_await await_callback([&](auto done) { store.wait_until_durable(std::move(done)); });
+}
+
+Task<Status> install_copy(const NodeContext& context, ShardStore& store, const SavedCopy& copy) {
+  store.clear();
+  co_await wait_until_durable(store);
+  for (const auto& [block, data] : copy.blocks) {
+    const auto [extent, mask] = BlockSet::make_single(block);
+    const BlockMask lost = data.empty() ? mask : BlockMask{};
+    store.install_blocks({first_staging_extent + extent, mask}, {mask - lost, data}, lost,
+                         copy.state.position.lsn);
+  }
+  store.publish_staged_blocks({.state = copy.state, .discards_all_blocks = true});
+  co_await wait_until_durable(store);
+  co_return context.runtime.remove_file(get_staging_path(context));
+}
+
+}  // namespace
+
+Task<Status> replace_through_file(NodeContext context, ShardStore& store, ShardState state,
+                                  MemoryBlocks blocks) {
+  const SavedCopy copy{.cluster_id = context.cluster.cluster_id,
+                       .data_capacity = store.get_data_capacity(),
+                       .state = std::move(state),
+                       .blocks = std::move(blocks)};
+  if (const Status status = co_await save_copy(context, copy); !status) {
+    co_return make_error(ErrorCode::io_error,
+                         "neither the store nor data_directory can hold the new metadata: {}",
+                         status.error().message);
+  }
+  co_return co_await install_copy(context, store, copy);
+}
+
+void remove_staging_file(const NodeContext& context) {
+  if (const Status status = context.runtime.remove_file(get_staging_path(context)); !status) {
+    log_warning("the staging file of the replaced store remains: {}", status.error().message);
+  }
+}
+
+// The saved copy is a prefix of a log, so in a store that was replaced since, it is an old copy.
+Task<Status> resume_replacement(NodeContext context, ShardStore& store) {
+  if (store.get_appended_state().position.lsn != 0) {
+    co_return context.runtime.remove_file(get_staging_path(context));
+  }
+  const Result<SavedCopy> copy = co_await load_copy(context);
+  if (!copy) {
+    co_return copy.error().code == ErrorCode::not_found ? Status() : forward_error(copy);
+  }
+  if (copy->data_capacity > store.get_data_capacity()) {
+    co_return make_error(ErrorCode::stale, "{} belongs to a larger store",
+                         get_staging_path(context));
+  }
+  increment_counter<"replication.metadata_replacement_resumed">();
+  co_return co_await install_copy(context, store, *copy);
+}
+
+}  // namespace fencevol

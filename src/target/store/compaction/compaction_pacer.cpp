@@ -1,0 +1,69 @@
+#include "target/store/compaction/compaction_pacer.h"
+
+#include "runtime/loop/pacing.h"
+
+namespace fencevol {
+namespace {
+
+// A log write waits behind a request, so requests are short while compaction keeps up.
+constexpr uint32_t paced_read_block_count = 40;
+constexpr uint32_t paced_write_block_count = 48;
+constexpr uint32_t paced_request_count = 12;
+constexpr uint32_t max_request_count = 32;
+
+constexpr Duration max_counted_io_time = 10ms;
+// The longest computation between two iterations of the loop, with and without slack.
+constexpr Duration paced_turn_time = 50us;
+constexpr Duration max_turn_time = 1ms;
+
+}  // namespace
+
+CompactionPacer::CompactionPacer(const GroupContext& context)
+    : context_(context), yield_timer_(context.loop.create_timer([this] { finish_yield(); })) {}
+
+uint32_t CompactionPacer::get_read_block_count() const {
+  return get_slack() > 0 ? paced_read_block_count : max_io_block_count;
+}
+
+uint32_t CompactionPacer::get_write_block_count() const {
+  return get_slack() > 0 ? paced_write_block_count : max_io_block_count;
+}
+
+uint32_t CompactionPacer::get_request_count() const {
+  return get_slack() > 0 ? paced_request_count : max_request_count;
+}
+
+// Compaction uses the disk a quarter of the time at first, and all the time once no slack is left.
+// It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
+Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
+  const Duration io_time = std::min(context_.loop.get_time() - start_time, max_counted_io_time);
+  return sleep_after_io(context_.loop, io_time, 3 * get_slack());
+}
+
+void CompactionPacer::start_yield(std::coroutine_handle<> task) {
+  yielding_task_ = task;
+  yield_start_time_ = context_.loop.get_time();
+  yield_timer_->start(1ns);
+}
+
+// A turn is no longer than the iteration before it, so compaction takes at most half of the thread.
+void CompactionPacer::finish_yield() {
+  const TimePoint now = context_.loop.get_time();
+  const Duration yield_time = now - yield_start_time_ - 1ns;
+  turn_end_time_ =
+      now + std::min(yield_time, get_space_slack() > 0 ? paced_turn_time : max_turn_time);
+  yielding_task_.resume();
+}
+
+double CompactionPacer::get_space_slack() const {
+  const double paced_deficit = 0.75 * context_.layout.get_compaction_margin();
+  return 1 - std::min(1.0, context_.pool.get_deficit() / paced_deficit);
+}
+
+double CompactionPacer::get_slack() const {
+  const YoungGeneration& young = context_.young;
+  const double excess = 8.0 * young.count_expired_segments() / (1 + young.get_size_limit());
+  return std::min(get_space_slack(), 1 - std::min(1.0, excess));
+}
+
+}  // namespace fencevol

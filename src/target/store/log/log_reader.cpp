@@ -1,0 +1,866 @@
+#include "target/store/log/log_reader.h"
+
+#include "base/codec.h"
+#include "base/counters.h"
+#include "target/store/parity.h"
+#include "target/store/recovery_validation.h"
+
+namespace fencevol {
+namespace {
+
+// The blocks of a segment in which a batch that starts it has its two headers.
+constexpr uint32_t header_copy_count = 2;
+constexpr size_t min_sector_size = 512;
+// Unused segments are allocated in ascending order, so a used one precedes most of them.
+constexpr size_t max_searched_segment_count = 8;
+
+struct StoredBatch {
+  BatchHeader header;
+  BatchPlacement placement;
+  BatchMetadata metadata;
+  std::optional<BatchParity> previous_parity;
+};
+
+// `bytes` are verified, and start with the header.
+std::optional<StoredBatch> decode_metadata(StoredBatch batch, ByteView bytes) {
+  Decoder decoder(bytes.subspan(batch.placement.get_metadata_offset()));
+  if (!decoder.read(batch.metadata) || !is_valid_metadata(batch.metadata, batch.header)) {
+    return std::nullopt;
+  }
+  if (BatchParity parity; decoder.read(parity)) {
+    batch.previous_parity = std::move(parity);
+  }
+  return batch;
+}
+
+LogPosition get_durable_position(const DurablePositions& positions, ShardId shard) {
+  return to_integer(shard) < positions.size() ? positions[to_integer(shard)] : LogPosition{};
+}
+
+// I17: no entry counts as durable before its whole batch is, so one such entry proves the batch. A
+// known position beyond the last batch shows an old copy, which may have been made during its
+// write.
+bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
+                                 const DurablePositions& positions) {
+  std::map<ShardId, LogPosition> last_positions;
+  bool has_durable_entry = false;
+  for (const LogEntry& entry : entries) {
+    LogPosition position;
+    if (const auto* record = std::get_if<RecordHeader>(&entry.body)) {
+      position = record->position;
+    } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
+      position = state->position;
+    } else if (const auto* old_state = std::get_if<ShardStateVersion2>(&entry.body)) {
+      position = old_state->state.position;
+    } else if (const auto* publication = std::get_if<StagedPublication>(&entry.body)) {
+      position = publication->state.position;
+    }
+    if (position.lsn != 0) {
+      last_positions[entry.shard] = position;
+      has_durable_entry |= position <= get_durable_position(positions, entry.shard);
+    }
+  }
+  return has_durable_entry && std::ranges::all_of(last_positions, [&](const auto& last) {
+           return get_durable_position(positions, last.first) <= last.second;
+         });
+}
+
+LogPosition get_last_position(const ShardContents& shard) {
+  return shard.get_tail().empty() ? shard.get_committed_state().position
+                                  : shard.get_tail().back().header.position;
+}
+
+bool has_known_records(const ShardContents& shard, const KnownPositions& known) {
+  return get_last_position(shard) >= get_durable_position(known.positions, shard.get_shard());
+}
+
+bool is_complete(const ShardContents& shard, const KnownPositions& known) {
+  return known.exact_shards.contains(shard.get_shard()) && has_known_records(shard, known);
+}
+
+// Whether the peer has every record that is known to have been durable or committed here.
+bool is_peer_up_to_date(const ShardContents& shard, const KnownPositions& known) {
+  const auto peer = known.peer_positions.find(shard.get_shard());
+  return peer != known.peer_positions.end() &&
+         peer->second >= std::max(shard.get_committed_state().position,
+                                  get_durable_position(known.positions, shard.get_shard()));
+}
+
+bool is_peer_ahead(const ShardContents& shard, const KnownPositions& known) {
+  const auto peer = known.peer_positions.find(shard.get_shard());
+  return peer != known.peer_positions.end() && peer->second > get_last_position(shard);
+}
+
+bool are_all_zero(ByteView bytes) {
+  return std::ranges::all_of(bytes, std::logical_not<>());
+}
+
+class LogReader {
+ public:
+  LogReader(GroupContext& context, GroupContents& contents, LogSegments log_segments,
+            StoreRecoveryOptions options)
+      : context_(context),
+        layout_(context.layout),
+        contents_(contents),
+        log_segments_(std::move(log_segments)),
+        options_(std::move(options)) {}
+
+  Task<Result<uint64_t>> replay(LogCursor cursor) {
+    // A checkpoint names a cursor only after its end marker is durable.
+    if (co_await has_zeros_at(cursor)) {
+      erased_sequences_.insert(cursor.sequence);
+    }
+    std::optional<StoredBatch> batch = co_await read_batch(cursor);
+    std::optional<LogCursor> torn_batch_end;
+    while (batch) {
+      const LogCursor next_cursor = batch->placement.get_next_cursor(layout_, batch->header);
+      std::optional<StoredBatch> next_batch = co_await read_batch(next_cursor);
+      co_await record_erased_ends(*batch, next_batch);
+      // Damaged data of a complete batch is found, block by block, when it is read.
+      if (!next_batch && !co_await has_batch_from(next_cursor)) {
+        const Result<bool> is_intact = co_await rewrite_intact_data(*batch, next_cursor);
+        if (!is_intact) {
+          co_return forward_error(is_intact);
+        }
+        if (!*is_intact && !co_await is_known_durable(*batch)) {
+          increment_counter<"store.torn_batch">();
+          torn_batch_end = next_cursor;
+          break;
+        }
+      }
+      if (cursor.location != no_location) {
+        replayed_segments_.insert(layout_.get_segment(cursor.location));
+      }
+      replayed_segments_.insert(layout_.get_segment(batch->placement.start));
+      replayed_segments_.insert(batch->placement.continuations.begin(),
+                                batch->placement.continuations.end());
+      if (const Status status = apply_batch(std::move(*batch)); !status) {
+        co_return forward_error(status);
+      }
+      batch = std::move(next_batch);
+      cursor = next_cursor;
+    }
+    if (cursor.is_marked() && cursor.location != no_location) {
+      // Another start needs the marker if this one is interrupted.
+      context_.segments.close_segment(layout_.get_segment(cursor.location), 0);
+    }
+    const Status status = co_await check_log_end(cursor, torn_batch_end);
+    if (!status && !options_.accepts_data_loss) {
+      co_return forward_error(status);
+    }
+    if (!status) {
+      co_await mark_incomplete_shards(LogEnd::salvaged);
+    } else if (is_end_left_to_peer_ || co_await may_lack_batch(cursor)) {
+      co_await mark_incomplete_shards(LogEnd::torn);
+    }
+    co_return cursor.sequence;
+  }
+
+ private:
+  Task<bool> has_zeros_at(LogCursor cursor) {
+    if (!cursor.is_marked() || cursor.location == no_location) {
+      co_return false;
+    }
+    const ByteView block = co_await read_to_segment_end(cursor.location);
+    co_return are_all_zero(block.first(batch_header_size)) &&
+        !unreadable_locations_.contains(cursor.location);
+  }
+
+  // A torn write leaves the old or the new bytes in each sector. Records the ends of the log after
+  // `batch` whose zeros are neither.
+  Task<> record_erased_ends(const StoredBatch& batch, const std::optional<StoredBatch>& next) {
+    const LogCursor cursor = batch.placement.get_next_cursor(layout_, batch.header);
+    if (!next) {
+      if (co_await has_zeros_at(cursor)) {
+        const KnownPositions known = co_await query_positions();
+        if (is_last_batch_known_durable(batch.metadata.entries, known.positions)) {
+          erased_sequences_.insert(cursor.sequence);
+        }
+      }
+      co_return;
+    }
+    // A batch without an end marker has no parity behind it, so the old bytes are unknown.
+    if (!cursor.is_marked() || next->placement.start != cursor.location || !next->previous_parity) {
+      co_return;
+    }
+    const LogCursor end = next->placement.get_next_cursor(layout_, next->header);
+    if (co_await has_zeros_at(end)) {
+      const Bytes old_block =
+          co_await compute_replaced_block(batch, *next, next->header.get_block_count());
+      if (!are_all_zero(ByteView(old_block).first(batch_header_size))) {
+        erased_sequences_.insert(end.sequence);
+      }
+    }
+    if (co_await is_first_data_block_erased(batch, *next)) {
+      erased_sequences_.insert(cursor.sequence);
+    }
+  }
+
+  Task<bool> is_first_data_block_erased(const StoredBatch& previous, const StoredBatch& batch) {
+    const auto entry = std::ranges::find_if(
+        batch.metadata.entries, [](const LogEntry& other) { return !other.checksums.empty(); });
+    if (entry == batch.metadata.entries.end()) {
+      co_return false;
+    }
+    const uint32_t index = batch.header.get_metadata_block_count();
+    const Location location = batch.placement.get_location(layout_, index);
+    const ByteView block = (co_await read_to_segment_end(location)).first(block_size);
+    if (!are_all_zero(block) || unreadable_locations_.contains(location) ||
+        context_.checksums.is_intact(block, entry->checksums.front())) {
+      co_return false;
+    }
+    const Bytes old_block = co_await compute_replaced_block(previous, batch, index);
+    for (size_t offset = 0; offset < block_size; offset += min_sector_size) {
+      if (are_all_zero(ByteView(old_block).subspan(offset, min_sector_size))) {
+        co_return false;  // The new data may be zero in all other sectors.
+      }
+    }
+    co_return true;
+  }
+
+  // Returns the parity that the write of `previous` left at block `index` > 0 of `batch`, which
+  // starts at its end marker. Returns zeros for a block beyond that write.
+  Task<Bytes> compute_replaced_block(const StoredBatch& previous, const StoredBatch& batch,
+                                     size_t index) {
+    const Bytes parity = encode(*batch.previous_parity);
+    const size_t marker_block_count = count_blocks_for_bytes(batch_header_size + parity.size());
+    if (index < marker_block_count) {
+      Bytes block(block_size);
+      const ByteView rest = ByteView(parity).subspan(index * block_size - batch_header_size);
+      copy_bytes(rest.first(std::min(rest.size(), block.size())), block.data());
+      co_return block;
+    }
+    if (index > marker_block_count || !previous.header.has_data_parity()) {
+      co_return Bytes(block_size);
+    }
+    const Bytes blocks = co_await read_batch_prefix(
+        previous.placement, size_t{previous.header.get_block_count()} * block_size);
+    co_return compute_data_parity(
+        ByteView(blocks).last(size_t{previous.header.data_block_count} * block_size));
+  }
+
+  // Whether the log continues in another segment, although zeros hide both the end marker at `end`,
+  // which would name that segment, and the segment's headers.
+  Task<bool> has_batch_beyond_zeros(LogCursor end) {
+    if (!co_await has_zeros_at(end)) {
+      co_return false;
+    }
+    const std::set<Location> unreadable_locations = unreadable_locations_;
+    size_t searched_count = 0;
+    for (const SegmentIndex segment : log_segments_.zero_header_segments) {
+      if (context_.segments.get_state(segment) != SegmentState::unowned) {
+        continue;
+      }
+      if (co_await has_batch_from({end.sequence, layout_.get_start(segment)})) {
+        co_return true;
+      }
+      if (++searched_count == max_searched_segment_count) {
+        break;
+      }
+    }
+    unreadable_locations_ = unreadable_locations;  // Errors in unused space raise no doubt.
+    co_return false;
+  }
+
+  // The start checkpoint makes this end permanent, so no acknowledged record may follow it.
+  Task<Status> check_log_end(LogCursor cursor, std::optional<LogCursor> torn_batch_end) {
+    const auto make_damage_error = [&](ErrorCode code, std::string_view reason) {
+      return unreadable_locations_.empty()
+                 ? make_error(code, "batch {} of the log of group {} is damaged, but {}",
+                              cursor.sequence, context_.group, reason)
+                 : context_.file->make_read_error();
+    };
+    if (co_await has_batch_after(cursor)) {
+      // A torn last batch can lack the parity that would restore the one before it.
+      if (!co_await has_batch(cursor, cursor.sequence + 2) && co_await is_damage_confined(cursor)) {
+        const KnownPositions known = co_await query_positions();
+        if (std::ranges::all_of(contents_, [&](const ShardContents& shard) {
+              return is_peer_up_to_date(shard, known);
+            })) {
+          increment_counter<"store.log_end_left_to_peer">();
+          is_end_left_to_peer_ = true;
+          co_return {};
+        }
+      }
+      // I17: only the last batch can be torn.
+      increment_counter<"store.corrupt_log">();
+      // Segment headers that stay damaged are no read error, so the store can be replaced.
+      const Status& read_status = log_segments_.read_status;
+      if (!read_status && (read_status.error().code != ErrorCode::stale ||
+                           !(co_await query_positions()).has_retried)) {
+        co_return read_status;
+      }
+      std::string reason = "a later batch exists";
+      for (const Location start : get_possible_starts(cursor)) {
+        reason += ", " + describe_read(co_await read_to_segment_end(start));
+      }
+      co_return make_damage_error(ErrorCode::corruption, reason);
+    }
+    if (co_await is_end_proven(cursor)) {
+      co_return {};
+    }
+    const bool is_started = co_await has_batch_from(cursor);
+    const size_t damaged_count = co_await count_damaged_blocks(cursor);
+    // Of the header and the end marker of a complete batch, one bad block hides at most one.
+    const bool may_hide_batch = is_started || !cursor.is_marked() || damaged_count > 1;
+    std::optional<LogCursor> batch_end = torn_batch_end;
+    if (!batch_end) {
+      batch_end = co_await find_batch_end(cursor);
+    }
+    const bool is_end_erased = erased_sequences_.contains(cursor.sequence) ||
+                               co_await has_batch_beyond_zeros(batch_end.value_or(cursor));
+    Status doubt;
+    if (may_hide_batch && (co_await has_damaged_header(cursor) ||
+                           (is_started && has_unreadable_end(cursor, batch_end)) ||
+                           unreadable_locations_.contains(cursor.location))) {
+      doubt = make_damage_error(ErrorCode::stale, "may have been acknowledged");
+    } else if (has_unreadable_segment()) {
+      doubt = log_segments_.read_status;
+    } else if (is_end_erased) {
+      doubt = make_damage_error(ErrorCode::stale,
+                                "may have been acknowledged: no torn write explains its zeros");
+    }
+    // An old copy that was made during a write can end so, but so can a read that returns zeros.
+    const bool may_be_old_copy =
+        doubt &&
+        (torn_batch_end ||
+         !(cursor.is_marked() ? (co_await find_header_block(cursor, cursor.sequence)).has_value()
+                              : is_started));
+    if (may_be_old_copy &&
+        (!cursor.is_marked() || (torn_batch_end && co_await is_end_proven(*torn_batch_end)))) {
+      co_return {};
+    }
+    const KnownPositions known = co_await query_positions();
+    // A peer that has no further record of the group may be an old copy that lacks the erased ones.
+    const bool may_use_peer =
+        co_await is_damage_confined(cursor) &&
+        (!is_end_erased || std::ranges::any_of(contents_, [&](const ShardContents& shard) {
+          return is_peer_ahead(shard, known);
+        }));
+    for (const ShardContents& shard : contents_) {
+      if (may_use_peer && is_peer_up_to_date(shard, known)) {
+        increment_counter<"store.log_end_left_to_peer">();
+        is_end_left_to_peer_ = true;
+        continue;
+      }
+      if (!doubt && (known.is_view_unconfirmed || !is_complete(shard, known))) {
+        increment_counter<"store.log_end_unknown">();
+        co_return doubt;
+      }
+      if (!has_known_records(shard, known)) {
+        co_return make_damage_error(ErrorCode::stale,
+                                    may_be_old_copy
+                                        ? "has been durable, so its disk is stale or misreads it"
+                                        : "has been durable");
+      }
+    }
+    if (!doubt) {
+      increment_counter<"store.unreadable_block_ignored">();
+    }
+    co_return {};
+  }
+
+  // Returns the cursor after the batch at `cursor`, if its header alone tells that.
+  Task<std::optional<LogCursor>> find_batch_end(LogCursor cursor) {
+    for (const Location start : get_possible_starts(cursor)) {
+      const std::optional<BatchHeader> header =
+          decode_own_header(co_await read_to_segment_end(start));
+      if (header && header->sequence == cursor.sequence && header->continuation_count == 0) {
+        co_return BatchPlacement{start}.get_next_cursor(layout_, *header);
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  // Whether an unreadable block can belong to the batch at `cursor`, or hide the next one.
+  bool has_unreadable_end(LogCursor cursor, std::optional<LogCursor> torn_batch_end) const {
+    return std::ranges::any_of(unreadable_locations_, [&](Location location) {
+      const SegmentIndex segment = layout_.get_segment(location);
+      const auto is_in_segment = [&](LogCursor other) {
+        return other.location != no_location && layout_.get_segment(other.location) == segment;
+      };
+      if (torn_batch_end && is_in_segment(*torn_batch_end) &&
+          location >= torn_batch_end->location + max_end_marker_block_count) {
+        return false;
+      }
+      return is_in_segment(cursor) ? location >= cursor.location
+                                   : !replayed_segments_.contains(segment);
+    });
+  }
+
+  // A torn write can leave one bad block, so such an end is dropped like a torn batch. Wider
+  // damage can hide the commit marks that would show that the peer's disk is an old copy.
+  Task<bool> is_damage_confined(LogCursor cursor) {
+    co_return !has_unreadable_segment() && co_await count_damaged_blocks(cursor) <= 1;
+  }
+
+  // Returns the end marker that the batch at `cursor` replaces.
+  Task<std::optional<EndMarker>> read_end_marker(LogCursor cursor) {
+    if (cursor.location == no_location) {
+      co_return std::nullopt;
+    }
+    const auto marker = decode_own_marker(co_await read_to_segment_end(cursor.location));
+    co_return marker && marker->sequence == cursor.sequence ? marker : std::nullopt;
+  }
+
+  // Whether the batch at `cursor` has certainly never counted as durable.
+  Task<bool> is_end_proven(LogCursor cursor) {
+    const std::optional<EndMarker> marker = co_await read_end_marker(cursor);
+    co_return marker && marker->next_segment == 0;
+  }
+
+  // Whether a batch at `cursor` may have been written. Without end markers only its header tells.
+  Task<bool> may_lack_batch(LogCursor cursor) {
+    if (cursor.is_marked()) {
+      co_return !co_await is_end_proven(cursor);
+    }
+    co_return co_await has_batch_from(cursor);
+  }
+
+  // Whether the log can continue in a segment whose headers are both unreadable.
+  bool has_unreadable_segment() const {
+    return std::ranges::any_of(log_segments_.unreadable_segments, [&](SegmentIndex segment) {
+      return context_.segments.get_state(segment) == SegmentState::unowned;
+    });
+  }
+
+  // Counts the blocks from `cursor` on that are unreadable or hold a header with flipped bits.
+  Task<size_t> count_damaged_blocks(LogCursor cursor) {
+    size_t count = 0;
+    for (const Location start : get_possible_starts(cursor)) {
+      const ByteView bytes = co_await read_to_segment_end(start);
+      for (size_t offset = 0; offset < bytes.size(); offset += block_size) {
+        if (unreadable_locations_.contains(start + offset / block_size) ||
+            has_damaged_batch_header(bytes.subspan(offset), context_.nonce)) {
+          ++count;
+        }
+      }
+    }
+    co_return count;
+  }
+
+  Task<bool> has_damaged_header(LogCursor cursor) {
+    for (const Location start : get_possible_starts(cursor)) {
+      if (has_damaged_batch_header(co_await read_to_segment_end(start), context_.nonce)) {
+        co_return true;
+      }
+    }
+    co_return false;
+  }
+
+  Task<KnownPositions> query_positions() {
+    if (!known_positions_) {
+      known_positions_ = co_await await_callback<KnownPositions>(
+          [this](auto done) { options_.query_positions(std::move(done)); });
+    }
+    co_return *known_positions_;
+  }
+
+  Task<> mark_incomplete_shards(LogEnd log_end) {
+    const KnownPositions known = co_await query_positions();
+    for (ShardContents& shard : contents_) {
+      if (!is_complete(shard, known)) {
+        shard.raise_log_end(log_end);
+      }
+    }
+  }
+
+  // Returns the blocks from `location` to the end of its segment, valid until the next call.
+  Task<ByteView> read_to_segment_end(Location location) {
+    const SegmentIndex segment = layout_.get_segment(location);
+    if (segment != buffered_segment_) {
+      TransferResult result = co_await context_.file->try_read_blocks(layout_.get_start(segment),
+                                                                      layout_.segment_block_count);
+      buffer_ = std::move(result.buffer);
+      buffered_segment_ = segment;
+      for (const size_t index : result.unreadable_indexes) {
+        unreadable_locations_.insert(layout_.get_start(segment) + index);
+      }
+    }
+    co_return get_blocks(buffer_, location - layout_.get_start(segment),
+                         layout_.count_remaining_blocks(location));
+  }
+
+  std::optional<BatchHeader> decode_own_header(ByteView block) const {
+    const auto header = decode_batch_header(block, context_.nonce);
+    return header && header->group == context_.group ? header : std::nullopt;
+  }
+
+  std::optional<EndMarker> decode_own_marker(ByteView block) const {
+    const auto marker = decode_end_marker(block, context_.nonce);
+    return marker && marker->group == context_.group && marker->next_segment < layout_.segment_count
+               ? marker
+               : std::nullopt;
+  }
+
+  // Returns where the batch at `cursor` can be.
+  std::vector<Location> get_possible_starts(LogCursor cursor) const {
+    std::vector<Location> starts;
+    if (cursor.location != no_location) {
+      starts.push_back(cursor.location);
+    }
+    if (const auto found = log_segments_.by_sequence.find(cursor.sequence);
+        found != log_segments_.by_sequence.end() &&
+        layout_.get_start(found->second) + 1 != cursor.location) {
+      starts.push_back(layout_.get_start(found->second) + 1);
+    }
+    return starts;
+  }
+
+  // Returns the batch if its description is intact, or can be restored from the next batch or from
+  // its end marker.
+  Task<std::optional<StoredBatch>> read_batch(LogCursor cursor) {
+    const std::optional<EndMarker> marker = co_await read_end_marker(cursor);
+    if (marker && marker->next_segment != 0) {
+      log_segments_.by_sequence[cursor.sequence] = marker->next_segment;
+    }
+    for (const Location start : get_possible_starts(cursor)) {
+      if (auto batch = co_await read_intact_batch(start, cursor.sequence)) {
+        co_return batch;
+      }
+    }
+    const std::optional<Location> next_start = co_await find_header(cursor, cursor.sequence + 1);
+    const auto next =
+        next_start ? co_await read_intact_batch(*next_start, cursor.sequence + 1) : std::nullopt;
+    const std::optional<BatchParity> parity =
+        next ? next->previous_parity : co_await read_marker_parity(cursor);
+    co_return parity ? co_await restore_batch(*parity) : std::nullopt;
+  }
+
+  // Returns the parity that follows the end marker of the batch at `cursor`.
+  Task<std::optional<BatchParity>> read_marker_parity(LogCursor cursor) {
+    std::optional<Location> location = co_await find_end_marker(cursor, cursor.sequence + 1);
+    if (!location) {
+      location = co_await find_continuation_marker(cursor);
+    }
+    if (!location) {
+      co_return std::nullopt;
+    }
+    const ByteView first_block = (co_await read_to_segment_end(*location)).first(block_size);
+    const std::optional<EndMarker> marker = decode_own_marker(first_block);
+    BatchPlacement placement;  // The parity starts with it.
+    if (!marker || marker->sequence != cursor.sequence + 1 ||
+        marker->get_block_count() >= max_end_marker_block_count ||
+        !Decoder(first_block.subspan(batch_header_size)).read(placement)) {
+      co_return std::nullopt;
+    }
+    BatchPlacement marker_placement{*location};
+    if (marker->get_block_count() > layout_.count_remaining_blocks(*location)) {
+      if (placement.continuations.empty() ||
+          placement.continuations.back() >= layout_.segment_count) {
+        co_return std::nullopt;
+      }
+      marker_placement.continuations = {placement.continuations.back()};
+    }
+    const Bytes bytes =
+        co_await read_batch_prefix(marker_placement, batch_header_size + marker->parity_size);
+    co_return decode<BatchParity>(ByteView(bytes).subspan(batch_header_size));
+  }
+
+  // Only its description names the segments in which the batch at `cursor` continues. The copy of
+  // its header gives the offset of its end marker within one of them.
+  Task<std::optional<Location>> find_continuation_marker(LogCursor cursor) {
+    const auto first_segment = log_segments_.by_sequence.find(cursor.sequence);
+    if (first_segment == log_segments_.by_sequence.end()) {
+      co_return std::nullopt;
+    }
+    const std::optional<BatchHeader> header =
+        decode_own_header(co_await read_to_segment_end(layout_.get_start(first_segment->second)));
+    if (!header || header->sequence != cursor.sequence || header->continuation_count == 0) {
+      co_return std::nullopt;
+    }
+    const uint32_t offset = (1 + header->get_block_count()) % layout_.segment_block_count;
+    for (SegmentIndex segment = layout_.get_first_segment(); segment < layout_.segment_count;
+         ++segment) {
+      const Location location = layout_.get_start(segment) + offset;
+      const TransferResult result = co_await context_.file->try_read_blocks(location, 1);
+      if (result.is_unreadable(0)) {
+        unreadable_locations_.insert(location);
+      }
+      const std::optional<EndMarker> marker = decode_own_marker(result.buffer.get_bytes());
+      if (marker && marker->sequence == cursor.sequence + 1) {
+        co_return location;
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  Task<std::optional<StoredBatch>> restore_batch(const BatchParity& parity) {
+    if (!is_valid_parity(parity, layout_)) {
+      co_return std::nullopt;
+    }
+    const Bytes damaged = co_await read_batch_prefix(parity.placement, parity.description_size);
+    for (size_t offset = 0; offset < damaged.size(); offset += block_size) {
+      Bytes description = damaged;
+      restore_piece(description, offset, parity.parity);
+      const std::optional<BatchHeader> header = decode_own_header(description);
+      if (header && context_.checksums.is_intact(description, parity.description_checksum) &&
+          header->continuation_count == parity.placement.continuations.size() &&
+          is_valid_placement(parity.placement, *header, layout_)) {
+        increment_counter<"store.batch_restored">();
+        co_return decode_metadata({*header, parity.placement}, description);
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  Task<Bytes> read_batch_prefix(const BatchPlacement& placement, size_t size) {
+    Bytes bytes;
+    for (uint32_t index = 0; bytes.size() < size; ++index) {
+      const ByteView block = co_await read_to_segment_end(placement.get_location(layout_, index));
+      bytes.insert(bytes.end(), block.begin(), block.begin() + block_size);
+    }
+    bytes.resize(size);
+    co_return bytes;
+  }
+
+  Task<std::optional<StoredBatch>> read_intact_batch(Location start, uint64_t sequence) {
+    const ByteView first_block = co_await read_to_segment_end(start);
+    const std::optional<BatchHeader> header = decode_own_header(first_block);
+    if (!header || header->sequence != sequence) {
+      co_return std::nullopt;
+    }
+    StoredBatch batch{*header, {start}};
+    Decoder decoder(first_block.first(block_size).subspan(batch_header_size));
+    for (uint32_t index = 0; index < batch.header.continuation_count; ++index) {
+      SegmentIndex& segment = batch.placement.continuations.emplace_back();
+      if (!decoder.read(segment) || segment >= layout_.segment_count) {
+        co_return std::nullopt;
+      }
+    }
+    if (!is_valid_placement(batch.placement, batch.header, layout_)) {
+      co_return std::nullopt;
+    }
+    const Bytes bytes = co_await read_batch_prefix(
+        batch.placement, batch.placement.get_metadata_offset() + header->metadata_size);
+    if (!context_.checksums.is_intact(ByteView(bytes).subspan(batch_header_size),
+                                      header->metadata_checksum)) {
+      co_return std::nullopt;
+    }
+    co_return decode_metadata(std::move(batch), bytes);
+  }
+
+  Task<bool> is_known_durable(const StoredBatch& batch) {
+    const KnownPositions known = co_await query_positions();
+    const bool was_durable = is_last_batch_known_durable(batch.metadata.entries, known.positions);
+    if (was_durable) {
+      increment_counter<"store.damaged_last_batch_kept">();
+    }
+    co_return was_durable;
+  }
+
+  // Returns where the data parity of `batch` can be, because its end marker may be damaged too.
+  std::vector<Location> list_parity_locations(const StoredBatch& batch) const {
+    std::vector<Location> locations;
+    const uint64_t block_count = layout_.count_remaining_blocks(batch.placement.start) +
+                                 batch.placement.continuations.size() * layout_.segment_block_count;
+    for (uint32_t marker_count = 1; marker_count < max_end_marker_block_count; ++marker_count) {
+      if (const uint32_t index = batch.header.get_block_count() + marker_count;
+          index < block_count) {
+        locations.push_back(batch.placement.get_location(layout_, index));
+      }
+    }
+    return locations;
+  }
+
+  // The write of the last batch may have failed, and a cache can keep its data readable without
+  // ever writing it. Returns whether all data blocks are intact.
+  Task<Result<bool>> rewrite_intact_data(const StoredBatch& batch, LogCursor end) {
+    TransferPlan plan;
+    std::vector<StoredBlock> damaged_blocks;
+    const AlignedBuffer data(size_t{batch.header.data_block_count} * block_size);
+    for (const auto& blocks :
+         batch.placement.locate_blocks(layout_, batch.header, batch.metadata)) {
+      for (const StoredBlock& block : blocks) {
+        const ByteView bytes = (co_await read_to_segment_end(block.location)).first(block_size);
+        if (context_.checksums.is_intact(bytes, block.checksum)) {
+          copy_bytes(bytes, get_blocks(data, plan.add_block(block.location), 1).data());
+        } else {
+          damaged_blocks.push_back(block);
+        }
+      }
+    }
+    // Whether it was torn or damaged later, the parity restores one block.
+    for (const Location location : list_parity_locations(batch)) {
+      if (!end.is_marked() || plan.get_block_count() + 1 != batch.header.data_block_count) {
+        break;
+      }
+      const MutableByteView last_block = get_blocks(data, plan.get_block_count(), 1);
+      copy_bytes((co_await read_to_segment_end(location)).first(block_size), last_block.data());
+      copy_bytes(compute_data_parity(data.get_bytes()), last_block.data());
+      if (context_.checksums.is_intact(last_block, damaged_blocks.front().checksum)) {
+        increment_counter<"store.data_block_restored">();
+        plan.add_block(damaged_blocks.front().location);
+      }
+    }
+    uint32_t index = 0;
+    for (const auto [location, block_count] : plan.get_ranges()) {
+      AlignedBuffer range(size_t{block_count} * block_size);
+      copy_bytes(get_blocks(data, index, block_count), range.get_bytes().data());
+      index += block_count;
+      if (const Status status =
+              co_await context_.file->try_write_blocks(location, std::move(range));
+          !status) {
+        co_return forward_error(status);
+      }
+    }
+    co_return plan.get_block_count() == batch.header.data_block_count;
+  }
+
+  // Whether a header or an end marker shows that the batch at `cursor`, or a later one, was
+  // started.
+  Task<bool> has_batch_from(LogCursor cursor) { return has_batch(cursor, cursor.sequence); }
+  Task<bool> has_batch_after(LogCursor cursor) { return has_batch(cursor, cursor.sequence + 1); }
+  Task<bool> has_batch(LogCursor cursor, uint64_t min_sequence) {
+    if (co_await find_header(cursor, min_sequence)) {
+      co_return true;
+    }
+    co_return (co_await find_end_marker(cursor, min_sequence + 1)).has_value();
+  }
+
+  // Returns the first block from `cursor` on, in the segments of its batch, that `is_match`.
+  Task<std::optional<Location>> find_block(LogCursor cursor, Function<bool(ByteView)> is_match) {
+    for (const Location start : get_possible_starts(cursor)) {
+      const ByteView bytes = co_await read_to_segment_end(start);
+      for (size_t offset = 0; offset < bytes.size(); offset += block_size) {
+        if (is_match(bytes.subspan(offset))) {
+          co_return start + offset / block_size;
+        }
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  Task<std::optional<Location>> find_end_marker(LogCursor cursor, uint64_t min_sequence) {
+    return find_block(cursor, [this, min_sequence](ByteView block) {
+      const auto marker = decode_own_marker(block);
+      // The marker that a start writes follows no batch.
+      return marker && marker->sequence >= min_sequence &&
+             (marker->parity_size != 0 || marker->next_segment != 0);
+    });
+  }
+
+  Task<std::optional<Location>> find_header_block(LogCursor cursor, uint64_t min_sequence) {
+    return find_block(cursor, [this, min_sequence](ByteView block) {
+      const auto header = decode_own_header(block);
+      return header && header->sequence >= min_sequence;
+    });
+  }
+
+  // Returns the start of the first batch from `cursor` on that has at least `min_sequence`.
+  Task<std::optional<Location>> find_header(LogCursor cursor, uint64_t min_sequence) {
+    if (const auto location = co_await find_header_block(cursor, min_sequence)) {
+      co_return location;
+    }
+    const auto found = log_segments_.by_sequence.lower_bound(min_sequence);
+    if (found == log_segments_.by_sequence.end()) {
+      co_return std::nullopt;
+    }
+    co_return layout_.get_start(found->second) + 1;
+  }
+
+  Status apply_batch(StoredBatch batch) {
+    increment_counter<"store.batch_replayed">();
+    const auto make_mismatch_error = [&](ShardId shard) {
+      return make_error(ErrorCode::corruption,
+                        "batch {} of the log of group {} does not follow the state of shard {}",
+                        batch.header.sequence, context_.group, shard);
+    };
+    for (const CommitMark& mark : batch.metadata.marks) {
+      ShardContents* shard = find_shard_contents(contents_, mark.shard);
+      if (shard == nullptr || !can_commit(*shard, mark.committed_lsn)) {
+        return make_mismatch_error(mark.shard);
+      }
+      shard->commit(mark.committed_lsn);
+      shard->set_change_floor(mark.change_floor);
+    }
+    auto entry_blocks = batch.placement.locate_blocks(layout_, batch.header, batch.metadata);
+    for (size_t index = 0; index < entry_blocks.size(); ++index) {
+      LogEntry& entry = batch.metadata.entries[index];
+      ShardContents* shard = find_shard_contents(contents_, entry.shard);
+      if (shard == nullptr) {
+        return make_mismatch_error(entry.shard);
+      }
+      shard->apply_entry(std::move(entry.body), std::move(entry_blocks[index]));
+    }
+    context_.segments.close_segment(layout_.get_segment(batch.placement.start), 0);
+    for (const SegmentIndex continuation : batch.placement.continuations) {
+      context_.segments.close_segment(continuation, 0);
+    }
+    return {};
+  }
+
+  GroupContext& context_;
+  const StoreLayout& layout_;
+  GroupContents& contents_;
+  LogSegments log_segments_;
+  std::set<Location> unreadable_locations_;  // In any read of the replay.
+  std::set<SegmentIndex> replayed_segments_;
+  std::set<uint64_t> erased_sequences_;  // Of the batches with zeros that no torn write leaves.
+  std::optional<KnownPositions> known_positions_;
+  bool is_end_left_to_peer_ = false;
+  const StoreRecoveryOptions options_;
+  AlignedBuffer buffer_;
+  std::optional<SegmentIndex> buffered_segment_;
+};
+
+}  // namespace
+
+Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblock& superblock) {
+  constexpr uint32_t segments_per_read = 128;
+  const StoreLayout& layout = superblock.layout;
+  std::vector<LogSegments> groups(layout.group_count);
+  AlignedBuffer buffer(segments_per_read * header_copy_count * block_size);
+  for (SegmentIndex first = layout.get_first_segment(); first < layout.segment_count;
+       first += segments_per_read) {
+    const uint32_t block_count =
+        std::min(segments_per_read, layout.segment_count - first) * header_copy_count;
+    TransferPlan plan;
+    for (uint32_t index = 0; index < block_count; ++index) {
+      plan.add_block(layout.get_start(first + index / header_copy_count) +
+                     index % header_copy_count);
+    }
+    TransferResult result = co_await await_callback<TransferResult>(
+        [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
+    buffer = std::move(result.buffer);
+    for (uint32_t index = 0; index < block_count; index += header_copy_count) {
+      const auto is_bad = [&](uint32_t copy) {
+        return result.is_unreadable(copy) ||
+               has_damaged_batch_header(get_blocks(buffer, copy, 1), superblock.nonce);
+      };
+      const auto is_zero = [&](uint32_t copy) {
+        return are_all_zero(get_blocks(buffer, copy, 1).first(batch_header_size));
+      };
+      if (is_zero(index) && is_zero(index + 1)) {
+        for (LogSegments& group : groups) {
+          group.zero_header_segments.push_back(first + index / header_copy_count);
+        }
+      }
+      if (is_bad(index) && is_bad(index + 1)) {
+        const SegmentIndex segment = first + index / header_copy_count;
+        for (LogSegments& group : groups) {
+          group.unreadable_segments.push_back(segment);
+          group.read_status =
+              file.get_unreadable_block_count() > 0
+                  ? file.make_read_error()
+                  : make_error(ErrorCode::stale, "both headers of segment {} are damaged", segment);
+        }
+      }
+    }
+    for (uint32_t index = 0; index < block_count; ++index) {
+      const auto header = decode_batch_header(get_blocks(buffer, index, 1), superblock.nonce);
+      if (header && header->group < layout.group_count) {
+        groups[header->group].by_sequence[header->sequence] = first + index / header_copy_count;
+      }
+    }
+  }
+  co_return groups;
+}
+
+Task<Result<uint64_t>> replay_log(GroupContext& context, GroupContents& contents, LogCursor cursor,
+                                  LogSegments log_segments, StoreRecoveryOptions options) {
+  LogReader reader(context, contents, std::move(log_segments), std::move(options));
+  co_return co_await reader.replay(cursor);
+}
+
+}  // namespace fencevol
