@@ -22,7 +22,7 @@ void AddressAnnouncer::run_tick(TimePoint now) {
   if (entry.address_version == 0 || entry.address != context_.node.address) {
     return;
   }
-  std::vector<std::string> addresses = registry_.list_unheard_addresses(view, now);
+  std::vector<std::string> addresses = registry_.list_unobserved_addresses(view, now);
   for (uint32_t index = 0; index < view.monitors.size(); ++index) {
     const MonitorId peer{index};
     if (peer != identity_.monitor && consensus_.find_status(peer, now) == nullptr) {

@@ -141,8 +141,9 @@ const View& Monitor::get_view() const {
   return committed ? *committed : get_accepted_view();
 }
 
-const std::string& Monitor::get_heard_address(MonitorId monitor) const {
-  return monitor == get_id() ? context_.node.address : peers_.at(to_integer(monitor)).heard_address;
+const std::string& Monitor::get_observed_address(MonitorId monitor) const {
+  return monitor == get_id() ? context_.node.address
+                             : peers_.at(to_integer(monitor)).observed_address;
 }
 
 std::string Monitor::describe_wait() const {
@@ -202,7 +203,7 @@ Status Monitor::force_recovery() {
     view = make_first_view(context_.cluster);
   }
   return consensus_.force_recovery(view, wall_time).map([this] {
-    adopt_heard_addresses();
+    adopt_observed_addresses();
     increment_counter<"membership.monitor_forced">();
     context_.events.record_event(
         "override", context_.node.name,
@@ -282,7 +283,7 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
   // The answer to a first status may carry a view.
   if (!std::exchange(record.is_heard, true)) {
     record.sent_status.reset();
-    record.heard_address = links_.get_peer_address(peer);
+    record.observed_address = links_.get_peer_address(peer);
   }
   record.observation = std::move(state.observation);
   record.conflicts = std::move(state.conflicts);
@@ -310,7 +311,7 @@ std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
 void Monitor::on_peer_disconnect(MonitorId peer) {
   PeerRecord& record = peers_[to_integer(peer)];
   // A peer that ends its recovery first closes its link to a moved monitor.
-  record = {.heard_address = consensus_.is_collecting_reports() ? record.heard_address : ""};
+  record = {.observed_address = consensus_.is_collecting_reports() ? record.observed_address : ""};
   consensus_.handle_disconnect(peer);
   schedule_step(false);
 }
@@ -369,7 +370,7 @@ void Monitor::run_step() {
   consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now),
                                context_.loop.get_wall_time());
   if (was_collecting_reports && !consensus_.is_collecting_reports()) {
-    adopt_heard_addresses();
+    adopt_observed_addresses();
   }
   links_.close_replaced_links();
   track_leadership();
@@ -406,7 +407,7 @@ void Monitor::record_applied_file_addresses() {
 
 // A recovered monitor accepts only the view's addresses. If those give no majority, the monitors
 // would refuse each other, and `config apply` could not change that.
-void Monitor::adopt_heard_addresses() {
+void Monitor::adopt_observed_addresses() {
   const std::vector<MonitorEntry> entries = get_accepted_view().monitors;
   if (!consensus_.is_view_unconfirmed() || entries.size() != peers_.size()) {
     return;
@@ -415,7 +416,7 @@ void Monitor::adopt_heard_addresses() {
   std::map<MonitorId, std::string> moved;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     const MonitorId monitor{index};
-    const std::string& address = get_heard_address(monitor);
+    const std::string& address = get_observed_address(monitor);
     if (address == entries[index].address) {
       ++unmoved_count;
     } else if (!address.empty()) {

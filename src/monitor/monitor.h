@@ -37,8 +37,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // Returns a target that has no recent report here, although not every reachable monitor finds it
   // absent. Heartbeats are relayed only to the leader, so a new leader can lack them.
   std::optional<TargetId> find_target_with_pending_report(const Evidence& evidence);
-  // Where `monitor` was last heard. See PeerRecord::heard_address.
-  const std::string& get_heard_address(MonitorId monitor) const;
+  // Where `monitor` was last heard. See PeerRecord::observed_address.
+  const std::string& get_observed_address(MonitorId monitor) const;
   // What a monitor that is not current waits for.
   std::string describe_wait() const;
 
@@ -61,7 +61,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
     std::optional<ConsensusStatus> sent_status;  // Reset to have the state sent again.
     bool is_heard = false;                       // On the current connection.
     // Like the peer's report, it outlasts a connection that ends during a recovery.
-    std::string heard_address;
+    std::string observed_address;
   };
 
   struct RequestedTargets {
@@ -87,7 +87,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // Draws the consequences of every input since the last step.
   void run_step();
   void record_applied_file_addresses();
-  void adopt_heard_addresses();
+  void adopt_observed_addresses();
   void track_leadership();
   void publish_committed_view();
   void save_state(TimePoint now);

@@ -258,9 +258,9 @@ class RequestHandler {
     for (const MonitorStatus& status : make_cluster_status(context_, *monitor_).monitors) {
       const auto index = static_cast<uint32_t>(is_running.size());
       // An announcement can have admitted it at the new address already.
-      const bool has_moved =
-          index < change.desired.monitors.size() &&
-          change.desired.monitors[index].address == monitor_->get_heard_address(MonitorId{index});
+      const bool has_moved = index < change.desired.monitors.size() &&
+                             change.desired.monitors[index].address ==
+                                 monitor_->get_observed_address(MonitorId{index});
       is_running.push_back(status.state != MonitorState::down && !has_moved);
     }
     return decide_reconfiguration(monitor_->get_view(), monitor_->collect_current_evidence(),

@@ -83,20 +83,20 @@ struct FindDamagedBlocksRequest {
   using Response = std::vector<DamagedBlock>;
 };
 
-struct AbandonBlocksResponse {
+struct DeclareBlocksLostResponse {
   bool is_fence_waiting = false;  // Repeat the request until it is false.
 };
 // To the primary of the metadata shard: `blocks`, and the blocks for which a fence waits, count as
 // lost if they are still unavailable. A later primary knows nothing of it. Those in the journal of
 // a host without an epoch are unmapped. The order expires unless requests, with any `blocks`,
 // follow every few seconds.
-struct AbandonBlocksRequest {
-  using Response = AbandonBlocksResponse;
+struct DeclareBlocksLostRequest {
+  using Response = DeclareBlocksLostResponse;
   std::vector<BlockIndex> blocks;
 };
 
 struct EndAbandonmentResponse {};
-// Revokes every AbandonBlocksRequest.
+// Revokes every DeclareBlocksLostRequest.
 struct EndAbandonmentRequest {
   using Response = EndAbandonmentResponse;
 };
@@ -112,13 +112,13 @@ struct AbandonResyncBlocksRequest {
 using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
                  LockReportRequest, CheckJournalRequest, SalvageStoreRequest,
-                 FindDamagedBlocksRequest, AbandonBlocksRequest, AbandonResyncBlocksRequest,
+                 FindDamagedBlocksRequest, DeclareBlocksLostRequest, AbandonResyncBlocksRequest,
                  EndAbandonmentRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,
-                 SalvageStoreResponse, FindDamagedBlocksRequest::Response, AbandonBlocksResponse,
-                 AbandonResyncBlocksResponse, EndAbandonmentResponse>;
+                 SalvageStoreResponse, FindDamagedBlocksRequest::Response,
+                 DeclareBlocksLostResponse, AbandonResyncBlocksResponse, EndAbandonmentResponse>;
 
 // Sends `request` to the target at `address` (HOST:PORT) and returns its answer.
 template <class Request>

@@ -52,10 +52,10 @@ Answer answer_request(ReplicaSet& replicas, FindDamagedBlocksRequest /*request*/
   co_return co_await find_damaged_blocks(storage, std::move(*blocks));
 }
 
-Answer answer_request(ReplicaSet& replicas, AbandonBlocksRequest request) {
+Answer answer_request(ReplicaSet& replicas, DeclareBlocksLostRequest request) {
   const Result<bool> result = co_await replicas.abandon_metadata_blocks(std::move(request.blocks));
   co_return result.map(
-      [](bool is_fence_waiting) { return AbandonBlocksResponse{is_fence_waiting}; });
+      [](bool is_fence_waiting) { return DeclareBlocksLostResponse{is_fence_waiting}; });
 }
 
 Answer answer_request(ReplicaSet& replicas, EndAbandonmentRequest /*request*/) {

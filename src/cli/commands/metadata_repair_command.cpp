@@ -78,9 +78,9 @@ Task<Status> rewrite_cached_blocks(AdminContext context, const View& view, Durat
 }
 
 // Returns when no fence waits for an unavailable block.
-Task<Status> abandon_blocks(AdminContext context, const View& view, std::vector<BlockIndex> blocks,
-                            Duration timeout) {
-  const AbandonBlocksRequest request{std::move(blocks)};
+Task<Status> declare_blocks_lost(AdminContext context, const View& view,
+                                 std::vector<BlockIndex> blocks, Duration timeout) {
+  const DeclareBlocksLostRequest request{std::move(blocks)};
   const TimePoint deadline = context.loop.get_time() + timeout;
   while (context.loop.get_time() < deadline) {
     const auto response = co_await call_metadata_primary(context, view, request, timeout);
@@ -96,7 +96,7 @@ Task<Status> abandon_blocks(AdminContext context, const View& view, std::vector<
 Task<> keep_ending_fence_waits(AdminContext context, const View& view, Duration timeout) {
   while (true) {
     co_await sleep_for(context.loop, idle_poll_interval);
-    static_cast<void>(co_await abandon_blocks(context, view, {}, timeout));
+    static_cast<void>(co_await declare_blocks_lost(context, view, {}, timeout));
   }
 }
 
@@ -130,7 +130,7 @@ Task<Status> abandon_unavailable_blocks(AdminContext context, const View& view, 
   if (!blocks) {
     co_return forward_error(blocks);
   }
-  co_return co_await abandon_blocks(context, view, list_unavailable_blocks(*blocks), timeout);
+  co_return co_await declare_blocks_lost(context, view, list_unavailable_blocks(*blocks), timeout);
 }
 
 Task<Status> attempt_repair(AdminContext context, const View& view, const CheckOptions& options,
@@ -181,7 +181,7 @@ Task<Status> run_repair_attempts(AdminContext context, const View& view,
   TaskScope background;
   if (options.allows_degraded) {
     // No host has a copy of a block that a fenced host has locked, so this can come first.
-    if (const Status status = co_await abandon_blocks(context, view, {}, timeout); !status) {
+    if (const Status status = co_await declare_blocks_lost(context, view, {}, timeout); !status) {
       co_return status;
     }
     background.spawn(keep_ending_fence_waits(context, view, timeout));

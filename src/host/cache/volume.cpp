@@ -273,7 +273,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     get_shard(metadata_shard).mark_dirty(block, get_group_writes(group, metadata_shard));
   }
 
-  // A delayed answer to a recall is excused only while the host waits for a primary that it can
+  // A delayed answer to a recall is exempt only while the host waits for a primary that it can
   // reach.
   Ping make_ping() override {
     bool has_recalls = false;

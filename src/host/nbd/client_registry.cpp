@@ -88,7 +88,7 @@ void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
   }
 }
 
-// I6: a registry cannot vouch for itself.
+// I6: a registry cannot validate itself.
 void ClientRegistry::apply_evidence(const Result<ClientEvidence>& evidence) {
   evidence_status_ = evidence.map([](const ClientEvidence&) {});
   if (!evidence) {

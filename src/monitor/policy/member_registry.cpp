@@ -133,8 +133,8 @@ Presence MemberRegistry::get_presence(Incarnation incarnation, TimePoint now) co
   return {now - std::max(record->direct_time, listening_since_), record->is_disconnected};
 }
 
-std::vector<std::string> MemberRegistry::list_unheard_addresses(const View& view,
-                                                                TimePoint now) const {
+std::vector<std::string> MemberRegistry::list_unobserved_addresses(const View& view,
+                                                                   TimePoint now) const {
   std::vector<std::string> addresses;
   const auto add_if_unheard = [&](Incarnation incarnation, const std::string& address) {
     if (get_presence(incarnation, now).silence >= lease_timeout_) {

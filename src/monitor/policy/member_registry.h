@@ -72,7 +72,7 @@ class MemberRegistry {
                                             TimePoint now) const;
   bool is_recent(const MemberRecord& record, TimePoint now) const;
   // Returns the addresses of the hosts and targets in `view` that send this monitor no heartbeats.
-  std::vector<std::string> list_unheard_addresses(const View& view, TimePoint now) const;
+  std::vector<std::string> list_unobserved_addresses(const View& view, TimePoint now) const;
   // Fills in the presence of hosts and targets only.
   Observation make_observation(const View& view, TimePoint now) const;
 

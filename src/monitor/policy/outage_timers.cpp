@@ -48,7 +48,7 @@ bool is_primary_unreachable(PolicyRound& round) {
 
 }  // namespace
 
-// An ordinary failover is shorter than fence_timeout. It excuses a host that made no progress,
+// An ordinary failover is shorter than fence_timeout. It exempts a host that made no progress,
 // but not one that is silent: the new primary waits for that host's reclaim. Neither do
 // stalled commits of any length explain a host's silence toward the monitors.
 bool update_outage_timers(PolicyRound& round) {

@@ -76,7 +76,7 @@ struct PolicyTimers {
   ConditionTimer unused_view;   // Of a forced monitor.
   TimePoint outage_update_time;
   TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
-  TimePoint short_outage_time;  // The end of the last one that excuses an unresponsive host.
+  TimePoint short_outage_time;  // The end of the last one that exempts an unresponsive host.
   TimePoint floor_update_time;
   std::vector<TimePoint> join_times;  // Indexed by HostId; zero for a join before this term.
   std::vector<HostTimers> hosts;      // Indexed by HostId.

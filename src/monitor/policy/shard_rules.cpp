@@ -48,7 +48,7 @@ class ShardRules {
                             [this](TargetId target) { return health_.is_disk_stalling(target); })) {
       timers_.common_stall_time = evidence_.now;
     }
-    if (!overtake_abandoned_log() && !apply_primary_request() && !apply_exclusion_requests() &&
+    if (!raise_epoch_above_peer() && !apply_primary_request() && !apply_exclusion_requests() &&
         !apply_unproven_requests() && !withdraw_unused_arbitration() &&
         !withdraw_exclusion_of_floor_holder()) {
       replace_failed_primary();
@@ -108,7 +108,7 @@ class ShardRules {
 
   // Each of the following apply_ functions returns true if it has changed the entry.
   // A target with a log of abandoned views is resynced only by the primary of a later epoch.
-  bool overtake_abandoned_log() {
+  bool raise_epoch_above_peer() {
     for (const TargetId peer : entry_.replicas) {
       const ShardReport* report = evidence_.find_recent_report(peer, shard_);
       if (report != nullptr && report->last_position.epoch > entry_.epoch &&
@@ -285,7 +285,7 @@ class ShardRules {
     return true;
   }
 
-  // The primary vouches that this process of the peer holds its whole log.
+  // The primary confirms that this process of the peer holds its whole log.
   bool apply_hand_over(const ShardChange& request) {
     const TargetId peer = request.peer;
     if (peer != entry_.primary && entry_.is_in_sync(peer) &&

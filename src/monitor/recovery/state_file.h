@@ -37,7 +37,7 @@ class StateFile {
   Task<Result<LoadedState>> load();
   // Repeats the reads of load(), and never returns a current state. No save may be in progress.
   Task<Result<LoadedState>> reload();
-  // One at a time. The marker vouches only for a state that is current.
+  // One at a time. The marker validates only a state that is current.
   Task<Status> save(ConsensusState state);
   // One at a time, and independent of save().
   Task<Status> save_floors(Floors floors);

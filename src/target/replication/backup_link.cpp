@@ -146,7 +146,7 @@ std::string BackupLink::describe_wait() const {
         "disk, or give the blocks up with `fencevol check --repair --allow-degraded`",
         name, *resync_->get_unreadable_extent());
   }
-  if (is_peer_kept_out()) {
+  if (is_rejoin_deferred()) {
     return fmt::format("{} stays out of sync until its disk is no longer slow", name);
   }
   return {};
@@ -364,7 +364,7 @@ void BackupLink::start_copy(const PeerRequest& order, const ReplicaStatus& statu
 }
 
 void BackupLink::finish_copy_if_complete() {
-  if (state_ != State::copying || !resync_->is_complete() || is_peer_kept_out()) {
+  if (state_ != State::copying || !resync_->is_complete() || is_rejoin_deferred()) {
     return;
   }
   connection_->send(InstallState{core_.store.get_committed_state()});
@@ -444,7 +444,7 @@ void BackupLink::on_record_committed(const AppendRecord& record) {
   }
 }
 
-bool BackupLink::is_peer_kept_out() const {
+bool BackupLink::is_rejoin_deferred() const {
   return state_ == State::copying && core_.should_keep_slow_peer_out(peer_disk_speed_);
 }
 
@@ -552,7 +552,7 @@ void BackupLink::on_tick() {
       close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
     }
   }
-  if (is_peer_kept_out() && resync_->is_blocking_commits()) {
+  if (is_rejoin_deferred() && resync_->is_blocking_commits()) {
     close_connection({ErrorCode::timeout, "the joiner's disk is too slow"});
     next_resync_time_ = now + max_resync_delay;
   }

@@ -94,7 +94,7 @@ class BackupLink {
   void send_keepalive();
   bool is_peer_stalled() const;
   // The copy follows the writes, but does not end, because the peer's disk is slow.
-  bool is_peer_kept_out() const;
+  bool is_rejoin_deferred() const;
   uint64_t get_metadata_overflow() const;
   bool does_copy_fit() const;
   bool are_both_stores_blocked(std::optional<Duration> peer_stall) const;

@@ -51,7 +51,7 @@ class Primary final : public PrimaryLog {
   uint64_t get_data_capacity() const override;
   uint64_t get_quota() const override;
   uint64_t get_unassigned_block_count() const override;
-  bool has_unsettled_space() const override;
+  bool has_excess_quota() const override;
   void request_quota(uint64_t block_count) override;
   bool may_raise_quota() const override;
   bool has_space_for(const WriteBlocks& write) const override;

@@ -50,7 +50,7 @@ class PrimaryLog {
   virtual uint64_t get_unassigned_block_count() const = 0;
   // Whether credit, uncommitted writes and headroom of the data shards hold much of the store. That
   // space is then about to be freed or filled, so a refused quota does not show a full store.
-  virtual bool has_unsettled_space() const = 0;
+  virtual bool has_excess_quota() const = 0;
   // Changes the quota toward `block_count`, and then calls ShardService::on_quota_answer(). Does
   // nothing while paused, or while an earlier request is unanswered.
   virtual void request_quota(uint64_t block_count) = 0;
@@ -83,7 +83,7 @@ class ShardService {
   // For an operator. The report's rates cover the time since the start of the sample.
   virtual void start_lock_sample() = 0;
   virtual ShardLockReport finish_lock_sample() = 0;
-  // As AbandonBlocksRequest. Returns whether a fence still waits.
+  // As DeclareBlocksLostRequest. Returns whether a fence still waits.
   virtual bool abandon_unavailable_blocks(std::span<const BlockIndex> blocks) = 0;
   // As EndAbandonmentRequest.
   virtual void end_abandonment() = 0;

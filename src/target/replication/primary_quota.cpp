@@ -91,7 +91,7 @@ uint64_t Primary::get_unassigned_block_count() const {
 }
 
 // In a full store, each shard can keep a part of the space for one waiting write.
-bool Primary::has_unsettled_space() const {
+bool Primary::has_excess_quota() const {
   const auto& quotas = core_.conditions.unused_quotas;
   return std::accumulate(quotas.begin() + 1, quotas.end(), uint64_t{0}) >
          quotas.size() * blocks_per_extent;

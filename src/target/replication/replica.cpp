@@ -156,7 +156,7 @@ Status Replica::adopt_sender_view(Sender& sender) {
     return status;
   }
   // I16: a peer's view may be older than one that an earlier process of this target acted on, and
-  // the peer could then vouch for an old copy of this disk. The monitors' first view never is.
+  // the peer could then validate an old copy of this disk. The monitors' first view never is.
   if (!core_.view) {
     return make_error(ErrorCode::unavailable, "no view from the monitors yet");
   }

@@ -21,7 +21,7 @@ constexpr Duration tick_interval = 50ms;
 constexpr Duration lease_poll_interval = 2ms;
 constexpr Duration silent_connection_timeout = 60s;
 
-// A running command renews its AbandonBlocksRequest every second.
+// A running command renews its DeclareBlocksLostRequest every second.
 constexpr Duration abandonment_timeout = 5s;
 
 class ShardServer final : public ShardService, HostSessions::Delegate, LockMaster::Delegate {

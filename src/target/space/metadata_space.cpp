@@ -44,7 +44,7 @@ void MetadataSpace::on_quota_answer(bool is_refused) {
 
 void MetadataSpace::run_maintenance() {
   release_settled_blocks();
-  if (std::exchange(is_quota_refused_, false) && !log_.has_unsettled_space()) {
+  if (std::exchange(is_quota_refused_, false) && !log_.has_excess_quota()) {
     for (auto& [block, request] : requests_) {
       ++request.refusal_count;
     }

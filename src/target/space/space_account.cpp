@@ -115,7 +115,7 @@ void SpaceAccount::rebalance_quota() {
       }
     }
   }
-  if (std::exchange(is_quota_refused_, false) && !log_.has_unsettled_space()) {
+  if (std::exchange(is_quota_refused_, false) && !log_.has_excess_quota()) {
     ++refusal_count_;
   }
   has_served_waiter_ = false;

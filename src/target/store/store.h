@@ -81,7 +81,7 @@ struct KnownPositions {
   // The shards that need no record after their position: the target has acknowledged none, or
   // another target has them all.
   std::set<ShardId> exact_shards;
-  // The monitors' disks may be old copies, so `exact_shards` must not excuse damage (I22).
+  // The monitors' disks may be old copies, so `exact_shards` must not exempt damage (I22).
   bool is_view_unconfirmed = false;
   // Where the log of an in-sync peer ends. Its disk may be an old copy.
   std::map<ShardId, LogPosition> peer_positions;

@@ -103,7 +103,7 @@ class MemoryLog final : public PrimaryLog {
   uint64_t get_live_block_count() const override { return blocks_.size(); }
   uint64_t get_quota() const override { return quota_; }
   uint64_t get_unassigned_block_count() const override { return capacity - quota_; }
-  bool has_unsettled_space() const override { return false; }
+  bool has_excess_quota() const override { return false; }
   void request_quota(uint64_t block_count) override {
     if (!quota_timer_->is_pending()) {
       quota_ = std::min({block_count, capacity, peer_capacity});

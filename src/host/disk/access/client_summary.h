@@ -44,7 +44,7 @@ struct ClientEvidence {
   ClientSummary summary;        // The last one of the requested boot; empty if there is none.
   bool is_initialized = false;  // The host has saved a summary, in any boot.
   bool is_overridden = false;   // An operator override may have discarded later summaries.
-  bool is_lost = false;         // No target has the summary, so it vouches for no registry.
+  bool is_lost = false;         // No target has the summary, so it validates no registry.
 };
 
 }  // namespace fencevol

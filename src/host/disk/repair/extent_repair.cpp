@@ -76,8 +76,8 @@ class ExtentRepair {
   // free clears the extent's mark, so a suspect that is still marked after a scan is leaked.
   Task<Status> find_leaks() {
     Status status = co_await run_scan();
-    for (const auto& [extent, suspicion] : findings_.suspicions) {
-      if (suspicion.problem == ExtentProblem::leaked) {
+    for (const auto& [extent, inconsistency] : findings_.inconsistencies) {
+      if (inconsistency.problem == ExtentProblem::leaked) {
         leaks_[geometry_.get_group(extent)].push_back(extent);
       }
     }
@@ -114,7 +114,7 @@ class ExtentRepair {
 
   void erase_refuted_suspects(GroupBitmap& bitmap, ExtentList& extents) {
     std::erase_if(extents, [&](VolumeExtent extent) {
-      if (find_suspicion(extent, ExtentProblem::leaked) == nullptr) {
+      if (find_inconsistency(extent, ExtentProblem::leaked) == nullptr) {
         return true;
       }
       const bool is_marked = bitmap.is_marked(geometry_.get_bit(extent));
@@ -131,10 +131,11 @@ class ExtentRepair {
     }
   }
 
-  const ExtentSuspicion* find_suspicion(VolumeExtent extent, ExtentProblem problem) const {
-    const auto found = findings_.suspicions.find(extent);
-    return found != findings_.suspicions.end() && found->second.problem == problem ? &found->second
-                                                                                   : nullptr;
+  const ExtentInconsistency* find_inconsistency(VolumeExtent extent, ExtentProblem problem) const {
+    const auto found = findings_.inconsistencies.find(extent);
+    return found != findings_.inconsistencies.end() && found->second.problem == problem
+               ? &found->second
+               : nullptr;
   }
 
   // The substitute of a lost bitmap also has bits beyond the end of the volume.
@@ -149,8 +150,8 @@ class ExtentRepair {
   }
 
   Task<Status> allocate_used_extents() {
-    for (const auto& [extent, suspicion] : findings_.suspicions) {
-      if (suspicion.problem != ExtentProblem::wrongly_free || !suspicion.is_proven) {
+    for (const auto& [extent, inconsistency] : findings_.inconsistencies) {
+      if (inconsistency.problem != ExtentProblem::wrongly_free || !inconsistency.is_proven) {
         continue;
       }
       const uint32_t bit = geometry_.get_bit(extent);
@@ -244,9 +245,9 @@ class ExtentRepair {
 
   // P8: the extent's data may be that of either disk.
   bool is_mapped_twice(MapEntry entry) const {
-    const ExtentSuspicion* suspicion =
-        find_suspicion(get_mapping(entry) - 1, ExtentProblem::mapped_twice);
-    return suspicion != nullptr && suspicion->is_proven;
+    const ExtentInconsistency* inconsistency =
+        find_inconsistency(get_mapping(entry) - 1, ExtentProblem::mapped_twice);
+    return inconsistency != nullptr && inconsistency->is_proven;
   }
 
   Task<Status> free_leaks() {

@@ -1,7 +1,8 @@
 // A scan reads the bitmaps, the batches, the catalog and the maps, then the batches and the bitmaps
 // again. In a group where nothing was freed in between, each extent can only have moved from free
-// to reserved to mapped, which is the order of reading, so a suspicion there is proof. In other
-// groups a scan can raise false suspicions, but a real problem is suspected by every scan.
+// to reserved to mapped, which is the order of reading, so an inconsistency there is proof. In
+// other groups a scan can raise false inconsistencies, but a real problem is suspected by every
+// scan.
 #include "host/disk/repair/metadata_check.h"
 
 #include <bitset>
@@ -106,13 +107,13 @@ class MetadataScan {
         report_.lost_data.push_back({entries_[slot].name, merge_ranges(std::move(ranges))});
       }
     }
-    return {std::move(report_), list_suspicions(), std::move(slot_sizes_),
+    return {std::move(report_), list_inconsistencies(), std::move(slot_sizes_),
             std::move(damaged_blocks_)};
   }
 
  private:
-  std::map<VolumeExtent, ExtentSuspicion> list_suspicions() const {
-    std::map<VolumeExtent, ExtentSuspicion> suspicions;
+  std::map<VolumeExtent, ExtentInconsistency> list_inconsistencies() const {
+    std::map<VolumeExtent, ExtentInconsistency> inconsistencies;
     for (const auto& [index, group] : groups_) {
       if (group.first_bitmap.words == GroupBitmap{}.words && group.mapped.none() &&
           group.reserved_before.none()) {
@@ -121,11 +122,11 @@ class MetadataScan {
       const bool is_proven = group.first_bitmap.free_count == group.last_bitmap.free_count;
       for (uint32_t bit = 0; bit < extents_per_group; ++bit) {
         if (const std::optional<ExtentProblem> problem = find_problem(group, bit)) {
-          suspicions[geometry_.get_extent(index, bit)] = {*problem, is_proven};
+          inconsistencies[geometry_.get_extent(index, bit)] = {*problem, is_proven};
         }
       }
     }
-    return suspicions;
+    return inconsistencies;
   }
 
   Task<Status> read_last_bitmaps() {
@@ -328,25 +329,26 @@ Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog&
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
                                                   Reservations& reservations,
                                                   Cancellation cancellation) {
-  std::map<VolumeExtent, ExtentSuspicion> suspicions;
+  std::map<VolumeExtent, ExtentInconsistency> inconsistencies;
   for (uint32_t scan_index = 0; scan_index < max_scan_count; ++scan_index) {
     Result<MetadataFindings> findings =
         co_await scan_disk_metadata(store, catalog, reservations, cancellation);
     if (!findings) {
       co_return forward_error(findings);
     }
-    const auto earlier_suspicions = std::exchange(suspicions, std::move(findings->suspicions));
-    std::erase_if(suspicions, [&](const auto& element) {
-      return scan_index != 0 && !earlier_suspicions.contains(element.first);
+    const auto earlier_inconsistencies =
+        std::exchange(inconsistencies, std::move(findings->inconsistencies));
+    std::erase_if(inconsistencies, [&](const auto& element) {
+      return scan_index != 0 && !earlier_inconsistencies.contains(element.first);
     });
     DiskCheckReport& report = findings->report;
-    for (const auto& [extent, suspicion] : suspicions) {
-      if (suspicion.is_proven) {
+    for (const auto& [extent, inconsistency] : inconsistencies) {
+      if (inconsistency.is_proven) {
         add_problem(report,
-                    fmt::format("extent {} {}", extent, describe_problem(suspicion.problem)));
+                    fmt::format("extent {} {}", extent, describe_problem(inconsistency.problem)));
       }
     }
-    if (suspicions.empty() || !report.problems.empty()) {
+    if (inconsistencies.empty() || !report.problems.empty()) {
       co_return std::move(report);
     }
     increment_counter<"disk.check_repeated">();
@@ -354,7 +356,7 @@ Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog&
   co_return make_error(ErrorCode::busy,
                        "{} extents, such as {}, could not be verified in {} scans because hosts "
                        "keep freeing extents of their groups",
-                       suspicions.size(), suspicions.begin()->first, max_scan_count);
+                       inconsistencies.size(), inconsistencies.begin()->first, max_scan_count);
 }
 
 }  // namespace fencevol

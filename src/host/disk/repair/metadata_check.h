@@ -10,14 +10,14 @@ namespace fencevol {
 
 enum class ExtentProblem : uint8_t { leaked, mapped_twice, reserved_twice, wrongly_free };
 
-struct ExtentSuspicion {
+struct ExtentInconsistency {
   ExtentProblem problem{};
   bool is_proven = false;  // Otherwise a free during the scan may explain it.
 };
 
 struct MetadataFindings {
-  DiskCheckReport report;  // Without the suspicions.
-  std::map<VolumeExtent, ExtentSuspicion> suspicions;
+  DiskCheckReport report;  // Without the inconsistencies.
+  std::map<VolumeExtent, ExtentInconsistency> inconsistencies;
   std::map<uint32_t, uint64_t> slot_sizes;  // For each disk's slot, where its mappings end.
   std::vector<BlockIndex> damaged_blocks;   // Bitmaps, batches, and maps within `slot_sizes`.
 };
@@ -27,7 +27,7 @@ Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog&
                                                   Cancellation cancellation = {});
 
 // Reports only proven problems. Fails with ErrorCode::busy if concurrent frees keep it from either
-// proving or refuting a suspicion.
+// proving or refuting an inconsistency.
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
                                                   Reservations& reservations,
                                                   Cancellation cancellation = {});

@@ -22,8 +22,7 @@ class CopyPacer {
 
   void record_foreground_bytes(uint64_t byte_count, TimePoint now) {
     foreground_rate_.record_blocks(byte_count / block_size, now);
-    token_bytes_ =
-        std::min(token_bytes_ + byte_count / share_divisor, entitled_limits.window_bytes);
+    token_bytes_ = std::min(token_bytes_ + byte_count / share_divisor, burst_limits.window_bytes);
   }
 
   void record_copied_bytes(uint64_t byte_count) {
@@ -32,7 +31,7 @@ class CopyPacer {
 
   Limits get_limits(TimePoint now) const {
     if (token_bytes_ >= busy_limits.window_bytes) {
-      return entitled_limits;
+      return burst_limits;
     }
     return foreground_rate_.is_rate_exceeded(now) ? busy_limits : idle_limits;
   }
@@ -44,7 +43,7 @@ class CopyPacer {
   static constexpr uint64_t share_divisor = 2;
   static constexpr Limits idle_limits{512 * kibibyte, 16, 64};
   static constexpr Limits busy_limits{64 * kibibyte, 16, 16};
-  static constexpr Limits entitled_limits{32 * mebibyte, 256, 16};
+  static constexpr Limits burst_limits{32 * mebibyte, 256, 16};
 
   RateDetector foreground_rate_{busy_time_per_block, busy_threshold};
   uint64_t token_bytes_ = 0;

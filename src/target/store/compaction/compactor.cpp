@@ -116,7 +116,7 @@ Task<std::vector<RankedSegment>> Compactor::choose_victims() {
                                      destinations_.count_reservable_blocks());
     // I18: the queued destinations may hold all the garbage.
     if (victims.empty() && (destinations_.cancel_dead_runs() || co_await fill_damaged_segments() ||
-                            co_await make_room_for_victim())) {
+                            co_await reserve_compaction_space())) {
       is_change_pending_ = true;
     }
   }
@@ -170,7 +170,7 @@ void Compactor::defer_segment(SegmentIndex segment) {
 }
 
 // I18: a victim that keeps a damaged block has used the reserve, and returns only its dead runs.
-Task<bool> Compactor::make_room_for_victim() {
+Task<bool> Compactor::reserve_compaction_space() {
   if (reclaim_segments(false) > 0 || context_.pool.can_allocate_segment(SegmentUse::compaction)) {
     co_return false;
   }

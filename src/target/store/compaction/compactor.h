@@ -31,7 +31,7 @@ class Compactor {
   Task<MoveOutcome> evacuate_segment(ClosedSegment victim);
   void defer_segment(SegmentIndex segment);
   // Returns false unless the dead runs of one segment have made room for another victim.
-  Task<bool> make_room_for_victim();
+  Task<bool> reserve_compaction_space();
   // Returns false unless it has evacuated a segment into the dead runs of damaged ones.
   Task<bool> fill_damaged_segments();
   Task<> wait_for_dead_runs();

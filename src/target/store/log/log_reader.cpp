@@ -150,7 +150,7 @@ class LogReader {
     }
     if (!status) {
       co_await mark_incomplete_shards(LogEnd::salvaged);
-    } else if (is_end_left_to_peer_ || co_await may_lack_batch(cursor)) {
+    } else if (needs_peer_tail_ || co_await may_lack_batch(cursor)) {
       co_await mark_incomplete_shards(LogEnd::torn);
     }
     co_return cursor.sequence;
@@ -258,7 +258,7 @@ class LogReader {
         break;
       }
     }
-    unreadable_locations_ = unreadable_locations;  // Errors in unused space raise no doubt.
+    unreadable_locations_ = unreadable_locations;  // Errors in unused space are ignored.
     co_return false;
   }
 
@@ -278,7 +278,7 @@ class LogReader {
               return is_peer_up_to_date(shard, known);
             })) {
           increment_counter<"store.log_end_left_to_peer">();
-          is_end_left_to_peer_ = true;
+          needs_peer_tail_ = true;
           co_return {};
         }
       }
@@ -309,20 +309,20 @@ class LogReader {
     }
     const bool is_end_erased = erased_sequences_.contains(cursor.sequence) ||
                                co_await has_batch_beyond_zeros(batch_end.value_or(cursor));
-    Status doubt;
+    Status tail_status;
     if (may_hide_batch && (co_await has_damaged_header(cursor) ||
                            (is_started && has_unreadable_end(cursor, batch_end)) ||
                            unreadable_locations_.contains(cursor.location))) {
-      doubt = make_damage_error(ErrorCode::stale, "may have been acknowledged");
+      tail_status = make_damage_error(ErrorCode::stale, "may have been acknowledged");
     } else if (has_unreadable_segment()) {
-      doubt = log_segments_.read_status;
+      tail_status = log_segments_.read_status;
     } else if (is_end_erased) {
-      doubt = make_damage_error(ErrorCode::stale,
-                                "may have been acknowledged: no torn write explains its zeros");
+      tail_status = make_damage_error(
+          ErrorCode::stale, "may have been acknowledged: no torn write explains its zeros");
     }
     // An old copy that was made during a write can end so, but so can a read that returns zeros.
     const bool may_be_old_copy =
-        doubt &&
+        tail_status &&
         (torn_batch_end ||
          !(cursor.is_marked() ? (co_await find_header_block(cursor, cursor.sequence)).has_value()
                               : is_started));
@@ -340,12 +340,12 @@ class LogReader {
     for (const ShardContents& shard : contents_) {
       if (may_use_peer && is_peer_up_to_date(shard, known)) {
         increment_counter<"store.log_end_left_to_peer">();
-        is_end_left_to_peer_ = true;
+        needs_peer_tail_ = true;
         continue;
       }
-      if (!doubt && (known.is_view_unconfirmed || !is_complete(shard, known))) {
+      if (!tail_status && (known.is_view_unconfirmed || !is_complete(shard, known))) {
         increment_counter<"store.log_end_unknown">();
-        co_return doubt;
+        co_return tail_status;
       }
       if (!has_known_records(shard, known)) {
         co_return make_damage_error(ErrorCode::stale,
@@ -354,7 +354,7 @@ class LogReader {
                                         : "has been durable");
       }
     }
-    if (!doubt) {
+    if (!tail_status) {
       increment_counter<"store.unreadable_block_ignored">();
     }
     co_return {};
@@ -798,7 +798,7 @@ class LogReader {
   std::set<SegmentIndex> replayed_segments_;
   std::set<uint64_t> erased_sequences_;  // Of the batches with zeros that no torn write leaves.
   std::optional<KnownPositions> known_positions_;
-  bool is_end_left_to_peer_ = false;
+  bool needs_peer_tail_ = false;
   const StoreRecoveryOptions options_;
   AlignedBuffer buffer_;
   std::optional<SegmentIndex> buffered_segment_;
