@@ -1,4 +1,4 @@
-// Expected failures for the bugs of README.md whose state only the simulator can reach.
+// Expected failures for the bugs of docs/known-issues.md whose state only the simulator can reach.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -11,7 +11,7 @@ namespace fencevol {
 // other failure of the test still counts.
 inline void expect_bug(std::string_view bug_id, bool has_occurred, std::string_view description) {
   ASSERT_TRUE(has_occurred) << bug_id << " has not occurred. If it is fixed, replace expect_bug "
-                            << "with an assertion, and remove the bug from README.md.\n"
+                            << "with an assertion, and remove the bug from docs/known-issues.md.\n"
                             << description;
   GTEST_SKIP() << "expected failure " << bug_id << ": " << description;
 }

@@ -1,4 +1,4 @@
-"""Expected failures for the bugs under "Known issues" in README.md, and requests with a timeout."""
+"""Expected failures for the bugs of docs/known-issues.md, and requests with a timeout."""
 
 import time
 from typing import Any

@@ -3,7 +3,7 @@
 //
 // QEMU 7.2 has 16 request slots, and a cookie is the address of its block node's state plus the
 // slot's index. That address tells a reconnect from a new process. Clients with other cookies are
-// not tracked (journal/K493-repeated-writes-through-a-proxy.md).
+// not tracked (journal/bugs/K493-repeated-writes-through-a-proxy.md).
 #pragma once
 
 #include <array>

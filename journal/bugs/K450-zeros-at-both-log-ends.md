@@ -35,7 +35,7 @@ Only a third disk that knows the position can tell these cases apart:
 | Option | Result |
 |---|---|
 | Save the floor every 500 ms | Tried, not applied. Under saved writes, its longest interval fell from 5.04 s to 0.62 s, and the views in 16 s rose from 3 to 31. Seeds 1 to 300, `simulation_test` and 60 cluster tests passed. `FloorFollowsTheCommittedPositionPeriodically` asserts the old interval. `MetadataResync.AStagedBlockIsNotLost` (the pair did not become healthy) and `JoinerSpace.IsNotCalledFullWhileAnotherShardStillHasDiscardedBlocks` failed; see below. With the power cut 1 s after the writes, the expected failure lost data in 0 of 8 runs, against 8 of 8. With the power cut at once, it still did in 8 of 8 |
-| An exact floor with two copies | Tried, not applied. With the power cut at once, 0 of 8 runs lost data, and seeds 1 to 100 passed. But 14 unit tests failed, among them `HandOver.EndsWhileTheMonitorsCannotCommit` and ten of `LateExclusion`, which were not diagnosed. Every saved write waits for the monitors, and stops without them. With one copy that [raised the median](exact-floor.md#where-the-position-is-kept) from 1.4 to 3.3 ms |
+| An exact floor with two copies | Tried, not applied. With the power cut at once, 0 of 8 runs lost data, and seeds 1 to 100 passed. But 14 unit tests failed, among them `HandOver.EndsWhileTheMonitorsCannotCommit` and ten of `LateExclusion`, which were not diagnosed. Every saved write waits for the monitors, and stops without them. With one copy that [raised the median](../exact-floor.md#where-the-position-is-kept) from 1.4 to 3.3 ms |
 
 The two unit tests that failed with 500 ms depend on their seed, with either interval:
 

@@ -4,7 +4,7 @@ Known from the design, and listed by a review, a model.
 
 **How it shows.** The source of a resync dies when its peer has caught up with some shards. A write of 8 MiB to one of those waits, although the store is nearly empty.
 
-**Cause.** A quota grows only with the agreement of a target that is in sync for every shard ([space-limits.md](space-limits.md)).
+**Cause.** A quota grows only with the agreement of a target that is in sync for every shard ([space-limits.md](../space-limits.md)).
 
 **First attempt.** The headroom of a quota is all that such a shard can use: 1/16 of the unassigned space, but at most 64 MiB. Without that limit (commit 1521d18) a write of the test
 succeeded in a store of 2 GiB. But under 48 writers and a resync at 16 MB/s, the disk of a dead host then opened after 6 to 31 s, against 1.5 to 2.0 s with the limit, in eight
