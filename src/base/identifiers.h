@@ -7,6 +7,7 @@
 namespace fencevol {
 
 enum class ClusterId : uint64_t {};
+enum class PairIndex : uint32_t {};  // Pair i consists of the configured targets 2i and 2i + 1.
 enum class MonitorId : uint32_t {};  // Index in ClusterConfig::monitors.
 enum class TargetId : uint32_t {};   // Index in ClusterConfig::targets and View::targets.
 enum class HostId : uint32_t {};     // Index in View::hosts; assigned at the first join.
@@ -17,6 +18,10 @@ enum class ShardEpoch : uint64_t {};
 enum class Incarnation : uint64_t {};
 // A random, nonzero value that identifies one node's machine until it reboots.
 enum class BootId : uint64_t {};
+// A random, nonzero value that identifies one `format` of a pair.
+enum class VolumeId : uint64_t {};
+// A random, nonzero value that identifies one formatting of one target's store.
+enum class StoreId : uint64_t {};
 
 template <class Enum>
 requires std::is_enum_v<Enum>

@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "base/counters.h"
 #include "base/log.h"
-#include "monitor/recovery/state_format_2.h"
+#include "monitor/recovery/old_state_formats.h"
 
 namespace fencevol {
 namespace {
@@ -72,33 +72,9 @@ uint32_t compute_checksum(ByteView slot, size_t payload_size) {
   return compute_crc32c(slot.first(header_size + payload_size).subspan(checksum_end));
 }
 
-// `missing_size` bytes of zeros stand for the last fields of the view.
-std::optional<StoredState> decode_padded_state(Bytes payload, size_t missing_size) {
-  payload.resize(payload.size() + missing_size);
-  return decode<StoredState>(payload);
-}
-
-std::optional<StoredState> decode_state(uint32_t version, const Bytes& payload) {
-  constexpr size_t empty_vector_size = sizeof(uint32_t);
-  if (version == state_format_version) {
-    // View::host_lease_timeouts is optional.
-    std::optional<StoredState> state = decode<StoredState>(payload);
-    return state ? std::move(state) : decode_padded_state(payload, empty_vector_size);
-  }
-  // Version 3 lacks two integers and two vectors.
-  std::optional<StoredState> state =
-      version == 3 ? decode_padded_state(payload, 2 * sizeof(uint64_t) + 2 * empty_vector_size)
-                   : decode_state_format_2(payload);
-  if (state) {
-    View& view = state->view;
-    view.settings_revision = view.logged_settings_revision = view.operator_revision;
-    for (uint32_t index = 0; index < view.hosts.size(); ++index) {
-      if (view.hosts[index].state == HostState::stopped && !view.hosts[index].is_removed) {
-        view.hosts_stopped_at_upgrade.push_back(HostId{index});
-      }
-    }
-  }
-  return state;
+std::optional<StoredState> decode_state(uint32_t version, ByteView payload) {
+  return version == state_format_version ? decode<StoredState>(payload)
+                                         : decode_old_state(version, payload);
 }
 
 }  // namespace
@@ -330,7 +306,7 @@ Task<Status> StateFile::read_state(Contents& contents) {
     }
   }
   if (contents.read_error && contents.state &&
-      contents.state_slot->version == state_format_version) {
+      contents.state_slot->version >= first_mirrored_state_version) {
     log_warning("the other slot is used: {}", contents.read_error->message);
     contents.read_error.reset();
   }

@@ -8,8 +8,9 @@
 
 namespace fencevol {
 
-// From version 4 on, both slots have a state before it counts as durable.
-inline constexpr uint32_t state_format_version = 4;
+inline constexpr uint32_t state_format_version = 5;
+// From this version on, both slots have a state before it counts as durable.
+inline constexpr uint32_t first_mirrored_state_version = 4;
 
 struct StoredState {
   ClusterId cluster_id{};

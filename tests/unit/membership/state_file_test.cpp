@@ -1,5 +1,5 @@
 // Faults of a monitor's disk (I16).
-#include "monitor/recovery/state_format_2.h"
+#include "monitor/recovery/old_state_formats.h"
 #include "unit/membership/test_cluster.h"
 
 namespace fencevol {
@@ -158,7 +158,7 @@ TEST(StateFormatTest, OverrideOfVersion2IsNotRepeated) {
   // A view without nodes, shards and events.
   append_fields(ClusterId{1}, uint64_t{9}, gibibyte, empty, empty, empty, Duration(1s), uint32_t{1},
                 empty, uint64_t{0}, empty);
-  const std::optional<StoredState> state = decode_state_format_2(payload);
+  const std::optional<StoredState> state = decode_old_state(2, payload);
   ASSERT_TRUE(state);
   EXPECT_EQ(state->view.version, 9U);
   EXPECT_EQ(state->view.epoch_floor, override_generation_step);
