@@ -1,7 +1,9 @@
 """Fixtures that the suites share."""
 
-import fcntl
+import errno
 import itertools
+import socket
+import time
 
 import pytest
 
@@ -10,16 +12,29 @@ from network import Network
 
 
 @pytest.fixture
-def unstarted_cluster():
+def unstarted_cluster(request):
+    if "fixed_addresses" in request.fixturenames:
+        request.getfixturevalue("fixed_addresses")  # The lock must outlive the nodes.
     with create_cluster() as cluster:
         yield cluster
 
 
 @pytest.fixture
 def fixed_addresses():
-    """Excludes the other tests that use the addresses of the clusters in cluster/fixtures/."""
-    with open(__file__) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+    """Excludes the other tests that use the addresses of the clusters in cluster/fixtures/.
+
+    The lock is the name of an abstract socket. Like the addresses, it is shared by all checkouts
+    and users of the network namespace.
+    """
+    with socket.socket(socket.AF_UNIX) as lock:
+        while True:
+            try:
+                lock.bind("\0fencevol-test-fixed-addresses")
+                break
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+                time.sleep(0.1)
         yield
 
 
