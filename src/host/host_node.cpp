@@ -18,7 +18,9 @@ class HostNode final : public Node, private HostMemberObserver {
       : context_(context),
         admin_(
             context, [this] { return get_readiness(); }, [this] { return get_statistics(); },
-            [this](const std::string& name) { return nbd_server_->release_disk(name); }),
+            [this](const std::string& name) {
+              return get_pair().get_pending_reconnects().release_disk(name);
+            }),
         report_timer_(context.loop.create_timer([this] { publish_report(); })) {
     context_.loop.set_poll_time(context_.node.settings.host.poll_time);
     if (const Status status = start_services(read_markers, read_region); !status) {
@@ -53,6 +55,8 @@ class HostNode final : public Node, private HostMemberObserver {
   }
 
  private:
+  nbd::PairServer& get_pair() { return nbd_server_->get_router().get_pair(PairIndex{}); }
+
   Status start_services(MarkerReader read_markers, RegionReader read_region) {
     if (Status status = admin_.listen(); !status) {
       return status;
@@ -74,10 +78,9 @@ class HostNode final : public Node, private HostMemberObserver {
     log_info("{} is active under epoch {}", context_.node.name, identity.epoch);
     volume_ = create_volume(context_, identity, std::move(lease), std::move(view));
     disks_ = create_disk_manager(context_, *volume_);
-    nbd_server_->on_epoch_start(*disks_);
+    get_pair().on_epoch_start(*disks_);
     admin_.on_epoch_start(*disks_);
-    transfers_ =
-        std::make_unique<HostTransferService>(context_, *disks_, nbd_server_->get_traffic());
+    transfers_ = std::make_unique<HostTransferService>(context_, *disks_, get_pair().get_traffic());
     publish_report();
   }
 
@@ -116,13 +119,13 @@ class HostNode final : public Node, private HostMemberObserver {
       refusal = Error{ErrorCode::stale, describe_hold(context_.node.name)};
       log_warning("{}", refusal->message);
     }
-    nbd_server_->set_refusal(std::move(refusal));
+    get_pair().set_refusal(std::move(refusal));
   }
 
   void destroy_epoch() {
     report_timer_->cancel();
     volume_->close();
-    nbd_server_->on_epoch_end();
+    get_pair().on_epoch_end();
     admin_.on_epoch_end();
     transfers_.reset();
     disks_.reset();
@@ -140,7 +143,7 @@ class HostNode final : public Node, private HostMemberObserver {
   HostReadiness get_readiness() {
     HostReadiness readiness{.epoch = volume_ ? volume_->get_identity().epoch : HostEpoch{},
                             .connection_count = nbd_server_->get_connection_count(),
-                            .stale_client_count = nbd_server_->count_stale_clients(),
+                            .stale_client_count = get_pair().count_stale_clients(),
                             .is_held = is_held_};
     if (is_stopping_) {
       readiness.waiting_reason = "the host is stopping";
@@ -155,13 +158,13 @@ class HostNode final : public Node, private HostMemberObserver {
     for (size_t shard = 0; shard < report.shards.size(); ++shard) {
       // A new epoch counts every primary as reachable at first.
       const bool is_unproven =
-          static_cast<ShardId>(shard) == metadata_shard && !nbd_server_->is_serving();
+          static_cast<ShardId>(shard) == metadata_shard && !get_pair().is_serving();
       if (!report.shards[shard].is_reachable || is_unproven) {
         readiness.unreachable_shards.push_back(static_cast<ShardId>(shard));
       }
     }
     // Without the metadata shard no other host can open a disk either.
-    if (readiness.waiting_reason.empty() && nbd_server_->is_reopening_disks() &&
+    if (readiness.waiting_reason.empty() && get_pair().is_reopening_disks() &&
         !report.shards.empty() && report.shards[to_integer(metadata_shard)].is_reachable) {
       readiness.waiting_reason = "the host is reopening the disks of its clients";
     }
@@ -171,7 +174,7 @@ class HostNode final : public Node, private HostMemberObserver {
 
   HostStatistics get_statistics() {
     return {context_.loop.get_time() - start_time_, get_readiness(),
-            volume_ ? volume_->get_report() : HostReport{}, nbd_server_->get_traffic()};
+            volume_ ? volume_->get_report() : HostReport{}, get_pair().get_traffic()};
   }
 
   // Fencing may end the epoch during any step; the remaining steps then have nothing to commit.

@@ -117,7 +117,7 @@ void run_fuzz_case(FuzzedDataProvider& input) {
   Host& host = process.create_object<Host>();
   host.disks = std::make_unique<MemoryDiskManager>(process.get_main_loop(), volume);
   host.server = Server::start_server(process.get_context()).value();
-  host.server->on_epoch_start(*host.disks);
+  host.server->get_router().get_pair(PairIndex{}).on_epoch_start(*host.disks);
 
   DiscardingHandler handler;
   auto stream = process.get_main_loop().connect_local(process.get_context().node.nbd_socket);

@@ -1,5 +1,6 @@
 #include "host/nbd/client_connection.h"
 
+#include "base/check.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "host/nbd/message_text.h"
@@ -20,19 +21,34 @@ std::unique_ptr<Stream> attach_handler(std::unique_ptr<Stream> stream, StreamHan
 ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> stream,
                                    const Result<ProcessIdentity>& client, Callback<> on_finished)
     : server_(server),
+      pair_(&server.router.get_pair(PairIndex{})),
+      client_(client),
       client_pid_(client ? client->pid : 0),
       on_finished_(std::move(on_finished)),
       remaining_close_time_(server.limits.close_timeout),
       progress_timer_(server.loop.create_timer([this] { make_progress(); })),
       timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
       socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage,
-              server.process_memory_usage[client_pid_]),
-      recorder_(server.loop, server.traffic),
-      session_(*server.registry, *server.committer, recorder_, client,
-               [this] { return check_client_closed(); }) {
-  handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, session_,
-                     server.export_lister);
+              server.process_memory_usage[client_pid_]) {
+  create_session();
+  handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, *session_,
+                     server.router);
   timeout_timer_->start(server_.limits.handshake_timeout);
+}
+
+void ClientConnection::create_session() {
+  session_.reset();
+  recorder_.emplace(server_.loop, pair_->get_traffic());
+  session_.emplace(pair_->get_registry(), pair_->get_committer(), *recorder_, client_,
+                   [this] { return check_client_closed(); });
+}
+
+void ClientConnection::bind_pair(const PairReference& pair) {
+  FENCEVOL_CHECK(session_->get_handle() == nullptr);
+  pair_reference_ = pair;
+  if (std::exchange(pair_, pair.get()) != pair.get()) {
+    create_session();
+  }
 }
 
 void ClientConnection::on_epoch_end() {
@@ -40,10 +56,10 @@ void ClientConnection::on_epoch_end() {
   if (handshake_) {
     handshake_->cancel_running_option();
   } else {
-    transmission_->record_close(session_.get_handle());
+    transmission_->record_close(session_->get_handle());
     transmission_->fail_requests();
   }
-  session_.drop_handle();
+  session_->drop_handle();
   schedule_progress();
 }
 
@@ -62,31 +78,31 @@ void ClientConnection::shut_down() {
 }
 
 void ClientConnection::add_lock_holder(LockHolders& holders) const {
-  if (const DiskHandle* disk = session_.get_handle();
+  if (const DiskHandle* disk = session_->get_handle();
       disk != nullptr && transmission_ && transmission_->holds_locks()) {
-    holders.insert(session_.get_client());
+    holders.insert(session_->get_client());
   }
 }
 
 void ClientConnection::forbid_resume_if_under_lock(const LockHolders& holders) {
-  const DiskHandle* disk = session_.get_handle();
+  const DiskHandle* disk = session_->get_handle();
   if (disk == nullptr || !transmission_ || holders.empty()) {
     return;
   }
   if (std::ranges::any_of(holders_at_open_, [&](const ProcessIdentity& holder) {
         return holders.contains(holder);
       })) {
-    server_.registry->forbid_resume(session_.get_client(), disk->get_info().id);
+    pair_->get_registry().forbid_resume(session_->get_client(), disk->get_info().id);
   }
-  server_.registry->forbid_resume_if_under_lock(session_.get_client(), disk->get_info().id,
-                                                holders);
+  pair_->get_registry().forbid_resume_if_under_lock(session_->get_client(), disk->get_info().id,
+                                                    holders);
 }
 
 void ClientConnection::abandon_shutdown() {
-  if (session_.is_reopening()) {
-    session_.suspend_without_lease();  // It has had no request.
+  if (session_->is_reopening()) {
+    session_->suspend_without_lease();  // It has had no request.
   }
-  DiskHandle* disk = session_.get_handle();
+  DiskHandle* disk = session_->get_handle();
   if (state_ != State::closing_for_clean_stop || !transmission_ || disk == nullptr) {
     return;
   }
@@ -95,7 +111,7 @@ void ClientConnection::abandon_shutdown() {
   }
   transmission_->record_close(disk);
   if (!transmission_->has_unflushed_modification() || disk->check_writes_committed()) {
-    session_.suspend_without_lease();
+    session_->suspend_without_lease();
   }
 }
 
@@ -129,7 +145,7 @@ void ClientConnection::start_close() {
 }
 
 void ClientConnection::close_if_client_exited() {
-  if (!server_.registry->is_client_alive(session_.get_client())) {
+  if (!pair_->get_registry().is_client_alive(session_->get_client())) {
     increment_counter<"nbd.lock_holder_exited">();
     has_timed_out_ = true;  // The promise is kept, in case that other process uses the handle.
     abort_connection();
@@ -137,7 +153,7 @@ void ClientConnection::close_if_client_exited() {
 }
 
 void ClientConnection::close_if_client_killed() {
-  if (server_.registry->is_client_killed(session_.get_client())) {
+  if (pair_->get_registry().is_client_killed(session_->get_client())) {
     increment_counter<"nbd.killed_client_found_by_release">();
     has_timed_out_ = true;  // As in close_if_client_exited().
     abort_connection();
@@ -148,7 +164,7 @@ Status ClientConnection::check_lost_locks(const std::string& disk_name) {
   if (client_pid_ == 0) {
     return {};
   }
-  return server_.check_lost_locks(session_.get_client(), disk_name)
+  return server_.check_lost_locks(session_->get_client(), disk_name)
       .map([this](const LockHolders& holders) {
         holders_at_open_ = holders;
         server_.remembered_holders.insert(holders.begin(), holders.end());
@@ -156,7 +172,7 @@ Status ClientConnection::check_lost_locks(const std::string& disk_name) {
 }
 
 uint64_t ClientConnection::get_marker_offset() const {
-  return client_pid_ == 0 ? 0 : compute_marker_offset(server_.socket_path, session_.get_client());
+  return client_pid_ == 0 ? 0 : compute_marker_offset(server_.socket_path, session_->get_client());
 }
 
 void ClientConnection::log_client_error(const Error& error) {
@@ -166,7 +182,7 @@ void ClientConnection::log_client_error(const Error& error) {
 size_t ClientConnection::consume_input(ByteView data) {
   size_t consumed = 0;
   if (handshake_ && state_ == State::serving) {
-    consumed = handshake_->consume_input(data, server_.disks, server_.refusal);
+    consumed = handshake_->consume_input(data);
     // Empty `data` follows a finished option or a sent reply: the client's turn starts then.
     if ((consumed > 0 || data.empty()) && state_ == State::serving) {
       timeout_timer_->start(server_.limits.handshake_timeout);
@@ -191,22 +207,22 @@ void ClientConnection::enter_transmission_if_negotiated() {
     return;
   }
   transmission_.emplace(server_.loop, static_cast<ConnectionControl&>(*this), socket_,
-                        server_.pools, recorder_, server_.limits, *handshake_->get_result(),
-                        session_.get_handle());
+                        server_.pools, *recorder_, server_.limits, *handshake_->get_result(),
+                        session_->get_handle());
   // The guard of a killed `fencevol lock` closes the socket. Else close_if_client_exited() does.
-  if (DiskHandle* disk = session_.get_handle()) {
+  if (DiskHandle* disk = session_->get_handle()) {
     disk->set_exit_predicate([this] {
-      has_exited_with_locks_ |=
-          transmission_->holds_locks() && !server_.registry->is_client_alive(session_.get_client());
+      has_exited_with_locks_ |= transmission_->holds_locks() &&
+                                !pair_->get_registry().is_client_alive(session_->get_client());
       return has_exited_with_locks_;
     });
   }
-  if (session_.is_relay()) {
+  if (session_->is_relay()) {
     transmission_->mark_relayed();
   }
-  if (const DiskHandle* disk = session_.get_handle(); disk != nullptr && session_.is_relay()) {
-    transmission_->enable_repeat_detection(server_.relayed_clients, disk->get_info().id,
-                                           session_.is_forked_proxy());
+  if (const DiskHandle* disk = session_->get_handle(); disk != nullptr && session_->is_relay()) {
+    transmission_->enable_repeat_detection(pair_->get_relayed_clients(), disk->get_info().id,
+                                           session_->is_forked_proxy());
   }
   handshake_.reset();
   report_reconnect();
@@ -220,12 +236,12 @@ void ClientConnection::enter_transmission_if_negotiated() {
 // A VM's connection that only reads and flushes may be a second block node, while the first is
 // still disconnected.
 void ClientConnection::report_reconnect() {
-  const DiskHandle* disk = session_.get_handle();
+  const DiskHandle* disk = session_->get_handle();
   if (disk != nullptr &&
-      (transmission_->has_received_modification() || !session_.has_block_nodes())) {
+      (transmission_->has_received_modification() || !session_->has_block_nodes())) {
     has_reported_reconnect_ = true;
-    server_.pending_reconnects->on_disk_opened(session_.get_client(), disk->get_info().id,
-                                               session_.has_block_nodes());
+    pair_->get_pending_reconnects().on_disk_opened(session_->get_client(), disk->get_info().id,
+                                                   session_->has_block_nodes());
   }
 }
 
@@ -256,7 +272,7 @@ void ClientConnection::make_progress() {
 
 // P6: after the restart, the client would repeat each write whose reply its proxy has discarded.
 bool ClientConnection::is_waiting_for_relay() const {
-  return state_ == State::closing_for_clean_stop && session_.get_handle() != nullptr &&
+  return state_ == State::closing_for_clean_stop && session_->get_handle() != nullptr &&
          close_task_.is_empty() && transmission_ && transmission_->is_idle() &&
          transmission_->has_unrelayed_reply();
 }
@@ -283,7 +299,7 @@ void ClientConnection::continue_close() {
       transmission_->has_unanswered_modification()) {
     return;
   }
-  if (session_.get_handle() != nullptr) {
+  if (session_->get_handle() != nullptr) {
     close_task_.spawn(close_disk());
   } else if (!socket_.has_queued_output()) {
     std::exchange(on_finished_, nullptr)();
@@ -293,14 +309,14 @@ void ClientConnection::continue_close() {
 Task<> ClientConnection::close_disk() {
   co_await wait_for_promise_end();
   co_await wait_for_exiting_holders();
-  const uint64_t disk_id = session_.get_handle()->get_info().id;
+  const uint64_t disk_id = session_->get_handle()->get_info().id;
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
   if (transmission_) {
-    transmission_->record_close(session_.get_handle());
+    transmission_->record_close(session_->get_handle());
   }
-  co_await session_.close_disk(is_clean_stop ? CloseReason::clean_stop : CloseReason::disconnect);
-  if (!is_clean_stop && has_reported_reconnect_ && session_.has_block_nodes()) {
-    server_.pending_reconnects->on_writer_closed(session_.get_client(), disk_id);
+  co_await session_->close_disk(is_clean_stop ? CloseReason::clean_stop : CloseReason::disconnect);
+  if (!is_clean_stop && has_reported_reconnect_ && session_->has_block_nodes()) {
+    pair_->get_pending_reconnects().on_writer_closed(session_->get_client(), disk_id);
   }
   schedule_progress();
 }
@@ -325,7 +341,7 @@ Task<> ClientConnection::wait_for_promise_end() {
 // before its socket closes, and writes under both locks until then.
 Task<> ClientConnection::wait_for_exiting_holders() {
   if (transmission_ && transmission_->holds_locks() &&
-      server_.registry->is_client_exiting(session_.get_client())) {
+      pair_->get_registry().is_client_exiting(session_->get_client())) {
     server_.holder_exit_timer->start_unless_pending(0s);
     co_await server_.holder_exits_finished.wait();
   }
@@ -343,8 +359,8 @@ void ClientConnection::on_timeout() {
   if (state_ != State::serving) {
     increment_counter<"nbd.close_timeout">();
     if (state_ == State::closing_for_clean_stop && transmission_ &&
-        session_.get_handle() != nullptr && transmission_->has_unanswered_modification()) {
-      session_.get_handle()->record_dropped_reply();
+        session_->get_handle() != nullptr && transmission_->has_unanswered_modification()) {
+      session_->get_handle()->record_dropped_reply();
     }
     has_timed_out_ = true;
     abort_connection();
@@ -365,7 +381,7 @@ bool ClientConnection::check_client_closed() {
     return true;
   }
   if (!socket_.is_peer_closed()) {
-    if (session_.check_namespace_commands()) {
+    if (session_->check_namespace_commands()) {
       return false;
     }
     has_timed_out_ = true;  // As in close_if_client_exited().

@@ -11,28 +11,21 @@
 #include "host/nbd/client_socket.h"
 #include "host/nbd/disk_session.h"
 #include "host/nbd/handshake.h"
-#include "host/nbd/pending_reconnects.h"
+#include "host/nbd/pair_router.h"
 #include "host/nbd/transmission.h"
 
 namespace fencevol::nbd {
 
 using LockHolders = std::set<ProcessIdentity>;
 
-// The state that all connections of one server share.
+// The state that all connections of one server share, whatever their pair.
 struct ServerState {
   EventLoop& loop;
   Limits limits;
 
-  std::unique_ptr<ClientRegistry> registry;
-  std::unique_ptr<RegistryCommitter> committer;
-  DiskManager* disks = nullptr;  // Null while the host has no epoch.
+  PairRouter router{loop};
   size_t memory_usage = 0;
   RequestPools pools;
-  ExportLister export_lister;
-  TrafficTable traffic;
-  RelayedClientTable relayed_clients;
-  std::unique_ptr<PendingReconnects> pending_reconnects;
-  std::optional<Error> refusal;
   std::map<uint32_t, size_t> process_memory_usage;  // By pid, while it has a connection.
   std::string socket_path;
   // As ConnectionControl::check_lost_locks(). Returns the holders of read_holder_markers().
@@ -55,6 +48,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
                    const Result<ProcessIdentity>& client, Callback<> on_finished);
 
   void resume_handshake() { schedule_progress(); }
+  const PairServer& get_pair() const { return *pair_; }
   // Called after Volume::close(). An open disk stays attached, and fails every request (I6).
   void on_epoch_end();
   // Closes the connection in such a way that the client can reconnect to the next host process.
@@ -68,7 +62,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void forget_holder(const ProcessIdentity& holder) { holders_at_open_.erase(holder); }
   // As Server::has_unsuspended_client().
   bool has_unsuspended_client() const {
-    return state_ == State::closing_for_clean_stop && session_.needs_suspension();
+    return state_ == State::closing_for_clean_stop && session_->needs_suspension();
   }
   // As Server::abandon_shutdown().
   void abandon_shutdown();
@@ -82,13 +76,15 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
 
   void schedule_progress() override { progress_timer_->start_unless_pending(0s); }
   void start_close() override;
+  void bind_pair(const PairReference& pair) override;
   void close_if_client_exited() override;
   void close_if_client_killed() override;
   Status check_lost_locks(const std::string& disk_name) override;
-  void on_lock_request() override { server_.forget_former_holder(session_.get_client()); }
+  void on_lock_request() override { server_.forget_former_holder(session_->get_client()); }
   uint64_t get_marker_offset() const override;
   void log_client_error(const Error& error) override;
 
+  void create_session();
   size_t consume_input(ByteView data);
   void enter_transmission_if_negotiated();
   void report_reconnect();
@@ -105,6 +101,9 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   bool check_client_closed();
 
   ServerState& server_;
+  PairServer* pair_;              // That of `session_`. Pair 0 until an option names a disk.
+  PairReference pair_reference_;  // Null until then.
+  const Result<ProcessIdentity> client_;
   const uint32_t client_pid_;    // Zero if it is unknown.
   LockHolders holders_at_open_;  // The client may be orphaned later.
   Callback<> on_finished_;
@@ -118,8 +117,9 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   std::unique_ptr<Timer> progress_timer_;
   std::unique_ptr<Timer> timeout_timer_;
   ClientSocket socket_;
-  TrafficRecorder recorder_;
-  DiskSession session_;
+  // These two always exist. bind_pair() replaces them at the same address.
+  std::optional<TrafficRecorder> recorder_;
+  std::optional<DiskSession> session_;
   // Exactly one of the two phases exists.
   std::optional<Handshake> handshake_;
   std::optional<Transmission> transmission_;

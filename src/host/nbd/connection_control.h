@@ -1,8 +1,12 @@
 #pragma once
 
+#include <memory>
+
 #include "base/error.h"
 
 namespace fencevol::nbd {
+
+class PairServer;
 
 // What the two protocol phases ask of their connection. No call destroys the caller.
 class ConnectionControl {
@@ -11,6 +15,8 @@ class ConnectionControl {
   virtual void schedule_progress() = 0;
   // Stops reading. The connection closes once the started requests are answered.
   virtual void start_close() = 0;
+  // Replaces the connection's DiskSession, which has no open disk, by one of `pair`.
+  virtual void bind_pair(const std::shared_ptr<PairServer>& /*pair*/) {}
   // Ends the connection if only another process, such as a forked child, keeps its socket open.
   virtual void close_if_client_exited() {}
   // Discards the unread requests of a client that has received SIGKILL, and closes the connection.

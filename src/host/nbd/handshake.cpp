@@ -70,13 +70,12 @@ bool has_query(const MetaContextQuery& query, std::string_view text) {
 }  // namespace
 
 Handshake::Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-                     DiskSession& session, ExportLister& lister)
-    : loop_(loop), control_(control), socket_(socket), session_(session), lister_(lister) {
+                     DiskSession& session, PairRouter& router)
+    : loop_(loop), control_(control), socket_(socket), session_(session), router_(router) {
   socket_.send_bytes({get_wire_bytes(Greeting{.handshake_flags = handshake_flags})});
 }
 
-size_t Handshake::consume_input(ByteView data, DiskManager* disks,
-                                const std::optional<Error>& refusal) {
+size_t Handshake::consume_input(ByteView data) {
   size_t consumed = 0;
   if (state_ == State::client_flags) {
     consumed += consume_client_flags(data);
@@ -85,8 +84,8 @@ size_t Handshake::consume_input(ByteView data, DiskManager* disks,
     consumed += consume_skipped_data(data.subspan(consumed));
     consumed += consume_option(data.subspan(consumed));
   }
-  if (option_ && !is_running_option()) {
-    start_option(disks, refusal);
+  if (option_ && !is_running_option() && router_tasks_.is_empty()) {
+    start_option();
   }
   return consumed;
 }
@@ -146,7 +145,7 @@ size_t Handshake::consume_option(ByteView data) {
   return size;
 }
 
-void Handshake::start_option(DiskManager* disks, const std::optional<Error>& refusal) {
+void Handshake::start_option() {
   const uint32_t type = option_->type;
   if (type == option_set_meta_context) {
     allocation_export_.reset();  // Also if the option fails.
@@ -156,15 +155,13 @@ void Handshake::start_option(DiskManager* disks, const std::optional<Error>& ref
     return;
   }
   switch (type) {
-    case option_export_name:
     case option_list:
+      router_tasks_.spawn(list_exports());
+      return;
+    case option_export_name:
     case option_info:
     case option_go:
-      if (disks != nullptr) {
-        tasks_.spawn(run_disk_option(*disks));
-      } else if (refusal) {
-        end_with_error(*refusal);
-      }
+      start_disk_option();
       return;
     case option_abort:
       send_reply(reply_ack);
@@ -186,6 +183,45 @@ void Handshake::start_option(DiskManager* disks, const std::optional<Error>& ref
                  get_string_bytes(fmt::format("option {} is not supported", type)));
   }
   option_.reset();
+}
+
+void Handshake::start_disk_option() {
+  if (!option_->pair) {
+    router_tasks_.spawn(route_option());
+  }
+  if (!option_ || !option_->pair) {
+    return;
+  }
+  if (DiskManager* disks = option_->pair->get_disks()) {
+    control_.bind_pair(option_->pair);
+    tasks_.spawn(run_disk_option(*disks));
+  } else if (const std::optional<Error>& refusal = option_->pair->get_refusal()) {
+    end_with_error(*refusal);
+  }
+}
+
+Result<std::string> Handshake::get_disk_name() const {
+  if (option_->type == option_export_name) {
+    return std::string(option_->data.begin(), option_->data.end());
+  }
+  return parse_export_query(option_->data).map([](const ExportQuery& query) { return query.name; });
+}
+
+Task<> Handshake::route_option() {
+  const Result<std::string> name = get_disk_name();
+  Result<PairReference> pair = name.map([](const std::string&) { return PairReference(); });
+  if (name) {
+    pair = co_await router_.find_pair(*name);
+  }
+  if (pair) {
+    option_->pair = std::move(*pair);
+  } else if (option_->type == option_export_name || pair.error().code == ErrorCode::stale) {
+    end_with_error(pair.error());
+  } else {
+    send_error(name ? make_export_error(pair.error()) : name.error());
+    option_.reset();
+  }
+  control_.schedule_progress();
 }
 
 void Handshake::refuse_long_option() {
@@ -246,9 +282,7 @@ void Handshake::negotiate_meta_contexts() {
 }
 
 Task<> Handshake::run_disk_option(DiskManager& disks) {
-  if (option_->type == option_list) {
-    co_await list_exports(disks);
-  } else if (option_->type == option_export_name) {
+  if (option_->type == option_export_name) {
     co_await open_export_by_name(disks);
   } else {
     co_await describe_export(disks);
@@ -257,26 +291,31 @@ Task<> Handshake::run_disk_option(DiskManager& disks) {
   control_.schedule_progress();
 }
 
-Task<> Handshake::list_exports(DiskManager& disks) {
-  const auto exports = co_await await_callback<ExportLister::ExportList>(
-      [&](auto done) { lister_.list_exports(disks, std::move(done)); });
-  if (!*exports) {
-    send_error(exports->error());
-    co_return;
-  }
-  for (const DiskInfo& disk : **exports) {
-    if (disk.name <= option_->last_listed_name) {
-      continue;
+Task<> Handshake::list_exports() {
+  const Result<std::vector<DiskList>> lists = co_await router_.list_disks();
+  if (lists) {
+    for (const DiskList& disks : *lists) {
+      co_await send_export_names(disks);
     }
+    send_reply(reply_ack);
+  } else if (lists.error().code == ErrorCode::stale) {
+    end_with_error(lists.error());
+  } else {
+    send_error(lists.error());
+  }
+  option_.reset();
+  control_.schedule_progress();
+}
+
+Task<> Handshake::send_export_names(DiskList disks) {
+  for (const DiskInfo& disk : *disks) {
     while (!socket_.can_charge(sizeof(OptionReplyHeader) + sizeof(Big32) + disk.name.size()) ||
            socket_.get_queued_bytes() >= max_list_output_size) {
       co_await output_sent_.wait();
     }
-    option_->last_listed_name = disk.name;
     send_reply(reply_server, get_wire_bytes(Big32{static_cast<uint32_t>(disk.name.size())}),
                get_string_bytes(disk.name));
   }
-  send_reply(reply_ack);
 }
 
 Task<> Handshake::describe_export(DiskManager& disks) {

@@ -8,7 +8,7 @@
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"
 #include "host/nbd/disk_session.h"
-#include "host/nbd/export_lister.h"
+#include "host/nbd/pair_router.h"
 #include "host/nbd/request.h"
 
 namespace fencevol::nbd {
@@ -17,11 +17,11 @@ class Handshake {
  public:
   // Sends the greeting.
   Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket, DiskSession& session,
-            ExportLister& lister);
+            PairRouter& router);
 
-  // Handles the start of `data` and returns its length. `disks` is null while the host has no
-  // epoch; an option that needs it waits for a later call.
-  size_t consume_input(ByteView data, DiskManager* disks, const std::optional<Error>& refusal);
+  // Handles the start of `data` and returns its length. An option whose pair has lost its epoch
+  // waits for a later call.
+  size_t consume_input(ByteView data);
   bool is_accepting_input() const;
 
   bool is_waiting_for_client() const {
@@ -43,21 +43,25 @@ class Handshake {
   struct Option {
     uint32_t type = 0;
     uint32_t length = 0;
-    Bytes data;                    // Empty if the option is too long to be kept.
-    std::string last_listed_name;  // A list continues after it in the next epoch.
+    Bytes data;          // Empty if the option is too long to be kept.
+    PairReference pair;  // Of the disk that the option names, once it is known.
   };
 
   size_t consume_client_flags(ByteView data);
   size_t consume_skipped_data(ByteView data);
   size_t consume_option(ByteView data);
-  void start_option(DiskManager* disks, const std::optional<Error>& refusal);
+  void start_option();
+  void start_disk_option();
+  Result<std::string> get_disk_name() const;
+  Task<> route_option();
   void refuse_long_option();
 
   void enable_structured_replies();
   void enable_application_commands();
   void negotiate_meta_contexts();
   Task<> run_disk_option(DiskManager& disks);
-  Task<> list_exports(DiskManager& disks);
+  Task<> list_exports();
+  Task<> send_export_names(DiskList disks);
   Task<> describe_export(DiskManager& disks);
   Task<> open_export_by_name(DiskManager& disks);
   Task<Status> open_disk(DiskManager& disks, std::string name);
@@ -72,7 +76,7 @@ class Handshake {
   ConnectionControl& control_;
   ClientSocket& socket_;
   DiskSession& session_;
-  ExportLister& lister_;
+  PairRouter& router_;
   Condition output_sent_;
   State state_ = State::client_flags;
   std::optional<Option> option_;
@@ -82,6 +86,7 @@ class Handshake {
   bool has_application_commands_ = false;
   std::optional<std::string> allocation_export_;  // The export that base:allocation is set for.
   std::optional<NegotiatedFeatures> result_;
+  TaskScope router_tasks_;  // They span epochs, and may be cancelled at any time.
   TaskScope tasks_;
 };
 

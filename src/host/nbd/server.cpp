@@ -4,7 +4,6 @@
 
 #include "base/counters.h"
 #include "base/log.h"
-#include "host/nbd/relayed_client_file.h"
 
 namespace fencevol::nbd {
 namespace {
@@ -19,6 +18,7 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
                                                      RegionReader read_region) {
   std::unique_ptr<Server> server(new Server(context, limits));
   server->read_markers_ = read_markers;
+  server->read_region_ = read_region;
   auto listener = context.loop.listen_local(
       context.node.nbd_socket,
       [server = server.get()](auto stream) { server->accept_connection(std::move(stream)); });
@@ -28,21 +28,15 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
   server->listener_ = std::move(*listener);
 
   // Owning the socket shows that no other process of this host still uses the registry.
-  auto registry = ClientRegistry::open_registry(context);
-  if (!registry) {
-    return forward_error(registry);
-  }
-  server->state_.registry = std::move(*registry);
-  server->state_.registry->set_region_reader(read_region);
-  load_relayed_clients(context, read_region, server->state_.relayed_clients);
-  server->state_.committer =
-      std::make_unique<RegistryCommitter>(context.loop, *server->state_.registry);
-  server->state_.pending_reconnects = std::make_unique<PendingReconnects>(
-      context, *server->state_.registry, *server->state_.committer, server->state_.traffic,
-      [server = server.get()] { server->finish_shutdown_if_idle(); });
-  server->record_stale_clients(server->state_.registry->count_stale_records(),
-                               "left by an earlier host process");
-  return server;
+  return server->add_pair(context).map([&](PairServer*) { return std::move(server); });
+}
+
+Result<PairServer*> Server::add_pair(const NodeContext& context) {
+  const auto index = static_cast<PairIndex>(state_.router.list_pairs().size());
+  return PairServer::open_pair(context, index, *this, read_region_)
+      .map([this](std::unique_ptr<PairServer>&& pair) {
+        return &state_.router.add_pair(std::move(pair));
+      });
 }
 
 Server::Server(const NodeContext& context, const Limits& limits)
@@ -51,9 +45,6 @@ Server::Server(const NodeContext& context, const Limits& limits)
   state_.limits.promise_margin = context.node.settings.lease_timeout / 10;
   state_.socket_path = context.node.nbd_socket;
   state_.holder_exit_timer = context.loop.create_timer([this] { check_holder_exits(); });
-  relayed_save_timer_ =
-      context.loop.create_timer([this] { save_relayed_clients(context_, state_.relayed_clients); });
-  state_.relayed_clients.on_change = [this] { relayed_save_timer_->start_unless_pending(0s); };
   state_.check_lost_locks = [this](const ProcessIdentity& client, const std::string& disk_name) {
     return check_lost_locks(client, disk_name);
   };
@@ -62,60 +53,27 @@ Server::Server(const NodeContext& context, const Limits& limits)
   };
 }
 
-void Server::on_epoch_start(DiskManager& disks) {
-  epoch_tasks_.spawn(load_evidence(disks));
+void Server::on_pair_change(PairServer& /*pair*/) {
+  for (const auto& [id, connection] : connections_) {
+    connection->resume_handshake();
+  }
 }
 
-Task<> Server::load_evidence(DiskManager& disks) {
-  while (true) {
-    const Result<ClientEvidence> evidence = co_await await_callback<Result<ClientEvidence>>(
-        [&](auto done) { disks.load_client_evidence(std::move(done)); });
-    if (evidence || evidence.error().code != ErrorCode::unavailable) {
-      state_.registry->apply_evidence(evidence);
-      if (evidence) {
-        state_.committer->on_epoch_start(disks);
-      }
-      start_serving(disks);
-      co_return;
+void Server::on_pair_epoch_end(PairServer& pair) {
+  for (const auto& [id, connection] : connections_) {
+    if (&connection->get_pair() == &pair) {
+      connection->on_epoch_end();
     }
-    log_warning("NBD clients wait for this host's client summary: {}", evidence.error().message);
-    co_await sleep_for(context_.loop, metadata_retry_interval);
-  }
-}
-
-void Server::start_serving(DiskManager& disks) {
-  state_.disks = &disks;
-  state_.pending_reconnects->on_epoch_start(disks);
-  for (const auto& [id, connection] : connections_) {
-    connection->resume_handshake();
-  }
-}
-
-void Server::on_epoch_end() {
-  epoch_tasks_.cancel_all();
-  state_.disks = nullptr;
-  state_.export_lister.on_epoch_end();
-  state_.committer->on_epoch_end();
-  record_stale_clients(state_.registry->mark_open_clients_stale(), "caused by fencing");
-  state_.pending_reconnects->on_epoch_end();
-  for (const auto& [id, connection] : connections_) {
-    connection->on_epoch_end();
-  }
-}
-
-void Server::set_refusal(std::optional<Error> refusal) {
-  state_.refusal = std::move(refusal);
-  for (const auto& [id, connection] : connections_) {
-    connection->resume_handshake();
   }
 }
 
 void Server::shut_down(Callback<> done) {
   listener_.reset();
   on_shutdown_finished_ = std::move(done);
-  state_.pending_reconnects->shut_down();
   const LockHolders holders = list_lock_holders();
-  state_.pending_reconnects->forbid_resume_if_under_lock(holders);
+  for (const auto& pair : state_.router.list_pairs()) {
+    pair->shut_down(holders);
+  }
   for (const auto& [id, connection] : connections_) {
     connection->shut_down();
     connection->forbid_resume_if_under_lock(holders);
@@ -124,14 +82,16 @@ void Server::shut_down(Callback<> done) {
 }
 
 bool Server::has_unsuspended_client() const {
-  return state_.pending_reconnects->has_unsuspended_client() ||
+  return std::ranges::any_of(state_.router.list_pairs(), &PairServer::has_unsuspended_client) ||
          std::ranges::any_of(connections_, [](const auto& entry) {
            return entry.second->has_unsuspended_client();
          });
 }
 
 void Server::abandon_shutdown() {
-  state_.pending_reconnects->abandon_shutdown();
+  for (const auto& pair : state_.router.list_pairs()) {
+    pair->abandon_shutdown();
+  }
   for (const auto& [id, connection] : connections_) {
     connection->abandon_shutdown();
   }
@@ -139,16 +99,9 @@ void Server::abandon_shutdown() {
 }
 
 void Server::save_files() {
-  if (relayed_save_timer_->is_pending()) {
-    relayed_save_timer_->cancel();
-    save_relayed_clients(context_, state_.relayed_clients);
+  for (const auto& pair : state_.router.list_pairs()) {
+    pair->save_files();
   }
-  state_.registry->save_file();
-}
-
-size_t Server::count_stale_clients() {
-  state_.registry->remove_exited_clients();
-  return state_.registry->count_stale_records();
 }
 
 void Server::accept_connection(std::unique_ptr<Stream> stream) {
@@ -214,7 +167,7 @@ void Server::check_holder_exits() {
     }
   }
   if (std::ranges::any_of(holders, [this](const ProcessIdentity& holder) {
-        return state_.registry->is_client_exiting(holder);
+        return state_.router.get_pair(PairIndex{}).get_registry().is_client_exiting(holder);
       })) {
     increment_counter<"nbd.release_waited_for_exiting_holder">();
     state_.holder_exit_timer->start(holder_exit_poll_interval);
@@ -243,16 +196,10 @@ Result<LockHolders> Server::check_lost_locks(const ProcessIdentity& client,
 }
 
 void Server::finish_shutdown_if_idle() {
-  if (connections_.empty() && state_.pending_reconnects->is_idle() && on_shutdown_finished_) {
+  if (connections_.empty() && on_shutdown_finished_ &&
+      std::ranges::all_of(state_.router.list_pairs(), &PairServer::is_idle)) {
     save_files();
     context_.loop.post(std::exchange(on_shutdown_finished_, nullptr));
-  }
-}
-
-void Server::record_stale_clients(size_t count, std::string_view cause) {
-  if (count > 0) {
-    context_.events.record_event("stale_clients", context_.node.name,
-                                 fmt::format("{} stale (process, disk) pairs {}", count, cause));
   }
 }
 

@@ -43,6 +43,7 @@ class ServerFixture : public testing::Test {
   MemoryDisk& get_disk() { return volume.at("disk"); }
   MemoryDiskManager& get_manager() { return *host->disks; }
   Server& get_server() { return *host->server; }
+  PairServer& get_pair() { return get_server().get_router().get_pair(PairIndex{}); }
 
   void start_host_process() {
     host_process = &simulator.start_process("host-0");
@@ -55,12 +56,12 @@ class ServerFixture : public testing::Test {
     if (holds_operations) {
       get_manager().hold_operations();
     }
-    get_server().on_epoch_start(get_manager());
+    get_pair().on_epoch_start(get_manager());
   }
 
   void end_epoch() {
     get_manager().drop_operations();
-    get_server().on_epoch_end();
+    get_pair().on_epoch_end();
     EXPECT_EQ(get_manager().get_handle_count(), 0);
     host->disks.reset();
   }

@@ -85,9 +85,9 @@ TEST_F(StaleClientTest, StaysStaleAcrossRestartsUntilTheProcessExits) {
   stop_host_cleanly();
   start_host();
   EXPECT_TRUE(is_refused());
-  EXPECT_EQ(get_server().count_stale_clients(), 1);
+  EXPECT_EQ(get_pair().count_stale_clients(), 1);
   client_process->kill_process();
-  EXPECT_EQ(get_server().count_stale_clients(), 0);
+  EXPECT_EQ(get_pair().count_stale_clients(), 0);
 }
 
 TEST_F(StaleClientTest, IsRefusedForANewDiskOfTheSameName) {
@@ -284,9 +284,9 @@ TEST_F(StaleClientTest, FlushedClientSurvivesAStopThatCannotCommit) {
 TEST_F(StaleClientTest, ReleaseClosesOnlyTheNamedDiskAndAProbeWaitsForIt) {
   open_client();
   restart_host_with_idle_client();
-  EXPECT_TRUE(get_server().release_disk("other").empty());
+  EXPECT_TRUE(get_pair().get_pending_reconnects().release_disk("other").empty());
   EXPECT_EQ(get_manager().probe_handles(), 0);
-  EXPECT_EQ(get_server().release_disk("disk").size(), 1);
+  EXPECT_EQ(get_pair().get_pending_reconnects().release_disk("disk").size(), 1);
   EXPECT_EQ(get_manager().probe_handles(), 1);
   wait_for_handle_count(0);
   get_disk().record_foreign_open();
@@ -296,7 +296,7 @@ TEST_F(StaleClientTest, ReleaseClosesOnlyTheNamedDiskAndAProbeWaitsForIt) {
 TEST_F(StaleClientTest, ReleaseOutlastsACleanRestart) {
   open_client();
   restart_host_with_idle_client();
-  get_server().release_disk("disk");
+  get_pair().get_pending_reconnects().release_disk("disk");
   wait_for_handle_count(0);
   stop_host_cleanly();
   start_host();
@@ -309,7 +309,7 @@ TEST_F(StaleClientTest, ReleaseOutlastsACleanRestart) {
 TEST_F(StaleClientTest, RecordFollowsTheNewNameOfAReleasedDisk) {
   open_client();
   restart_host_with_idle_client();
-  get_server().release_disk("disk");
+  get_pair().get_pending_reconnects().release_disk("disk");
   wait_for_handle_count(0);
   auto node = volume.extract("disk");
   node.key() = node.mapped().info.name = "renamed";
@@ -331,7 +331,7 @@ TEST_F(StaleClientTest, ReleaseMayInterruptAnyStepOfAReconnect) {
     client.exchange_greeting();
     client.send_option(option_go, make_export_query("disk"));
     simulator.run_for(delay);
-    get_server().release_disk("disk");
+    get_pair().get_pending_reconnects().release_disk("disk");
     ASSERT_EQ(client.receive_option_replies().back().type, reply_ack);
     wait_for_handle_count(1);
     client.close_stream();

@@ -1,0 +1,196 @@
+#include "host/nbd/pair_server.h"
+
+#include "base/log.h"
+#include "host/nbd/limits.h"
+#include "host/nbd/relayed_client_file.h"
+
+namespace fencevol::nbd {
+namespace {
+
+constexpr size_t max_running_lookup_count = 256;
+
+}  // namespace
+
+Result<std::unique_ptr<PairServer>> PairServer::open_pair(const NodeContext& context,
+                                                          PairIndex index, PairObserver& observer,
+                                                          RegionReader read_region) {
+  auto registry = ClientRegistry::open_registry(context);
+  if (!registry) {
+    return forward_error(registry);
+  }
+  (*registry)->set_region_reader(read_region);
+  std::unique_ptr<PairServer> pair(new PairServer(context, index, observer, std::move(*registry)));
+  load_relayed_clients(context, read_region, pair->relayed_clients_);
+  pair->record_stale_clients(pair->registry_->count_stale_records(),
+                             "left by an earlier host process");
+  return pair;
+}
+
+PairServer::PairServer(const NodeContext& context, PairIndex index, PairObserver& observer,
+                       std::unique_ptr<ClientRegistry> registry)
+    : context_(context),
+      index_(index),
+      observer_(observer),
+      registry_(std::move(registry)),
+      committer_(context.loop, *registry_),
+      relayed_save_timer_(
+          context.loop.create_timer([this] { save_relayed_clients(context_, relayed_clients_); })),
+      pending_reconnects_(std::make_unique<PendingReconnects>(
+          context, *registry_, committer_, traffic_, [this] { observer_.on_pair_idle(); })),
+      changes_(context.loop) {
+  relayed_clients_.on_change = [this] { relayed_save_timer_->start_unless_pending(0s); };
+}
+
+PairReference PairServer::acquire_reference() {
+  PairReference reference(reference_owner_, this);
+  if (on_use_) {
+    on_use_();
+  }
+  return reference;
+}
+
+bool PairServer::is_in_use() const {
+  return reference_owner_.use_count() > 1 || !traffic_.disks.empty() || !is_idle();
+}
+
+void PairServer::on_epoch_start(DiskManager& disks) {
+  epoch_tasks_.spawn(load_evidence(disks));
+}
+
+Task<> PairServer::load_evidence(DiskManager& disks) {
+  while (true) {
+    const Result<ClientEvidence> evidence = co_await await_callback<Result<ClientEvidence>>(
+        [&](auto done) { disks.load_client_evidence(std::move(done)); });
+    if (evidence || evidence.error().code != ErrorCode::unavailable) {
+      registry_->apply_evidence(evidence);
+      if (evidence) {
+        committer_.on_epoch_start(disks);
+      }
+      start_serving(disks);
+      co_return;
+    }
+    log_warning("NBD clients wait for this host's client summary: {}", evidence.error().message);
+    co_await sleep_for(context_.loop, metadata_retry_interval);
+  }
+}
+
+void PairServer::start_serving(DiskManager& disks) {
+  disks_ = &disks;
+  pending_reconnects_->on_epoch_start(disks);
+  changes_.notify_waiters();
+  observer_.on_pair_change(*this);
+}
+
+void PairServer::on_epoch_end() {
+  epoch_tasks_.cancel_all();
+  disks_ = nullptr;
+  ++ended_epoch_count_;
+  running_lookup_count_ = 0;
+  is_scanning_ = false;
+  changes_.notify_waiters();
+  committer_.on_epoch_end();
+  record_stale_clients(registry_->mark_open_clients_stale(), "caused by fencing");
+  pending_reconnects_->on_epoch_end();
+  observer_.on_pair_epoch_end(*this);
+}
+
+void PairServer::set_refusal(std::optional<Error> refusal) {
+  refusal_ = std::move(refusal);
+  changes_.notify_waiters();
+  observer_.on_pair_change(*this);
+}
+
+Task<Status> PairServer::wait_for_epoch() {
+  while (!is_serving() && !refusal_) {
+    co_await changes_.wait_for_change();
+  }
+  co_return is_serving() ? Status() : tl::unexpected(*refusal_);
+}
+
+template <class Value>
+Task<> PairServer::wait_for_query(const Query<Value>& query) {
+  while (!query.result && query.epoch_count == ended_epoch_count_) {
+    co_await changes_.wait_for_change();
+  }
+}
+
+Task<Result<DiskInfo>> PairServer::find_disk(std::string name) {
+  const auto lookup = std::make_shared<Query<DiskInfo>>();
+  while (!lookup->result) {
+    if (const Status status = co_await wait_for_epoch(); !status) {
+      co_return forward_error(status);
+    }
+    if (running_lookup_count_ == max_running_lookup_count) {
+      co_await changes_.wait_for_change();
+      continue;
+    }
+    ++running_lookup_count_;
+    lookup->epoch_count = ended_epoch_count_;
+    disks_->find_disk(name, [this, lookup](Result<DiskInfo> disk) {
+      --running_lookup_count_;
+      lookup->result = std::move(disk);
+      changes_.notify_waiters();
+    });
+    co_await wait_for_query(*lookup);
+  }
+  co_return std::move(*lookup->result);
+}
+
+Task<Result<DiskList>> PairServer::list_disks() {
+  while (true) {
+    const std::shared_ptr<Query<DiskList>> scan = next_scan_;
+    while (!scan->epoch_count) {
+      if (is_serving() && !is_scanning_) {
+        start_scan();
+      } else if (!is_serving() && refusal_) {
+        co_return tl::unexpected(*refusal_);
+      } else {
+        co_await changes_.wait_for_change();
+      }
+    }
+    co_await wait_for_query(*scan);
+    if (scan->result) {
+      co_return *scan->result;
+    }
+  }
+}
+
+void PairServer::start_scan() {
+  const auto scan = std::exchange(next_scan_, std::make_shared<Query<DiskList>>());
+  scan->epoch_count = ended_epoch_count_;
+  is_scanning_ = true;
+  disks_->list_disks([this, scan](Result<std::vector<DiskInfo>> disks) {
+    is_scanning_ = false;
+    scan->result = disks.map([](std::vector<DiskInfo>& list) {
+      return std::make_shared<const std::vector<DiskInfo>>(std::move(list));
+    });
+    changes_.notify_waiters();
+  });
+}
+
+void PairServer::shut_down(const std::set<ProcessIdentity>& lock_holders) {
+  pending_reconnects_->shut_down();
+  pending_reconnects_->forbid_resume_if_under_lock(lock_holders);
+}
+
+void PairServer::save_files() {
+  if (relayed_save_timer_->is_pending()) {
+    relayed_save_timer_->cancel();
+    save_relayed_clients(context_, relayed_clients_);
+  }
+  registry_->save_file();
+}
+
+size_t PairServer::count_stale_clients() {
+  registry_->remove_exited_clients();
+  return registry_->count_stale_records();
+}
+
+void PairServer::record_stale_clients(size_t count, std::string_view cause) {
+  if (count > 0) {
+    context_.events.record_event("stale_clients", context_.node.name,
+                                 fmt::format("{} stale (process, disk) pairs {}", count, cause));
+  }
+}
+
+}  // namespace fencevol::nbd
