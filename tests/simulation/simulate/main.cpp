@@ -107,7 +107,7 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--duration", fault_seconds, "Simulated seconds of faults");
   app.add_option("--max-failures", arguments.max_failure_count, "Stop a range after this many");
   app.add_option("--seed-timeout", arguments.pool.seed_timeout_seconds,
-                 "Real seconds after which a seed of a range fails");
+                 "CPU seconds after which a seed of a range fails");
   app.add_option("--log", arguments.log_level, "Log level for a single seed")
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}));
   app.add_flag("--check-determinism", arguments.checks_determinism,

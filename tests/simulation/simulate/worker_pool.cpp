@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,6 +21,12 @@ namespace fencevol {
 namespace {
 
 constexpr size_t max_message_size = 128 * kibibyte;
+
+// SIGPROF ends this process after `seconds` of CPU time, whatever the load. 0 cancels the timer.
+void set_cpu_timeout(unsigned seconds) {
+  const itimerval timer{.it_value = {.tv_sec = seconds}};
+  FENCEVOL_CHECK(setitimer(ITIMER_PROF, &timer, nullptr) == 0);
+}
 
 // A child process that receives seeds and sends outcomes.
 class Worker {
@@ -76,9 +83,9 @@ class Worker {
                                        unsigned seed_timeout_seconds) {
     uint64_t seed = 0;
     while (recv(socket, &seed, sizeof(seed), 0) == sizeof(seed)) {
-      alarm(seed_timeout_seconds);
+      set_cpu_timeout(seed_timeout_seconds);
       const Bytes message = encode(run_seed(seed));
-      alarm(0);
+      set_cpu_timeout(0);
       FENCEVOL_CHECK(send(socket, message.data(), message.size(), 0) > 0);
     }
     _exit(0);
