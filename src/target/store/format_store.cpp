@@ -142,7 +142,8 @@ Task<Status> format_store(NodeContext context, StoreParameters parameters, Forma
     }
   }
   const StoreNonce nonce{std::max<uint64_t>(context.loop.get_random(), 1)};
-  co_return co_await write_empty_store(**file, {std::move(parameters), nonce, *layout});
+  const StoreIdentity identity{.store_id = derive_store_id(nonce)};
+  co_return co_await write_empty_store(**file, {std::move(parameters), nonce, *layout, identity});
 }
 
 }  // namespace fencevol

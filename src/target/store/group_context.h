@@ -33,7 +33,7 @@ struct SharedStoreState {
         pool(superblock.layout),
         quotas(superblock.layout, superblock.parameters.shard_groups.size()) {}
 
-  const Superblock superblock;
+  const Superblock superblock;  // As it was when the store was opened.
   SegmentPool pool;
   QuotaTable quotas;
   std::atomic<bool> is_overwritten = false;  // Truncated, or written by another program.

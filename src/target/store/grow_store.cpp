@@ -57,7 +57,7 @@ Task<Status> replace_superblock(StoreFile& file, Superblock superblock) {
 // The sync makes the file's size durable, also if an interrupted process has extended it.
 Task<Status> apply_layout(StoreFile& file, std::string path, Superblock superblock,
                           StoreLayout layout) {
-  const Superblock grown{superblock.parameters, superblock.nonce, layout};
+  const Superblock grown{superblock.parameters, superblock.nonce, layout, superblock.identity};
   Status status = co_await file.try_sync();
   if (status) {
     status = co_await check_added_segments(file, path, superblock.layout, grown);

@@ -26,6 +26,7 @@ class GroupedStore final : public Store {
                StoreRecoveryOptions options)
       : context_(context),
         file_(std::move(file)),
+        superblock_(superblock),
         shared_(superblock),
         loops_(std::move(group_loops)),
         options_(std::move(options)),
@@ -39,6 +40,12 @@ class GroupedStore final : public Store {
                               {make_group_query(group), options_.accepts_data_loss},
                               std::move(done));
     });
+    // Until here, the release that wrote the store can still open it. No segment may be used while
+    // a copy of the superblock lacks it.
+    if (status) {
+      superblock_.identity.store_id = derive_store_id(superblock_.nonce);
+      status = co_await repair_superblock(*file_, superblock_);
+    }
     if (!status) {
       static_cast<void>(co_await run_on_groups([this](uint32_t group, Callback<Status> done) {
         groups_[group].reset();
@@ -74,6 +81,8 @@ class GroupedStore final : public Store {
     return statistics;
   }
 
+  StoreIdentity get_identity() const override { return superblock_.identity; }
+
   Status check_presence() override {
     Status status = integrity_.and_then([this] { return file_->get_file().check_identity(); });
     // Later writes can restore the size of a truncated file, but not its data.
@@ -92,7 +101,24 @@ class GroupedStore final : public Store {
   std::string get_mount_point() const override { return file_->get_file().get_mount_point(); }
 
   Task<Status> scrub_superblocks() override {
-    if (co_await are_superblocks_intact(*file_, shared_.superblock)) {
+    return run_exclusively(rewrite_damaged_superblocks());
+  }
+
+ private:
+  // Concurrent writers of the superblocks could tear both copies, or undo each other's change.
+  Task<Status> run_exclusively(Task<Status> superblock_update) {
+    while (is_updating_superblocks_) {
+      co_await superblocks_updated_.wait();
+    }
+    is_updating_superblocks_ = true;
+    const Status status = co_await std::move(superblock_update);
+    is_updating_superblocks_ = false;
+    superblocks_updated_.notify_all();
+    co_return status;
+  }
+
+  Task<Status> rewrite_damaged_superblocks() {
+    if (co_await are_superblocks_intact(*file_, superblock_)) {
       co_return {};
     }
     const Result<Superblock> stored =
@@ -104,8 +130,8 @@ class GroupedStore final : public Store {
       co_return status;
     }
     log_warning("rewriting a damaged superblock of {}", file_->get_path());
-    const Status status = co_await repair_superblock(*file_, shared_.superblock);
-    const bool is_intact = co_await are_superblocks_intact(*file_, shared_.superblock);
+    const Status status = co_await repair_superblock(*file_, superblock_);
+    const bool is_intact = co_await are_superblocks_intact(*file_, superblock_);
     if (status && !is_intact) {
       co_return make_error(ErrorCode::io_error, "a superblock of {} is damaged after its rewrite",
                            file_->get_path());
@@ -113,7 +139,6 @@ class GroupedStore final : public Store {
     co_return status;
   }
 
- private:
   Task<bool> are_superblocks_foreign() {
     const StoreParameters& owner = shared_.superblock.parameters;
     const uint64_t unreadable_count = file_->get_unreadable_block_count();
@@ -196,6 +221,9 @@ class GroupedStore final : public Store {
   std::unique_ptr<StoreFile> file_;
   bool is_readable_ = true;
   Status integrity_;
+  Superblock superblock_;
+  bool is_updating_superblocks_ = false;
+  Condition superblocks_updated_;
   SharedStoreState shared_;
   const std::vector<EventLoop*> loops_;
   const StoreRecoveryOptions options_;
@@ -232,7 +260,7 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   if (const Status status = co_await (*file)->try_sync(); !status) {
     co_return forward_error(status);
   }
-  const Result<Superblock> superblock =
+  Result<Superblock> superblock =
       co_await identify_store(**file, {context.cluster.cluster_id, target});
   if (!superblock) {
     co_return forward_error(superblock);
@@ -245,10 +273,6 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   // Only a format can refuse: an existing store may hold the only copy.
   if (const Status status = (*file)->get_file().check_alignment(); !status) {
     log_warning("{}", status.error().message);
-  }
-  // No segment may be used while a copy of the superblock lacks it.
-  if (const Status status = co_await repair_superblock(**file, *superblock); !status) {
-    co_return forward_error(status);
   }
   auto log_segments = co_await find_log_segments(**file, *superblock);
   auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(*file),

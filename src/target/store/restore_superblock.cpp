@@ -49,7 +49,8 @@ Task<Status> restore_superblock(NodeContext context, StoreParameters parameters)
     }
     if (const std::optional<StoreNonce> nonce = co_await verify_layout(file, layout)) {
       increment_counter<"store.superblock_restored">();
-      co_return co_await repair_superblock(file, {std::move(parameters), *nonce, layout});
+      co_return co_await repair_superblock(
+          file, {std::move(parameters), *nonce, layout, {derive_store_id(*nonce)}});
     }
   }
   co_return make_error(ErrorCode::corruption,

@@ -22,6 +22,12 @@ struct StoreParameters {
   std::vector<uint32_t> shard_groups;  // The group of each shard, indexed by ShardId.
 };
 
+// The random values that tie a store to its format and to its volume.
+struct StoreIdentity {
+  StoreId store_id{};
+  uint64_t checksum_key = 0;  // Zero until the store has adopted the key of its volume.
+};
+
 enum class FormatMode : uint8_t {
   // Fails with ErrorCode::already_exists unless the path is absent or blank.
   preserve_data,
@@ -62,6 +68,7 @@ class Store {
 
   // The following functions are for the loop that opened the store.
 
+  virtual StoreIdentity get_identity() const = 0;
   // Fails like File::check_identity(), and with ErrorCode::corruption if another program has
   // overwritten the superblocks. That code is permanent.
   virtual Status check_presence() = 0;

@@ -1,5 +1,7 @@
 #include "target/store/superblock.h"
 
+#include <openssl/sha.h>
+
 #include "base/counters.h"
 #include "target/store/checksummed_value.h"
 
@@ -13,7 +15,27 @@ bool is_consistent(const Superblock& superblock) {
          layout.get_capacity_block_count() > 0;
 }
 
+std::optional<Superblock> decode_superblock(ByteView bytes, uint32_t version) {
+  if (version > 3) {
+    return decode<Superblock>(bytes);
+  }
+  struct SuperblockVersion3 {
+    StoreParameters parameters;
+    StoreNonce nonce{};
+    StoreLayout layout;
+  };
+  const auto old = decode<SuperblockVersion3>(bytes);
+  return old ? std::optional(Superblock{old->parameters, old->nonce, old->layout}) : std::nullopt;
+}
+
 }  // namespace
+
+StoreId derive_store_id(StoreNonce nonce) {
+  const Bytes input = encode(nonce);
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(input.data(), input.size(), digest.data());
+  return std::max(*decode<StoreId>(ByteView(digest).first(sizeof(StoreId))), StoreId{1});
+}
 
 AlignedBuffer encode_superblock(const Superblock& superblock) {
   return encode_checksummed(std::pair(StoreFormatTag{}, superblock));
@@ -35,7 +57,7 @@ Task<Result<Superblock>> read_superblock(StoreFile& file) {
                            "store {} has format version {}; this program supports 1 to {}", path,
                            tag.version, StoreFormatTag{}.version);
     }
-    const auto superblock = decode<Superblock>(decoder.get_remaining());
+    const auto superblock = decode_superblock(decoder.get_remaining(), tag.version);
     if (!superblock || !is_consistent(*superblock)) {
       continue;
     }

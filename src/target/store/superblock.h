@@ -1,4 +1,4 @@
-// The first two blocks of a store: identical copies of what only format and growth change.
+// The first two blocks of a store: identical copies of its owner, layout and identity.
 #pragma once
 
 #include "target/store/store.h"
@@ -15,14 +15,18 @@ inline constexpr StoreNonce incomplete_format_nonce{};
 // Precedes the superblock. Every structure of an earlier version is valid in this one.
 struct StoreFormatTag {
   uint64_t magic = 0x45524f5453564546;  // "FEVSTORE"
-  uint32_t version = 3;
+  uint32_t version = 4;
 };
 
 struct Superblock {
   StoreParameters parameters;
   StoreNonce nonce{};
   StoreLayout layout;
+  StoreIdentity identity;  // From format version 4 on.
 };
+
+// A one-way function, so a restored superblock has the same id, and the id does not reveal `nonce`.
+StoreId derive_store_id(StoreNonce nonce);
 
 AlignedBuffer encode_superblock(const Superblock& superblock);
 

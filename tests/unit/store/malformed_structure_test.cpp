@@ -128,8 +128,11 @@ TEST_F(MalformedStructureTest, VersionOneIsUpgradedAndALaterVersionIsRefused) {
   for (const uint32_t version : {StoreFormatTag{}.version + 1, 1U}) {
     restore_disk();
     fields.first.version = version;
+    const Superblock& superblock = fields.second;
+    const std::pair old_fields(std::pair(fields.first, superblock.parameters),
+                               std::pair(superblock.nonce, superblock.layout));
     for (Location copy = 0; copy < superblock_copy_count; ++copy) {
-      write_blocks(copy, encode_checksummed(fields).get_bytes());
+      write_blocks(copy, encode_checksummed(old_fields).get_bytes());
     }
     EXPECT_EQ(open().has_value(), version == 1);
     EXPECT_EQ(read_block(0) == current && read_block(1) == current, version == 1);

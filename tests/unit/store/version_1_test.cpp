@@ -55,8 +55,8 @@ TEST_F(StoreVersion1, OpensWithItsStatesAndItsUncommittedTail) {
   ASSERT_NO_FATAL_FAILURE(load_fixture("ordinary.store"));
   for (int restart = 0; restart < 3; ++restart) {
     ASSERT_TRUE(open());
-    EXPECT_EQ(read_format_version(0), 3U);
-    EXPECT_EQ(read_format_version(1), 3U);
+    EXPECT_EQ(read_format_version(0), 4U);
+    EXPECT_EQ(read_format_version(1), 4U);
     expect_blocks(1, 90);
     EXPECT_TRUE(get_shard(1).get_committed_state().is_fenced(HostId{2}, HostEpoch{7}));
     EXPECT_EQ(get_shard(1).get_committed_state().position.lsn, 22U);
