@@ -15,7 +15,9 @@ constexpr uint32_t max_option_reply_length = 64 * kibibyte;
 
 class ClientHandshake {
  public:
-  ClientHandshake(Socket& socket, TimePoint deadline) : socket_(socket), deadline_(deadline) {}
+  // `action` completes the message "the host did not ... within the timeout".
+  ClientHandshake(Socket& socket, TimePoint deadline, std::string action = "open the disk")
+      : socket_(socket), deadline_(deadline), action_(std::move(action)) {}
 
   void exchange_greeting() {
     const auto greeting = parse_structure<nbd::Greeting>(receive_bytes(sizeof(nbd::Greeting)));
@@ -59,14 +61,18 @@ class ClientHandshake {
     return info.size;
   }
 
+  Bytes run_command(uint32_t option, ByteView data) {
+    return run_option(option, data, option, /*is_multipart=*/true);
+  }
+
  private:
   template <class Type>
   static Type parse_structure(ByteView bytes) {
     return consume_structure<Type>(bytes);
   }
 
-  // Returns the data of the first reply of `reply_type`.
-  Bytes run_option(uint32_t option, ByteView data, uint32_t reply_type) {
+  // Returns the data of the first reply of `reply_type`, or of all if `is_multipart`.
+  Bytes run_option(uint32_t option, ByteView data, uint32_t reply_type, bool is_multipart = false) {
     const nbd::OptionHeader request{.option = option, .length = static_cast<uint32_t>(data.size())};
     send_bytes({get_wire_bytes(request), data});
     for (Bytes result;;) {
@@ -81,8 +87,8 @@ class ClientHandshake {
       if (header.type == nbd::reply_ack) {
         return result;
       }
-      if (header.type == reply_type && result.empty()) {
-        result = std::move(reply);
+      if (header.type == reply_type && (is_multipart || result.empty())) {
+        result.insert(result.end(), reply.begin(), reply.end());
       }
     }
   }
@@ -110,7 +116,8 @@ class ClientHandshake {
     Bytes bytes(size);
     for (MutableByteView missing = bytes; !missing.empty();) {
       if (!socket_.wait_for_events(POLLIN, deadline_)) {
-        throw Failure(FENCEVOL_ERROR_TIMEOUT, "the host did not open the disk within the timeout");
+        throw Failure(FENCEVOL_ERROR_TIMEOUT,
+                      "the host did not " + action_ + " within the timeout");
       }
       missing = missing.subspan(socket_.receive_available(missing));
     }
@@ -119,6 +126,7 @@ class ClientHandshake {
 
   Socket& socket_;
   TimePoint deadline_;
+  std::string action_;
 };
 
 }  // namespace
@@ -132,6 +140,12 @@ HandshakeResult run_handshake(Socket& socket, const std::string& disk_name, Time
   handshake.exchange_greeting();
   const std::optional<uint64_t> marker_offset = handshake.enable_application_commands();
   return {handshake.open_disk(disk_name), marker_offset};
+}
+
+Bytes run_command_option(Socket& socket, uint32_t option, ByteView data, TimePoint deadline) {
+  ClientHandshake handshake(socket, deadline, "finish the command");
+  handshake.exchange_greeting();
+  return handshake.run_command(option, data);
 }
 
 }  // namespace fencevol::client

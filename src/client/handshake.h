@@ -12,5 +12,7 @@ struct HandshakeResult {
 };
 
 HandshakeResult run_handshake(Socket& socket, const std::string& disk_name, TimePoint deadline);
+// Sends only `option`, and returns the concatenated data of the replies whose type equals it.
+Bytes run_command_option(Socket& socket, uint32_t option, ByteView data, TimePoint deadline);
 
 }  // namespace fencevol::client
