@@ -6,6 +6,7 @@
 //   vector, map           uint32 element count, then the elements
 //   array, pair, struct   the elements or fields in order (a struct must be an aggregate)
 //   optional, expected    uint8 1 and the value, or uint8 0 (and the error)
+//   Since<N, T>           nothing before version N, and from then on like optional
 //   variant               uint8 index, then the alternative
 //
 // Field order and variant order are therefore part of each format. Decoding checks every count
@@ -14,6 +15,7 @@
 
 #include <boost/pfr/core.hpp>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <chrono>
@@ -26,6 +28,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/wire_version.h"
 
 namespace fencevol {
 namespace codec_detail {
@@ -49,6 +52,11 @@ template <class Type>
 concept Sequence = is_instance<Type, std::vector> || std::is_same_v<Type, std::string> ||
     std::is_same_v<Type, ByteView>;
 
+template <class Type>
+concept VersionedField = requires {
+  Type::first_version;
+};
+
 struct SizeSink {
   void write(const void* /*data*/, size_t length) { size += length; }
   size_t size = 0;
@@ -62,6 +70,13 @@ struct MemorySink {
     }
   }
   uint8_t* next;
+};
+
+// Only this sink accepts Since fields, so that none changes a stored format unnoticed.
+template <class Sink>
+struct VersionedSink : Sink {
+  WireVersion version = 0;
+  WireVersion required_version = 0;  // Of the newest nonempty field.
 };
 
 template <class Sink, class Type>
@@ -85,6 +100,13 @@ void write_value(Sink& sink, const Type& value) {
   } else if constexpr (is_instance<Type, std::pair>) {
     write_field(value.first);
     write_field(value.second);
+  } else if constexpr (VersionedField<Type>) {
+    if (value) {
+      sink.required_version = std::max(sink.required_version, Type::first_version);
+    }
+    if (sink.version >= Type::first_version) {
+      write_value<Sink, std::optional<typename Type::value_type>>(sink, value);
+    }
   } else if constexpr (is_instance<Type, std::optional>) {
     write_field(value.has_value());
     if (value) {
@@ -110,7 +132,8 @@ void write_value(Sink& sink, const Type& value) {
 // Decodes consecutive values. After a failure every further read fails.
 class Decoder {
  public:
-  explicit Decoder(ByteView input) : input_(input) {}
+  explicit Decoder(ByteView input, WireVersion version = min_wire_version)
+      : input_(input), version_(version) {}
 
   template <class Type>
   [[nodiscard]] bool read(Type& value) {
@@ -194,6 +217,11 @@ class Decoder {
     } else if constexpr (is_instance<Type, std::pair>) {
       read_value(value.first);
       read_value(value.second);
+    } else if constexpr (VersionedField<Type>) {
+      value.reset();
+      if (version_ >= Type::first_version) {
+        read_value<std::optional<typename Type::value_type>>(value);
+      }
     } else if constexpr (is_instance<Type, std::optional>) {
       value.reset();
       if (read_new<bool>()) {
@@ -215,6 +243,7 @@ class Decoder {
   }
 
   ByteView input_;
+  WireVersion version_;
   bool failed_ = false;
 };
 
@@ -240,11 +269,35 @@ Bytes encode(const Type& value) {
   return bytes;
 }
 
+// The lowest version that has every nonempty Since field of a message, and its size in that
+// version.
+struct MessageLayout {
+  WireVersion version = 0;
+  size_t size = 0;
+};
+
+template <class Type>
+MessageLayout get_message_layout(const Type& message) {
+  codec_detail::VersionedSink<codec_detail::SizeSink> sink{{}, 0, min_wire_version};
+  while (sink.version != sink.required_version) {
+    sink = {{}, sink.required_version, sink.required_version};
+    codec_detail::write_value(sink, message);
+  }
+  return {sink.version, sink.size};
+}
+
+// Writes layout.size bytes at `output`.
+template <class Type>
+void encode_message(uint8_t* output, const Type& message, MessageLayout layout) {
+  codec_detail::VersionedSink<codec_detail::MemorySink> sink{{output}, layout.version};
+  codec_detail::write_value(sink, message);
+}
+
 // Decodes a value that fills `input` exactly.
 template <class Type>
-[[nodiscard]] std::optional<Type> decode(ByteView input) {
+[[nodiscard]] std::optional<Type> decode(ByteView input, WireVersion version = min_wire_version) {
   std::optional<Type> value = Type{};
-  Decoder decoder(input);
+  Decoder decoder(input, version);
   if (!decoder.read(*value) || !decoder.get_remaining().empty()) {
     value.reset();
   }

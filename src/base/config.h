@@ -12,6 +12,8 @@
 namespace fencevol {
 
 inline constexpr size_t max_monitor_count = 9;
+inline constexpr size_t targets_per_pair = 2;
+inline constexpr uint32_t max_pair_count = 128;
 
 struct HostSettings {
   uint64_t cache_size = 4 * gibibyte;
@@ -65,6 +67,13 @@ struct NodeConfig {
   // By node name: the address through which this node reaches that node, instead of its `address`.
   std::map<std::string, std::string> peer_addresses;
   std::string metrics_address;  // If it is empty, an address on the loopback interface.
+  std::string failure_domain;   // Targets only. The targets of a pair cannot share one.
+};
+
+struct NodeAddress {
+  std::string name;
+  std::string address;
+  bool operator==(const NodeAddress&) const = default;
 };
 
 struct ClusterConfig {
@@ -80,6 +89,9 @@ struct ClusterConfig {
   std::vector<NodeConfig> monitors;
   std::vector<NodeConfig> targets;
   std::vector<NodeConfig> hosts;
+  // make_pair_config() sets these two.
+  PairIndex pair{};
+  std::vector<NodeAddress> added_targets;  // In pair 0: the targets of the other pairs.
 };
 
 }  // namespace fencevol

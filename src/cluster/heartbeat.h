@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "base/wire_version.h"
 #include "cluster/floors.h"
 #include "cluster/reports.h"
 #include "cluster/view_update.h"
@@ -66,6 +67,7 @@ struct Heartbeat {
   uint32_t unreachable_monitors = 0;
   bool is_urgent = false;  // Carries a new request, so the leader acts on it at once.
   std::variant<HostHeartbeat, TargetHeartbeat> member;
+  WireVersion newest_wire_version = max_wire_version;
 };
 
 struct HeartbeatAcknowledgement {
@@ -80,6 +82,9 @@ struct HeartbeatAcknowledgement {
   Generations generations;
   Floors floors;                     // For a target.
   bool is_view_unconfirmed = false;  // A cold start needs the target's full reports.
+  // The pairs that the monitor's process knows; zero while it cannot know all of them. A pair
+  // serves only after a majority of the monitors count it.
+  uint32_t pair_count = 1;
 };
 
 struct HeartbeatRejection {

@@ -37,7 +37,7 @@ void AddressAnnouncer::send_round(const AddressAnnouncement& announcement,
   for (size_t count = std::min(addresses.size(), max_pending_count - pending_count_); count > 0;
        --count) {
     if (loop_ == nullptr) {
-      loop_ = &context_.runtime.create_loop("announcer");
+      loop_ = &context_.runtime.create_loop("announcer").get_pair_loop(context_.cluster.pair);
     }
     ++pending_count_;
     loop_->post([this, announcement, address = addresses[next_index_++ % addresses.size()]] {

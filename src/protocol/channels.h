@@ -1,4 +1,4 @@
-// The values of Endpoint::channel.
+// The values of Endpoint::channel. EventLoop::get_pair_loop() adds each pair's offset.
 #pragma once
 
 #include "base/identifiers.h"

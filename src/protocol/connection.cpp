@@ -6,7 +6,7 @@ namespace fencevol {
 namespace {
 
 struct FrameHeader {
-  uint16_t version = 0;
+  WireVersion version = 0;
   uint32_t payload_size = 0;
 };
 
@@ -16,11 +16,11 @@ constexpr uint32_t continued_size = UINT32_MAX;
 
 }  // namespace
 
-FramedConnection::FramedConnection(std::unique_ptr<Stream> stream,
-                                   Function<bool(ByteView)> on_frame,
-                                   Callback<const Error&> on_close)
+FramedConnection::FramedConnection(std::unique_ptr<Stream> stream, FrameHandler on_frame,
+                                   Callback<const Error&> on_close, WireVersion max_version)
     : stream_(std::move(stream)),
-      handlers_(std::make_shared<Handlers>(Handlers{std::move(on_frame), std::move(on_close)})) {
+      handlers_(std::make_shared<Handlers>(Handlers{std::move(on_frame), std::move(on_close)})),
+      max_version_(max_version) {
   stream_->set_handler(*this);
 }
 
@@ -28,18 +28,19 @@ FramedConnection::~FramedConnection() {
   handlers_->is_closed = true;
 }
 
-uint8_t* FramedConnection::append_frame(size_t payload_size, bool is_continued) {
-  FENCEVOL_CHECK(payload_size <= max_frame_size, "payload_size={}", payload_size);
-  return encode_into(stream_->append_output(frame_header_size + payload_size).data(),
-                     FrameHeader{wire_version, is_continued ? continued_size
-                                                            : static_cast<uint32_t>(payload_size)});
+uint8_t* FramedConnection::append_frame(MessageLayout layout, bool is_continued) {
+  FENCEVOL_CHECK(layout.size <= max_frame_size, "size={}", layout.size);
+  return encode_into(
+      stream_->append_output(frame_header_size + layout.size).data(),
+      FrameHeader{layout.version,
+                  is_continued ? continued_size : static_cast<uint32_t>(layout.size)});
 }
 
-void FramedConnection::append_large_message(ByteView message) {
+void FramedConnection::append_large_message(ByteView message, WireVersion version) {
   for (; message.size() > max_frame_size; message = message.subspan(max_frame_size)) {
-    copy_bytes(message.first(max_frame_size), append_frame(max_frame_size, true));
+    copy_bytes(message.first(max_frame_size), append_frame({version, max_frame_size}, true));
   }
-  copy_bytes(message, append_frame(message.size()));
+  copy_bytes(message, append_frame({version, message.size()}));
 }
 
 size_t FramedConnection::on_data(ByteView data) {
@@ -56,10 +57,17 @@ size_t FramedConnection::on_data(ByteView data) {
     if (is_continued) {
       header.payload_size = max_frame_size;
     }
-    if (header.version != wire_version || header.payload_size > max_frame_size) {
+    if (header.version < min_wire_version || header.version > max_version_) {
       on_close({ErrorCode::protocol_violation,
-                fmt::format("frame has version {} and size {}; expected version {} and at most {}",
-                            header.version, header.payload_size, wire_version, max_frame_size)});
+                fmt::format("the peer runs {} release of fencevol: it uses wire version {}, and "
+                            "this release supports {} to {}",
+                            header.version < min_wire_version ? "an older" : "a newer",
+                            header.version, min_wire_version, max_version_)});
+      break;
+    }
+    if (header.payload_size > max_frame_size) {
+      on_close({ErrorCode::protocol_violation, fmt::format("frame has size {}; expected at most {}",
+                                                           header.payload_size, max_frame_size)});
       break;
     }
     if (decoder.get_remaining().size() < header.payload_size) {
@@ -83,7 +91,7 @@ size_t FramedConnection::on_data(ByteView data) {
       large_message = std::exchange(partial_message_, {});
       payload = large_message;
     }
-    if (!handlers->on_frame(payload)) {
+    if (!handlers->on_frame(payload, header.version)) {
       on_close({ErrorCode::protocol_violation,
                 fmt::format("malformed message of {} bytes", payload.size())});
     }

@@ -10,7 +10,6 @@
 
 namespace fencevol {
 
-inline constexpr uint16_t wire_version = 5;
 inline constexpr uint32_t max_frame_size = 32 * mebibyte;
 // Exceeds the list of the maximum number of disks. Only the receiver enforces it.
 inline constexpr uint64_t max_message_size = 8 * gibibyte;
@@ -35,18 +34,20 @@ class FramedConnection : private StreamHandler {
   }
 
  protected:
-  // `on_frame` returns false if the payload is malformed.
-  FramedConnection(std::unique_ptr<Stream> stream, Function<bool(ByteView)> on_frame,
-                   Callback<const Error&> on_close);
+  // Returns false if the payload is malformed.
+  using FrameHandler = Function<bool(ByteView, WireVersion)>;
+
+  FramedConnection(std::unique_ptr<Stream> stream, FrameHandler on_frame,
+                   Callback<const Error&> on_close, WireVersion max_version);
 
   // Appends a frame header to the output and returns the space for the payload.
-  uint8_t* append_frame(size_t payload_size, bool is_continued = false);
-  void append_large_message(ByteView message);
+  uint8_t* append_frame(MessageLayout layout, bool is_continued = false);
+  void append_large_message(ByteView message, WireVersion version);
 
  private:
   // Shared with a call in progress, so that the running handler outlives the connection.
   struct Handlers {
-    Function<bool(ByteView)> on_frame;
+    FrameHandler on_frame;
     Callback<const Error&> on_close;
     Callback<> on_drain;
     Function<bool()> is_gate_open;
@@ -60,6 +61,7 @@ class FramedConnection : private StreamHandler {
 
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<Handlers> handlers_;
+  const WireVersion max_version_;
   Bytes partial_message_;  // The payloads of the continued frames since the last complete message.
 };
 
@@ -69,23 +71,25 @@ template <class Incoming, class Outgoing>
 class Connection final : public FramedConnection {
  public:
   Connection(std::unique_ptr<Stream> stream, Callback<Incoming&> on_message,
-             Callback<const Error&> on_close)
+             Callback<const Error&> on_close, WireVersion max_version = max_wire_version)
       : FramedConnection(
             std::move(stream),
-            [on_message = std::move(on_message)](ByteView payload) mutable {
-              std::optional<Incoming> message = decode<Incoming>(payload);
+            [on_message = std::move(on_message)](ByteView payload, WireVersion version) mutable {
+              std::optional<Incoming> message = decode<Incoming>(payload, version);
               if (message) {
                 on_message(*message);
               }
               return message.has_value();
             },
-            std::move(on_close)) {}
+            std::move(on_close), max_version) {}
 
   void send(const Outgoing& message) {
-    if (const size_t size = get_encoded_size(message); size <= max_frame_size) {
-      encode_into(append_frame(size), message);
+    if (const MessageLayout layout = get_message_layout(message); layout.size <= max_frame_size) {
+      encode_message(append_frame(layout), message, layout);
     } else {
-      append_large_message(encode(message));
+      Bytes bytes(layout.size);
+      encode_message(bytes.data(), message, layout);
+      append_large_message(bytes, layout.version);
     }
   }
 };

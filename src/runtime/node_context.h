@@ -10,7 +10,7 @@ namespace fencevol {
 struct NodeContext {
   // Returns the context for a component that runs on `other_loop`.
   NodeContext with_loop(EventLoop& other_loop) const {
-    return {runtime, other_loop, cluster, node, events};
+    return {runtime, other_loop.get_pair_loop(cluster.pair), cluster, node, events};
   }
 
   Runtime& runtime;

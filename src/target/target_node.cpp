@@ -1,20 +1,26 @@
 // The target role: the replicas, a shard server for each primary, and the administration server.
 #include "cluster/node.h"
+#include "runtime/pair_context.h"
 #include "target/service/shard_server.h"
 #include "target/target_admin_service.h"
 
 namespace fencevol {
 namespace {
 
+PairContext make_pair_context(const NodeContext& context) {
+  return {context, find_node_pair(context.cluster, context.node.name)};
+}
+
 class TargetNode final : public Node {
  public:
   explicit TargetNode(const NodeContext& context)
-      : replicas_(context, create_shard_server_factory),
+      : pair_(make_pair_context(context)),
+        replicas_(pair_.get_context(), create_shard_server_factory),
         admin_server_([this, &events = context.events](TargetAdminRequest request) {
           return answer_target_request(events, replicas_, request);
         }) {
     if (const Status status =
-            admin_server_.listen(context.loop, {context.node.address, admin_channel});
+            admin_server_.listen(pair_.get_context().loop, {context.node.address, admin_channel});
         !status) {
       context.runtime.exit_with_error(status.error());
     }
@@ -30,6 +36,7 @@ class TargetNode final : public Node {
   }
 
  private:
+  const PairContext pair_;
   ReplicaSet replicas_;
   RpcServer<TargetAdminRequest, TargetAdminResponse> admin_server_;
 };
@@ -41,7 +48,8 @@ std::unique_ptr<Node> start_target_node(const NodeContext& context) {
 }
 
 Task<Status> format_target_node(NodeContext context) {
-  return format_replicas(context);
+  const PairContext pair = make_pair_context(context);
+  co_return co_await format_replicas(pair.get_context());
 }
 
 }  // namespace fencevol

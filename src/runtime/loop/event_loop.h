@@ -2,7 +2,9 @@
 // uses io_uring; the tests also run the same code on a seeded, single-threaded simulator.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,6 +35,8 @@ class Timer {
   }
 };
 
+inline constexpr uint32_t channels_per_pair = 256;
+
 using AcceptHandler = Callback<std::unique_ptr<Stream>>;
 
 // One thread's event loop. Except for post() and the clocks, a loop and the objects that it
@@ -40,6 +44,10 @@ using AcceptHandler = Callback<std::unique_ptr<Stream>>;
 class EventLoop {
  public:
   virtual ~EventLoop() = default;
+
+  // Returns this thread's loop for the components of `pair`: its connect() and listen() use that
+  // pair's channels. The runtime's own loops are those of pair 0. Thread-safe.
+  virtual EventLoop& get_pair_loop(PairIndex pair);
 
   // Reads CLOCK_BOOTTIME at each call; the value is never cached (I1).
   virtual TimePoint get_time() const = 0;
@@ -72,6 +80,10 @@ class EventLoop {
 
   // Fails with ErrorCode::not_found if `path` does not exist. Several loops may open one file.
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path) = 0;
+
+ private:
+  std::mutex pair_loop_mutex_;
+  std::map<PairIndex, std::unique_ptr<EventLoop>> pair_loops_;
 };
 
 // The services of one process. Thread-safe.

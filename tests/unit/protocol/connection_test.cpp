@@ -50,8 +50,9 @@ TEST_F(ConnectionTest, MessagesArriveUntilTheHandlerDestroysTheConnection) {
 
 TEST_F(ConnectionTest, MalformedFramesAreProtocolViolations) {
   using Header = std::pair<uint16_t, uint32_t>;
-  for (const Header& header : {Header{wire_version + 1, 4},
-                               Header{wire_version, max_frame_size + 1}, Header{wire_version, 0}}) {
+  for (const Header& header :
+       {Header{max_wire_version + 1, 4}, Header{max_wire_version, max_frame_size + 1},
+        Header{max_wire_version, 0}}) {
     RecordingHandler client;
     client.attach_stream(loop->connect(endpoint));
     client.send(encode(header));
