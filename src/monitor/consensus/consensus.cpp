@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/backoff.h"
 #include "base/check.h"
 #include "base/counters.h"
 #include "cluster/heartbeat.h"
@@ -13,7 +14,7 @@ namespace {
 
 // After it has voted, a monitor leaves the election this long to finish.
 constexpr Duration campaign_delay = 150ms;
-constexpr uint32_t max_campaign_delay_doublings = 3;
+constexpr Backoff campaign_backoff{4 * campaign_delay, 16 * campaign_delay};
 
 }  // namespace
 
@@ -258,10 +259,8 @@ Duration Consensus::get_campaign_delay() const {
   if (election_count_ < 2) {
     return campaign_delay;
   }
-  const Duration delay =
-      campaign_delay * (1 << std::min(election_count_ - 1, max_campaign_delay_doublings));
-  return delay + Duration(std::rotl(to_integer(process_), static_cast<int>(state_.term % 64)) %
-                          delay.count());
+  return campaign_backoff.get_delay(
+      election_count_ - 2, std::rotl(to_integer(process_), static_cast<int>(state_.term % 64)));
 }
 
 void Consensus::start_campaign(TimePoint now) {

@@ -58,7 +58,7 @@ struct HostTimers {
 // Keeps shards from returning at once to a target that most hosts could not reach.
 struct TargetBackoff {
   TimePoint end_time;
-  Duration duration{};
+  uint64_t retry_count = 0;
 };
 
 // What the policy carries between evaluations. A new leader starts with a new one.

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace fencevol {
 namespace {
 
-constexpr Duration min_backoff = 5s;
-constexpr Duration max_backoff = 60s;
+constexpr Backoff target_backoff{5s, 60s};
 
 template <class Predicate>
 bool is_reported_by_most_hosts(const PolicyRound& round, ShardId shard, Predicate predicate) {
@@ -83,10 +84,9 @@ bool TargetHealth::is_in_backoff(TargetId target) const {
 void TargetHealth::start_backoff(TargetId target) {
   if (!is_in_backoff(target)) {
     TargetBackoff& backoff = round_.timers.backoffs[to_integer(target)];
-    const bool is_repeated = round_.evidence.now - backoff.end_time < max_backoff;
-    backoff.duration =
-        is_repeated ? std::clamp(2 * backoff.duration, min_backoff, max_backoff) : min_backoff;
-    backoff.end_time = round_.evidence.now + backoff.duration;
+    const bool is_repeated = round_.evidence.now - backoff.end_time < target_backoff.max_limit;
+    backoff.retry_count = is_repeated ? backoff.retry_count : 0;
+    backoff.end_time = round_.evidence.now + target_backoff.get_limit(backoff.retry_count++);
   }
 }
 

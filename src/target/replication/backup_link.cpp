@@ -1,5 +1,6 @@
 #include "target/replication/backup_link.h"
 
+#include "base/backoff.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "target/replication/log_history.h"
@@ -13,8 +14,7 @@ constexpr int unreachable_failure_count = 2;
 // A peer whose disk works may delay commits for this many timeouts, while it compacts for example.
 constexpr int busy_timeout_count = 10;
 constexpr Duration fail_back_turn_duration = 3s;
-constexpr Duration min_resync_delay = 250ms;
-constexpr Duration max_resync_delay = 8s;
+constexpr Backoff resync_backoff{250ms, 8s};
 
 }  // namespace
 
@@ -184,10 +184,10 @@ void BackupLink::close_connection(const Error& error) {
     increment_counter<"replication.resync_interrupted">();
     const bool has_progressed =
         error.code != ErrorCode::no_space && acknowledged_progress_.copied_bytes != 0;
-    resync_delay_ = has_progressed
-                        ? min_resync_delay
-                        : std::clamp(2 * resync_delay_, min_resync_delay, max_resync_delay);
-    next_resync_time_ = core_.get_time() + resync_delay_;
+    if (has_progressed) {
+      resync_retry_count_ = 0;
+    }
+    next_resync_time_ = core_.get_time() + resync_backoff.get_limit(resync_retry_count_++);
   }
   if (verification_ == Verification::complete) {
     verification_ = Verification::none;
@@ -418,7 +418,7 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
       increment_counter<"replication.resync_completed">();
       core_.record_event("resynced", peer_, fmt::format("{} bytes", resync_->get_sent_bytes()));
       resync_.reset();
-      resync_delay_ = {};
+      resync_retry_count_ = 0;
       is_required_ = true;
       join_lsn_ = core_.store.get_durable_lsn();
     }
@@ -523,7 +523,7 @@ void BackupLink::end_backoff_if_a_replica_joined() {
     in_sync_count += entry.in_sync.size();
   }
   if (in_sync_count > std::exchange(in_sync_count_, in_sync_count)) {
-    resync_delay_ = {};
+    resync_retry_count_ = 0;
     next_resync_time_ = {};
   }
 }
@@ -554,7 +554,7 @@ void BackupLink::on_tick() {
   }
   if (is_rejoin_deferred() && resync_->is_blocking_commits()) {
     close_connection({ErrorCode::timeout, "the joiner's disk is too slow"});
-    next_resync_time_ = now + max_resync_delay;
+    next_resync_time_ = now + resync_backoff.max_limit;
   }
   // The next shard's copy would keep this log from draining for the hand-over.
   if (!resync_ && (core_.view->get_preferred_primary(core_.shard) != peer_ ||

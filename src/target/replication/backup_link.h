@@ -138,7 +138,7 @@ class BackupLink {
   TimePoint stable_since_;
   size_t in_sync_count_ = 0;  // Of all shards, at the last tick.
   TimePoint next_resync_time_;
-  Duration resync_delay_{};  // Doubles with each resync that ends without progress.
+  uint64_t resync_retry_count_ = 0;                 // Since the last resync with progress.
   Verification verification_ = Verification::none;  // Of this copy, before it replaces the peer's.
   UnverifiedBlocks unverified_blocks_;
   std::unique_ptr<FormatVerification> format_verification_;

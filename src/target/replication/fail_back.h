@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/backoff.h"
 #include "base/time.h"
 
 namespace fencevol {
@@ -26,8 +27,7 @@ class FailBackGate {
 // stable, so a flapping target or a refusal by the monitors costs the hosts few pauses.
 class FailBackSchedule {
  public:
-  static constexpr Duration min_delay = 1s;
-  static constexpr Duration max_delay = 16s;
+  static constexpr Backoff backoff{1s, 16s};
   static constexpr Duration reset_interval = 60s;
 
   explicit FailBackSchedule(FailBackGate& gate) : gate_(gate) {}
@@ -35,26 +35,27 @@ class FailBackSchedule {
   // For when the preferred target has changed.
   void reset_backoff() {
     last_attempt_ = {};
-    delay_ = min_delay;
+    attempt_count_ = 0;
   }
 
   // Returns true, and counts an attempt, if one may start now.
   bool try_start(TimePoint now, TimePoint stable_since) {
     if (now - last_attempt_ >= reset_interval) {
-      delay_ = min_delay;
+      attempt_count_ = 0;
     }
-    if (now - std::max(stable_since, last_attempt_) < delay_ || !gate_.try_enter(now)) {
+    if (now - std::max(stable_since, last_attempt_) < backoff.get_limit(attempt_count_) ||
+        !gate_.try_enter(now)) {
       return false;
     }
     last_attempt_ = now;
-    delay_ = std::min(2 * delay_, max_delay);
+    ++attempt_count_;
     return true;
   }
 
  private:
   FailBackGate& gate_;
   TimePoint last_attempt_;
-  Duration delay_ = min_delay;
+  uint64_t attempt_count_ = 0;
 };
 
 }  // namespace fencevol

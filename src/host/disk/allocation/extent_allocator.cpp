@@ -1,5 +1,6 @@
 #include "host/disk/allocation/extent_allocator.h"
 
+#include "base/backoff.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -14,8 +15,7 @@ constexpr Duration full_shard_retry_interval = 1s;
 constexpr Duration full_volume_report_duration = 15min;
 // One batch of every host is together at most this fraction of a shard.
 constexpr uint32_t reserved_fraction_divisor = 16;
-constexpr Duration reclaim_backoff_unit = 1ms;
-constexpr uint32_t max_reclaim_backoff_exponent = 8;
+constexpr Backoff reclaim_backoff{1ms, 256ms};
 
 // Bit reversal spreads any number of consecutive host ids evenly over the groups.
 uint32_t get_start_position(HostId host, uint32_t groups_per_shard) {
@@ -229,9 +229,7 @@ Task<Status> ExtentAllocator::refill_batch(Pool& pool, Batch& batch, uint32_t si
 // of another host. The backoff ends a livelock of hosts that take the last extents from each other.
 Task<Status> ExtentAllocator::reclaim_space() {
   if (reclaim_count_++ != 0) {
-    const uint32_t exponent = std::min(reclaim_count_, max_reclaim_backoff_exponent);
-    const Duration limit = reclaim_backoff_unit * (1U << exponent);
-    co_await sleep_for(loop_, Duration(loop_.get_random() % limit.count()));
+    co_await sleep_for(loop_, reclaim_backoff.get_delay(reclaim_count_, loop_.get_random()));
   }
   const Result<FreeSpaceScan> scan = co_await reservations_.scan_free_space();
   if (!scan) {

@@ -1,5 +1,6 @@
 #include "target/store/compaction/compactor.h"
 
+#include "base/backoff.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -10,7 +11,7 @@ constexpr uint32_t max_candidate_count = 32;
 constexpr Duration garbage_check_interval = 2ms;
 // The delay before a segment with damaged blocks is evacuated again doubles with each failure.
 constexpr Duration min_retry_delay = 100ms;
-constexpr uint32_t max_retry_doubling_count = 7;
+constexpr Backoff evacuation_backoff{min_retry_delay, 128 * min_retry_delay};
 
 uint32_t get_pass_segment_count(const StoreLayout& layout) {
   return std::min(2 + layout.segment_count / 512, 16U);
@@ -161,9 +162,9 @@ Task<MoveOutcome> Compactor::evacuate_segment(ClosedSegment victim) {
 
 void Compactor::defer_segment(SegmentIndex segment) {
   damaged_locations_[segment] = mover_.get_skipped_location();
-  const uint32_t doubling_count =
-      std::min(context_.segments.get_failures(segment).count, max_retry_doubling_count);
-  const TimePoint retry_time = context_.loop.get_time() + min_retry_delay * (1 << doubling_count);
+  const TimePoint retry_time =
+      context_.loop.get_time() +
+      evacuation_backoff.get_limit(context_.segments.get_failures(segment).count);
   context_.segments.record_failure(segment, retry_time);
   context_.segments.promote_segment(segment);
   last_retry_time_ = std::max(last_retry_time_, retry_time);
