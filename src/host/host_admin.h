@@ -113,27 +113,38 @@ struct ReleaseDiskRequest {
   std::string name;
 };
 
+// In a cluster with one pair, it does not check that the disk exists.
+struct FindDiskPairRequest {
+  using Response = PairIndex;
+  std::string name;
+};
+
 using HostAdminRequest =
     std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest, ListDisksRequest,
                  CheckMetadataRequest, HostReadinessRequest, HostEventsRequest,
                  LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
-                 HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest>;
+                 HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest,
+                 FindDiskPairRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
-                 ReleaseDiskRequest::Response, RepairReport, RpcProbe>;
+                 ReleaseDiskRequest::Response, RepairReport, RpcProbe, PairIndex>;
 
 struct HostAdminCall {
   Duration
       timeout{};  // The caller's. It applies even if the end of the connection does not arrive.
   HostAdminRequest request;
+  // Restricts the request to one pair. By default, a request for an existing disk goes to that
+  // disk's pair; lists, readiness and statistics cover all pairs; and the rest goes to pair 0.
+  std::optional<PairIndex> pair;
 };
 
 // Sends `request` to the host at `address` (HOST:PORT) and returns its answer.
 template <class Request>
 Task<Result<typename Request::Response>> call_host(EventLoop& loop, std::string address,
-                                                   Request request, Duration timeout) {
-  const HostAdminCall call{timeout, std::move(request)};
+                                                   Request request, Duration timeout,
+                                                   std::optional<PairIndex> pair = {}) {
+  const HostAdminCall call{timeout, std::move(request), pair};
   co_return take_alternative<typename Request::Response>(
       co_await call_remote<HostAdminResponse>(loop, Endpoint{address, admin_channel}, call,
                                               timeout),

@@ -172,6 +172,7 @@ void HostAdminService::start_disk_request(HostAdminRequest request,
           [&](LocateExtentsRequest& locate) {
             disks_->locate_extents(std::move(locate.extents), finish);
           },
+          [&](FindDiskPairRequest&) { finish(Result<PairIndex>()); },
           [](HostReadinessRequest&) {},
           [](HostEventsRequest&) {},
           [](HostStatisticsRequest&) {},
