@@ -1,14 +1,58 @@
-"""Fixtures that the suites share."""
+"""Fixtures and hooks that the suites share."""
 
 import errno
 import itertools
+import os
+import re
 import socket
 import time
+import zlib
 
 import pytest
 
 from harness import create_cluster
 from network import Network
+
+# Patterns of the reasons for which a test may be skipped. Any other skip is a failure.
+ALLOWED_SKIPS = ["this machine does not create /dev/loop", "unknown filesystem type"]
+if os.geteuid() != 0:
+    ALLOWED_SKIPS.append("needs root")
+if extra_pattern := os.environ.get("FENCEVOL_ALLOWED_SKIPS"):
+    ALLOWED_SKIPS.append(extra_pattern)
+
+
+def reject_unlisted_skip(report):
+    if report.skipped and not hasattr(report, "wasxfail"):
+        reason = report.longrepr[2]
+        if not re.search("|".join(ALLOWED_SKIPS), reason):
+            report.outcome = "failed"
+            report.longrepr = f"{reason}; neither ALLOWED_SKIPS nor FENCEVOL_ALLOWED_SKIPS matches"
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    reject_unlisted_skip((yield).get_result())
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_make_collect_report():
+    reject_unlisted_skip((yield).get_result())
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    """Orders the tests for `--dist=loadgroup`, which starts consecutive tests at the same time.
+
+    The tests of one file need the same resource, such as disk bandwidth, so each suite is shuffled,
+    in the same way in every run. One worker runs all tests that wait for `fixed_addresses`.
+    """
+    if not config.getoption("loadgroup", default=False):
+        return
+    suites = list(dict.fromkeys(item.path.parent for item in items))
+    items.sort(key=lambda item: (suites.index(item.path.parent), zlib.crc32(item.nodeid.encode())))
+    for item in items:
+        if "fixed_addresses" in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group("fixed_addresses"))
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 checkers notice. Crashes, failed assertions and stalls do not count."""
 
 import argparse
+import json
 import os
 import re
 import shlex
@@ -15,6 +16,8 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY / "build"
+# The seed that last detected each mutation. It is tried first; a search follows if it fails to.
+SEEDS_PATH = Path(__file__).with_name("mutation_seeds.json")
 WRONG_DATA = ("P1/P2", "P2/P6", "P3", "P5", "P6", "P8", "I7")
 
 
@@ -226,13 +229,14 @@ def build_mutant(mutation: Mutation, build_commands: list[str], output_directory
 
 
 def find_violation(
-    program: Path, expected_violations: tuple[str, ...], seed_count: int, job_count: int
+    program: Path, expected_violations: tuple[str, ...], seeds: range, job_count: int
 ) -> str | None:
     """Runs seeds, and returns the first line that reports one of `expected_violations`."""
     command = [
         str(program),
-        f"--count={seed_count}",
-        f"--max-failures={seed_count}",
+        f"--seed={seeds.start}",
+        f"--count={len(seeds)}",
+        f"--max-failures={len(seeds)}",
         f"--jobs={job_count}",
         "--seed-timeout=30",
     ]
@@ -254,6 +258,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--check-snippets", action="store_true", help="only check that every mutation applies"
     )
+    parser.add_argument(
+        "--update-seeds", action="store_true", help=f"save the detecting seeds in {SEEDS_PATH.name}"
+    )
     arguments = parser.parse_args()
     unknown_names = set(arguments.names) - {mutation.name for mutation in MUTATIONS}
     if unknown_names:
@@ -270,19 +277,29 @@ def main() -> int:
         return 0
     subprocess.run([REPOSITORY / "scripts/build", "release", "simulate"], check=True)
     build_commands = run_build_step(["ninja", "-t", "commands", "simulate"]).splitlines()
+    last_seeds: dict[str, int] = json.loads(SEEDS_PATH.read_text())
     missed_count = 0
     with tempfile.TemporaryDirectory(prefix="mutations.", dir=BUILD_DIRECTORY) as directory:
+
+        def try_last_seed(mutation: Mutation) -> tuple[Path, str | None]:
+            program = build_mutant(mutation, build_commands, Path(directory))
+            seed = last_seeds.get(mutation.name, 1)
+            seeds = range(seed, seed + 2)  # A single seed has another output format.
+            return program, find_violation(program, mutation.expected_violations, seeds, 1)
+
         with ThreadPoolExecutor(arguments.jobs) as executor:
-            programs = executor.map(
-                lambda mutation: build_mutant(mutation, build_commands, Path(directory)), mutations
-            )
-        for mutation, program in zip(mutations, programs):
-            line = find_violation(
-                program, mutation.expected_violations, arguments.seed_count, arguments.jobs
+            results = executor.map(try_last_seed, mutations)
+        all_seeds = range(1, arguments.seed_count + 1)
+        for mutation, (program, line) in zip(mutations, results):
+            line = line or find_violation(
+                program, mutation.expected_violations, all_seeds, arguments.jobs
             )
             missed_count += line is None
             result = line or f"NOT CAUGHT in {arguments.seed_count} seeds"
             print(f"{mutation.name}: {result}", flush=True)
+            if line and arguments.update_seeds:
+                last_seeds[mutation.name] = int(line.split()[1])
+                SEEDS_PATH.write_text(json.dumps(last_seeds, indent=2, sort_keys=True) + "\n")
     return 1 if missed_count else 0
 
 
