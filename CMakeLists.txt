@@ -73,6 +73,7 @@ add_module(host/disk fencevol_host_journal)
 add_module_directories(host/disk catalog allocation access repair)
 add_module(host/nbd fencevol_host_disk)
 add_module(host fencevol_host_nbd)
+add_module_directories(host pairs)
 
 add_library(fencevol_roles INTERFACE)
 target_link_libraries(fencevol_roles INTERFACE fencevol_monitor fencevol_target fencevol_host)

@@ -15,21 +15,41 @@ constexpr uint32_t relay_tick_count = 2;
 
 }  // namespace
 
-HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content)
-    : context_(context.with_loop(context.runtime.create_loop("heartbeat"))),
+HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content,
+                                 const HostMemberOptions& options)
+    : context_(context.with_loop(options.heartbeat_loop != nullptr
+                                     ? *options.heartbeat_loop
+                                     : context.runtime.create_loop("heartbeat"))),
       incarnation_(Incarnation{context.loop.get_random() | 1}),
       content_(std::move(content)),
-      locator_(context_),
+      locator_(std::make_unique<MonitorLocator>(context_, options.known_monitors)),
       links_(context.cluster.monitors.size()),
-      accepted_versions_(links_.size()) {
+      accepted_versions_(links_.size()),
+      pair_count_times_(links_.size()) {
   context_.loop.post([this] {
     // The node's other listeners have the same address, and end the process if it is in use.
-    if (const Status status = locator_.listen(); !status) {
+    if (const Status status = locator_->listen(); !status) {
       log_warning("monitors cannot announce a new address: {}", status.error().message);
     }
     timer_ = context_.loop.create_timer([this] { run_tick(); });
     run_tick();
   });
+}
+
+void HeartbeatClient::stop(EventLoop& served_loop, Callback<> done) {
+  const std::scoped_lock lock(mutex_);
+  is_stopped_ = true;
+  context_.loop.post([this, &served_loop, done = std::move(done)]() mutable {
+    timer_.reset();
+    links_.clear();
+    locator_.reset();
+    served_loop.post(std::move(done));
+  });
+}
+
+ReportedPairs HeartbeatClient::get_reported_pairs() {
+  const std::scoped_lock lock(mutex_);
+  return reported_pairs_;
 }
 
 void HeartbeatClient::serve_loop(EventLoop& loop, Callback<ViewPointer> on_view) {
@@ -109,7 +129,7 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
   }
   if (!link.connection) {
     const size_t answering_count = std::ranges::count_if(links_, &MonitorLink::is_answering);
-    const std::vector<std::string> addresses = locator_.list_addresses(
+    const std::vector<std::string> addresses = locator_->list_addresses(
         view_.get(), monitor, answering_count < get_majority(links_.size()));
     const std::string& address = addresses[link.connection_count++ % addresses.size()];
     if (std::exchange(link.address, address) != address) {
@@ -152,7 +172,7 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
 void HeartbeatClient::close_moved_links() {
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const MonitorId monitor{index};
-    if (std::ranges::count(locator_.list_addresses(view_.get(), monitor), links_[index].address) ==
+    if (std::ranges::count(locator_->list_addresses(view_.get(), monitor), links_[index].address) ==
         0) {
       increment_counter<"membership.monitor_link_replaced">();
       links_[index] = {};
@@ -230,6 +250,13 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
     link.connection->send(*view_);
   }
   const std::scoped_lock lock(mutex_);
+  if (acknowledgement.pair_count != 0) {
+    pair_count_times_.set_answer(monitor, acknowledgement.send_time, acknowledgement.generations);
+    reported_pairs_.pair_count = std::max(reported_pairs_.pair_count, acknowledgement.pair_count);
+    if (const std::optional<Duration> time = pair_count_times_.find_majority_value()) {
+      reported_pairs_.confirmation_time = TimePoint{*time};
+    }
+  }
   if (!is_view_fresh_ && acknowledgement.accepted_version) {
     initial_floors_.merge_floors(acknowledgement.floors);
     accepted_versions_.set_answer(monitor, *acknowledgement.accepted_version,

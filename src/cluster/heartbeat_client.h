@@ -15,7 +15,7 @@
 
 namespace fencevol {
 
-// Thread-safe. Destroyed only after the loops of the process have stopped.
+// Thread-safe. Destroyed only after stop(), or after the loops of the process have stopped.
 class HeartbeatClient {
  public:
   struct Content {
@@ -23,7 +23,13 @@ class HeartbeatClient {
     std::shared_ptr<RenewableLease> lease;  // Null while a host has no epoch.
   };
 
-  HeartbeatClient(const NodeContext& context, Content content);
+  HeartbeatClient(const NodeContext& context, Content content,
+                  const HostMemberOptions& options = {});
+
+  // Closes the connections, and calls `done` on `served_loop`, after every other callback for it.
+  // Requires that it is the only served loop.
+  void stop(EventLoop& served_loop, Callback<> done);
+  ReportedPairs get_reported_pairs();
 
   Incarnation get_incarnation() const { return incarnation_; }
   // Whether the last answer of a connected monitor was that a cold start has not ended.
@@ -39,7 +45,7 @@ class HeartbeatClient {
   template <class Editor>
   void edit_content(Editor edit) {
     const std::scoped_lock lock(mutex_);
-    if (edit(content_) && !std::exchange(is_urgent_, true)) {
+    if (edit(content_) && !is_stopped_ && !std::exchange(is_urgent_, true)) {
       context_.loop.post([this] { send_heartbeats(); });
     }
   }
@@ -89,15 +95,18 @@ class HeartbeatClient {
   std::mutex mutex_;
   Content content_;
   bool is_urgent_ = false;
+  bool is_stopped_ = false;
+  ReportedPairs reported_pairs_;
   std::list<ServedLoop> served_loops_;
   ViewPointer view_;  // Written by the heartbeat thread only, which reads it without the mutex.
   bool is_view_fresh_ = false;
   Floors initial_floors_;  // Constant once is_view_fresh_.
 
   // Of the heartbeat thread.
-  MonitorLocator locator_;
+  std::unique_ptr<MonitorLocator> locator_;
   std::vector<MonitorLink> links_;
   MonitorAnswers<uint64_t> accepted_versions_;  // Until is_view_fresh_.
+  MonitorAnswers<Duration> pair_count_times_;   // Of the last heartbeat that got a pair count.
   std::unique_ptr<Timer> timer_;
   uint64_t sequence_ = 0;
   bool is_stuck_ = false;

@@ -12,11 +12,13 @@ namespace {
 
 class HeartbeatHostMember final : public HostMember {
  public:
-  HeartbeatHostMember(const NodeContext& context, HostMemberObserver& observer)
+  HeartbeatHostMember(const NodeContext& context, HostMemberObserver& observer,
+                      const HostMemberOptions& options)
       : context_(context),
         observer_(observer),
         client_(context,
-                {HostHeartbeat{.name = context.node.name, .address = context.node.address}}) {
+                {HostHeartbeat{.name = context.node.name, .address = context.node.address}},
+                options) {
     client_.serve_loop(context.loop, [this](const ViewPointer& view) { handle_view(view); });
   }
 
@@ -44,6 +46,13 @@ class HeartbeatHostMember final : public HostMember {
       leave_timer_->start(context_.node.settings.heartbeat_interval);
     }
     publish_state();
+  }
+
+  void stop_heartbeats(Callback<> done) override { client_.stop(context_.loop, std::move(done)); }
+  ReportedPairs get_reported_pairs() override { return client_.get_reported_pairs(); }
+
+  void request_heartbeat() override {
+    client_.edit_content([](HeartbeatClient::Content&) { return true; });
   }
 
  private:
@@ -163,8 +172,9 @@ class HeartbeatHostMember final : public HostMember {
 }  // namespace
 
 std::unique_ptr<HostMember> create_host_member(const NodeContext& context,
-                                               HostMemberObserver& observer) {
-  return std::make_unique<HeartbeatHostMember>(context, observer);
+                                               HostMemberObserver& observer,
+                                               const HostMemberOptions& options) {
+  return std::make_unique<HeartbeatHostMember>(context, observer, options);
 }
 
 }  // namespace fencevol

@@ -1,5 +1,5 @@
-// How hosts and targets take part in membership. Each member sends heartbeats from a thread of
-// its own, and stops sending them while one of the loops that it serves is stuck.
+// How hosts and targets take part in membership. Each member sends heartbeats from a separate
+// thread, and stops sending them while one of the loops that it serves is stuck.
 #pragma once
 
 #include <memory>
@@ -43,6 +43,12 @@ class HostMemberObserver {
   virtual void on_hold_state(bool /*is_held*/) {}
 };
 
+struct ReportedPairs {
+  uint32_t pair_count = 1;  // The highest that a monitor has reported.
+  // A majority has answered a heartbeat of this time, so every pair that served by then is counted.
+  std::optional<TimePoint> confirmation_time;
+};
+
 class HostMember {
  public:
   virtual ~HostMember() = default;
@@ -54,10 +60,23 @@ class HostMember {
   // epoch must be committed in place, and none may follow. Calls `done` once the epoch has ended,
   // with ErrorCode::stale if it ended by fencing. The member does not rejoin afterwards.
   virtual void leave(Callback<Status> done) = 0;
+  // The last call. `done` may destroy the member, which otherwise requires stopped loops.
+  virtual void stop_heartbeats(Callback<> done) = 0;
+
+  virtual ReportedPairs get_reported_pairs() = 0;
+  virtual void request_heartbeat() = 0;
+};
+
+// What the members of one host in different pairs share.
+struct HostMemberOptions {
+  EventLoop* heartbeat_loop = nullptr;  // If it is null, the member starts a thread.
+  // From the view of another pair. The member tries these addresses besides the configured ones.
+  std::vector<MonitorEntry> known_monitors;
 };
 
 std::unique_ptr<HostMember> create_host_member(const NodeContext& context,
-                                               HostMemberObserver& observer);
+                                               HostMemberObserver& observer,
+                                               const HostMemberOptions& options = {});
 
 // Thread-safe.
 class TargetMember {

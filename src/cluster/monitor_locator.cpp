@@ -5,12 +5,14 @@
 
 namespace fencevol {
 
-MonitorLocator::MonitorLocator(const NodeContext& context)
+MonitorLocator::MonitorLocator(const NodeContext& context, std::vector<MonitorEntry> known_entries)
     : context_(context),
-      announced_entries_(context.cluster.monitors.size()),
+      announced_entries_(std::move(known_entries)),
       server_([this](AddressAnnouncement announcement) {
         return record_announcement(std::move(announcement));
-      }) {}
+      }) {
+  announced_entries_.resize(context.cluster.monitors.size());
+}
 
 Status MonitorLocator::listen() {
   return server_.listen(context_.loop, {context_.node.address, announcement_channel});

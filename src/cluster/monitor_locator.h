@@ -20,7 +20,8 @@ struct AddressAnnouncement {
 
 class MonitorLocator {
  public:
-  explicit MonitorLocator(const NodeContext& context);
+  // `known_entries` count as announcements.
+  explicit MonitorLocator(const NodeContext& context, std::vector<MonitorEntry> known_entries = {});
 
   Status listen();
   // The first address is the one in `view`, or the configured one if `view` is null or empty.

@@ -1,6 +1,6 @@
 // The administration protocol of a host: protocol/rpc.h on admin_channel.
 //
-// A disk request waits up to 10 s for an epoch. If the epoch ends while it runs, it fails with
+// A disk request waits up to 10 s for its pair. If the epoch ends while it runs, it fails with
 // ErrorCode::unavailable, and may or may not have taken effect. A change of a disk does not start
 // once its caller has timed out or disconnected.
 #pragma once
@@ -146,8 +146,8 @@ Task<Result<typename Request::Response>> call_host(EventLoop& loop, std::string 
                                                    std::optional<PairIndex> pair = {}) {
   const HostAdminCall call{timeout, std::move(request), pair};
   co_return take_alternative<typename Request::Response>(
-      co_await call_remote<HostAdminResponse>(loop, Endpoint{address, admin_channel}, call,
-                                              timeout),
+      co_await call_remote<HostAdminResponse>(loop.get_pair_loop(PairIndex{}),
+                                              Endpoint{address, admin_channel}, call, timeout),
       address);
 }
 

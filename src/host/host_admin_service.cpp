@@ -1,13 +1,13 @@
 #include "host/host_admin_service.h"
 
+#include "base/backoff.h"
 #include "base/counters.h"
 #include "base/overloaded.h"
 
 namespace fencevol {
 namespace {
 
-constexpr Duration poll_interval = 10ms;
-constexpr Duration epoch_timeout = 10s;
+constexpr Backoff creation_backoff{2ms, 256ms};
 // Bounds the time for which an unreachable caller keeps a disk or a name locked.
 constexpr Duration probe_timeout = 10s;
 
@@ -38,16 +38,23 @@ Result<HostAdminResponse> make_response(Result<Value> result) {
   return std::move(result).map([](Value&& value) { return HostAdminResponse(std::move(value)); });
 }
 
+// Returns the existing disk that `request` names, or null.
+const std::string* find_disk_name(const HostAdminRequest& request) {
+  return std::visit(
+      [](const auto& alternative) -> const std::string* {
+        if constexpr (requires { alternative.name; }) {
+          return &alternative.name;
+        }
+        return nullptr;
+      },
+      request);
+}
+
 }  // namespace
 
-HostAdminService::HostAdminService(const NodeContext& context,
-                                   Function<HostReadiness()> get_readiness,
-                                   Function<HostStatistics()> get_statistics,
-                                   DiskReleaser release_disk)
-    : context_(context),
-      get_readiness_(std::move(get_readiness)),
-      get_statistics_(std::move(get_statistics)),
-      release_disk_(std::move(release_disk)),
+HostAdminService::HostAdminService(PairTable& pairs)
+    : context_(pairs.get_context()),
+      pairs_(pairs),
       server_([this](HostAdminCall call, RpcCaller caller) {
         return handle_request(std::move(call), std::move(caller));
       }) {}
@@ -56,36 +63,33 @@ Status HostAdminService::listen() {
   return server_.listen(context_.loop, {context_.node.address, admin_channel});
 }
 
-void HostAdminService::on_epoch_end() {
-  disks_ = nullptr;
-  while (!disk_requests_.empty()) {
+void HostAdminService::on_epoch_end(PairIndex pair) {
+  std::vector<uint64_t> failed_ids;
+  for (const auto& [id, request] : disk_requests_) {
+    if (request.pair->get_index() == pair) {
+      failed_ids.push_back(id);
+    }
+  }
+  for (const uint64_t id : failed_ids) {
     increment_counter<"host.admin_request_failed_by_fencing">();
     finish_disk_request(
-        disk_requests_.begin()->first,
-        make_error(ErrorCode::unavailable,
-                   "{} was fenced during the request, which may or may not have taken effect",
-                   context_.node.name));
+        id, make_error(ErrorCode::unavailable,
+                       "{} was fenced during the request, which may or may not have taken effect",
+                       context_.node.name));
   }
 }
 
-Task<> HostAdminService::drain_requests() {
-  is_stopping_ = true;
-  if (disks_ != nullptr) {
-    disks_->cancel_cleanups();
-  }
-  while (!disk_requests_.empty()) {
-    co_await sleep_for(context_.loop, poll_interval);
-  }
-}
-
-Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminCall call,
-                                                                 RpcCaller caller) {
-  HostAdminRequest& request = call.request;
+HostAdminService::Answer HostAdminService::handle_request(HostAdminCall call, RpcCaller caller) {
+  const HostAdminRequest& request = call.request;
+  // The monitors will report a pair that the caller already knows.
+  const bool is_new_pair = call.pair && to_integer(*call.pair) >= pairs_.list_pairs().size();
+  const HostReadiness new_pair_readiness{.waiting_reason = "the host does not know the pair"};
   if (std::holds_alternative<HostReadinessRequest>(request)) {
-    co_return get_readiness_();
+    co_return is_new_pair ? new_pair_readiness : pairs_.get_readiness(call.pair);
   }
   if (std::holds_alternative<HostStatisticsRequest>(request)) {
-    co_return get_statistics_();
+    co_return is_new_pair ? HostStatistics{.readiness = new_pair_readiness}
+                          : pairs_.get_statistics(call.pair);
   }
   if (std::holds_alternative<HostEventsRequest>(request)) {
     co_return context_.events.get_events();
@@ -98,44 +102,158 @@ Task<Result<HostAdminResponse>> HostAdminService::handle_request(HostAdminCall c
         probes_.spawn(probe_caller(context_.loop, caller, has_failed), std::move(done));
       }};
   if (const auto* release = std::get_if<ReleaseDiskRequest>(&request)) {
-    const Status status = co_await await_callback<Status>(
-        [&](auto done) { cancellation.probe_caller(std::move(done)); });
-    co_return make_response(status.and_then([&] { return cancellation.check_caller(); }).map([&] {
-      return release_disk_(release->name);
-    }));
+    co_return co_await release_disk(release->name, cancellation);
   }
-  if (const Status status = co_await wait_for_epoch(); !status) {
-    co_return forward_error(status);
-  }
-  co_return co_await await_callback<Result<HostAdminResponse>>(
-      [&](auto done) { start_disk_request(std::move(request), cancellation, std::move(done)); });
+  co_return co_await route_request(std::move(call), cancellation);
 }
 
-Task<Status> HostAdminService::wait_for_epoch() {
-  const TimePoint deadline = context_.loop.get_time() + epoch_timeout;
-  while (disks_ == nullptr && !is_stopping_ && context_.loop.get_time() < deadline) {
-    co_await sleep_for(context_.loop, poll_interval);
-  }
-  if (disks_ == nullptr || is_stopping_) {
-    co_return make_error(ErrorCode::unavailable, "{} did not run the request: {}",
-                         context_.node.name, get_readiness_().waiting_reason);
-  }
-  co_return Status();
+HostAdminService::Answer HostAdminService::release_disk(std::string name,
+                                                        Cancellation cancellation) {
+  const Status status = co_await await_callback<Status>(
+      [&](auto done) { cancellation.probe_caller(std::move(done)); });
+  co_return make_response(status.and_then([&] { return cancellation.check_caller(); }).map([&] {
+    ReleaseDiskRequest::Response pids;
+    for (const auto& pair : pairs_.list_pairs()) {
+      std::ranges::copy(pair->get_server().get_pending_reconnects().release_disk(name),
+                        std::back_inserter(pids));
+    }
+    return pids;
+  }));
 }
 
-void HostAdminService::start_disk_request(HostAdminRequest request,
+HostAdminService::Answer HostAdminService::route_request(HostAdminCall call,
+                                                         Cancellation cancellation) {
+  HostAdminRequest& request = call.request;
+  if (auto* remove = std::get_if<DeleteDisksRequest>(&request); remove != nullptr && !call.pair) {
+    co_return co_await delete_disks(std::move(remove->names), cancellation);
+  }
+  Result<PairIndex> pair = call.pair.value_or(PairIndex{});
+  const bool is_search = std::holds_alternative<FindDiskPairRequest>(request);
+  if (const std::string* name = find_disk_name(request);
+      name != nullptr && (!call.pair || is_search)) {
+    RequestRouter router(pairs_, cancellation);
+    pair = co_await router.find_pair(
+        *name, is_search || std::holds_alternative<DescribeDiskRequest>(request));
+  }
+  if (!pair || is_search) {
+    co_return make_response(pair);
+  }
+  if (const auto* create = std::get_if<CreateDisksRequest>(&request)) {
+    co_return co_await add_names(*pair, request, create->names, cancellation);
+  }
+  if (const auto* rename = std::get_if<RenameDiskRequest>(&request)) {
+    const std::vector<std::string> names{rename->new_name};
+    co_return co_await add_names(*pair, request, names, cancellation);
+  }
+  co_return co_await run_in_pair(*pair, std::move(request), cancellation);
+}
+
+HostAdminService::Answer HostAdminService::delete_disks(std::vector<std::string> names,
+                                                        Cancellation cancellation) {
+  RequestRouter router(pairs_, cancellation);
+  const std::vector<Result<PairIndex>> pairs = co_await router.find_pairs(names);
+  std::map<PairIndex, DeleteDisksRequest> requests;
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (pairs[index]) {
+      requests[*pairs[index]].names.push_back(names[index]);
+    }
+  }
+  std::map<PairIndex, Result<HostAdminResponse>> responses;
+  std::vector<Task<Status>> deletions;
+  deletions.reserve(requests.size());
+  for (auto& [pair, request] : requests) {
+    deletions.push_back(
+        store_result(run_in_pair(pair, std::move(request), cancellation), responses[pair]));
+  }
+  std::ignore = co_await run_concurrently(std::move(deletions));
+
+  std::optional<Error> error;
+  const auto add_error = [&error](const std::string& prefix, const Error& part) {
+    error = Error{error ? error->code : part.code,
+                  (error ? error->message + "; " : "") + prefix + part.message};
+  };
+  if (const auto missing = std::ranges::find_if(pairs, std::logical_not());
+      missing != pairs.end()) {
+    add_error(names.size() == 1
+                  ? ""
+                  : fmt::format("{} of {} disks were not deleted: ",
+                                std::ranges::count_if(pairs, std::logical_not()), names.size()),
+              missing->error());
+  }
+  for (const auto& [pair, response] : responses) {
+    if (!response) {
+      add_error(pairs_.list_pairs().size() == 1 ? "" : fmt::format("pair {}: ", pair),
+                response.error());
+    }
+  }
+  co_return error ? tl::unexpected(*error) : Result<HostAdminResponse>();
+}
+
+// The DiskManager probes the caller while it holds the creation locks, directly before the change.
+HostAdminService::Answer HostAdminService::add_names(PairIndex pair, HostAdminRequest request,
+                                                     std::vector<std::string> names,
+                                                     Cancellation cancellation) {
+  for (uint64_t retry_count = 0;; ++retry_count) {
+    const auto is_contended = std::make_shared<bool>();
+    const Cancellation with_name_check{
+        cancellation.is_requested, [=, this](Callback<Status> done) {
+          probes_.spawn(confirm_new_names(pair, names, cancellation, is_contended),
+                        std::move(done));
+        }};
+    Result<HostAdminResponse> response = co_await run_in_pair(pair, request, with_name_check);
+    if (!*is_contended) {
+      co_return response;
+    }
+    increment_counter<"host.creation_repeated">();
+    co_await sleep_for(context_.loop,
+                       creation_backoff.get_delay(retry_count, context_.loop.get_random()));
+  }
+}
+
+Task<Status> HostAdminService::confirm_new_names(PairIndex pair, std::vector<std::string> names,
+                                                 Cancellation cancellation,
+                                                 std::shared_ptr<bool> is_contended) {
+  RequestRouter router(pairs_, cancellation);
+  const Result<bool> is_checked = co_await router.check_other_pairs(pair, std::move(names));
+  if (!is_checked) {
+    co_return forward_error(is_checked);
+  }
+  if (!*is_checked) {
+    *is_contended = true;
+    co_return make_error(ErrorCode::busy, "another pair is creating disks");
+  }
+  co_return co_await await_callback<Status>(
+      [&](auto done) { cancellation.probe_caller(std::move(done)); });
+}
+
+HostAdminService::Answer HostAdminService::run_in_pair(PairIndex index, HostAdminRequest request,
+                                                       Cancellation cancellation) {
+  const bool may_use_cache_only = std::holds_alternative<RepairMetadataRequest>(request) ||
+                                  std::holds_alternative<LocateExtentsRequest>(request);
+  RequestRouter router(pairs_, cancellation);
+  const Result<nbd::PairReference> pair = co_await router.acquire_pair(index, !may_use_cache_only);
+  if (!pair) {
+    co_return forward_error(pair);
+  }
+  co_return co_await await_callback<Result<HostAdminResponse>>([&](auto done) {
+    start_disk_request(*pair, std::move(request), cancellation, std::move(done));
+  });
+}
+
+void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAdminRequest request,
                                           const Cancellation& cancellation, ResponseCallback done) {
+  DiskManager& disks = *pairs_.get_pair(pair->get_index()).get_disks();
   const uint64_t id = next_request_id_++;
-  disk_requests_[id] = std::move(done);
+  disk_requests_[id] = {pair, std::move(done)};
   const auto finish = [this, id](auto result) {
     finish_disk_request(id, make_response(std::move(result)));
   };
   // A clean stop has closed the clients' connections, so it does not wait for a scan.
   const Cancellation scan_cancellation{
-      [this, cancellation] { return is_stopping_ || cancellation.is_requested(); },
+      [this, cancellation] { return pairs_.is_stopping() || cancellation.is_requested(); },
       cancellation.probe_caller};
   const auto finish_scan = [this, finish](auto result) {
-    if (!result && is_stopping_ && result.error().code == ErrorCode::timeout) {
+    if (!result && pairs_.is_stopping() && result.error().code == ErrorCode::timeout) {
       result = make_error(ErrorCode::unavailable, "{} stopped during the request; run it again",
                           context_.node.name);
     }
@@ -144,35 +262,35 @@ void HostAdminService::start_disk_request(HostAdminRequest request,
   std::visit(
       Overloaded{
           [&](CreateDisksRequest& create) {
-            disks_->create_disks(std::move(create.names), create.size, create.policy, finish,
-                                 cancellation);
+            disks.create_disks(std::move(create.names), create.size, create.policy, finish,
+                               cancellation);
           },
           [&](DeleteDisksRequest& remove) {
-            disks_->delete_disks(std::move(remove.names), finish, cancellation);
+            disks.delete_disks(std::move(remove.names), finish, cancellation);
           },
           [&](ResizeDiskRequest& resize) {
-            disks_->resize_disk(std::move(resize.name), resize.size, resize.may_shrink, finish,
-                                cancellation);
+            disks.resize_disk(std::move(resize.name), resize.size, resize.may_shrink, finish,
+                              cancellation);
           },
           [&](RenameDiskRequest& rename) {
-            disks_->rename_disk(std::move(rename.name), std::move(rename.new_name), finish,
-                                cancellation);
+            disks.rename_disk(std::move(rename.name), std::move(rename.new_name), finish,
+                              cancellation);
           },
           [&](SetDiskPolicyRequest& change) {
-            disks_->set_policy(std::move(change.name), change.policy, finish, cancellation);
+            disks.set_policy(std::move(change.name), change.policy, finish, cancellation);
           },
           [&](DescribeDiskRequest& query) {
-            disks_->describe_disk(std::move(query.name), finish_scan, scan_cancellation);
+            disks.describe_disk(std::move(query.name), finish_scan, scan_cancellation);
           },
-          [&](ListDisksRequest&) { disks_->list_disks(finish); },
-          [&](CheckMetadataRequest&) { disks_->check_metadata(finish_scan, scan_cancellation); },
+          [&](ListDisksRequest&) { disks.list_disks(finish); },
+          [&](CheckMetadataRequest&) { disks.check_metadata(finish_scan, scan_cancellation); },
           [&](RepairMetadataRequest& repair) {
-            disks_->repair_metadata(std::move(repair.options), finish_scan, scan_cancellation);
+            disks.repair_metadata(std::move(repair.options), finish_scan, scan_cancellation);
           },
           [&](LocateExtentsRequest& locate) {
-            disks_->locate_extents(std::move(locate.extents), finish);
+            disks.locate_extents(std::move(locate.extents), finish);
           },
-          [&](FindDiskPairRequest&) { finish(Result<PairIndex>()); },
+          [](FindDiskPairRequest&) {},
           [](HostReadinessRequest&) {},
           [](HostEventsRequest&) {},
           [](HostStatisticsRequest&) {},
@@ -182,7 +300,7 @@ void HostAdminService::start_disk_request(HostAdminRequest request,
 }
 
 void HostAdminService::finish_disk_request(uint64_t id, Result<HostAdminResponse> response) {
-  disk_requests_.extract(id).mapped()(std::move(response));
+  disk_requests_.extract(id).mapped().done(std::move(response));
 }
 
 }  // namespace fencevol

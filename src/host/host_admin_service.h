@@ -4,40 +4,44 @@
 #include <map>
 
 #include "host/host_admin.h"
-#include "runtime/node_context.h"
+#include "host/pairs/request_router.h"
 
 namespace fencevol {
 
 class HostAdminService {
  public:
-  using DiskReleaser = Function<ReleaseDiskRequest::Response(const std::string& name)>;
-
-  HostAdminService(const NodeContext& context, Function<HostReadiness()> get_readiness,
-                   Function<HostStatistics()> get_statistics, DiskReleaser release_disk);
+  explicit HostAdminService(PairTable& pairs);
 
   Status listen();
-  void on_epoch_start(DiskManager& disks) { disks_ = &disks; }
-  // Fails the disk requests in progress.
-  void on_epoch_end();
-  // Refuses further disk requests, cancels scans, and returns when those in progress have ended.
-  Task<> drain_requests();
+  // Fails the disk requests in progress in `pair`.
+  void on_epoch_end(PairIndex pair);
 
  private:
+  using Answer = Task<Result<HostAdminResponse>>;
   using ResponseCallback = Callback<Result<HostAdminResponse>>;
 
-  Task<Result<HostAdminResponse>> handle_request(HostAdminCall call, RpcCaller caller);
-  Task<Status> wait_for_epoch();
-  void start_disk_request(HostAdminRequest request, const Cancellation& cancellation,
-                          ResponseCallback done);
+  struct DiskRequest {
+    nbd::PairReference pair;
+    ResponseCallback done;
+  };
+
+  Answer handle_request(HostAdminCall call, RpcCaller caller);
+  Answer route_request(HostAdminCall call, Cancellation cancellation);
+  Answer release_disk(std::string name, Cancellation cancellation);
+  Answer delete_disks(std::vector<std::string> names, Cancellation cancellation);
+  // Runs `request`, which adds `names` to the catalog of `pair`, unless another pair has one.
+  Answer add_names(PairIndex pair, HostAdminRequest request, std::vector<std::string> names,
+                   Cancellation cancellation);
+  Task<Status> confirm_new_names(PairIndex pair, std::vector<std::string> names,
+                                 Cancellation cancellation, std::shared_ptr<bool> is_contended);
+  Answer run_in_pair(PairIndex index, HostAdminRequest request, Cancellation cancellation);
+  void start_disk_request(const nbd::PairReference& pair, HostAdminRequest request,
+                          const Cancellation& cancellation, ResponseCallback done);
   void finish_disk_request(uint64_t id, Result<HostAdminResponse> response);
 
   NodeContext context_;
-  Function<HostReadiness()> get_readiness_;
-  Function<HostStatistics()> get_statistics_;
-  DiskReleaser release_disk_;
-  DiskManager* disks_ = nullptr;
-  bool is_stopping_ = false;
-  std::map<uint64_t, ResponseCallback> disk_requests_;
+  PairTable& pairs_;
+  std::map<uint64_t, DiskRequest> disk_requests_;
   uint64_t next_request_id_ = 0;
   RpcServer<HostAdminCall, HostAdminResponse> server_;
   TaskScope probes_;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "host/host_transfer.h"
+#include "host/pairs/request_router.h"
 #include "protocol/channels.h"
 #include "protocol/connection.h"
 
@@ -20,7 +21,6 @@ class HostTransferService::Session {
  public:
   Session(HostTransferService& service, std::unique_ptr<Stream> stream)
       : service_(service),
-        recorder_(service.loop_, service.traffic_),
         idle_timer_(service.loop_.create_timer([this] { end_session(); })),
         connection_(std::make_unique<CallerConnection>(
             std::move(stream), [this](TransferRequest& request) { start_request(request); },
@@ -47,6 +47,7 @@ class HostTransferService::Session {
     }
   }
 
+  bool uses_pair(PairIndex index) const { return pair_ && pair_->get_index() == index; }
   bool is_finished() const { return !connection_ && !handle_ && request_count_ == 0; }
 
  private:
@@ -83,8 +84,28 @@ class HostTransferService::Session {
     }
   }
 
+  DiskManager& get_disks() const {
+    return *service_.pairs_.get_pair(pair_->get_index()).get_disks();
+  }
+
+  Task<Status> bind_pair(std::string disk_name) {
+    RequestRouter router(service_.pairs_, {[this] { return connection_ == nullptr; }});
+    const Result<PairIndex> index = co_await router.find_pair(std::move(disk_name));
+    if (!index) {
+      co_return forward_error(index);
+    }
+    const Result<nbd::PairReference> pair = co_await router.acquire_pair(*index);
+    co_return pair.map([this](const nbd::PairReference& reference) {
+      pair_ = reference;
+      recorder_.emplace(service_.loop_, pair_->get_traffic());
+    });
+  }
+
   Answer run_command(TransferOpen open) {
-    DiskManager& disks = service_.disks_;
+    if (const Status status = co_await bind_pair(open.name); !status) {
+      co_return forward_error(status);
+    }
+    DiskManager& disks = get_disks();
     const auto disk = co_await await_callback<Result<DiskInfo>>(
         [&](auto done) { disks.find_disk(open.name, std::move(done)); });
     if (!disk) {
@@ -104,7 +125,7 @@ class HostTransferService::Session {
     }
     handle_ = std::move(*handle);
     is_writable_ = open.is_writable;
-    recorder_.attach_disk(handle_->get_info());
+    recorder_->attach_disk(handle_->get_info());
     co_return handle_->get_info();
   }
 
@@ -158,22 +179,22 @@ class HostTransferService::Session {
 
   Answer run_command(TransferWriteRevision) {
     co_return co_await await_callback<Result<uint64_t>>([this](auto done) {
-      service_.disks_.get_write_revision(handle_->get_info().id, std::move(done));
+      get_disks().get_write_revision(handle_->get_info().id, std::move(done));
     });
   }
 
   Answer run_command(TransferClose) {
     co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
     handle_.reset();
-    recorder_.detach_disk();
+    recorder_->detach_disk();
     co_return TransferResult();
   }
 
   template <class Starter>
   Task<Status> run_operation(RequestKind kind, uint64_t length, Starter start) {
-    const TimePoint start_time = recorder_.get_time();
+    const TimePoint start_time = recorder_->get_time();
     Status status = co_await await_callback<Status>(std::move(start));
-    recorder_.record_request(kind, length, start_time, !status);
+    recorder_->record_request(kind, length, start_time, !status);
     co_return status;
   }
 
@@ -188,7 +209,8 @@ class HostTransferService::Session {
   }
 
   HostTransferService& service_;
-  TrafficRecorder recorder_;
+  nbd::PairReference pair_;  // Null, like `recorder_`, until an open has found its pair.
+  std::optional<TrafficRecorder> recorder_;
   std::unique_ptr<Timer> idle_timer_;
   std::unique_ptr<CallerConnection> connection_;  // Null once the session ends.
   std::unique_ptr<DiskHandle> handle_;
@@ -198,30 +220,29 @@ class HostTransferService::Session {
   TaskScope tasks_;
 };
 
-HostTransferService::HostTransferService(const NodeContext& context, DiskManager& disks,
-                                         TrafficTable& traffic)
-    : loop_(context.loop),
-      disks_(disks),
-      traffic_(traffic),
-      removal_timer_(loop_.create_timer([this] { remove_finished_sessions(); })) {
-  auto listener = loop_.listen({context.node.address, transfer_channel},
-                               [this](auto stream) { accept_stream(std::move(stream)); });
-  if (listener) {
-    listener_ = std::move(*listener);
-  } else {
-    log_error("import and export are unavailable: {}", listener.error().message);
-  }
-}
+HostTransferService::HostTransferService(PairTable& pairs)
+    : loop_(pairs.get_context().loop),
+      pairs_(pairs),
+      removal_timer_(loop_.create_timer([this] { remove_finished_sessions(); })) {}
 
 HostTransferService::~HostTransferService() = default;
 
-void HostTransferService::shut_down(Callback<> done) {
+Status HostTransferService::listen() {
+  return loop_
+      .listen({pairs_.get_context().node.address, transfer_channel},
+              [this](auto stream) { accept_stream(std::move(stream)); })
+      .map([this](std::unique_ptr<Listener>&& listener) { listener_ = std::move(listener); });
+}
+
+void HostTransferService::on_epoch_end(PairIndex pair) {
+  std::erase_if(sessions_, [pair](const auto& session) { return session->uses_pair(pair); });
+}
+
+void HostTransferService::shut_down() {
   listener_.reset();
-  on_stopped_ = std::move(done);
   for (const auto& session : sessions_) {
     session->end_session();
   }
-  removal_timer_->start_unless_pending(0s);
 }
 
 void HostTransferService::accept_stream(std::unique_ptr<Stream> stream) {
@@ -230,9 +251,6 @@ void HostTransferService::accept_stream(std::unique_ptr<Stream> stream) {
 
 void HostTransferService::remove_finished_sessions() {
   std::erase_if(sessions_, [](const auto& session) { return session->is_finished(); });
-  if (sessions_.empty() && on_stopped_) {
-    std::exchange(on_stopped_, nullptr)();
-  }
 }
 
 }  // namespace fencevol

@@ -1,21 +1,21 @@
-// Answers the requests of host/host_transfer.h during one host epoch.
+// Answers the requests of host/host_transfer.h.
 #pragma once
 
-#include <map>
-
-#include "host/disk/access/traffic.h"
-#include "runtime/loop/task.h"
+#include "host/pairs/pair_table.h"
 
 namespace fencevol {
 
-// Destroy it after Volume::close() and before the DiskManager.
+// Destroy it after PairTable::close_volumes() and before the PairTable.
 class HostTransferService {
  public:
-  HostTransferService(const NodeContext& context, DiskManager& disks, TrafficTable& traffic);
+  explicit HostTransferService(PairTable& pairs);
   ~HostTransferService();
 
-  // Ends every transfer, and calls `done` from the event loop once their disks are closed.
-  void shut_down(Callback<> done);
+  Status listen();
+  // Destroys the transfers of `pair`, whose volume is closed.
+  void on_epoch_end(PairIndex pair);
+  // Ends every transfer. Each uses its pair until its disk is closed.
+  void shut_down();
 
  private:
   class Session;
@@ -24,11 +24,9 @@ class HostTransferService {
   void remove_finished_sessions();
 
   EventLoop& loop_;
-  DiskManager& disks_;
-  TrafficTable& traffic_;
+  PairTable& pairs_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Timer> removal_timer_;
-  Callback<> on_stopped_;
   std::vector<std::unique_ptr<Session>> sessions_;
 };
 

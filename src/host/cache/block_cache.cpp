@@ -7,6 +7,7 @@ namespace {
 
 // The allocator's header and the block's share of the hash table.
 constexpr size_t bookkeeping_size = 64;
+constexpr size_t block_memory = sizeof(CachedBlock) + bookkeeping_size;
 constexpr size_t extent_memory = sizeof(BlockCache::ExtentContents) + 48;
 constexpr size_t protected_percent = 80;
 
@@ -14,15 +15,27 @@ constexpr size_t protected_percent = 80;
 
 BlockCache::BlockCache(uint64_t size) : size_(size) {}
 
+void BlockCache::set_size(uint64_t size) {
+  size_ = size;
+  evict_blocks(0);
+}
+
 void BlockCache::set_lock_memory(uint64_t byte_count) {
   lock_memory_ = byte_count;
   evict_blocks(0);
 }
 
 // Blocks keep at least half of a small cache.
+uint64_t BlockCache::get_table_memory() const {
+  return std::min(lock_memory_ + extents_.size() * extent_memory, size_ / 2);
+}
+
 size_t BlockCache::get_capacity() const {
-  const uint64_t table_memory = std::min(lock_memory_ + extents_.size() * extent_memory, size_ / 2);
-  return (size_ - table_memory) / (sizeof(CachedBlock) + bookkeeping_size);
+  return (size_ - get_table_memory()) / block_memory;
+}
+
+uint64_t BlockCache::get_memory_usage() const {
+  return get_table_memory() + blocks_.size() * block_memory;
 }
 
 BlockCache::ExtentContents& BlockCache::get_or_create_contents(ShardId shard, ExtentIndex extent) {

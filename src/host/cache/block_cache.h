@@ -58,6 +58,8 @@ class BlockCache {
   // Pinned blocks can exceed `size`, which includes the cache's own bookkeeping.
   explicit BlockCache(uint64_t size);
 
+  // Evicts the blocks that no longer fit.
+  void set_size(uint64_t size);
   // Counts the memory of the locks that cover the blocks as bookkeeping, and evicts to make room.
   void set_lock_memory(uint64_t byte_count);
 
@@ -76,12 +78,15 @@ class BlockCache {
 
   bool is_full() const { return blocks_.size() >= get_capacity(); }
   uint64_t get_cached_bytes() const { return blocks_.size() * block_size; }
+  // Includes the bookkeeping.
+  uint64_t get_memory_usage() const;
 
  private:
   static uint64_t make_key(ShardId shard, uint64_t index) {
     return to_integer(shard) * max_block_count + index;
   }
 
+  uint64_t get_table_memory() const;
   size_t get_capacity() const;
   ExtentContents& get_or_create_contents(ShardId shard, ExtentIndex extent);
   // Evicts until `free_count` more blocks fit. Returns the last evicted block, if any, for reuse.

@@ -11,6 +11,13 @@ DirtyBudget::DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_p
       is_cache_contended_(std::move(is_cache_contended)),
       timer_(loop.create_timer([this] { serve_waiters(); })) {}
 
+void DirtyBudget::set_limit(uint64_t limit_blocks) {
+  limit_ = limit_blocks;
+  if (is_under_pressure()) {
+    timer_->start_unless_pending(0ns);
+  }
+}
+
 bool DirtyBudget::try_reserve(uint64_t block_count, uint64_t own_count) {
   const bool is_heavy_writer = is_heavy(own_count);
   if (!waiters_[is_heavy_writer].empty() || !has_space(block_count, is_heavy_writer)) {

@@ -18,6 +18,8 @@ class DirtyBudget {
   DirtyBudget(EventLoop& loop, uint64_t limit_blocks, Callback<> on_pressure,
               Function<bool()> is_cache_contended);
 
+  void set_limit(uint64_t limit_blocks);
+
   // `own_count` is the writer's dirty block count.
   bool try_reserve(uint64_t block_count, uint64_t own_count);
   // Calls `done`, possibly inside the call, once the blocks are reserved. Until then `own_count`

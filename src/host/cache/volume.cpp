@@ -96,6 +96,15 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     return report;
   }
 
+  void set_limits(const VolumeLimits& limits) override {
+    cache_.set_size(limits.cache_size);
+    budget_->set_limit(limits.dirty_limit / block_size);
+    max_lock_count_ = limits.max_locks;
+    schedule_lock_eviction();
+  }
+
+  uint64_t get_cache_usage() const override { return cache_.get_memory_usage(); }
+
   bool is_lease_held() const override {
     return !is_closed_ && lease_->is_held(context_.loop.get_time());
   }
@@ -303,7 +312,11 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
 
   void on_grant() override {
     update_lock_memory();
-    if (!is_evicting_locks_ && count_locks() > context_.node.settings.host.max_locks) {
+    schedule_lock_eviction();
+  }
+
+  void schedule_lock_eviction() {
+    if (!is_evicting_locks_ && count_locks() > max_lock_count_) {
       is_evicting_locks_ = true;
       eviction_timer_->start(0ns);
     }
@@ -353,7 +366,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
     };
     LockClient& locks = (*std::ranges::max_element(shards_, {}, count_shard_locks))->get_locks();
     auto evict = [this, &locks, mark = locks.get_use_mark()] {
-      const uint64_t limit = context_.node.settings.host.max_locks;
+      const uint64_t limit = max_lock_count_;
       const uint64_t goal = limit - limit / 256;
       locks.evict_locks(count_locks() - std::min(count_locks(), goal), mark);
       is_evicting_locks_ = false;
@@ -388,6 +401,7 @@ class CachedVolume final : public Volume, PinOwner, ShardClient::Delegate {
   std::shared_ptr<const Lease> lease_;
   ViewPointer view_;
   bool is_closed_ = false;
+  uint64_t max_lock_count_ = context_.node.settings.host.max_locks;
   bool is_evicting_locks_ = false;
   size_t unanswered_probe_count_ = 0;
   BlockCache cache_;

@@ -82,6 +82,13 @@ class BlockPin {
 
 enum class AdvisoryLockId : uint64_t {};
 
+// One pair's shares of the HostSettings with these names.
+struct VolumeLimits {
+  uint64_t cache_size = 0;
+  uint64_t dirty_limit = 0;
+  uint64_t max_locks = 0;
+};
+
 class Volume {
  public:
   virtual ~Volume() = default;
@@ -97,6 +104,10 @@ class Volume {
   virtual uint64_t get_data_capacity() const = 0;
   virtual void set_view(ViewPointer view) = 0;
   virtual HostReport get_report() const = 0;
+  // The limits are at first those of the whole host. Dirty data above a lower limit stays cached.
+  virtual void set_limits(const VolumeLimits& limits) = 0;
+  // The part of VolumeLimits::cache_size that is in use.
+  virtual uint64_t get_cache_usage() const = 0;
 
   // I1: every completion that a client can observe passes this check first. Volume operations do
   // not check the lease themselves.

@@ -95,7 +95,16 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   void find_disk(std::string name, Callback<Result<DiskInfo>> done) override {
-    start_request(find_disk(std::move(name)), std::move(done));
+    start_request(find_disk(catalog_, std::move(name)), std::move(done));
+  }
+
+  void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) override {
+    start_request(find_disk(inspection_.catalog, std::move(name)), std::move(done));
+  }
+
+  void check_names_are_free(std::vector<std::string> names, bool may_wait,
+                            Callback<Status> done) override {
+    start_request(maintenance_.check_names_are_free(std::move(names), may_wait), std::move(done));
   }
 
   void open_disk(std::string name, Function<bool()> is_client_closed,
@@ -297,8 +306,8 @@ class DiskManagerImpl final : public DiskManager {
     co_return report;
   }
 
-  Task<Result<DiskInfo>> find_disk(std::string name) {
-    const Result<CatalogEntry> entry = co_await catalog_.find_entry(std::move(name));
+  static Task<Result<DiskInfo>> find_disk(Catalog& catalog, std::string name) {
+    const Result<CatalogEntry> entry = co_await catalog.find_entry(std::move(name));
     co_return entry.map(get_disk_info);
   }
 

@@ -284,6 +284,12 @@ class DiskManager {
                              Cancellation cancellation = {}) = 0;
   virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
   virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
+  // I24: the same for an inspection, whose wait for a lock gets no host fenced.
+  virtual void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) = 0;
+  // Searches under the creation locks, and fails with ErrorCode::already_exists if it finds one of
+  // `names`. Fails with ErrorCode::busy if such a lock is taken, unless `may_wait` is set.
+  virtual void check_names_are_free(std::vector<std::string> names, bool may_wait,
+                                    Callback<Status> done) = 0;
 
   // Completes once every other host that has the disk open has answered a probe or been fenced, and
   // this host's handles whose client has disconnected are closed (I7). `is_client_closed` is asked

@@ -28,8 +28,8 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
       remaining_close_time_(server.limits.close_timeout),
       progress_timer_(server.loop.create_timer([this] { make_progress(); })),
       timeout_timer_(server.loop.create_timer([this] { on_timeout(); })),
-      socket_(attach_handler(std::move(stream), *this), server.limits, server.memory_usage,
-              server.process_memory_usage[client_pid_]) {
+      socket_(attach_handler(std::move(stream), *this), server.limits, pair_->get_memory(),
+              client_pid_) {
   create_session();
   handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, *session_,
                      server.router);
@@ -47,6 +47,7 @@ void ClientConnection::bind_pair(const PairReference& pair) {
   FENCEVOL_CHECK(session_->get_handle() == nullptr);
   pair_reference_ = pair;
   if (std::exchange(pair_, pair.get()) != pair.get()) {
+    socket_.set_account(pair_->get_memory(), client_pid_);
     create_session();
   }
 }

@@ -24,9 +24,7 @@ struct ServerState {
   Limits limits;
 
   PairRouter router{loop};
-  size_t memory_usage = 0;
   RequestPools pools;
-  std::map<uint32_t, size_t> process_memory_usage;  // By pid, while it has a connection.
   std::string socket_path;
   // As ConnectionControl::check_lost_locks(). Returns the holders of read_holder_markers().
   Function<Result<LockHolders>(const ProcessIdentity& client, const std::string& disk_name)>
@@ -48,6 +46,10 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
                    const Result<ProcessIdentity>& client, Callback<> on_finished);
 
   void resume_handshake() { schedule_progress(); }
+  bool is_waiting_for_pair() const {
+    return is_serving() && handshake_ && handshake_->is_waiting_for_pair();
+  }
+  uint32_t get_client_pid() const { return client_pid_; }
   const PairServer& get_pair() const { return *pair_; }
   // Called after Volume::close(). An open disk stays attached, and fails every request (I6).
   void on_epoch_end();

@@ -5,15 +5,23 @@
 
 namespace fencevol::nbd {
 
-ClientSocket::ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage,
-                           size_t& process_usage)
+ClientSocket::ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits,
+                           MemoryAccount& account, uint32_t pid)
     : stream_(std::move(stream)),
       limits_(limits),
-      host_usage_(host_usage),
-      process_usage_(process_usage) {}
+      account_(&account),
+      process_usage_(&account.process_usage[pid]) {}
 
 ClientSocket::~ClientSocket() {
   release_memory(usage_);
+}
+
+void ClientSocket::set_account(MemoryAccount& account, uint32_t pid) {
+  const size_t usage = usage_;
+  release_memory(usage);
+  account_ = &account;
+  process_usage_ = &account.process_usage[pid];
+  charge_memory(usage);
 }
 
 void ClientSocket::close_stream() {

@@ -5,7 +5,7 @@
 #include <initializer_list>
 #include <memory>
 
-#include "host/nbd/limits.h"
+#include "host/nbd/memory_account.h"
 #include "runtime/net/stream.h"
 
 namespace fencevol::nbd {
@@ -14,13 +14,15 @@ namespace fencevol::nbd {
 // It therefore never waits for another connection.
 class ClientSocket {
  public:
-  // `host_usage` is the sum of the memory charged by all of the host's sockets, and `process_usage`
-  // that of the sockets of the client's process.
-  ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, size_t& host_usage,
-               size_t& process_usage);
+  // The memory is charged to `account`, and there to the process `pid`.
+  ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits, MemoryAccount& account,
+               uint32_t pid);
   ClientSocket(const ClientSocket&) = delete;
   ClientSocket& operator=(const ClientSocket&) = delete;
   ~ClientSocket();
+
+  // Moves the charged memory to `account`.
+  void set_account(MemoryAccount& account, uint32_t pid);
 
   // Drops unread input and unsent output. Later output is discarded.
   void close_stream();
@@ -42,35 +44,37 @@ class ClientSocket {
   // Whether `size` more bytes would exceed Limits::host_memory, or leave the other processes less
   // than this one has.
   bool exceeds_host_memory(size_t size) const {
-    return get_counted_usage() + size > limits_.host_memory ||
-           host_usage_ + process_usage_ + size > limits_.host_memory + limits_.isolation_memory;
+    return get_counted_usage() + size > account_->host_memory ||
+           account_->usage + *process_usage_ + size >
+               account_->host_memory + account_->isolation_memory;
   }
   bool exceeds_reserve_memory(size_t size) const {
-    return get_counted_usage() + size > limits_.host_memory + limits_.reserve_memory;
+    return get_counted_usage() + size > account_->host_memory + account_->reserve_memory;
   }
 
   void charge_memory(size_t size) {
     usage_ += size;
-    host_usage_ += size;
-    process_usage_ += size;
+    account_->usage += size;
+    *process_usage_ += size;
   }
 
   void release_memory(size_t size) {
     usage_ -= size;
-    host_usage_ -= size;
-    process_usage_ -= size;
+    account_->usage -= size;
+    *process_usage_ -= size;
   }
 
  private:
   bool is_within_limits(size_t size) const;
   size_t get_counted_usage() const {
-    return host_usage_ - std::min(host_usage_ - process_usage_, limits_.isolation_memory);
+    return account_->usage -
+           std::min(account_->usage - *process_usage_, account_->isolation_memory);
   }
 
   std::unique_ptr<Stream> stream_;
   const Limits& limits_;
-  size_t& host_usage_;
-  size_t& process_usage_;
+  MemoryAccount* account_;
+  size_t* process_usage_;  // In `account_`.
   size_t usage_ = 0;
   size_t output_usage_ = 0;  // The part of usage_ that is output; at least the queued bytes.
   bool is_input_paused_ = false;

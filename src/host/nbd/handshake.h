@@ -31,6 +31,8 @@ class Handshake {
   void resume_output() { output_sent_.notify_all(); }
   // Whether the pending option uses the DiskManager now. The handshake must then not be destroyed.
   bool is_running_option() const { return !tasks_.is_empty(); }
+  // Whether the pending option searches or lists the pairs. The handshake may then be destroyed.
+  bool is_waiting_for_pair() const { return !router_tasks_.is_empty() && !is_running_option(); }
   // For the end of the epoch. The pending option starts again when there is a DiskManager.
   void cancel_running_option() { tasks_.cancel_all(); }
 

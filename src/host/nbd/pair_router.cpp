@@ -7,13 +7,14 @@ namespace {
 
 using SearchResult = std::optional<Result<PairReference>>;
 
-Task<SearchResult> search_pairs(std::vector<PairReference> pairs, std::string name) {
+Task<SearchResult> search_pairs(std::vector<PairReference> pairs, std::string name,
+                                bool is_passive) {
   PairReference found_pair;
   std::optional<Error> error;
   Condition answered;
   TaskScope lookups;
   for (const PairReference& pair : pairs) {
-    lookups.spawn(pair->find_disk(name), [&](const Result<DiskInfo>& disk) {
+    lookups.spawn(pair->find_disk(name, is_passive), [&](const Result<DiskInfo>& disk) {
       if (disk) {
         found_pair = found_pair ? found_pair : pair;
       } else if (!error || error->code == ErrorCode::not_found) {
@@ -41,14 +42,14 @@ PairServer& PairRouter::add_pair(std::unique_ptr<PairServer> pair) {
   return *pairs_.emplace_back(std::move(pair));
 }
 
-Task<Result<PairReference>> PairRouter::find_pair(std::string name) {
+Task<Result<PairReference>> PairRouter::find_pair(std::string name, bool is_passive) {
   if (const Status status = co_await wait_for_pair_count(); pairs_.size() == 1) {
     co_return status.map([this] { return pairs_.front()->acquire_reference(); });
   }
   while (true) {
     const size_t pair_count = pairs_.size();
     std::vector<Task<SearchResult>> tasks;
-    tasks.push_back(search_pairs(acquire_all_pairs(), name));
+    tasks.push_back(search_pairs(acquire_all_pairs(), name, is_passive));
     tasks.push_back(interrupt_search(pair_added_));
     SearchResult result = co_await race_tasks(std::move(tasks));
     if (result && (*result || pairs_.size() == pair_count)) {

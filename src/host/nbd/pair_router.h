@@ -18,14 +18,16 @@ class PairRouter {
   const std::vector<std::unique_ptr<PairServer>>& list_pairs() const { return pairs_; }
   PairServer& get_pair(PairIndex index) const { return *pairs_.at(to_integer(index)); }
 
+  // A new process knows only pair 0 until this returns. Fails if the host is held.
+  Task<Status> wait_for_pair_count();
   // Searches all pairs concurrently, and returns the first that has the disk `name`. Only a failure
   // waits for every pair. The pair of a cluster with one pair is returned without a search.
-  Task<Result<PairReference>> find_pair(std::string name);
+  // `is_passive` selects DiskManager::find_disk_passively().
+  Task<Result<PairReference>> find_pair(std::string name, bool is_passive = false);
   // Returns the disks of every pair, indexed by PairIndex.
   Task<Result<std::vector<DiskList>>> list_disks();
 
  private:
-  Task<Status> wait_for_pair_count();
   Task<Status> wait_for_second_pair();
   std::vector<PairReference> acquire_all_pairs() const;
 

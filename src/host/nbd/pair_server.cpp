@@ -100,6 +100,12 @@ void PairServer::set_refusal(std::optional<Error> refusal) {
   observer_.on_pair_change(*this);
 }
 
+void PairServer::set_reachable(bool is_reachable) {
+  if (std::exchange(is_reachable_, is_reachable) != is_reachable) {
+    changes_.notify_waiters();
+  }
+}
+
 Task<Status> PairServer::wait_for_epoch() {
   while (!is_serving() && !refusal_) {
     co_await changes_.wait_for_change();
@@ -114,26 +120,43 @@ Task<> PairServer::wait_for_query(const Query<Value>& query) {
   }
 }
 
-Task<Result<DiskInfo>> PairServer::find_disk(std::string name) {
-  const auto lookup = std::make_shared<Query<DiskInfo>>();
+template <class Value>
+Task<Result<Value>> PairServer::run_lookup(Callback<DiskManager&, Callback<Result<Value>>> start) {
+  const auto lookup = std::make_shared<Query<Value>>();
   while (!lookup->result) {
     if (const Status status = co_await wait_for_epoch(); !status) {
       co_return forward_error(status);
     }
-    if (running_lookup_count_ == max_running_lookup_count) {
+    if (!is_reachable_ || running_lookup_count_ == max_running_lookup_count) {
       co_await changes_.wait_for_change();
       continue;
     }
     ++running_lookup_count_;
     lookup->epoch_count = ended_epoch_count_;
-    disks_->find_disk(name, [this, lookup](Result<DiskInfo> disk) {
-      --running_lookup_count_;
-      lookup->result = std::move(disk);
-      changes_.notify_waiters();
+    start(*disks_, [this, lookup, epoch_count = ended_epoch_count_](Result<Value> result) {
+      // The volume of an idle pair is closed only some time after on_epoch_end().
+      if (epoch_count == ended_epoch_count_) {
+        --running_lookup_count_;
+        lookup->result = std::move(result);
+        changes_.notify_waiters();
+      }
     });
     co_await wait_for_query(*lookup);
   }
   co_return std::move(*lookup->result);
+}
+
+Task<Result<DiskInfo>> PairServer::find_disk(std::string name, bool is_passive) {
+  const auto find = is_passive ? &DiskManager::find_disk_passively : &DiskManager::find_disk;
+  return run_lookup<DiskInfo>([name = std::move(name), find](DiskManager& disks, auto done) {
+    (disks.*find)(name, std::move(done));
+  });
+}
+
+Task<Status> PairServer::check_names_are_free(std::vector<std::string> names, bool may_wait) {
+  return run_lookup<void>([names = std::move(names), may_wait](DiskManager& disks, auto done) {
+    disks.check_names_are_free(names, may_wait, std::move(done));
+  });
 }
 
 Task<Result<DiskList>> PairServer::list_disks() {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "host/nbd/change_notifier.h"
+#include "host/nbd/memory_account.h"
 #include "host/nbd/pending_reconnects.h"
 #include "host/nbd/repeat_detector.h"
 
@@ -50,11 +51,15 @@ class PairServer {
   void on_epoch_end();
   // While `refusal` is set, requests fail with it instead of waiting for an epoch.
   void set_refusal(std::optional<Error> refusal);
+  // While the metadata shard is unreachable, no search starts, and so no open that follows one.
+  void set_reachable(bool is_reachable);
+  bool is_reachable() const { return is_reachable_; }
 
-  // These three wait for an epoch, start again in the next one, and may be cancelled at any time.
+  // These four wait for an epoch, start again in the next one, and may be cancelled at any time.
   // Cancelled calls occupy a bounded amount of memory while the pair is unavailable.
   Task<Status> wait_for_epoch();
-  Task<Result<DiskInfo>> find_disk(std::string name);
+  Task<Result<DiskInfo>> find_disk(std::string name, bool is_passive);
+  Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
   // Returns the result of a scan that starts after the call. Concurrent calls share it.
   Task<Result<DiskList>> list_disks();
 
@@ -83,6 +88,7 @@ class PairServer {
   RegistryCommitter& get_committer() { return committer_; }
   PendingReconnects& get_pending_reconnects() const { return *pending_reconnects_; }
   RelayedClientTable& get_relayed_clients() { return relayed_clients_; }
+  MemoryAccount& get_memory() { return memory_; }
   TrafficTable& get_traffic() { return traffic_; }
 
  private:
@@ -98,6 +104,8 @@ class PairServer {
 
   Task<> load_evidence(DiskManager& disks);
   void start_serving(DiskManager& disks);
+  template <class Value>
+  Task<Result<Value>> run_lookup(Callback<DiskManager&, Callback<Result<Value>>> start);
   void start_scan();
   // Returns when `query` has a result, or its epoch has ended.
   template <class Value>
@@ -114,6 +122,8 @@ class PairServer {
   DiskManager* disks_ = nullptr;
   uint64_t ended_epoch_count_ = 0;
   std::optional<Error> refusal_;
+  bool is_reachable_ = true;
+  MemoryAccount memory_;
   TrafficTable traffic_;
   RelayedClientTable relayed_clients_;
   const std::unique_ptr<Timer> relayed_save_timer_;
@@ -121,7 +131,7 @@ class PairServer {
   size_t running_lookup_count_ = 0;
   bool is_scanning_ = false;
   std::shared_ptr<Query<DiskList>> next_scan_ = std::make_shared<Query<DiskList>>();
-  ChangeNotifier changes_;  // Of `disks_`, `refusal_` and the queries.
+  ChangeNotifier changes_;  // Of `disks_`, `refusal_`, `is_reachable_` and the queries.
   TaskScope epoch_tasks_;
 };
 

@@ -35,6 +35,7 @@ Result<PairServer*> Server::add_pair(const NodeContext& context) {
   const auto index = static_cast<PairIndex>(state_.router.list_pairs().size());
   return PairServer::open_pair(context, index, *this, read_region_)
       .map([this](std::unique_ptr<PairServer>&& pair) {
+        pair->get_memory().set_share(state_.limits, state_.limits.host_memory);
         return &state_.router.add_pair(std::move(pair));
       });
 }
@@ -104,7 +105,29 @@ void Server::save_files() {
   }
 }
 
+size_t Server::get_memory_usage() const {
+  size_t usage = 0;
+  for (const auto& pair : state_.router.list_pairs()) {
+    usage += pair->get_memory().usage;
+  }
+  return usage;
+}
+
+// Handshakes that wait for an unavailable pair must not keep the clients of other pairs out.
+void Server::evict_waiting_connection() {
+  const auto oldest = std::ranges::find_if(
+      connections_, [](const auto& entry) { return entry.second->is_waiting_for_pair(); });
+  if (oldest != connections_.end()) {
+    increment_counter<"nbd.waiting_connection_evicted">();
+    remove_connection(oldest->first, oldest->second->get_client_pid());
+  }
+}
+
 void Server::accept_connection(std::unique_ptr<Stream> stream) {
+  if (connections_.size() >= state_.limits.max_connections &&
+      state_.router.list_pairs().size() > 1) {
+    evict_waiting_connection();
+  }
   Result<ProcessIdentity> client = stream->get_peer_process();
   if (client && client->pid == 0) {
     client = make_error(ErrorCode::not_found, "the peer's pid is 0");
@@ -131,7 +154,9 @@ void Server::remove_connection(uint64_t id, uint32_t pid) {
   connections_.erase(id);
   if (--connection_counts_[pid] == 0) {
     connection_counts_.erase(pid);
-    state_.process_memory_usage.erase(pid);
+    for (const auto& pair : state_.router.list_pairs()) {
+      pair->get_memory().process_usage.erase(pid);
+    }
     for (const ProcessIdentity& holder : LockHolders(state_.remembered_holders)) {
       if (holder.pid == pid) {
         forget_former_holder(holder);

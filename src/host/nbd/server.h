@@ -35,7 +35,8 @@ class Server final : private PairObserver {
   void abandon_shutdown();
 
   size_t get_connection_count() const { return connections_.size(); }
-  size_t get_memory_usage() const { return state_.memory_usage; }
+  size_t get_memory_usage() const;
+  const Limits& get_limits() const { return state_.limits; }
 
  private:
   Server(const NodeContext& context, const Limits& limits);
@@ -45,6 +46,7 @@ class Server final : private PairObserver {
   void on_pair_idle() override { finish_shutdown_if_idle(); }
 
   void accept_connection(std::unique_ptr<Stream> stream);
+  void evict_waiting_connection();
   void remove_connection(uint64_t id, uint32_t pid);
   LockHolders list_lock_holders() const;
   void forget_former_holder(const ProcessIdentity& process);

@@ -52,6 +52,11 @@ class MemoryDiskManager final : public DiskManager {
 
   void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override;
   void find_disk(std::string name, Callback<Result<DiskInfo>> done) override;
+  void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) override {
+    find_disk(std::move(name), std::move(done));
+  }
+  void check_names_are_free(std::vector<std::string> /*names*/, bool /*may_wait*/,
+                            Callback<Status> /*done*/) override {}
   void open_disk(std::string name, Function<bool()> is_client_closed,
                  Callback<Result<std::unique_ptr<DiskHandle>>> done) override;
   void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,

@@ -100,6 +100,17 @@ Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint6
             status);
 }
 
+Task<Status> DiskMaintenance::check_names_are_free(std::vector<std::string> names, bool may_wait) {
+  AdvisoryLock shared_lock = make_creation_lock(names);
+  shared_lock.mode = LockMode::shared;
+  AdvisoryLockGuard lock;
+  if (!co_await lock.acquire(store_.get_volume(), shared_lock, may_wait)) {
+    co_return make_error(ErrorCode::busy, "the creation lock of disk '{}' is taken", names.front());
+  }
+  const auto check_name = [&](uint64_t index) { return check_name_is_free(names[index]); };
+  co_return co_await for_each_index(names.size(), scan_concurrency, check_name);
+}
+
 Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
   const Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
   if (entry) {

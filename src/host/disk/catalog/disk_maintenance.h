@@ -26,6 +26,8 @@ class DiskMaintenance {
   Task<Status> resize_disk(std::string name, uint64_t size, bool may_shrink,
                            Cancellation cancellation);
   Task<Status> rename_disk(std::string name, std::string new_name, Cancellation cancellation);
+  // As DiskManager::check_names_are_free(). Requires at least one name.
+  Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.

@@ -1,0 +1,68 @@
+// The pairs that a host knows, and its NBD server for them.
+//
+// The host joins a pair when it first uses it, and leaves it when it is idle. It stays in its home
+// pair, through which it learns of new pairs. A new process joins every pair once, because only a
+// pair knows whether an earlier process has left an epoch or reserved disks there.
+#pragma once
+
+#include "host/nbd/server.h"
+#include "host/pairs/pair_client.h"
+#include "runtime/pair_context.h"
+
+namespace fencevol {
+
+class PairTable final : private PairClient::Delegate {
+ public:
+  // `on_epoch_end` is that of PairClient::Delegate.
+  PairTable(const NodeContext& context, Callback<PairIndex> on_epoch_end);
+
+  Status start_serving(MarkerReader read_markers, RegionReader read_region);
+  // Closes the NBD connections, and leaves each pair as soon as nothing uses it.
+  Task<Status> shut_down();
+  // As Node::prolong_shutdown().
+  void prolong_shutdown() { is_stop_prolonged_ = true; }
+  // Call it before the users of any DiskManager are destroyed.
+  void close_volumes();
+
+  const NodeContext& get_context() const { return context_; }
+  bool is_stopping() const { return is_stopping_; }
+  nbd::Server& get_server() const { return *server_; }
+  // Indexed by PairIndex. No pair is ever removed.
+  const std::vector<std::unique_ptr<PairClient>>& list_pairs() const { return pairs_; }
+  PairClient& get_pair(PairIndex index) const { return *pairs_.at(to_integer(index)); }
+  // Adds the pairs that the monitors have reported. Every pair that served before the returned time
+  // is known afterwards.
+  std::optional<TimePoint> add_reported_pairs();
+  // Makes the monitors report at once.
+  void request_pair_count();
+
+  // These two cover all pairs unless `pair` is given.
+  HostReadiness get_readiness(std::optional<PairIndex> pair = {}) const;
+  HostStatistics get_statistics(std::optional<PairIndex> pair = {}) const;
+
+ private:
+  HostMemberOptions get_member_options() override;
+  void on_epoch_start() override { add_reported_pairs(); }
+  bool on_fence() override;
+  void on_epoch_end(PairIndex pair) override { on_epoch_end_(pair); }
+
+  const NodeContext& add_pair_context();
+  Status add_pairs(uint32_t pair_count);
+  void add_pair_client(nbd::PairServer& server);
+  PairClient& get_home_pair() const;
+  void run_maintenance();
+
+  const NodeContext context_;
+  Callback<PairIndex> on_epoch_end_;
+  EventLoop& heartbeat_loop_;
+  const TimePoint start_time_ = context_.loop.get_time();
+  std::vector<std::unique_ptr<PairContext>> pair_contexts_;
+  std::vector<std::unique_ptr<PairClient>> pairs_;
+  std::unique_ptr<nbd::Server> server_;  // Its handles are destroyed before their DiskManager.
+  const std::unique_ptr<Timer> maintenance_timer_;
+  bool has_confirmed_pair_count_ = false;
+  bool is_stopping_ = false;
+  bool is_stop_prolonged_ = false;
+};
+
+}  // namespace fencevol
