@@ -14,8 +14,12 @@ class KnownBugError(Exception):
 
 
 def expect_bug(bug_id: str, is_deterministic: bool) -> Any:
-    """Returns the mark of a test. If `is_deterministic`, it fails once the bug is fixed."""
-    return pytest.mark.xfail(reason=bug_id, raises=KnownBugError, strict=is_deterministic)
+    """Returns the mark of a test, which fails once the bug is fixed.
+
+    Unless `is_deterministic`, conftest.py repeats the test until the bug occurs.
+    """
+    options: dict[str, Any] = {"strict": True, "is_repeated": not is_deterministic}
+    return pytest.mark.xfail(reason=bug_id, raises=KnownBugError, **options)
 
 
 def report_bug_if(has_occurred: object, description: str) -> None:
