@@ -1,5 +1,6 @@
 #include "runtime/net/name_resolver.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "runtime/loop/reactor.h"
@@ -11,8 +12,8 @@ constexpr Duration refresh_interval = 1s;
 
 }  // namespace
 
-Result<SocketAddress> NameResolver::find_address(const std::string& address) {
-  if (Result<SocketAddress> numeric = parse_numeric_address(address)) {
+Result<SocketAddresses> NameResolver::find_addresses(const std::string& address) {
+  if (Result<SocketAddresses> numeric = parse_numeric_address(address)) {
     return numeric;
   }
   const std::scoped_lock lock(cache_->mutex);
@@ -34,11 +35,26 @@ Result<SocketAddress> NameResolver::find_address(const std::string& address) {
   return *entry.result;
 }
 
+void NameResolver::demote_address(const std::string& address, const SocketAddress& failed_address) {
+  const std::scoped_lock lock(cache_->mutex);
+  SocketAddresses& addresses = cache_->entries.at(address).result->value();
+  if (std::erase(addresses, failed_address) != 0) {
+    addresses.push_back(failed_address);
+  }
+}
+
 void NameResolver::run_lookup(const std::shared_ptr<Cache>& cache, const std::string& address) {
-  Result<SocketAddress> result = resolve_address(address);
+  Result<SocketAddresses> result = resolve_address(address);
   const std::scoped_lock lock(cache->mutex);
   Entry& entry = cache->entries[address];
-  if (result || !entry.result || !*entry.result) {
+  const bool has_addresses = entry.result && *entry.result;
+  if (result && has_addresses) {
+    // Known addresses keep their order, and precede new ones.
+    std::ranges::sort(*result, {}, [&](const SocketAddress& resolved) {
+      return std::ranges::find(**entry.result, resolved);
+    });
+  }
+  if (result || !has_addresses) {
     entry.result = std::move(result);
   }
   entry.result_time = read_boot_clock();

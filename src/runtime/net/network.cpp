@@ -158,17 +158,12 @@ std::unique_ptr<Stream> Network::connect(Reactor& reactor, const Endpoint& endpo
   const std::string& address =
       found == options_.address_overrides.end() ? endpoint.address : found->second;
   auto stream = std::make_unique<SocketStream>(reactor, address);
-  stream->connect_remote([this, address] { return start_connection(address); }, tls_.get(),
-                         endpoint);
-  return stream;
-}
-
-Result<FileDescriptor> Network::start_connection(const std::string& address) {
-  if (!tls_) {
-    return make_missing_key_error(address);
+  if (tls_) {
+    stream->connect_remote(resolver_, *tls_, endpoint);
+  } else {
+    stream->fail_connection(make_missing_key_error(address).value());
   }
-  return resolver_.find_address(address).and_then(
-      [&](const SocketAddress& resolved) { return start_tcp_connection(resolved, address); });
+  return stream;
 }
 
 Result<std::unique_ptr<Listener>> Network::listen(Reactor& reactor, const Endpoint& endpoint,

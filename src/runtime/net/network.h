@@ -28,8 +28,6 @@ class Network {
   class ChannelListener;
   using ChannelKey = std::pair<std::string /*bound address*/, uint32_t /*channel*/>;
 
-  // Fails with ErrorCode::busy while `address` is being resolved.
-  Result<FileDescriptor> start_connection(const std::string& address);
   Status bind_port(const std::string& address);
   // Passes `socket` to the listener of `key`, moving to its thread if necessary, or refuses it.
   void route_connection(Reactor& current_reactor, const ChannelKey& key, FileDescriptor socket);

@@ -71,14 +71,28 @@ void SocketStream::accept_local(FileDescriptor socket) {
   output_timer_.start_in_output_phase();
 }
 
-void SocketStream::connect_remote(Function<Result<FileDescriptor>()> start_connection,
-                                  const TlsContext* tls, const Endpoint& endpoint) {
-  Result<FileDescriptor> socket = start_connection();
-  if (!socket && socket.error().code == ErrorCode::busy) {
-    retry_connect_ = [this, start_connection = std::move(start_connection), tls,
-                      endpoint]() mutable {
-      connect_remote(std::move(start_connection), tls, endpoint);
-    };
+void SocketStream::connect_remote(const NameResolver& resolver, const TlsContext& tls,
+                                  const Endpoint& endpoint) {
+  connector_.emplace(resolver, peer_name_);
+  create_client_session(tls, endpoint);
+  connect_to_next_address();
+}
+
+void SocketStream::connect_remote(FileDescriptor socket, const TlsContext& tls,
+                                  const Endpoint& endpoint) {
+  create_client_session(tls, endpoint);
+  send_preamble(std::move(socket));
+}
+
+void SocketStream::create_client_session(const TlsContext& tls, const Endpoint& endpoint) {
+  channel_ = endpoint.channel;
+  tls_ = std::make_unique<TlsSession>(tls, TlsRole::client, std::span(&endpoint, 1), wire_output_);
+}
+
+void SocketStream::connect_to_next_address() {
+  Result<FileDescriptor> socket = connector_->start_connection();
+  if (!socket && socket.error().code == ErrorCode::busy && !connector_->is_resolved()) {
+    retry_connect_ = [this] { connect_to_next_address(); };
     connect_timer_.start(name_lookup_poll_interval);
     return;
   }
@@ -86,11 +100,14 @@ void SocketStream::connect_remote(Function<Result<FileDescriptor>()> start_conne
     fail_output(std::move(socket.error()));
     return;
   }
-  // The send of the preamble waits for the connection, and reports its failure.
-  socket_ = std::move(*socket);
-  channel_ = endpoint.channel;
-  tls_ = std::make_unique<TlsSession>(*tls, TlsRole::client, std::span(&endpoint, 1), wire_output_);
-  wire_output_.append(encode(Preamble{.channel = channel_}));
+  send_preamble(std::move(*socket));
+}
+
+// The send waits for the connection, and reports its failure.
+void SocketStream::send_preamble(FileDescriptor socket) {
+  socket_ = std::move(socket);
+  outgoing_.consume(outgoing_.get_size());
+  outgoing_.append(encode(Preamble{.channel = channel_}));
   output_timer_.start_in_output_phase();
 }
 
@@ -366,6 +383,10 @@ void SocketStream::send_output() {
 // The kernel cancels an offloaded send if it cannot start a worker thread.
 void SocketStream::finish_send(int result) {
   if (result < 0 && result != -EAGAIN && result != -ECANCELED) {
+    if (state_ == State::connecting && connector_ && connector_->has_untried_address()) {
+      connect_to_next_address();
+      return;
+    }
     const char* action =
         state_ == State::connecting ? "cannot connect to" : "lost the connection to";
     fail_output(make_system_error(action, peer_name_, -result).value());
@@ -375,6 +396,9 @@ void SocketStream::finish_send(int result) {
   if (!outgoing_.is_empty()) {
     writability_poll_.start_poll(socket_.get(), POLLOUT);
   } else if (state_ == State::connecting) {
+    if (connector_) {
+      connector_->confirm_connection();
+    }
     state_ = State::awaiting_reply;
   } else if (!wire_output_.is_empty() || (state_ == State::open && get_queued_bytes() != 0)) {
     output_timer_.start_in_output_phase();

@@ -7,22 +7,26 @@
 #include <optional>
 
 #include "runtime/loop/reactor.h"
+#include "runtime/net/tcp_connector.h"
 #include "runtime/net/tls.h"
 
 namespace fencevol {
 
 class SocketStream final : public Stream {
  public:
-  // Exactly one of the four functions below starts the stream. `peer_name` is for error messages.
+  // Exactly one of the six functions below starts the stream. `peer_name` is for error messages.
   SocketStream(Reactor& reactor, std::string peer_name);
 
   // `peer_name` is the socket's path.
   void connect_local();
   void accept_local(FileDescriptor socket);
-  // `start_connection` is called again while it fails with ErrorCode::busy. Any other failure is
-  // reported through on_close(); `tls` is then unused.
-  void connect_remote(Function<Result<FileDescriptor>()> start_connection, const TlsContext* tls,
+  // `peer_name` is HOST:PORT.
+  void connect_remote(const NameResolver& resolver, const TlsContext& tls,
                       const Endpoint& endpoint);
+  // `socket` is connected already.
+  void connect_remote(FileDescriptor socket, const TlsContext& tls, const Endpoint& endpoint);
+  // Reports `error` through on_close().
+  void fail_connection(Error error) { fail_output(std::move(error)); }
   // The preamble has been read. `on_authenticated` may destroy the stream or replace its handler.
   void accept_remote(FileDescriptor socket, const TlsContext& tls,
                      std::span<const Endpoint> endpoints, Callback<> on_authenticated);
@@ -44,6 +48,9 @@ class SocketStream final : public Stream {
  private:
   enum class State : uint8_t { connecting, awaiting_reply, handshaking, open };
 
+  void create_client_session(const TlsContext& tls, const Endpoint& endpoint);
+  void connect_to_next_address();
+  void send_preamble(FileDescriptor socket);
   // Without `size`, the receive is multishot if the stream's state allows that.
   void start_receiving(std::optional<size_t> size = std::nullopt);
   bool uses_receive_queue() const;
@@ -70,6 +77,7 @@ class SocketStream final : public Stream {
   StreamHandler* handler_ = nullptr;
   Callback<> on_authenticated_;
   Callback<> retry_connect_;  // For `connect_timer_`.
+  std::optional<TcpConnector> connector_;
   State state_ = State::connecting;
   uint32_t channel_ = 0;
   FileDescriptor socket_;

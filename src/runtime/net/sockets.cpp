@@ -8,12 +8,14 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <filesystem>
 #include <thread>
 
 #include "base/address.h"
+#include "base/log.h"
 #include "base/time.h"
 
 namespace fencevol {
@@ -101,7 +103,7 @@ Status bind_and_listen(const FileDescriptor& socket, const SocketAddress& addres
   }
 }
 
-Result<SocketAddress> look_up_address(const std::string& address, int flags) {
+Result<SocketAddresses> look_up_address(const std::string& address, int flags) {
   const Result<HostAndPort> parsed = parse_address(address);
   if (!parsed) {
     return forward_error(parsed);
@@ -114,29 +116,76 @@ Result<SocketAddress> look_up_address(const std::string& address, int flags) {
     return make_error(ErrorCode::unavailable, "cannot resolve {}: {}", address,
                       ::gai_strerror(result));
   }
-  SocketAddress resolved{.size = entries->ai_addrlen};
-  std::memcpy(&resolved.storage, entries->ai_addr, entries->ai_addrlen);
+  SocketAddresses addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    addresses.push_back({.size = entry->ai_addrlen});
+    std::memcpy(&addresses.back().storage, entry->ai_addr, entry->ai_addrlen);
+  }
   ::freeaddrinfo(entries);
-  return resolved;
+  return addresses;
+}
+
+std::string format_socket_address(const SocketAddress& address) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (::getnameinfo(address.get_pointer(), address.size, host.data(), host.size(), port.data(),
+                    port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return "an unknown address";
+  }
+  return fmt::format("{}:{}", host.data(), port.data());
+}
+
+bool is_loopback(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
+  }
+  const in_addr_t value = reinterpret_cast<const sockaddr_in&>(address.storage).sin_addr.s_addr;
+  return ntohl(value) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+// An address that is in use is local too: a second process must not bind another one.
+bool is_local(const SocketAddress& address) {
+  const Result<FileDescriptor> socket = create_socket(address.storage.ss_family);
+  return socket && (::bind(socket->get(), address.get_pointer(), address.size) == 0 ||
+                    errno != EADDRNOTAVAIL);
+}
+
+SocketAddress select_listen_address(const SocketAddresses& addresses, const std::string& name) {
+  const SocketAddress address = std::ranges::min(addresses, {}, [](const SocketAddress& candidate) {
+    return std::pair(!is_local(candidate), is_loopback(candidate));
+  });
+  // Debian's installer maps the machine's own name to 127.0.1.1.
+  if (is_loopback(address) && !name.starts_with("localhost:") && !parse_numeric_address(name)) {
+    log_warning(
+        "{} resolves to the loopback address {}, so no other machine can connect to this node; "
+        "correct /etc/hosts or set listen_address",
+        name, format_socket_address(address));
+  }
+  return address;
 }
 
 }  // namespace
 
-Result<SocketAddress> resolve_address(const std::string& address) {
+bool SocketAddress::operator==(const SocketAddress& other) const {
+  return size == other.size && std::memcmp(get_pointer(), other.get_pointer(), size) == 0;
+}
+
+Result<SocketAddresses> resolve_address(const std::string& address) {
   return look_up_address(address, 0);
 }
 
-Result<SocketAddress> parse_numeric_address(const std::string& address) {
+Result<SocketAddresses> parse_numeric_address(const std::string& address) {
   return look_up_address(address, AI_NUMERICHOST);
 }
 
 Result<FileDescriptor> listen_on_tcp(const std::string& address) {
-  const Result<SocketAddress> resolved = resolve_address(address);
+  const Result<SocketAddresses> resolved = resolve_address(address);
   if (!resolved) {
     return forward_error(resolved);
   }
-  return create_socket(resolved->storage.ss_family).and_then([&](FileDescriptor socket) {
-    return bind_and_listen(socket, *resolved, address).map([&] { return std::move(socket); });
+  const SocketAddress selected = select_listen_address(*resolved, address);
+  return create_socket(selected.storage.ss_family).and_then([&](FileDescriptor socket) {
+    return bind_and_listen(socket, selected, address).map([&] { return std::move(socket); });
   });
 }
 
@@ -151,14 +200,10 @@ Result<FileDescriptor> start_tcp_connection(const SocketAddress& address, const 
 
 std::string get_peer_address(int socket) {
   SocketAddress address{.size = sizeof(sockaddr_storage)};
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  if (::getpeername(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0 ||
-      ::getnameinfo(address.get_pointer(), address.size, host.data(), host.size(), port.data(),
-                    port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+  if (::getpeername(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0) {
     return "a disconnected peer";
   }
-  return fmt::format("{}:{}", host.data(), port.data());
+  return format_socket_address(address);
 }
 
 Result<FileDescriptor> listen_on_unix_socket(const std::string& path) {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <thread>
 
+#include "runtime/net/tcp_connector.h"
 #include "unit/runtime/system_fixture.h"
 
 namespace fencevol {
@@ -12,6 +13,7 @@ namespace {
 constexpr std::string_view mocked_name = "node.test";
 
 std::atomic<const char*> mocked_address = nullptr;  // Null makes the lookup fail.
+std::atomic<const char*> second_mocked_address = nullptr;
 std::atomic<bool> is_resolver_stalled = false;
 std::atomic<int> finished_lookup_count = 0;
 
@@ -19,6 +21,7 @@ class NameResolution : public SystemTest {
  public:
   NameResolution() {
     mocked_address = "127.0.0.1";
+    second_mocked_address = nullptr;
     finished_lookup_count = 0;
     restart_runtime({.listen_address = port.address});
     listener = std::move(loop->listen(endpoint,
@@ -57,6 +60,36 @@ TEST_F(NameResolution, AChangedAddressIsUsed) {
   EXPECT_FALSE(try_connect());
   mocked_address = "127.0.0.1";
   EXPECT_TRUE(connect_until([](bool is_connected) { return is_connected; }));
+}
+
+TEST_F(NameResolution, OneConnectionTriesEveryAddress) {
+  mocked_address = "127.0.0.2";
+  second_mocked_address = "127.0.0.1";
+  EXPECT_TRUE(try_connect());
+}
+
+TEST_F(NameResolution, AnIpv6AddressDoesNotHideAnIpv4Listener) {
+  mocked_address = "::1";
+  second_mocked_address = "127.0.0.1";
+  EXPECT_TRUE(try_connect());
+}
+
+TEST_F(NameResolution, AnAbandonedAddressStaysLastAfterARefresh) {
+  second_mocked_address = "127.0.0.2";
+  NameResolver resolver;
+  wait_until([&] { return resolver.find_addresses(endpoint.address).has_value(); });
+  const SocketAddress first_address = resolver.find_addresses(endpoint.address)->front();
+  ASSERT_TRUE(TcpConnector(resolver, endpoint.address).start_connection());
+  wait_until([&] {
+    EXPECT_TRUE(resolver.find_addresses(endpoint.address)->back() == first_address);
+    return finished_lookup_count >= 3;
+  });
+}
+
+TEST_F(NameResolution, AListenerSkipsAnAddressThatThisMachineLacks) {
+  mocked_address = "2001:db8::1";
+  second_mocked_address = "127.0.0.2";
+  EXPECT_TRUE(listen_on_tcp(endpoint.address));
 }
 
 TEST_F(NameResolution, AFailedLookupIsReportedAndRepeated) {
@@ -104,7 +137,12 @@ int intercept_lookup(const char* name, const char* service, const addrinfo* hint
   }
   const char* address = mocked_address;
   ++finished_lookup_count;
-  return address == nullptr ? EAI_AGAIN : call_resolver(address, service, hints, entries);
+  const int result =
+      address == nullptr ? EAI_AGAIN : call_resolver(address, service, hints, entries);
+  const char* second_address = second_mocked_address;
+  return result != 0 || second_address == nullptr
+             ? result
+             : call_resolver(second_address, service, hints, &(*entries)->ai_next);
 }
 
 }  // namespace fencevol

@@ -30,7 +30,7 @@ class NetworkTest : public SystemTest {
   // Connects to the test's port without TLS.
   FileDescriptor connect_raw(ByteView data) {
     FileDescriptor socket =
-        std::move(start_tcp_connection(resolve_address(port.address).value(), "").value());
+        std::move(start_tcp_connection(resolve_address(port.address)->front(), "").value());
     wait_until([&] { return ::send(socket.get(), data.data(), data.size(), MSG_NOSIGNAL) >= 0; });
     return socket;
   }

@@ -24,7 +24,7 @@ class PrioritizedInputTest : public SystemTest, public testing::WithParamInterfa
     auto connector = std::make_unique<SocketStream>(sender_reactor, "receiver");
     auto acceptor = std::make_unique<SocketStream>(*reactor, "sender");
     if (GetParam()) {
-      connector->connect_remote([&] { return FileDescriptor(sockets[0]); }, tls.get(), endpoint);
+      connector->connect_remote(FileDescriptor(sockets[0]), *tls, endpoint);
       run_reactor_iteration(sender_reactor);
       Preamble preamble;
       FENCEVOL_CHECK(::recv(sockets[1], &preamble, preamble_size, 0) == preamble_size);
