@@ -16,6 +16,9 @@ constexpr unsigned submission_entry_count = 64;
 constexpr unsigned completion_entry_count = 256;
 // Waking a worker costs as much as the send, so the workers must be few enough to stay busy.
 constexpr unsigned send_worker_count = 2;
+// IORING_FEAT_NO_IOWAIT and IORING_ENTER_NO_IOWAIT, which liburing 2.3 lacks.
+constexpr unsigned no_iowait_feature = 1U << 17;
+constexpr unsigned no_iowait_flag = 1U << 7;
 
 tl::unexpected<Error> make_setup_error(int error_number) {
   tl::unexpected<Error> error = make_system_error("cannot set up", "io_uring", error_number);
@@ -134,10 +137,22 @@ void Ring::submit() {
   collect_completions();
 }
 
+bool Ring::can_avoid_iowait() const {
+  return (ring_.features & no_iowait_feature) != 0;
+}
+
+// io_uring_submit_and_wait() takes no flags.
+int Ring::submit_and_wait() {
+  ring_.sq.sqe_head = ring_.sq.sqe_tail;
+  io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
+  return io_uring_enter(ring_.ring_fd, io_uring_sq_ready(&ring_), 1,
+                        IORING_ENTER_GETEVENTS | (can_avoid_iowait() ? no_iowait_flag : 0),
+                        nullptr);
+}
+
 void Ring::poll(bool may_block) {
   const bool blocks = may_block && completions_.empty();
-  check_enter_result(blocks ? io_uring_submit_and_wait(&ring_, 1)
-                            : io_uring_submit_and_get_events(&ring_));
+  check_enter_result(blocks ? submit_and_wait() : io_uring_submit_and_get_events(&ring_));
   collect_completions();
   // A signal, such as SIGSTOP, ends the wait before deferred completions are posted. Input that
   // arrived during the pause must be seen before the timeouts that expired during it.

@@ -79,6 +79,8 @@ class Ring {
 
   // Submits and collects completions in one system call. If `may_block`, waits for at least one.
   void poll(bool may_block);
+  // False before Linux 6.15, which counts a blocked poll() as iowait.
+  bool can_avoid_iowait() const;
   size_t get_completion_count() const { return completions_.size(); }
   // False only if no completion of `operation` waits for its dispatch.
   bool may_have_completion(const Operation& operation) const;
@@ -100,6 +102,7 @@ class Ring {
 
   Ring() = default;
   Status initialize();
+  int submit_and_wait();
   void collect_completions();
   // Returns whether the kernel had any.
   bool collect_deferred_completions();
