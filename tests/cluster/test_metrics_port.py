@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import http.client
 import os
 import socket
 import subprocess
@@ -23,6 +24,14 @@ def test_ranges_are_ignored(host):
     with connect_metrics_port(host) as connection:
         connection.sendall(b"GET /metrics HTTP/1.1\r\nRange: bytes=0-,0-,0-\r\n\r\n")
         assert connection.makefile("rb").read().count(b"# TYPE fencevol_node_info") == 1
+
+
+@pytest.mark.parametrize("accepted, expected", [("deflate, gzip, br, zstd", "gzip"), ("br", None)])
+def test_brotli_is_not_used(host, accepted, expected):
+    address = urllib.parse.urlsplit(get_metrics_url(host)).netloc
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        connection.request("GET", "/metrics", headers={"Accept-Encoding": accepted})
+        assert connection.getresponse().getheader("Content-Encoding") == expected
 
 
 def test_body_is_not_read(host):

@@ -74,6 +74,18 @@ class BoundedStream final : public httplib::Stream {
   size_t read_size_ = 0;
 };
 
+// httplib copies the response for each range. It also prefers Brotli, which takes seconds for the
+// metrics of a few hundred disks.
+void remove_expensive_options(httplib::Request& request) {
+  request.ranges.clear();
+  const bool accepts_gzip =
+      request.get_header_value("Accept-Encoding").find("gzip") != std::string::npos;
+  request.headers.erase("Accept-Encoding");
+  if (accepts_gzip) {
+    request.set_header("Accept-Encoding", "gzip");
+  }
+}
+
 }  // namespace
 
 // The refusal precedes the read of a body, which httplib would decompress.
@@ -87,12 +99,10 @@ BoundedHttpServer::BoundedHttpServer() {
   });
 }
 
-// Ranges are ignored, because httplib copies the response for each of them.
 bool BoundedHttpServer::process_and_close_socket(socket_t socket) {
   BoundedStream stream(socket, svr_sock_);
   bool is_closed = false;
-  return process_request(stream, /*close_connection=*/true, is_closed,
-                         [](httplib::Request& request) { request.ranges.clear(); });
+  return process_request(stream, /*close_connection=*/true, is_closed, remove_expensive_options);
 }
 
 }  // namespace fencevol
