@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "protocol/geometry.h"
+#include "runtime/file/exclusive_rename.h"
 #include "runtime/file/mount_points.h"
 
 namespace fencevol {
@@ -200,14 +201,12 @@ Status DestinationImage::commit_image() {
   if (temporary_path_.empty()) {
     return {};
   }
-  const char* source = temporary_path_.c_str();
-  const int flags = may_overwrite_ ? 0 : RENAME_NOREPLACE;
-  if (::renameat2(AT_FDCWD, source, AT_FDCWD, path_.c_str(), flags) != 0) {
-    // NFS has no RENAME_NOREPLACE, but link() also refuses an existing name.
-    if (errno != EINVAL || ::link(source, path_.c_str()) != 0) {
-      return make_system_error("cannot create", path_);
+  if (!may_overwrite_) {
+    if (Status status = rename_exclusively(temporary_path_, path_); !status) {
+      return status;
     }
-    ::unlink(source);
+  } else if (::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    return make_system_error("cannot create", path_);
   }
   temporary_path_.clear();
   return sync_directory(get_parent_directory(path_));

@@ -89,8 +89,10 @@ Status format_cluster(const std::string& directory, const LocalClusterOptions& o
     return status;
   }
   // Both files exist while the registration changes, so that no other command sees an orphan.
-  filesystem::create_hard_link(pending_path, get_config_path(directory));
-  status = register_runtime_directories(*config, get_config_path(directory));
+  status =
+      write_text_file(get_config_path(directory), format_config_document(*document)).and_then([&] {
+        return register_runtime_directories(*config, get_config_path(directory));
+      });
   filesystem::remove(pending_path);
   return status.and_then([&] { return sync_directory(directory); });
 }

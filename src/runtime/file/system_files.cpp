@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "runtime/file/exclusive_rename.h"
 #include "runtime/file/file_space.h"
 #include "runtime/file/mount_points.h"
 
@@ -53,6 +54,20 @@ Result<FileDescriptor> claim_block_device(const std::string& path) {
   return status.map([&] { return std::move(claim); });
 }
 
+// Direct I/O of one block would fail with EINVAL.
+Status check_sector_size(const FileDescriptor& file, const std::string& path) {
+  struct statx attributes {};
+  if (::statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) != 0) {
+    return make_system_error("cannot inspect", path);
+  }
+  if (attributes.stx_dio_offset_align > file_alignment) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the device of {} has logical sectors of {} bytes; at most {} are supported",
+                      path, attributes.stx_dio_offset_align, file_alignment);
+  }
+  return {};
+}
+
 // A file system that cannot preallocate gets a sparse file.
 Status allocate_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
   const auto length = static_cast<off_t>(size);
@@ -86,6 +101,9 @@ Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::
   if (!is_device && !S_ISREG(attributes.st_mode)) {
     return make_error(ErrorCode::invalid_argument,
                       "{} is neither a regular file nor a block device", path);
+  }
+  if (const Status status = check_sector_size(*file, path); !status) {
+    return forward_error(status);
   }
   const FileKey key = make_file_key(attributes);
   const std::scoped_lock lock(mutex_);
@@ -129,10 +147,8 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
             return disable_copy_on_write(file, path).and_then([&] {
               return allocate_file(file, path, size);
             });
-          });
-  if (status && ::link(partial_path.c_str(), path.c_str()) != 0) {
-    status = make_system_error("cannot create", path);
-  }
+          })
+          .and_then([&] { return rename_exclusively(partial_path, path); });
   ::unlink(partial_path.c_str());
   return status ? sync_directory(directory) : status;
 }
