@@ -126,6 +126,14 @@ void Fleet::prefill_disks() {
 void Fleet::read_back_disks() {
   sweep_private_disks(Command::read, state_.disks.size());
   sweep_shared_disk(Command::read);
+  check_shared_history();
+}
+
+void Fleet::check_shared_history() {
+  if (const Status status = shared_history_.get_violation(); !status) {
+    flush_disks();  // Fails with an I/O error if a fence has dropped a write.
+    throw CheckError("wrong answer: the shared disk: {}", status.error().message);
+  }
 }
 
 void Fleet::sweep_private_disks(Command command, uint32_t disk_count) {

@@ -53,6 +53,8 @@ class Fleet {
   void flush_disks();
   // Reads every block that is expected on any disk.
   void read_back_disks();
+  // Reports a violation that SharedHistory has deferred. The load must be stopped.
+  void check_shared_history();
 
   void start_load();
   // Waits for every unfinished operation.

@@ -192,6 +192,7 @@ void Session::add_finding(const Finding& finding) {
 void Session::finish_load() {
   recorder_->drain_load();
   recorder_->begin_phase("read-back", false);
+  fleet_->check_shared_history();
   if (options_.should_read_back) {
     fleet_->read_back_disks();
   }

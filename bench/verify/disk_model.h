@@ -15,8 +15,9 @@ enum class Command : uint8_t { read, write, flush };
 struct Access {
   Command command{};
   SectorRange range;
-  Version version = 0;    // Of a write.
-  uint64_t position = 0;  // Of a read or a flush in the model's history.
+  Version version = 0;               // Of a write.
+  uint64_t position = 0;             // Of a read or a flush in the model's history.
+  uint64_t covered_write_count = 0;  // Of a flush.
   // The version of each sector when the request began.
   boost::container::small_vector<Version, sectors_per_block> initial_versions;
   // The first read of a block since the client moved to its current host.

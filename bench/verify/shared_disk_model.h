@@ -2,6 +2,7 @@
 // array of registers of equal size, and each request covers exactly one register.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -16,11 +17,18 @@ struct SharedDiskSnapshot {
 };
 
 // The history of all registers, common to the SharedDiskModel of every client.
+//
+// An unplanned fence drops unflushed writes (P5), which looks like a stale read. A violation is
+// therefore reported only once every client has flushed the writes that preceded it. The flush of a
+// fenced client fails instead, which ends the run with an I/O error.
 class SharedHistory {
  public:
   SharedHistory(DiskContent content, const SharedDiskSnapshot& snapshot);
 
   std::vector<SectorRange> list_registers() const;
+
+  // Returns a violation that still waits for a flush. Call it when no request is in flight.
+  Status get_violation();
 
   // Requires that every register has been read after the last write completed.
   SharedDiskSnapshot take_snapshot();
@@ -36,14 +44,31 @@ class SharedHistory {
     Version last_read_version;
   };
 
+  struct WriteCounts {
+    std::atomic<uint64_t> started = 0;
+    uint64_t flushed = 0;
+    uint64_t started_before_violation = 0;
+  };
+
+  // Both return the first violation, if no lost write can explain it.
+  Status record_result(const Status& result);
+  Status record_flush(WriteCounts& counts, uint64_t covered_write_count);
+  Status get_proven_violation() const;
+  WriteCounts& add_client();
+
   DiskContent content_;
   uint32_t sectors_per_register_;
   std::deque<Register> registers_;
+
+  std::mutex status_mutex_;
+  std::deque<WriteCounts> write_counts_;  // Of each client.
+  Status status_;                         // The first violation.
 };
 
 class SharedDiskModel final : public DiskModel {
  public:
-  explicit SharedDiskModel(SharedHistory& history) : history_(history) {}
+  explicit SharedDiskModel(SharedHistory& history)
+      : history_(history), write_counts_(history.add_client()) {}
 
   bool can_write(const SectorRange& /*range*/) const override { return true; }
   void begin_write(Access& access, MutableByteView payload) override;
@@ -64,6 +89,8 @@ class SharedDiskModel final : public DiskModel {
   Result<Version> decode_register(const SectorRange& range, ByteView data) const;
 
   SharedHistory& history_;
+  SharedHistory::WriteCounts& write_counts_;
+  uint64_t completed_write_count_ = 0;
   bool is_recovery_enabled_ = false;
   // Completed tentative writes that no flush has covered, in order of completion.
   std::deque<Access> unsaved_writes_;

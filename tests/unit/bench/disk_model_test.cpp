@@ -123,6 +123,28 @@ TEST(SharedDiskModel, AcceptsExactlyTheSavedAndTheUnsavedWritesAfterAHostLoss) {
   }
 }
 
+TEST(SharedDiskModel, AMissingWriteIsAWrongAnswerOnceItsFlushSucceeds) {
+  SharedHistory history(content, {.versions = {0}});
+  SharedDiskModel writer(history);
+  SharedDiskModel reader(history);
+  const Access earlier_flush = begin_flush(writer);
+  write_range(writer);
+  EXPECT_EQ(check_read(reader, zeros), "accepted");
+  EXPECT_FALSE(history.get_violation());
+  EXPECT_TRUE(reader.complete_flush(begin_flush(reader)));
+  EXPECT_TRUE(writer.complete_flush(earlier_flush));
+  EXPECT_FALSE(writer.complete_flush(begin_flush(writer)));
+}
+
+TEST(SharedDiskModel, AMissingFlushedWriteIsAWrongAnswerAtOnce) {
+  SharedHistory history(content, {.versions = {0}});
+  SharedDiskModel writer(history);
+  SharedDiskModel reader(history);
+  write_range(writer);
+  ASSERT_TRUE(writer.complete_flush(begin_flush(writer)));
+  EXPECT_EQ(check_read(reader, zeros), "not linearizable");
+}
+
 TEST(SharedDiskModel, RejectsATornBlock) {
   SharedHistory history(content, {.versions = {0}});
   SharedDiskModel model(history);
