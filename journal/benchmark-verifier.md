@@ -90,3 +90,13 @@ gain with idle cores is not measured.
   quota needs the backup. The data is first written to the hosts' caches, and flushed after the stop.
 - **A state file outlived its cluster.** `cluster destroy` leaves foreign files, and the next run in
   that directory skipped the creation of its disks. The file now records the cluster identifier.
+
+## An unplanned fence
+
+A fence may drop unflushed writes. The checker allowed that only where a scenario had announced the loss of a host,
+so an unplanned fence ended a run with "wrong answer".
+
+Treating every write as tentative was rejected: without flushes, the checker would retain every version and accept
+stale reads. Instead the first violation waits until each client has flushed the writes that preceded it. A fenced
+client's flush fails, and the run reports that I/O error. At the end of a run, a waiting violation causes that flush.
+A real violation just before an unplanned fence is thus reported as the I/O error; the run fails either way.

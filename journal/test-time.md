@@ -33,6 +33,27 @@ file, and optimization and code generation take the rest.
 The sum is now about 10,000 CPU seconds, of which the fault tests take 1,400. That leaves little margin on
 two cores, where the suite has not been timed.
 
+## From 28 minutes on 32 cores
+
+The stages ran one after another, and the 1,208 pytest cases had 8 or 16 workers, although a test uses 0.8 cores.
+
+| Option | Measured alone | Choice |
+|---|---|---|
+| Precompiled library headers, with `-fpch-instantiate-templates` | `evidence.cpp` 2.3 to 1.4 s, `writer_gate.cpp` 6.5 to 4.2 s; one run each, the former figures with `-ftime-trace` | Taken, against the decision above |
+| `-O1` or `-O0` for the same files | 2.0 and 4.8 s; 2.0 and 3.8 s | Rejected: the tests must run the released code |
+| ccache across checkouts, with CMake's `-Xclang -include` | 0 of 32 hits, because that path stays absolute | Replaced by `-include-pch`: 32 of 32 |
+| A constant `.pch.sum` for ccache | The guess that ccache still hashes the headers inside was wrong | The file has the hash of those headers |
+| A cache of clang-tidy's passes | Three files: 8.8 s, with the plugin's build, then 1.4 s for all linters | Taken |
+| Builds in the idle class, beside the tests on real processes | Not measured | Rejected: they write gigabytes to the file system whose syncs the tests time |
+| 24 pytest workers on 32 cores | Not measured | 16, which the fault tests already had |
+
+A seed's timeout now counts CPU time, because the idle class can withhold any amount of real time. The pytest
+session shuffles each suite in a fixed way: with one test at a time for each worker, the tests of one file would
+otherwise all start together, and compete for the same resource.
+
+Half of the known-bug tests could not fail. In six runs each of 16 such tests, under load, three missed their bug:
+K23 once, K51 once, and K55's packet loss twice. Tests that depend on timing are now repeated until their bug occurs.
+
 ## A clean system, an ordinary user and two cores
 
 A fresh clone ran in a new Debian 12 root in memory, without any build dependency, as a user with sudo.
