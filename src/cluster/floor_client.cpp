@@ -9,18 +9,17 @@ FloorClient::FloorClient(EventLoop& loop, const ViewPointer& view, ShardId shard
     : loop_(loop),
       view_(view),
       shard_(shard),
-      epoch_(view->get_shard(shard).epoch),
       on_advance_(std::move(on_advance)),
       links_(view->monitors.size()),
       answers_(links_.size()) {
   maintain_links({}, {});
 }
 
-void FloorClient::request_floor(Lsn lsn) {
-  if (lsn <= requested_lsn_) {
+void FloorClient::request_floor(LogPosition position) {
+  if (position.lsn <= requested_position_.lsn) {
     return;
   }
-  requested_lsn_ = lsn;
+  requested_position_ = position;
   for (uint32_t index = 0; index < links_.size(); ++index) {
     if (links_[index].connection) {
       send_request(MonitorId{index});
@@ -49,7 +48,7 @@ void FloorClient::maintain_links(Duration timeout, Duration handshake_timeout) {
           std::move(stream), [this, monitor](FloorReply& reply) { handle_reply(monitor, reply); },
           [&link](const Error&) { link = {}; });
     }
-    if (saved_lsn_ < requested_lsn_) {
+    if (saved_lsn_ < requested_position_.lsn) {
       send_request(monitor);
     }
   }
@@ -60,12 +59,12 @@ void FloorClient::send_request(MonitorId monitor) {
   link.unanswered_since = link.unanswered_since.value_or(loop_.get_time());
   link.connection->send({{view_->cluster_id, monitor, static_cast<uint32_t>(links_.size())},
                          shard_,
-                         {epoch_, requested_lsn_}});
+                         requested_position_});
 }
 
 void FloorClient::handle_reply(MonitorId monitor, const FloorReply& reply) {
   links_[to_integer(monitor)].unanswered_since.reset();
-  if (reply.position.epoch != epoch_) {
+  if (reply.position.epoch != requested_position_.epoch) {
     return;
   }
   answers_.set_answer(monitor, reply.position.lsn, reply.generations);

@@ -18,8 +18,8 @@ class FloorClient {
 
   // A majority of the monitors has this LSN, or a later one, on disk.
   Lsn get_saved_lsn() const { return saved_lsn_; }
-  // The record at `lsn` belongs to the shard epoch, and is durable on this target.
-  void request_floor(Lsn lsn);
+  // The record at `position` belongs to the shard epoch, and is durable on this target.
+  void request_floor(LogPosition position);
   // Repeats an unanswered request, and replaces the connections that are silent for `timeout`. A
   // handshake has `handshake_timeout` if that is longer.
   void maintain_links(Duration timeout, Duration handshake_timeout);
@@ -37,11 +37,10 @@ class FloorClient {
   EventLoop& loop_;
   const ViewPointer& view_;
   const ShardId shard_;
-  const ShardEpoch epoch_;
   Callback<> on_advance_;
   std::vector<MonitorLink> links_;
   MonitorAnswers<Lsn> answers_;
-  Lsn requested_lsn_ = 0;
+  LogPosition requested_position_;
   Lsn saved_lsn_ = 0;
 };
 

@@ -13,6 +13,7 @@
 
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "protocol/view_id.h"
 
 namespace fencevol {
 
@@ -30,12 +31,6 @@ constexpr uint64_t make_epoch_floor(uint64_t known_floor, Duration wall_time, ui
   const uint64_t range = std::clamp((base - clock) / 16, override_generation_step, max_offset);
   return base + override_generation_step + random % range;
 }
-
-struct Generation {
-  uint64_t number = 0;    // Zero after `format`.
-  Incarnation process{};  // That chose it. Orders two machines that chose the same number.
-  auto operator<=>(const Generation&) const = default;
-};
 
 // The newest known generation of each monitor.
 struct Generations {

@@ -40,6 +40,8 @@ struct HostHeartbeat {
   HostReport report;
   // Clients rely on the lease of `ended_epoch` until it expires, so its fencing must wait for that.
   bool has_promised_lease = false;
+  // The newest View::last_move on the host's disk. Empty until the disk has been read.
+  std::optional<RecordedView> last_move;
 };
 
 struct TargetHeartbeat {

@@ -116,12 +116,13 @@ struct ShardReport {
   Duration resync_duration{};  // Since the start of the running resync.
   // Evidence of old disks (I22).
   bool is_old_copy = false;  // The log lacks a position that this target has acknowledged.
+  RecordedView logged_view;
   std::vector<LoggedHost> logged_hosts;
   // `logged_hosts` is empty to keep the heartbeats small, because no cold start has asked for it.
   bool omits_logged_hosts = false;
   uint64_t settings_revision = 0;                   // Of the committed OperatorSettings.
   std::optional<OperatorSettings> logged_settings;  // The newest. Omitted with `logged_hosts`.
-  std::vector<ShardEpoch> logged_epochs;            // Of all records. Omitted with `logged_hosts`.
+  std::vector<LogPosition> epoch_starts;            // Omitted with `logged_hosts`.
 };
 
 // `status` and `wait` count a disk as failed once its pending I/O has made no progress for this

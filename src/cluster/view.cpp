@@ -8,7 +8,19 @@ namespace fencevol {
 
 bool View::has_min_copies(ShardId shard) const {
   const auto has_store = [this](TargetId target) { return !get_target(target).is_store_lost; };
-  return std::ranges::count_if(get_shard(shard).in_sync, has_store) >= min_copies;
+  return std::ranges::count_if(get_shard(shard).in_sync, has_store) >= min_copies &&
+         !is_awaiting_move_record(shard);
+}
+
+bool View::is_awaiting_move_record(ShardId shard) const {
+  return std::ranges::all_of(get_shard(shard).in_sync, [this](TargetId target) {
+    return std::ranges::count(unrecorded_moves, target) != 0;
+  });
+}
+
+bool View::is_foreign_volume(VolumeId logged_id) const {
+  return volume_id != VolumeId{} && logged_id != volume_id &&
+         (logged_id != VolumeId{} || !accepts_logs_without_volume_id);
 }
 
 bool View::has_served() const {

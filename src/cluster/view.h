@@ -93,16 +93,9 @@ struct ShardEntry {
   std::vector<TargetId> unconfirmed_exclusions;
 };
 
-// Orders views. Versions repeat after a cold start with old disks (I22).
-struct ViewId {
-  auto operator<=>(const ViewId&) const = default;
-
-  Generation cold_start;
-  uint64_t version = 0;
-};
-
 struct View {
   ViewId get_id() const { return {confirmed_cold_start, version}; }
+  RecordedView make_record() const { return {volume_id, get_id()}; }
   // Returns null if `host` has never joined.
   const HostEntry* find_host(HostId host) const {
     return to_integer(host) < hosts.size() ? &hosts[to_integer(host)] : nullptr;
@@ -117,6 +110,13 @@ struct View {
   bool is_unverified(ShardId shard) const {
     return std::ranges::count(unverified_shards, shard) != 0;
   }
+  bool is_override_unconfirmed(ShardId shard) const {
+    return std::ranges::count(unconfirmed_overrides, shard) != 0;
+  }
+  // Whether every in-sync target of `shard` is in `unrecorded_moves`.
+  bool is_awaiting_move_record(ShardId shard) const;
+  // Whether a log that has records, and names `logged_id`, belongs to another `format`.
+  bool is_foreign_volume(VolumeId logged_id) const;
   template <class Epoch>
   Epoch raise_to_floor(Epoch epoch) const {
     return std::max(epoch, Epoch{epoch_floor});
@@ -165,6 +165,16 @@ struct View {
   // I2: the lease_timeout of the process in each host's entry, which bounds its grants as
   // max_lease_timeout does. Indexed by HostId; zero or missing if unknown. Members receive none.
   std::vector<Duration> host_lease_timeouts;
+  VolumeId volume_id{};  // Zero until a shard has had a primary.
+  // The volume has served under a release without volume ids, so its logs may lack one.
+  bool accepts_logs_without_volume_id = false;
+  ViewId last_move;  // The view that last changed a target's address; see move_proof.h.
+  // Moved targets, which acknowledge nothing alone until other nodes have recorded `last_move`.
+  std::vector<TargetId> unrecorded_moves;
+  // From a cold start until enough hosts have reported their `last_move`. No host joins meanwhile.
+  bool is_move_check_pending = false;
+  // Forced shards that start no primary, because `force` has yet to report the override (I23).
+  std::vector<ShardId> unconfirmed_overrides;
 };
 
 struct HostIdentity {

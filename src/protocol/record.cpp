@@ -11,11 +11,18 @@ void ShardState::apply_record(const RecordHeader& header) {
                  "record {}/{} follows {}/{}", header.position.epoch, header.position.lsn,
                  position.epoch, position.lsn);
   resync_cursor.reset();
+  const auto* start = std::get_if<StartEpoch>(&header.body);
+  position.lsn = header.position.lsn;
   if (header.position.epoch != position.epoch) {
-    epoch_starts.push_back(header.position);
+    position.epoch = header.position.epoch;
+    position.epoch_id = start != nullptr ? start->epoch_id : EpochId{};
+    epoch_starts.push_back(position);
   }
-  position = header.position;
-  if (const auto* fence = std::get_if<FenceHost>(&header.body)) {
+  if (start != nullptr) {
+    view = start->view;
+  } else if (const auto* adoption = std::get_if<AdoptView>(&header.body)) {
+    view = adoption->view;
+  } else if (const auto* fence = std::get_if<FenceHost>(&header.body)) {
     HostRecord& host = hosts[fence->host];
     host.fenced_epoch = std::max(host.fenced_epoch, fence->epoch);
   } else if (const auto* replay = std::get_if<FinishReplay>(&header.body)) {

@@ -9,16 +9,44 @@
 #include <vector>
 
 #include "protocol/geometry.h"
+#include "protocol/view_id.h"
 
 namespace fencevol {
 
 // Log sequence number. Consecutive within a shard, across shard epochs; the first record has 1.
 using Lsn = uint64_t;
 
-struct LogPosition {
+// A random value that the primary of a shard epoch draws. Monitors with old disks can issue an
+// epoch's number twice, but not its id. Zero for the epochs of releases before 0.3.0.
+enum class EpochId : uint64_t {};
+
+// A position within one log.
+struct RecordPosition {
   ShardEpoch epoch{};
   Lsn lsn = 0;
-  auto operator<=>(const LogPosition&) const = default;
+  auto operator<=>(const RecordPosition&) const = default;
+};
+
+// A position that identifies its record among all logs.
+struct LogPosition {
+  RecordPosition get_record_position() const { return {epoch, lsn}; }
+  // Whether the positions belong to two histories that have used the same epoch.
+  bool conflicts_with(const LogPosition& other) const {
+    return epoch == other.epoch && epoch_id != other.epoch_id;
+  }
+  bool operator==(const LogPosition&) const = default;
+  // Conflicting positions are unordered: neither reaches the other.
+  std::partial_ordering operator<=>(const LogPosition& other) const {
+    if (conflicts_with(other)) {
+      return std::partial_ordering::unordered;
+    }
+    return get_record_position() <=> other.get_record_position();
+  }
+  bool reaches(const LogPosition& other) const { return *this >= other; }
+
+  ShardEpoch epoch{};
+  Lsn lsn = 0;
+  EpochId epoch_id{};
 };
 
 inline constexpr uint32_t max_record_block_count = 256;
@@ -55,8 +83,20 @@ struct FenceHost {
   HostEpoch epoch{};
 };
 
+// Changes only the position. In a log, it is the StartEpoch of a release before 0.3.0.
+struct EmptyRecord {};
+
 // The first record of every primary.
-struct StartEpoch {};
+struct StartEpoch {
+  EpochId epoch_id{};
+  RecordedView view;
+};
+
+// I22: precedes every record that the primary appends after it has learned of an exclusion from any
+// shard, or of a target's move.
+struct AdoptView {
+  RecordedView view;
+};
 
 // The shard's share of each store, in blocks (I18). As a record, it replaces ShardState::quota.
 struct ShardQuota {
@@ -82,11 +122,11 @@ struct OperatorSettings {
   std::vector<std::string> held_host_names;
 };
 
-using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, StartEpoch, ShardQuota,
-                                FinishReplay, OperatorSettings>;
+using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, EmptyRecord, ShardQuota,
+                                FinishReplay, OperatorSettings, StartEpoch, AdoptView>;
 
 struct RecordHeader {
-  LogPosition position;
+  RecordPosition position;
   std::vector<AppliedRequest> requests;  // The requests that this record carries out.
   RecordBody body;
 };
@@ -133,6 +173,7 @@ struct ShardState {
   std::map<HostId, HostRecord> hosts;
   ShardQuota quota;
   OperatorSettings settings;
+  RecordedView view;  // Of the last StartEpoch or AdoptView.
 };
 
 }  // namespace fencevol

@@ -200,7 +200,7 @@ std::optional<TargetId> find_diverged_target(const View& view, const Evidence& e
     std::ranges::copy_if(entry.replicas, std::back_inserter(lacking), [&](TargetId replica) {
       const ShardReport* report = evidence.get_target(replica).find_report(shard);
       return report != nullptr && !report->omits_logged_hosts &&
-             std::ranges::count(report->logged_epochs, floor.epoch) == 0;
+             std::ranges::count(report->epoch_starts, floor.epoch, &LogPosition::epoch) == 0;
     });
     // If both logs lack that epoch, there is no choice between two histories.
     if (floor.lsn != 0 && lacking.size() == 1 &&

@@ -105,6 +105,12 @@ struct View {
   std::vector<Duration> host_lease_timeouts;  // It may be missing.
 };
 
+struct StoredFloors {
+  ClusterId cluster_id{};
+  uint64_t sequence = 0;
+  std::vector<format_2::LogPosition> positions;
+};
+
 }  // namespace format_4
 
 namespace {
@@ -261,6 +267,18 @@ std::optional<StoredState> decode_old_state(uint32_t version, ByteView payload) 
     return decode_format_2(payload);
   }
   return version == 3 ? decode_format_3(payload) : decode_format_4(payload);
+}
+
+std::optional<StoredFloors> decode_old_floors(ByteView payload) {
+  const auto old = decode<format_4::StoredFloors>(payload);
+  if (!old) {
+    return std::nullopt;
+  }
+  StoredFloors stored{.cluster_id = old->cluster_id, .sequence = old->sequence};
+  for (const auto [epoch, lsn] : old->positions) {
+    stored.floors.positions.push_back({.epoch = epoch, .lsn = lsn});
+  }
+  return stored;
 }
 
 }  // namespace fencevol

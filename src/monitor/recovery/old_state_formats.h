@@ -8,5 +8,7 @@ namespace fencevol {
 
 // `version` is at least 2, and below state_format_version.
 std::optional<StoredState> decode_old_state(uint32_t version, ByteView payload);
+// The floors have the same encoding in all of those versions.
+std::optional<StoredFloors> decode_old_floors(ByteView payload);
 
 }  // namespace fencevol

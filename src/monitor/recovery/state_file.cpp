@@ -77,6 +77,11 @@ std::optional<StoredState> decode_state(uint32_t version, ByteView payload) {
                                          : decode_old_state(version, payload);
 }
 
+std::optional<StoredFloors> decode_floors(uint32_t version, ByteView payload) {
+  return version == state_format_version ? decode<StoredFloors>(payload)
+                                         : decode_old_floors(payload);
+}
+
 }  // namespace
 
 std::string StateFile::get_path() const {
@@ -322,7 +327,7 @@ Task<> StateFile::read_floors(Contents& contents) {
     }
     std::optional<Slot> slot = std::move(result).value_or(std::nullopt);
     const std::optional<StoredFloors> stored =
-        slot ? decode<StoredFloors>(slot->payload) : std::nullopt;
+        slot ? decode_floors(slot->version, slot->payload) : std::nullopt;
     if (stored && stored->cluster_id == context_.cluster.cluster_id) {
       contents.floors.merge_floors(stored->floors);
       if (stored->sequence >= floor_sequence_) {

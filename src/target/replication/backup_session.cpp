@@ -488,7 +488,7 @@ void BackupSession::stream_when_durable() {
 
 Status BackupSession::append_record(const AppendRecord& record) {
   const LogPosition last = store_.get_appended_state().position;
-  const LogPosition expected{core_.get_entry().epoch, last.lsn + 1};
+  const RecordPosition expected{core_.get_entry().epoch, last.lsn + 1};
   if (record.header.position != expected || !is_well_formed(record)) {
     return make_error(ErrorCode::protocol_violation, "record {} is malformed or is not {}",
                       format_position(record.header.position), format_position(expected));

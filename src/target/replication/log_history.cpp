@@ -18,7 +18,8 @@ LogPosition get_position_at(const ShardState& state, Lsn lsn) {
   FENCEVOL_CHECK(lsn <= state.position.lsn, "lsn={} last={}", lsn, state.position.lsn);
   const auto start = std::find_if(state.epoch_starts.rbegin(), state.epoch_starts.rend(),
                                   [lsn](LogPosition position) { return position.lsn <= lsn; });
-  return {start == state.epoch_starts.rend() ? ShardEpoch{} : start->epoch, lsn};
+  return start == state.epoch_starts.rend() ? LogPosition{.lsn = lsn}
+                                            : LogPosition{start->epoch, lsn, start->epoch_id};
 }
 
 bool contains_position(const ShardState& state, LogPosition position) {
@@ -37,6 +38,10 @@ Lsn find_common_lsn(const ShardState& state, const std::vector<LogPosition>& oth
 }
 
 std::string format_position(LogPosition position) {
+  return format_position(position.get_record_position());
+}
+
+std::string format_position(RecordPosition position) {
   return fmt::format("{}/{}", position.epoch, position.lsn);
 }
 

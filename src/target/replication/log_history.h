@@ -1,5 +1,5 @@
-// Which records a log holds. A shard epoch has one primary, which assigns each LSN once, so two
-// logs that share a position are equal up to it.
+// Which records a log holds. An EpochId has one primary, which assigns each LSN once, so two logs
+// that share a position are equal up to it.
 #pragma once
 
 #include <string>
@@ -21,5 +21,6 @@ Lsn find_common_lsn(const ShardState& state, const std::vector<LogPosition>& oth
 
 // Formats a position as EPOCH/LSN.
 std::string format_position(LogPosition position);
+std::string format_position(RecordPosition position);
 
 }  // namespace fencevol

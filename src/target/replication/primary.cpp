@@ -32,7 +32,8 @@ Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& f
     increment_counter<"replication.quota_request_resumed">();
     requested_quota_ = quota.reserved_count;
   }
-  start_lsn_ = append({}, StartEpoch{}, {});
+  start_lsn_ = append(
+      {}, StartEpoch{EpochId{core_.context.loop.get_random()}, core_.view->make_record()}, {});
   advance_commit();
 }
 
@@ -73,7 +74,7 @@ void Primary::advance_commit() {
   if (floor_client_) {
     if (lsn >= start_lsn_) {
       core_.proof.record_durable_lsn(lsn);  // I17: the marker covers every floor.
-      floor_client_->request_floor(lsn);
+      floor_client_->request_floor(get_position_at(get_state(), lsn));
     }
     const bool is_start_blocked = store_.get_durable_lsn() < start_lsn_ &&
                                   store_.get_space_stall() >= core_.timeouts.get_tick_interval();

@@ -356,13 +356,12 @@ void Replica::publish_report() {
     report.committed_position = std::max(report.committed_position, state.resync_cursor->position);
   }
   report.is_old_copy = core_.proof.get_state() == DiskState::stale;
+  report.logged_view = state.view;
   report.settings_revision = core_.store.get_committed_state().settings.revision;
   report.omits_logged_hosts = !core_.member.is_view_unconfirmed();
   if (!report.omits_logged_hosts) {
     report.logged_settings = state.settings;
-    for (const LogPosition& start : state.epoch_starts) {
-      report.logged_epochs.push_back(start.epoch);
-    }
+    report.epoch_starts = state.epoch_starts;
     for (const auto& [host, record] : state.hosts) {
       report.logged_hosts.push_back({host, record.slot_epoch, record.fenced_epoch});
     }

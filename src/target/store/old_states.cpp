@@ -1,18 +1,42 @@
 #include "target/store/old_states.h"
 
 namespace fencevol {
+namespace {
 
-ShardState ShardStateVersion1::convert_to_state() const {
-  ShardState state{.position = position, .epoch_starts = epoch_starts};
-  for (const auto& [host, old_record] : hosts) {
-    HostRecord& record = state.hosts[host];
-    record.fenced_epoch = old_record.fenced_epoch;
-    record.slot_epoch = old_record.slot_epoch;
-    for (const auto& [sequence, result] : old_record.slots) {
-      record.slots.push_back({.sequence = sequence, .result = result});
-    }
+LogPosition convert_position(RecordPosition position) {
+  return {.epoch = position.epoch, .lsn = position.lsn};
+}
+
+HostRecord convert_host(const HostRecordVersion1& old) {
+  HostRecord record{.fenced_epoch = old.fenced_epoch, .slot_epoch = old.slot_epoch};
+  for (const auto& [sequence, result] : old.slots) {
+    record.slots.push_back({.sequence = sequence, .result = result});
+  }
+  return record;
+}
+
+HostRecord convert_host(const HostRecordVersion3& old) {
+  HostRecord record = convert_host(old.record);
+  record.replayed_epoch = old.replayed_epoch;
+  return record;
+}
+
+template <class State>
+ShardState convert_positions_and_hosts(const State& old) {
+  ShardState state{.position = convert_position(old.position)};
+  for (const RecordPosition start : old.epoch_starts) {
+    state.epoch_starts.push_back(convert_position(start));
+  }
+  for (const auto& [host, record] : old.hosts) {
+    state.hosts[host] = convert_host(record);
   }
   return state;
+}
+
+}  // namespace
+
+ShardState ShardStateVersion1::convert_to_state() const {
+  return convert_positions_and_hosts(*this);
 }
 
 ShardState ShardStateVersion2::convert_to_state() const {
@@ -21,10 +45,18 @@ ShardState ShardStateVersion2::convert_to_state() const {
   return converted;
 }
 
-StagedPublication StagedPublicationVersion2::convert_to_publication() const {
-  return {.state = state.convert_to_state(),
-          .discards_all_blocks = discards_all_blocks,
-          .discarded_blocks = discarded_blocks};
+ShardState ShardStateVersion3::convert_to_state() const {
+  ShardState state = convert_positions_and_hosts(*this);
+  if (resync_cursor) {
+    state.resync_cursor = {.position = convert_position(resync_cursor->position),
+                           .base_lsn = resync_cursor->base_lsn,
+                           .passed_ranges = resync_cursor->passed_ranges,
+                           .discard_lsn = resync_cursor->discard_lsn,
+                           .stamp_lsn = resync_cursor->stamp_lsn};
+  }
+  state.quota = quota;
+  state.settings = settings;
+  return state;
 }
 
 }  // namespace fencevol

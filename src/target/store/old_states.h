@@ -15,8 +15,8 @@ struct HostRecordVersion1 {
 struct ShardStateVersion1 {
   ShardState convert_to_state() const;
 
-  LogPosition position;
-  std::vector<LogPosition> epoch_starts;
+  RecordPosition position;
+  std::vector<RecordPosition> epoch_starts;
   std::map<HostId, HostRecordVersion1> hosts;
 };
 
@@ -28,12 +28,43 @@ struct ShardStateVersion2 {
   uint64_t reserved_count = 0;
 };
 
-struct StagedPublicationVersion2 {
-  StagedPublication convert_to_publication() const;
+struct HostRecordVersion3 {
+  HostRecordVersion1 record;
+  HostEpoch replayed_epoch{};
+};
 
-  ShardStateVersion2 state;
+struct ResyncCursorVersion3 {
+  RecordPosition position;
+  Lsn base_lsn = 0;
+  std::map<ExtentIndex, Lsn> passed_ranges;
+  Lsn discard_lsn = 0;
+  Lsn stamp_lsn = 0;
+};
+
+// ShardQuota and OperatorSettings are also records, so their encodings never change.
+struct ShardStateVersion3 {
+  ShardState convert_to_state() const;
+
+  RecordPosition position;
+  std::vector<RecordPosition> epoch_starts;
+  std::optional<ResyncCursorVersion3> resync_cursor;
+  std::map<HostId, HostRecordVersion3> hosts;
+  ShardQuota quota;
+  OperatorSettings settings;
+};
+
+template <class State>
+struct OldStagedPublication {
+  StagedPublication convert_to_publication() const {
+    return {state.convert_to_state(), discards_all_blocks, discarded_blocks};
+  }
+
+  State state;
   bool discards_all_blocks = false;
   std::map<ExtentIndex, BlockMask> discarded_blocks;
 };
+
+using StagedPublicationVersion2 = OldStagedPublication<ShardStateVersion2>;
+using StagedPublicationVersion3 = OldStagedPublication<ShardStateVersion3>;
 
 }  // namespace fencevol

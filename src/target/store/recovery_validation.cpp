@@ -6,7 +6,7 @@
 namespace fencevol {
 namespace {
 
-bool is_successor(const LogPosition& next, const LogPosition& previous) {
+bool is_successor(RecordPosition next, RecordPosition previous) {
   return next.lsn > previous.lsn && next.lsn == previous.lsn + 1 && next.epoch >= previous.epoch;
 }
 
@@ -73,7 +73,8 @@ bool is_valid_operation(const CheckpointOperation& operation, const ShardContent
       [&](const ReplaceCopy& copy) { return is_valid_location(copy.stored.location, layout); },
       [&](const CommitRecord& commit) {
         return has_valid_slots(commit.header) &&
-               is_successor(commit.header.position, shard.get_committed_state().position);
+               is_successor(commit.header.position,
+                            shard.get_committed_state().position.get_record_position());
       },
       [&](const ExtentSnapshot& snapshot) { return is_valid_snapshot(snapshot, layout); },
       [&](const ShardSummary& summary) {
@@ -113,7 +114,7 @@ bool is_valid_metadata(const BatchMetadata& metadata, const BatchHeader& header)
 }
 
 bool can_commit(const ShardContents& shard, Lsn lsn) {
-  LogPosition position = shard.get_committed_state().position;
+  RecordPosition position = shard.get_committed_state().position.get_record_position();
   for (const TailRecord& record : shard.get_tail()) {
     if (position.lsn >= lsn || !is_successor(record.header.position, position)) {
       break;

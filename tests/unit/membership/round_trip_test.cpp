@@ -33,7 +33,7 @@ TEST(FloorClientTest, SavesAFloorWithinTheDocumentedRoundTrip) {
   }
   const ViewPointer view = cluster.checker.get_newest_view();
   FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard, [] {});
-  client.request_floor(7);
+  client.request_floor({view->get_shard(ShardId{0}).epoch, 7});
   // The simulated handshake has fewer round trips than TLS, so the timeout is shorter too.
   for (size_t count = 0; count < 100 && client.get_saved_lsn() == 0; ++count) {
     client.maintain_links(300ms, Settings{}.lease_timeout);
@@ -55,7 +55,7 @@ TEST(FloorClientTest, FormerLeaseTimeoutDoesNotProlongASilentHandshake) {
   }
   ViewPointer view = std::make_shared<const View>(former_view);
   FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard, [] {});
-  client.request_floor(7);
+  client.request_floor({view->get_shard(ShardId{0}).epoch, 7});
   view = std::make_shared<const View>(current_view);
   for (size_t count = 0; count < 40 && client.get_saved_lsn() == 0; ++count) {
     client.maintain_links(300ms, 1s);

@@ -12,10 +12,13 @@ constexpr uint32_t marker_magic = 0x4b4d5646;  // "FVMK"
 constexpr uint32_t marker_version = 2;
 constexpr size_t region_size = 4096;
 
+// Releases before 0.3.0 have no epoch ids, so the checksum omits an id of zero.
 uint32_t compute_position_checksum(const MarkedPosition& marked) {
-  const std::array<uint64_t, 3> fields{to_integer(marked.position.epoch), marked.position.lsn,
-                                       marked.generation};
-  return compute_crc32c({reinterpret_cast<const uint8_t*>(fields.data()), sizeof(fields)});
+  const LogPosition& position = marked.position;
+  const std::array<uint64_t, 4> fields{to_integer(position.epoch), position.lsn, marked.generation,
+                                       to_integer(position.epoch_id)};
+  const size_t size = sizeof(fields) - (position.epoch_id == EpochId{} ? sizeof(EpochId) : 0);
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(fields.data()), size});
 }
 
 }  // namespace
@@ -26,12 +29,14 @@ struct PositionMarker::Layout {
     uint32_t magic;
     uint32_t version;
     ClusterId cluster_id;
-    MarkedPosition position;
+    RecordPosition position;
+    uint64_t generation;
   };
 
   std::atomic<uint64_t> selector;  // The index of the valid slot plus one; zero if there is none.
   std::array<Slot, 2> slots;
   std::array<uint32_t, 2> checksums;  // Of each slot's position. Earlier releases leave zeros.
+  std::array<EpochId, 2> epoch_ids;   // Likewise.
 };
 
 PositionMarker::PositionMarker(std::unique_ptr<VolatileRegion> region, ClusterId cluster_id)
@@ -55,17 +60,21 @@ std::optional<MarkedPosition> PositionMarker::read_position() const {
   }
   const Layout::Slot& slot = layout_->slots[selector - 1];
   const uint32_t checksum = layout_->checksums[selector - 1];
+  const MarkedPosition marked{
+      {slot.position.epoch, slot.position.lsn, layout_->epoch_ids[selector - 1]}, slot.generation};
   if (slot.magic != marker_magic || slot.version != marker_version ||
       slot.cluster_id != cluster_id_ ||
-      (checksum != 0 && checksum != compute_position_checksum(slot.position))) {
+      (checksum != 0 && checksum != compute_position_checksum(marked))) {
     return std::nullopt;
   }
-  return slot.position;
+  return marked;
 }
 
 void PositionMarker::write_position(MarkedPosition position) {
   const uint64_t index = layout_->selector.load(std::memory_order_relaxed) == 1 ? 1 : 0;
-  layout_->slots[index] = {marker_magic, marker_version, cluster_id_, position};
+  layout_->slots[index] = {marker_magic, marker_version, cluster_id_,
+                           position.position.get_record_position(), position.generation};
+  layout_->epoch_ids[index] = position.position.epoch_id;
   layout_->checksums[index] = compute_position_checksum(position);
   layout_->selector.store(index + 1, std::memory_order_release);
 }

@@ -3,20 +3,38 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "target/store/checksummed_value.h"
+#include "target/store/old_states.h"
 
 namespace fencevol {
 namespace {
 
-constexpr uint32_t staging_format_version = 1;
+constexpr uint32_t staging_format_version = 2;
 constexpr Duration read_retry_delay = 1s;
 
-struct SavedCopy {
+template <class State>
+struct StoredCopy {
   uint32_t version = staging_format_version;
   ClusterId cluster_id{};
   uint64_t data_capacity = 0;  // Of the store in which it fitted.
-  ShardState state;
+  State state;
   MemoryBlocks blocks;
 };
+
+using SavedCopy = StoredCopy<ShardState>;
+
+std::optional<SavedCopy> decode_copy(ByteView payload) {
+  if (uint32_t version = 0; !Decoder(payload).read(version) || version != 1) {
+    return decode<SavedCopy>(payload);
+  }
+  auto old = decode<StoredCopy<ShardStateVersion3>>(payload);
+  if (!old) {
+    return std::nullopt;
+  }
+  return SavedCopy{.cluster_id = old->cluster_id,
+                   .data_capacity = old->data_capacity,
+                   .state = old->state.convert_to_state(),
+                   .blocks = std::move(old->blocks)};
+}
 
 std::string get_staging_path(const NodeContext& context) {
   return context.node.data_directory + "/metadata.staged";
@@ -71,7 +89,7 @@ Task<Result<SavedCopy>> load_copy(const NodeContext& context) {
   if (!buffer) {
     co_return forward_error(buffer);
   }
-  std::optional<SavedCopy> copy = decode<SavedCopy>(get_checksummed_payload(buffer->get_bytes()));
+  std::optional<SavedCopy> copy = decode_copy(get_checksummed_payload(buffer->get_bytes()));
   if (!copy || copy->version != staging_format_version ||
       copy->cluster_id != context.cluster.cluster_id) {
     co_return make_error(ErrorCode::corruption, "{} is incomplete, damaged or foreign", path);

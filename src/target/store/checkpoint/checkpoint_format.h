@@ -84,8 +84,8 @@ struct CrcBound {
 struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
-               ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks, ShardState,
-               ShardFlags, ReplaceCopy, DropHistory, CrcBound>
+               ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks,
+               ShardStateVersion3, ShardFlags, ReplaceCopy, DropHistory, CrcBound, ShardState>
       body;
 };
 

@@ -9,7 +9,8 @@ namespace fencevol {
 void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> blocks) {
   const Overloaded visitor{
       [&](RecordHeader& header) {
-        if (std::holds_alternative<StartEpoch>(header.body)) {
+        if (std::holds_alternative<StartEpoch>(header.body) ||
+            std::holds_alternative<EmptyRecord>(header.body)) {
           drop_staged_blocks();
         }
         // A checkpoint can reflect a truncation before the log does; the gap marks its records.
@@ -33,6 +34,10 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
       },
       [&](const ShardStateVersion1& state) { apply_entry(state.convert_to_state(), {}); },
       [&](const ShardStateVersion2& state) { apply_entry(state.convert_to_state(), {}); },
+      [&](const ShardStateVersion3& state) { apply_entry(state.convert_to_state(), {}); },
+      [&](const StagedPublicationVersion3& publication) {
+        publish_staged_blocks(publication.convert_to_publication());
+      },
       [&](const StagedPublicationVersion2& publication) {
         publish_staged_blocks(publication.convert_to_publication());
       },
@@ -97,7 +102,7 @@ void ShardContents::commit_record(TailRecord record) {
   }
   if (std::holds_alternative<WriteBlocks>(record.header.body) ||
       std::holds_alternative<ZeroBlocks>(record.header.body)) {
-    record.header.body = StartEpoch{};  // The shortest body with the same effect on the state.
+    record.header.body = EmptyRecord{};  // The shortest body with the same effect on the state.
   }
   perform_operation(CommitRecord{std::move(record.header)});
 }
@@ -290,6 +295,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
       [&](const ShardState& state) { state_ = state; },
       [&](const ShardStateVersion1& state) { state_ = state.convert_to_state(); },
       [&](const ShardStateVersion2& state) { state_ = state.convert_to_state(); },
+      [&](const ShardStateVersion3& state) { state_ = state.convert_to_state(); },
       [&](const ShardFlags& flags) { flags_ = flags; },
       [&](const CrcBound& bound) { crc_bound_ = bound; },
       [&](const ShardSummary& summary) {

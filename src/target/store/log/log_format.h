@@ -50,8 +50,9 @@ struct VersionRepairEntry {
 
 using LogEntryBody =
     std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1, ClearEntry,
-                 RepairEntry, ShardStateVersion2, StagedPublicationVersion2, ShardState,
-                 StagedPublication, VersionRepairEntry, DropHistoryEntry>;
+                 RepairEntry, ShardStateVersion2, StagedPublicationVersion2, ShardStateVersion3,
+                 StagedPublicationVersion3, VersionRepairEntry, DropHistoryEntry, ShardState,
+                 StagedPublication>;
 
 struct LogEntry {
   ShardId shard{};

@@ -33,8 +33,9 @@ std::optional<StoredBatch> decode_metadata(StoredBatch batch, ByteView bytes) {
   return batch;
 }
 
-LogPosition get_durable_position(const DurablePositions& positions, ShardId shard) {
-  return to_integer(shard) < positions.size() ? positions[to_integer(shard)] : LogPosition{};
+RecordPosition get_durable_position(const DurablePositions& positions, ShardId shard) {
+  return to_integer(shard) < positions.size() ? positions[to_integer(shard)].get_record_position()
+                                              : RecordPosition{};
 }
 
 // I17: no entry counts as durable before its whole batch is, so one such entry proves the batch. A
@@ -42,18 +43,22 @@ LogPosition get_durable_position(const DurablePositions& positions, ShardId shar
 // write.
 bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
                                  const DurablePositions& positions) {
-  std::map<ShardId, LogPosition> last_positions;
+  std::map<ShardId, RecordPosition> last_positions;
   bool has_durable_entry = false;
   for (const LogEntry& entry : entries) {
-    LogPosition position;
+    RecordPosition position;
     if (const auto* record = std::get_if<RecordHeader>(&entry.body)) {
       position = record->position;
     } else if (const auto* state = std::get_if<ShardState>(&entry.body)) {
-      position = state->position;
+      position = state->position.get_record_position();
     } else if (const auto* old_state = std::get_if<ShardStateVersion2>(&entry.body)) {
       position = old_state->state.position;
     } else if (const auto* publication = std::get_if<StagedPublication>(&entry.body)) {
-      position = publication->state.position;
+      position = publication->state.position.get_record_position();
+    } else if (const auto* state_3 = std::get_if<ShardStateVersion3>(&entry.body)) {
+      position = state_3->position;
+    } else if (const auto* publication_3 = std::get_if<StagedPublicationVersion3>(&entry.body)) {
+      position = publication_3->state.position;
     }
     if (position.lsn != 0) {
       last_positions[entry.shard] = position;
@@ -65,8 +70,8 @@ bool is_last_batch_known_durable(const std::vector<LogEntry>& entries,
          });
 }
 
-LogPosition get_last_position(const ShardContents& shard) {
-  return shard.get_tail().empty() ? shard.get_committed_state().position
+RecordPosition get_last_position(const ShardContents& shard) {
+  return shard.get_tail().empty() ? shard.get_committed_state().position.get_record_position()
                                   : shard.get_tail().back().header.position;
 }
 
@@ -82,13 +87,15 @@ bool is_complete(const ShardContents& shard, const KnownPositions& known) {
 bool is_peer_up_to_date(const ShardContents& shard, const KnownPositions& known) {
   const auto peer = known.peer_positions.find(shard.get_shard());
   return peer != known.peer_positions.end() &&
-         peer->second >= std::max(shard.get_committed_state().position,
-                                  get_durable_position(known.positions, shard.get_shard()));
+         peer->second.get_record_position() >=
+             std::max(shard.get_committed_state().position.get_record_position(),
+                      get_durable_position(known.positions, shard.get_shard()));
 }
 
 bool is_peer_ahead(const ShardContents& shard, const KnownPositions& known) {
   const auto peer = known.peer_positions.find(shard.get_shard());
-  return peer != known.peer_positions.end() && peer->second > get_last_position(shard);
+  return peer != known.peer_positions.end() &&
+         peer->second.get_record_position() > get_last_position(shard);
 }
 
 bool are_all_zero(ByteView bytes) {
