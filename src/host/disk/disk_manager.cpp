@@ -82,7 +82,8 @@ class DiskManagerImpl final : public DiskManager {
 
   void set_policy(std::string name, DiskPolicy policy, Callback<Status> done,
                   Cancellation cancellation) override {
-    start_request(set_policy(std::move(name), policy, std::move(cancellation)), std::move(done));
+    start_request(maintenance_.set_policy(std::move(name), policy, std::move(cancellation)),
+                  std::move(done));
   }
 
   void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
@@ -309,22 +310,6 @@ class DiskManagerImpl final : public DiskManager {
   static Task<Result<DiskInfo>> find_disk(Catalog& catalog, std::string name) {
     const Result<CatalogEntry> entry = co_await catalog.find_entry(std::move(name));
     co_return entry.map(get_disk_info);
-  }
-
-  Task<Status> set_policy(std::string name, DiskPolicy policy, Cancellation cancellation) {
-    AdvisoryLockGuard lock;
-    const Result<CatalogEntry> entry = co_await maintenance_.lock_disk(lock, std::move(name));
-    if (!entry) {
-      co_return forward_error(entry);
-    }
-    if (Status status = co_await confirm_change(cancellation); !status) {
-      co_return status;
-    }
-    const Status status = co_await catalog_.set_policy(entry->id, policy, cancellation);
-    if (status) {
-      co_await writers_.announce_change(entry->id);
-    }
-    co_return status;
   }
 
   Task<Result<uint64_t>> get_write_revision(uint64_t disk_id) {

@@ -24,7 +24,7 @@ struct DiskInfo {
   uint64_t size = 0;
 };
 
-// `single_writer`: a client's first write makes the older writers stale, on every host.
+// `single_writer`: one client at a time can write, on all hosts together.
 enum class DiskPolicy : uint8_t { shared, single_writer };
 
 struct DiskDescription {
@@ -42,10 +42,6 @@ struct WriterState {
   static constexpr uint32_t refused_by_claim = 2;
   static constexpr uint32_t header_lost = 3;
   static constexpr uint32_t reply_dropped = 4;
-  // The value of `has_written` for a writer without a takeover since the disk was last shared.
-  static constexpr uint32_t shared_writer = 2;
-
-  bool has_taken_over() const { return has_written != 0 && has_written != shared_writer; }
 
   // Requires `is_superseded`.
   std::string_view get_stale_reason() const {
@@ -62,22 +58,14 @@ struct WriterState {
                                   : "a newer client has written to it";
   }
 
-  uint64_t open_number = 0;    // OpenHistory::open_count after the client's first open.
-  uint32_t has_written = 0;    // 1 after a takeover, or `shared_writer`.
+  uint64_t open_number = 0;  // OpenHistory::open_count after the client's first open.
+  uint32_t has_written = 0;
   uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
-  ReadSet reads;               // Until has_taken_over().
+  ReadSet reads;               // Until `has_written`.
   uint64_t open_revision = 0;  // WriterRecord::revision at the first open; zero if it is unknown.
-  // A migration's destination that found several clients, so that a writer may not be its source.
-  bool has_ambiguous_source = false;
-  // Of the connected writer that a migration's destination found, and takes for its source. With
-  // `has_ambiguous_source`, of the only one of those clients that is no application.
+  // For a migration's destination, the only client whose writes its guest can know of: the
+  // connected writer at its open, else the sole other client, else itself. Zero for other clients.
   uint64_t source_open_number = 0;
-};
-
-// What a client behind a proxy keeps when it reconnects through another process.
-struct ClientPosition {
-  WriterState writer;
-  uint64_t erased_revision = 0;  // The last ErasedWriters::revision that `writer` reflects.
 };
 
 struct AllocationRun {
@@ -114,32 +102,13 @@ class DiskHandle {
   // Makes the handle share `state` with the client's other handles. Call it before any operation.
   // `state` is all zeros for a new client, and outlives the handle.
   virtual void track_writer(WriterState& state) = 0;
-  // Call it after track_writer(), as the first operation. Fails for the second start of a VM.
+  // Call it after track_writer(), as the first operation. Fails for the second start of a VM,
+  // and for a migration's destination that has no source.
   virtual void admit_client(ClientTraits traits, Callback<Status> done) = 0;
   // Makes the client of a shared disk stale. It would repeat the modification after its reconnect,
   // over the later writes of others.
   virtual void record_dropped_reply() {}
   virtual bool is_shared() const { return false; }
-  // Replaces a modification that may be such a repeat. It succeeds if the range already holds
-  // `data`, or zeros if `data` is empty. Otherwise it makes the client stale, and fails.
-  // With `allocate`, it also maps the holes of the range.
-  virtual void confirm_modification(uint64_t /*offset*/, uint64_t /*length*/, ByteView /*data*/,
-                                    bool /*allocate*/, Callback<Status> done) {
-    done(make_error(ErrorCode::stale, "the modification may be a repeat"));
-  }
-  // These four are for the connection of a proxy. Call the last three before its first request.
-  virtual ClientPosition get_position() const { return {}; }
-  // Takes the position from the open handle of the client at `address`, whose writes then fail, or
-  // else from `saved`. The process gets that position too, if it is new and has no other handle,
-  // and either `is_forked_proxy` is set or the client is a writer that is not stale.
-  virtual void resume_position(uint64_t /*address*/, const std::optional<ClientPosition>& /*saved*/,
-                               bool /*is_forked_proxy*/) {}
-  // If this is a new process, the state of track_writer() turns out to be another client's.
-  virtual void discard_inherited_position() {}
-  // The client has reconnected since this open. Unless it did through this process, writes fail.
-  virtual void mark_replaced() {}
-  // Returns whether a client that is newer than the one of `state` has written.
-  virtual bool has_newer_writer(const WriterState& /*state*/) const { return false; }
   // Fails if the single-writer policy has made the client stale.
   virtual Status check_staleness() const { return {}; }
   // For an abandoned stop; it needs no lease. Whether the disk's writes on this host are committed.
@@ -154,10 +123,8 @@ class DiskHandle {
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
   // Call it before the first of the writes that replace the whole disk.
   virtual void prepare_full_overwrite() {}
-  // Call it before a write request that may replace a flash device in a part of the disk.
-  // `may_continue` says that `length` is the maximum of a request.
-  virtual void prepare_range_overwrite(uint64_t /*offset*/, uint64_t /*length*/,
-                                       bool /*may_continue*/) {}
+  // A write that waits for the disk's connected writer fails once `is_cancelled` returns true.
+  virtual void set_wait_cancellation(Function<bool()> /*is_cancelled*/) {}
   // The release of any lock on this host calls `barrier`.
   virtual void set_submission_barrier(SubmissionBarrier /*barrier*/) {}
   // `is_exited_holder` returns true if the client has exited with a lock, while another process
@@ -201,20 +168,12 @@ class DiskHandle {
   virtual void close(Callback<> done) = 0;
 };
 
-// The writers of a disk that changes of its policy have erased. A client that was suspended since
-// before the change still has to learn that one of them superseded it.
-struct ErasedWriters {
-  // At least the last WriterRecord::grant_revision of each of them. Every such change increases it.
-  uint64_t revision = 0;
-  uint64_t max_open_number = 0;
-};
-
-// Counts the opens of a disk by all hosts (I6). A shrink counts as an open that is foreign to all.
+// Counts the opens of a disk by all hosts (I6). A shrink or a change of the policy counts as an
+// open that is foreign to all.
 struct OpenHistory {
   uint64_t open_count = 0;
   // The value of open_count after the last open by a host other than this one; 0 if none.
   uint64_t last_foreign_open = 0;
-  ErasedWriters erased_writers;
 };
 
 // The ranges of a disk whose reads fail because metadata is lost.
@@ -277,7 +236,7 @@ class DiskManager {
   // Atomic. Fails with ErrorCode::busy if a host has the disk open.
   virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done,
                            Cancellation cancellation = {}) = 0;
-  // Completes when the policy applies to the disk's current clients on every host.
+  // A change fails with ErrorCode::busy if a host has the disk open.
   virtual void set_policy(std::string name, DiskPolicy policy, Callback<Status> done,
                           Cancellation cancellation = {}) = 0;
   virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done,

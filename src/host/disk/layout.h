@@ -112,14 +112,11 @@ struct CatalogPage {
 struct WriterRecord {
   // Returns whether a newer client has written.
   bool supersedes(uint64_t client_open_number) const { return open_number > client_open_number; }
-  // Returns whether a third client has displaced the source of a migration's destination.
+  // Returns whether a third client has written since the open of a migration's destination.
   bool has_displaced_source(const WriterState& destination) const {
-    const uint64_t source = destination.source_open_number;
-    const bool has_older_written = destination.has_ambiguous_source && open_number != 0 &&
-                                   open_number < source &&
-                                   grant_revision > destination.open_revision;
-    return source != 0 && destination.has_written == 0 &&
-           (open_number > source || has_older_written) && open_number != destination.open_number;
+    return destination.source_open_number != 0 && destination.has_written == 0 &&
+           open_number != destination.source_open_number &&
+           open_number != destination.open_number && grant_revision > destination.open_revision;
   }
   // Returns the last revision that let another client write; zero if none did.
   uint64_t get_foreign_revision(uint64_t client_open_number) const {
@@ -175,8 +172,8 @@ struct DiskHeader {
   HostId last_opener{};
   uint64_t last_foreign_open = 0;  // As OpenHistory::last_foreign_open of `last_opener`.
   WriterRecord writer;
-  ErasedWriters erased_writers;
-  EarlyOpeners early_openers;  // Recorded before the first change of the counters.
+  std::array<uint64_t, 2> unused{};  // Release 0.2.0 may have left any values.
+  EarlyOpeners early_openers;        // Recorded before the first change of the counters.
 };
 
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.

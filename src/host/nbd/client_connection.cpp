@@ -57,7 +57,6 @@ void ClientConnection::on_epoch_end() {
   if (handshake_) {
     handshake_->cancel_running_option();
   } else {
-    transmission_->record_close(session_->get_handle());
     transmission_->fail_requests();
   }
   session_->drop_handle();
@@ -73,8 +72,6 @@ void ClientConnection::shut_down() {
   state_ = State::closing_for_clean_stop;
   if (handshake_) {
     socket_.close_stream();
-  } else {
-    transmission_->record_shutdown();
   }
 }
 
@@ -110,7 +107,6 @@ void ClientConnection::abandon_shutdown() {
   if (transmission_->has_unanswered_modification()) {
     disk->record_dropped_reply();
   }
-  transmission_->record_close(disk);
   if (!transmission_->has_unflushed_modification() || disk->check_writes_committed()) {
     session_->suspend_without_lease();
   }
@@ -221,10 +217,6 @@ void ClientConnection::enter_transmission_if_negotiated() {
   if (session_->is_relay()) {
     transmission_->mark_relayed();
   }
-  if (const DiskHandle* disk = session_->get_handle(); disk != nullptr && session_->is_relay()) {
-    transmission_->enable_repeat_detection(pair_->get_relayed_clients(), disk->get_info().id,
-                                           session_->is_forked_proxy());
-  }
   handshake_.reset();
   report_reconnect();
   if (state_ == State::serving) {
@@ -312,9 +304,6 @@ Task<> ClientConnection::close_disk() {
   co_await wait_for_exiting_holders();
   const uint64_t disk_id = session_->get_handle()->get_info().id;
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
-  if (transmission_) {
-    transmission_->record_close(session_->get_handle());
-  }
   co_await session_->close_disk(is_clean_stop ? CloseReason::clean_stop : CloseReason::disconnect);
   if (!is_clean_stop && has_reported_reconnect_ && session_->has_block_nodes()) {
     pair_->get_pending_reconnects().on_writer_closed(session_->get_client(), disk_id);

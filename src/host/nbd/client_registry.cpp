@@ -37,7 +37,7 @@ void ClientRegistry::Record::mark_stale() {
 
 ClientState ClientRegistry::Record::get_saved_state() const {
   if (may_resume && handle_count > 0 && flushed_handle_count == handle_count) {
-    return is_forking_proxy ? ClientState::released : ClientState::suspended;
+    return ClientState::suspended;
   }
   return is_released ? ClientState::released : state;
 }
@@ -81,7 +81,6 @@ void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
               is_released};
     record.awaits_reopen = record.reserves_disk;
     record.is_detached = (flags & detached_state_flag) != 0;
-    record.has_plain_connection = (flags & application_state_flag) == 0;
     if (record.state != ClientState::open && (record.state != ClientState::suspended || !is_own)) {
       record.mark_stale();
     }
@@ -141,8 +140,7 @@ void ClientRegistry::save_file() {
     const bool needs_writer = state == ClientState::suspended || state == ClientState::released ||
                               record.writer.is_superseded != 0;
     const ClientState flagged_state{to_integer(state) |
-                                    (record.is_detached ? detached_state_flag : 0) |
-                                    (record.has_plain_connection ? 0 : application_state_flag)};
+                                    (record.is_detached ? detached_state_flag : 0)};
     snapshot.clients.push_back({key.first, key.second, flagged_state, record.name_checksum,
                                 record.history.value_or(OpenHistory{}),
                                 needs_writer ? std::optional(record.writer) : std::nullopt});
@@ -300,17 +298,6 @@ bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_i
   return record != records_.end() && record->second.state == ClientState::suspended;
 }
 
-std::shared_ptr<void> ClientRegistry::try_lock_resume(const ProcessIdentity& client,
-                                                      uint64_t disk_id) {
-  std::weak_ptr<void>& current = records_.at({client, disk_id}).resume_lock;
-  if (!current.expired()) {
-    return nullptr;
-  }
-  std::shared_ptr<void> lock = std::make_shared<bool>();
-  current = lock;
-  return lock;
-}
-
 size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const {
   const auto record = records_.find({client, disk_id});
   return record == records_.end() ? 0 : record->second.handle_count;
@@ -364,21 +351,11 @@ void ClientRegistry::apply_open_history(const ProcessIdentity& client, uint64_t 
     return;
   }
   Record& record = records_.at({client, disk_id});
-  const bool is_writer_erased =
-      history.erased_writers.revision != record.history->erased_writers.revision;
   if (history.last_foreign_open > record.history->open_count) {
     increment_counter<"nbd.stale_after_foreign_open">();
     record.mark_stale();
-  } else if (is_writer_erased &&
-             history.erased_writers.max_open_number > record.writer.open_number) {
-    increment_counter<"nbd.superseded_before_policy_change">();
-    record.writer.is_superseded = 1;
-    record.mark_stale();
   } else {
     record.accepted_history = history;
-    if (is_writer_erased) {
-      record.writer.reads.record_erased_writer();
-    }
   }
 }
 
@@ -420,9 +397,8 @@ Status ClientRegistry::add_handle(const ProcessIdentity& client, const DiskInfo&
 }
 
 void ClientRegistry::mark_handle_flushed(const ProcessIdentity& client, uint64_t disk_id,
-                                         OpenHistory history, bool is_forking_proxy) {
+                                         OpenHistory history) {
   Record& record = records_.at({client, disk_id});
-  record.is_forking_proxy = is_forking_proxy;
   ++record.flushed_handle_count;
   record.history = record.history.value_or(history);
 }
@@ -455,62 +431,6 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
 void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_id) {
   if (const auto record = records_.find({client, disk_id}); record != records_.end()) {
     record->second.may_resume = false;
-  }
-}
-
-void ClientRegistry::forbid_proxy_resume_if_child_stale(const ProcessIdentity& proxy,
-                                                        const ProcessIdentity& child,
-                                                        uint64_t disk_id) {
-  const Record& record = records_.at({child, disk_id});
-  if (record.writer.is_superseded != 0 || !record.may_resume) {
-    forbid_resume(proxy, disk_id);
-  }
-}
-
-void ClientRegistry::record_child_writer(const ProcessIdentity& proxy, const ProcessIdentity& child,
-                                         uint64_t disk_id) {
-  const WriterState& writer = records_.at({child, disk_id}).writer;
-  Record& record = records_.at({proxy, disk_id});
-  if (!record.first_suspended_child) {
-    record.first_suspended_child = child;
-    record.writer = {};
-  }
-  if (record.first_suspended_child == child && !record.writer.has_ambiguous_source) {
-    record.writer = writer;
-    return;
-  }
-  const WriterState newest = std::ranges::max(record.writer, writer, {}, [](const auto& state) {
-    return std::pair(state.has_written, state.open_number);
-  });
-  record.writer = {.open_number = newest.open_number,
-                   .has_written = newest.has_written,
-                   .has_ambiguous_source = true};
-}
-
-// I6: of several children at most one is the disk's writer, and the host cannot tell which client
-// is behind `child`. Each grant to another client has passed a barrier of the first revision.
-void ClientRegistry::inherit_writer_state(const ProcessIdentity& proxy,
-                                          const ProcessIdentity& child, uint64_t disk_id) {
-  Record& record = records_.at({proxy, disk_id});
-  WriterState& writer = records_.at({child, disk_id}).writer;
-  if (record.first_suspended_child || writer.open_number != 0) {
-    return;
-  }
-  if (record.writer.has_ambiguous_source) {
-    writer.reads.barrier_revision = 1;
-  } else {
-    writer = std::exchange(record.writer, {});
-  }
-}
-
-void ClientRegistry::apply_newest_writer(const ProcessIdentity& proxy, const DiskHandle& handle) {
-  if (!is_suspended(proxy, handle.get_info().id)) {
-    return;
-  }
-  Record& record = records_.at({proxy, handle.get_info().id});
-  if (record.writer.has_written != 0 && handle.has_newer_writer(record.writer)) {
-    record.writer.is_superseded = 1;
-    record.mark_stale();
   }
 }
 

@@ -59,8 +59,6 @@ class ClientRegistry {
   // Null if there is no record. It is valid until the record's last handle is removed.
   WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
-  // Requires a record. Returns null while an earlier result exists.
-  std::shared_ptr<void> try_lock_resume(const ProcessIdentity& client, uint64_t disk_id);
   size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
   // As Runtime::poll_process_arguments().
   std::optional<std::vector<std::string>> poll_client_arguments(
@@ -103,9 +101,8 @@ class ClientRegistry {
   Status add_handle(const ProcessIdentity& client, const DiskInfo& disk);
   // For a clean stop: the handle starts no more requests, and its writes are committed. Once that
   // holds for all handles, the file lists the client as suspended, so the process may end at any
-  // time. A forking proxy is listed as released, because nothing could end a reopen for it.
-  void mark_handle_flushed(const ProcessIdentity& client, uint64_t disk_id, OpenHistory history,
-                           bool is_forking_proxy = false);
+  // time.
+  void mark_handle_flushed(const ProcessIdentity& client, uint64_t disk_id, OpenHistory history);
   // Call it after the handle's close has completed. `history` is given if the client is to be
   // suspended, and was read while the handle was open.
   void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
@@ -113,20 +110,6 @@ class ClientRegistry {
 
   // Makes the client stale where a clean stop would suspend it.
   void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);
-  // The same for `proxy`, if its child `child` is stale or may not resume. Requires the child's
-  // record.
-  void forbid_proxy_resume_if_child_stale(const ProcessIdentity& proxy,
-                                          const ProcessIdentity& child, uint64_t disk_id);
-  // For a clean stop: copies the WriterState of `child` to `proxy`. With several children `proxy`
-  // gets `has_ambiguous_source`, and the open number of the newest one that has written.
-  void record_child_writer(const ProcessIdentity& proxy, const ProcessIdentity& child,
-                           uint64_t disk_id);
-  // Moves that state to the first new `child`. With `has_ambiguous_source`, the reads of each new
-  // child count as outdated instead. Requires both records.
-  void inherit_writer_state(const ProcessIdentity& proxy, const ProcessIdentity& child,
-                            uint64_t disk_id);
-  // Makes a suspended `proxy` stale if a child has written, and `handle` shows a newer writer.
-  void apply_newest_writer(const ProcessIdentity& proxy, const DiskHandle& handle);
   // As forbid_resume(), if `client` or one of its ancestors is among the lock holders `holders`.
   void forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
                                    const std::set<ProcessIdentity>& holders);
@@ -135,13 +118,6 @@ class ClientRegistry {
   void reserve_disk(const ProcessIdentity& client, uint64_t disk_id);
   // Ends the reservation of a suspended client. No later epoch opens the disk for it.
   void release_client(const ProcessIdentity& client, uint64_t disk_id);
-  // Whether every connection of the client has used libfencevol. These two require a record.
-  bool is_application(const ProcessIdentity& client, uint64_t disk_id) const {
-    return !records_.at({client, disk_id}).has_plain_connection;
-  }
-  void record_plain_connection(const ProcessIdentity& client, uint64_t disk_id) {
-    records_.at({client, disk_id}).has_plain_connection = true;
-  }
   // A detached client has written since the host's restart, and has then closed its connections.
   // Its record exists only in case it has another block node.
   void set_detached(const ProcessIdentity& client, uint64_t disk_id, bool is_detached);
@@ -174,12 +150,8 @@ class ClientRegistry {
     size_t flushed_handle_count = 0;
     bool may_resume = true;
     bool awaits_reopen = false;
-    bool has_plain_connection = false;
-    bool is_forking_proxy = false;  // Known once a handle is flushed.
-    bool is_detached = false;       // It outlasts every change of `state`.
-    std::weak_ptr<void> resume_lock;
-    std::optional<OpenHistory> accepted_history;           // The last one of apply_open_history().
-    std::optional<ProcessIdentity> first_suspended_child;  // Set during a clean stop.
+    bool is_detached = false;                     // It outlasts every change of `state`.
+    std::optional<OpenHistory> accepted_history;  // The last one of apply_open_history().
   };
 
   ClientRegistry(const NodeContext& context, size_t capacity)

@@ -8,7 +8,6 @@ namespace fencevol::nbd {
 namespace {
 
 constexpr Duration traits_poll_interval = 5ms;
-constexpr Duration resume_poll_interval = 5ms;
 
 uint64_t compute_process_key(const ProcessIdentity& process) {
   return compute_marker_offset(/*socket_path=*/"", process);
@@ -53,18 +52,10 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   disks_ = &disks;
   const std::vector<std::string> arguments = co_await read_arguments(*client_);
   ClientTraits traits = classify_client(arguments);
-  traits.is_application = is_application;
-  has_block_nodes_ = traits.is_vm || traits.discards_early_reads;
+  has_block_nodes_ = traits.is_vm || traits.discards_early_reads || is_storage_daemon(arguments);
   is_relay_ = may_be_intermediary(arguments, /*is_forked=*/false);
   needs_write_through_ = is_block_server(arguments) ||
                          may_be_intermediary(arguments, registry_.is_client_forked(*client_));
-  forking_proxy_ = traits.is_proxy ? registry_.find_parent_process(*client_) : std::nullopt;
-  if (forking_proxy_) {
-    const std::vector<std::string> parent_arguments = co_await read_arguments(*forking_proxy_);
-    if (!classify_client(parent_arguments).is_proxy) {
-      forking_proxy_.reset();
-    }
-  }
 
   // A stale client is refused before the open, which other hosts would count as a foreign open.
   const Result<DiskInfo> disk = co_await await_callback<Result<DiskInfo>>(
@@ -72,11 +63,6 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   if (!disk) {
     co_return forward_error(disk);
   }
-  // The host reopens the disk for a child that has yet to exit. That is no reconnect of the proxy.
-  if (registry_.is_suspended(*client_, disk->id)) {
-    forking_proxy_.reset();
-  }
-  std::shared_ptr<void> resume_lock = co_await lock_proxy_resume(disk->id);
   if (Status status = co_await check_open(*disk); !status) {
     co_return status;
   }
@@ -117,11 +103,10 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   if (status && is_reopen && registry_.find_writer_state(*client_, disk->id) == nullptr) {
     increment_counter<"nbd.reopen_became_open">();
     co_await close_handle();
-    resume_lock.reset();
     co_return co_await open_disk(disks, std::move(name), is_application);
   }
   if (status) {
-    status = add_handles(handle_->get_info());
+    status = registry_.add_handle(*client_, handle_->get_info());
   }
   if (!status) {
     co_await close_handle();
@@ -131,12 +116,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   if (is_host_reopen_ || !has_block_nodes_) {
     registry_.cancel_reopen(*client_, handle_->get_info().id);
   }
-  if (is_host_reopen_) {
-    traits.is_application = registry_.is_application(*client_, handle_->get_info().id);
-  } else {
-    if (!is_application) {
-      registry_.record_plain_connection(*client_, handle_->get_info().id);
-    }
+  if (!is_host_reopen_) {
     registry_.set_detached(*client_, handle_->get_info().id, false);
   }
   handle_->track_writer(*registry_.find_writer_state(*client_, handle_->get_info().id));
@@ -192,30 +172,6 @@ Status DiskSession::check_namespace_commands() const {
   return {};
 }
 
-// The children of a suspended proxy open one at a time, or check_open() would take the open of one
-// for that of a successor.
-Task<std::shared_ptr<void>> DiskSession::lock_proxy_resume(uint64_t disk_id) {
-  while (forking_proxy_ && registry_.is_suspended(*forking_proxy_, disk_id)) {
-    if (std::shared_ptr<void> lock = registry_.try_lock_resume(*forking_proxy_, disk_id)) {
-      co_return lock;
-    }
-    co_await sleep_for(registry_.get_loop(), resume_poll_interval);
-  }
-  co_return nullptr;
-}
-
-Status DiskSession::add_handles(const DiskInfo& disk) {
-  Status status = registry_.add_handle(*client_, disk);
-  if (status && forking_proxy_) {
-    if (status = registry_.add_handle(*forking_proxy_, disk); !status) {
-      registry_.remove_handle(*client_, disk.id, std::nullopt);
-    } else {
-      registry_.inherit_writer_state(*forking_proxy_, *client_, disk.id);
-    }
-  }
-  return status;
-}
-
 // The read of a command line waits for as long as its process locks its memory map.
 Task<std::vector<std::string>> DiskSession::read_arguments(ProcessIdentity process) {
   std::optional<std::vector<std::string>> arguments;
@@ -240,7 +196,7 @@ Task<> DiskSession::close_disk(CloseReason reason) {
     is_flushed = flush_status.has_value();
     if (is_flushed) {
       is_suspendable_ = false;
-      mark_handles_flushed(disk_id, *history);
+      registry_.mark_handle_flushed(*client_, disk_id, *history);
     }
     registry_.reserve_disk(*client_, disk_id);
     if (const Status status = co_await committer_.commit_changes(); !status) {
@@ -257,16 +213,7 @@ Task<> DiskSession::close_disk(CloseReason reason) {
                                             registry_.get_handle_count(*client_, disk_id) > 1)) {
     history.reset();
   }
-  if (forking_proxy_ && history) {
-    registry_.record_child_writer(*forking_proxy_, *client_, disk_id);
-    registry_.forbid_proxy_resume_if_child_stale(*forking_proxy_, *client_, disk_id);
-  }
   registry_.remove_handle(*client_, disk_id, history, is_flushed);
-  if (forking_proxy_) {
-    // Its children exit with their connections, so nothing could end a reservation for it.
-    registry_.remove_handle(*forking_proxy_, disk_id, history, is_flushed);
-    registry_.release_client(*forking_proxy_, disk_id);
-  }
   if (reason == CloseReason::release) {
     registry_.release_client(*client_, disk_id);
   }
@@ -283,16 +230,8 @@ void DiskSession::suspend_without_lease() {
   if ((is_suspendable_ || is_reopening_) && handle_->check_staleness()) {
     is_suspendable_ = is_reopening_ = false;
     const uint64_t disk_id = handle_->get_info().id;
-    mark_handles_flushed(disk_id, registry_.get_known_history(*client_, disk_id));
-  }
-}
-
-void DiskSession::mark_handles_flushed(uint64_t disk_id, const OpenHistory& history) {
-  registry_.mark_handle_flushed(*client_, disk_id, history);
-  if (forking_proxy_) {
-    registry_.record_child_writer(*forking_proxy_, *client_, disk_id);
-    registry_.forbid_proxy_resume_if_child_stale(*forking_proxy_, *client_, disk_id);
-    registry_.mark_handle_flushed(*forking_proxy_, disk_id, history, /*is_forking_proxy=*/true);
+    registry_.mark_handle_flushed(*client_, disk_id,
+                                  registry_.get_known_history(*client_, disk_id));
   }
 }
 
@@ -304,24 +243,7 @@ Task<Status> DiskSession::check_open(DiskInfo disk) {
     }
     registry_.apply_open_history(*client_, disk.id, *history);
   }
-  if (forking_proxy_ && registry_.is_suspended(*forking_proxy_, disk.id)) {
-    Result<OpenHistory> history = co_await read_open_history(disk.id);
-    if (!history) {
-      co_return forward_error(history);
-    }
-    // The new child would be newer than a successor on this host, so that one's open counts too.
-    if (!handle_) {
-      history->last_foreign_open = history->open_count;
-    }
-    registry_.apply_open_history(*forking_proxy_, disk.id, *history);
-    if (handle_) {
-      registry_.apply_newest_writer(*forking_proxy_, *handle_);
-    }
-  }
   Status status = registry_.check_client(*client_, disk);
-  if (status && forking_proxy_) {
-    status = registry_.check_client(*forking_proxy_, disk);
-  }
   if (!status) {
     increment_counter<"nbd.stale_client_refused">();
   } else if (is_client_closed_()) {

@@ -39,7 +39,6 @@ class DiskSession {
   bool needs_write_through() const { return needs_write_through_; }
   // Whether the client is a program that is known to relay the connection of another one.
   bool is_relay() const { return is_relay_; }
-  bool is_forked_proxy() const { return forking_proxy_.has_value(); }
   // Fails if one of Runtime::list_namespace_commands() has ended. The client then runs only because
   // pid 1 of its PID namespace has ignored the signal that killed that command.
   Status check_namespace_commands() const;
@@ -64,10 +63,6 @@ class DiskSession {
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
   Task<Status> track_outer_locks();
-  // Returns null unless the forking proxy is suspended.
-  Task<std::shared_ptr<void>> lock_proxy_resume(uint64_t disk_id);
-  void mark_handles_flushed(uint64_t disk_id, const OpenHistory& history);
-  Status add_handles(const DiskInfo& disk);
   // Returns none if the client closes first.
   Task<std::vector<std::string>> read_arguments(ProcessIdentity process);
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
@@ -77,8 +72,6 @@ class DiskSession {
   RegistryCommitter& committer_;
   TrafficRecorder& recorder_;
   Result<ProcessIdentity> client_;
-  // It has a handle in the registry too, so that its later children are stale after a loss (P7).
-  std::optional<ProcessIdentity> forking_proxy_;
   std::vector<ProcessIdentity> namespace_commands_;  // As of the open.
   bool has_block_nodes_ = false;
   bool is_host_reopen_ = false;

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "host/nbd/limits.h"
-#include "host/nbd/relayed_client_file.h"
 
 namespace fencevol::nbd {
 namespace {
@@ -20,7 +19,6 @@ Result<std::unique_ptr<PairServer>> PairServer::open_pair(const NodeContext& con
   }
   (*registry)->set_region_reader(read_region);
   std::unique_ptr<PairServer> pair(new PairServer(context, index, observer, std::move(*registry)));
-  load_relayed_clients(context, read_region, pair->relayed_clients_);
   pair->record_stale_clients(pair->registry_->count_stale_records(),
                              "left by an earlier host process");
   return pair;
@@ -33,13 +31,9 @@ PairServer::PairServer(const NodeContext& context, PairIndex index, PairObserver
       observer_(observer),
       registry_(std::move(registry)),
       committer_(context.loop, *registry_),
-      relayed_save_timer_(
-          context.loop.create_timer([this] { save_relayed_clients(context_, relayed_clients_); })),
       pending_reconnects_(std::make_unique<PendingReconnects>(
           context, *registry_, committer_, traffic_, [this] { observer_.on_pair_idle(); })),
-      changes_(context.loop) {
-  relayed_clients_.on_change = [this] { relayed_save_timer_->start_unless_pending(0s); };
-}
+      changes_(context.loop) {}
 
 PairReference PairServer::acquire_reference() {
   PairReference reference(reference_owner_, this);
@@ -197,10 +191,6 @@ void PairServer::shut_down(const std::set<ProcessIdentity>& lock_holders) {
 }
 
 void PairServer::save_files() {
-  if (relayed_save_timer_->is_pending()) {
-    relayed_save_timer_->cancel();
-    save_relayed_clients(context_, relayed_clients_);
-  }
   registry_->save_file();
 }
 

@@ -8,7 +8,6 @@
 #include "host/nbd/change_notifier.h"
 #include "host/nbd/memory_account.h"
 #include "host/nbd/pending_reconnects.h"
-#include "host/nbd/repeat_detector.h"
 
 namespace fencevol::nbd {
 
@@ -87,7 +86,6 @@ class PairServer {
   ClientRegistry& get_registry() const { return *registry_; }
   RegistryCommitter& get_committer() { return committer_; }
   PendingReconnects& get_pending_reconnects() const { return *pending_reconnects_; }
-  RelayedClientTable& get_relayed_clients() { return relayed_clients_; }
   MemoryAccount& get_memory() { return memory_; }
   TrafficTable& get_traffic() { return traffic_; }
 
@@ -125,8 +123,6 @@ class PairServer {
   bool is_reachable_ = true;
   MemoryAccount memory_;
   TrafficTable traffic_;
-  RelayedClientTable relayed_clients_;
-  const std::unique_ptr<Timer> relayed_save_timer_;
   const std::unique_ptr<PendingReconnects> pending_reconnects_;
   size_t running_lookup_count_ = 0;
   bool is_scanning_ = false;

@@ -18,9 +18,7 @@ enum class ClientState : uint32_t {
 
 // Added to the state in the file; see ClientRegistry::set_detached().
 inline constexpr uint32_t detached_state_flag = 0x100;
-// The same for ClientRegistry::is_application().
-inline constexpr uint32_t application_state_flag = 0x200;
-inline constexpr uint32_t state_flag_mask = detached_state_flag | application_state_flag;
+inline constexpr uint32_t state_flag_mask = detached_state_flag;
 
 struct SavedClient {
   ProcessIdentity process;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/counters.h"
 #include "host/nbd/reply.h"
 
@@ -20,8 +19,6 @@ constexpr size_t extent_overhead = 256;
 
 // The largest flash device of QEMU's machines is that of sbsa-ref.
 constexpr uint64_t max_flash_size = 256 * mebibyte;
-// Half of the smallest variable store of OVMF.
-constexpr uint64_t min_flash_size = 64 * kibibyte;
 
 uint32_t get_operation_length_limit(const ClientSocket& socket) {
   if (!socket.exceeds_host_memory(max_operation_length)) {
@@ -130,18 +127,6 @@ void Transmission::abort_requests() {
   }
 }
 
-void Transmission::record_shutdown() {
-  if (repeat_detector_ && disk_ != nullptr) {
-    repeat_detector_->record_shutdown(*disk_);
-  }
-}
-
-void Transmission::record_close(const DiskHandle* disk) {
-  if (repeat_detector_ && disk != nullptr) {
-    repeat_detector_->record_close(*disk);
-  }
-}
-
 void Transmission::fail_requests() {
   disk_ = nullptr;
   submission_waiters_.clear();
@@ -198,20 +183,12 @@ bool Transmission::start_request(ByteView& input) {
       control_.log_client_error(
           {ErrorCode::protocol_violation, fmt::format("request magic is {:#x}; expected {:#x}",
                                                       header.magic.value(), request_magic)});
-    } else if (repeat_detector_) {
-      repeat_detector_->record_disconnect();
     }
     has_received_disconnect_ = true;
     control_.start_close();
     return false;
   }
 
-  if (repeat_detector_) {
-    repeat_detector_->record_request(header.cookie, disk_);
-    if (disk_ != nullptr && repeat_detector_->is_connection_stale()) {
-      disk_->record_dropped_reply();
-    }
-  }
   const auto request = pools_.requests.acquire_node(requests_);
   request->cookie = header.cookie;
   request->offset = header.offset;
@@ -230,10 +207,6 @@ bool Transmission::start_request(ByteView& input) {
     request->error = std::move(status.error());
   } else if (may_start_full_overwrite(header, features_.disk_size)) {
     disk_->prepare_full_overwrite();
-  } else if (request->command == command_write && request->length >= min_flash_size &&
-             features_.disk_size <= max_flash_size) {
-    disk_->prepare_range_overwrite(request->offset, request->length,
-                                   request->length == max_payload_size);
   }
   if (request->length == 0) {
     finish_request_if_complete(request);
@@ -280,7 +253,7 @@ bool Transmission::start_operation() {
   size_t memory = operation_overhead + length / extent_size * extent_overhead;
   if (has_buffer(request->command)) {
     const uint32_t limit = get_operation_length_limit(socket_);
-    if (length > limit || (repeat_detector_ && request->command == command_write)) {
+    if (length > limit) {
       length = std::min<uint64_t>(length, limit - request->offset % limit);
     }
     memory = operation_overhead + BufferPool::get_capacity(length);
@@ -442,45 +415,6 @@ OperationIterator Transmission::create_operation(RequestIterator request, uint32
   return operation;
 }
 
-// P6: another host may have overwritten what the client's earlier connection has applied.
-void Transmission::check_for_repeat(const DiskOperation& operation) {
-  const Request& request = *operation.request;
-  if (!repeat_detector_ || !modifies_disk(request.command)) {
-    return;
-  }
-  if (repeat_detector_->is_connection_stale()) {
-    disk_->record_dropped_reply();
-  }
-  const ByteView data = request.command == command_write
-                            ? operation.buffer.get_bytes().first(operation.length)
-                            : ByteView{};
-  bool may_be_repeat = false;
-  if (operation.length + request.length == request.total_length) {
-    // Only this part is in the first operation of every split.
-    const size_t length = std::min<size_t>(data.size(), block_size - operation.offset % block_size);
-    may_be_repeat = repeat_detector_->record_modification(
-        {operation.offset, request.total_length,
-         data.empty() ? 0 : compute_crc32c(data.first(length)), request.command});
-  }
-  if (request.command == command_write) {
-    may_be_repeat = repeat_detector_->record_write_part(
-        {operation.offset, operation.length, compute_crc32c(data)});
-  }
-  operation.request->may_be_repeat =
-      may_be_repeat && (disk_->is_shared() || repeat_detector_->is_shared_writer());
-}
-
-void Transmission::finish_comparison(OperationIterator operation, Status status) {
-  if (!disk_->check_staleness()) {
-    repeat_detector_->mark_client_stale();
-    control_.log_client_error(
-        {ErrorCode::stale, fmt::format("its QEMU has reconnected and repeated the write at offset "
-                                       "{} of a shared disk; restart that QEMU",
-                                       operation->offset)});
-  }
-  finish_operation(operation, std::move(status));
-}
-
 // The operation, and with it the request, may finish inside this call.
 void Transmission::submit_operation(OperationIterator operation) {
   const Request& request = *operation->request;
@@ -491,23 +425,12 @@ void Transmission::submit_operation(OperationIterator operation) {
     finish_operation(operation, make_stale_error());
     return;
   }
-  check_for_repeat(*operation);
   const uint64_t offset = operation->offset;
   // validate_request() accepts a modification that reaches to the end of the last sector.
   const uint32_t length = std::min<uint64_t>(operation->length, features_.disk_size - offset);
   const auto finish = [this, operation](Status status) {
     finish_operation(operation, std::move(status));
   };
-  if (request.may_be_repeat) {
-    const ByteView data =
-        request.command == command_write ? operation->buffer.get_bytes().first(length) : ByteView{};
-    const bool allocate =
-        request.command == command_write_zeroes && (request.flags & command_flag_no_hole) != 0;
-    disk_->confirm_modification(offset, length, data, allocate, [this, operation](Status status) {
-      finish_comparison(operation, std::move(status));
-    });
-    return;
-  }
   switch (request.command) {
     case command_read:
       disk_->read(offset, operation->buffer.get_bytes().first(length),
@@ -574,13 +497,6 @@ void Transmission::finish_block_status(OperationIterator operation,
 
 void Transmission::finish_operation(OperationIterator operation, Status status) {
   const RequestIterator request = operation->request;
-  if (repeat_detector_ && disk_ != nullptr && modifies_disk(request->command)) {
-    if (status) {
-      repeat_detector_->update_position(*disk_);
-    } else if (status.error().code == ErrorCode::no_space) {
-      repeat_detector_->record_failed_part(request->cookie, operation->offset);
-    }
-  }
   if (!status && !request->error) {
     request->error = std::move(status.error());
   }

@@ -13,7 +13,6 @@
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"
 #include "host/nbd/pools.h"
-#include "host/nbd/repeat_detector.h"
 #include "host/nbd/request.h"
 #include "runtime/net/byte_queue.h"
 
@@ -28,7 +27,6 @@ struct Request {
   uint32_t operation_count = 0;  // Unfinished operations.
   bool needs_flush = false;      // A flush follows the other operations.
   bool needs_reply = true;
-  bool may_be_repeat = false;  // It is compared with the shared disk, instead of modifying it.
   std::optional<Error> error;
   uint32_t total_length = 0;
   TimePoint start_time;
@@ -85,15 +83,6 @@ class Transmission {
   void fail_requests();
   // The peer is a proxy, which discards its unread replies when a send to a closed socket fails.
   void mark_relayed() { is_relayed_ = true; }
-  // The peer may be a proxy. A client of it that repeats a modification of a shared disk is stale.
-  void enable_repeat_detection(RelayedClientTable& clients, uint64_t disk_id,
-                               bool is_forked_proxy) {
-    repeat_detector_.emplace(clients, disk_id, is_forked_proxy);
-  }
-  // As RepeatDetector::record_shutdown().
-  void record_shutdown();
-  // As RepeatDetector::record_close(). `disk` is null if it is closed already.
-  void record_close(const DiskHandle* disk);
   // Whether a modification has started whose reply has not left the output queue, or may be among
   // those of has_unrelayed_reply().
   bool has_unanswered_modification() const;
@@ -129,8 +118,6 @@ class Transmission {
   void fail_current_request(Error error);
 
   OperationIterator create_operation(RequestIterator request, uint32_t length, size_t memory);
-  void check_for_repeat(const DiskOperation& operation);
-  void finish_comparison(OperationIterator operation, Status status);
   void submit_operation(OperationIterator operation);
   void submit_flush(RequestIterator request);
   void finish_read(OperationIterator operation, Status status);
@@ -146,7 +133,6 @@ class Transmission {
   const NegotiatedFeatures features_;
   DiskHandle* disk_;
   std::unique_ptr<ApplicationSession> applications_;  // Null unless the client negotiated it.
-  std::optional<RepeatDetector> repeat_detector_;
 
   std::list<Request> requests_;
   std::list<DiskOperation> operations_;

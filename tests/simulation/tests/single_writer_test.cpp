@@ -271,18 +271,18 @@ TEST_F(SingleWriterScenario, TakeoverFromAPausedHostWaitsForItsFencing) {
   EXPECT_EQ(wait_for_answer(late), Outcome::failure);
 }
 
-TEST_F(SingleWriterScenario, PolicyChangesApplyToOpenClients) {
+TEST_F(SingleWriterScenario, PolicyOfAnOpenDiskCannotChange) {
   set_policy(DiskPolicy::shared);
   history.disks[disk].policy_start_time = never;
   Client& older = open_client(0);
   Client& newer = open_client(1);
+  EXPECT_FALSE(simulator.run_task(cluster.enable_single_writer(2, disk, 10s)));
   write_blocks(newer, 0);
   write_blocks(older, 0);
 
-  ASSERT_TRUE(simulator.run_task(cluster.enable_single_writer(2, disk, 10s)));
-  write_blocks(older, 0);
-  write_blocks(newer, 0);
-  EXPECT_EQ(try_write(older, 0), Outcome::failure);
+  older.get_process().kill_process();
+  newer.get_process().kill_process();
+  EXPECT_TRUE(simulator.run_task(cluster.enable_single_writer(2, disk, 10s)));
 }
 
 }  // namespace

@@ -39,11 +39,15 @@ TEST(ClientTraitsTest, IncomingIsAnOptionOnlyBeforeAnAddress) {
 
 TEST(ClientTraitsTest, UnknownProgramMayBeAMigration) {
   EXPECT_EQ(classify_arguments({}), ClientTraits{});
-  EXPECT_EQ(classify_arguments({"qemu-storage-daemon"}),
-            ClientTraits{.discards_early_reads = true});
   EXPECT_EQ(classify_arguments({"vmm", "-incoming"}), ClientTraits{.discards_early_reads = true});
-  for (const char* program : {"qemu-io", "nbd-client", "/opt/qemu-system-x/run", "/"}) {
+  for (const char* program : {"qemu-io", "/opt/qemu-system-x/run", "/"}) {
     EXPECT_EQ(classify_arguments({program}), ClientTraits{});
+  }
+}
+
+TEST(ClientTraitsTest, ProxiesAndBlockServersAreIntermediaries) {
+  for (const char* program : {"socat", "nbd-client", "qemu-nbd", "qemu-storage-daemon"}) {
+    EXPECT_TRUE(classify_arguments({program}).is_intermediary) << program;
   }
 }
 

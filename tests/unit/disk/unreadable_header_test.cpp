@@ -7,11 +7,11 @@ namespace {
 class UnreadableHeader : public testing::Test {
  protected:
   // The header's write repairs the block, so the fault is renewed after every event.
-  void change_policy_with_fault(std::set<BlockIndex>& faulty_blocks) {
+  void commit_barrier_with_fault(std::set<BlockIndex>& faulty_blocks) {
     ASSERT_TRUE(cluster.write_bytes(older, 0, data));
-    std::optional<Status> status;
-    cluster.get_manager(0).set_policy("lun", DiskPolicy::single_writer,
-                                      [&](Status result) { status = std::move(result); });
+    std::optional<Result<uint64_t>> status;
+    cluster.get_manager(0).get_write_revision(
+        older.get_info().id, [&](Result<uint64_t> result) { status = std::move(result); });
     ASSERT_TRUE(cluster.simulator.run_until([&] {
       faulty_blocks.insert(get_header_block(older.get_info().id));
       return status.has_value();
@@ -27,7 +27,7 @@ class UnreadableHeader : public testing::Test {
 };
 
 TEST_F(UnreadableHeader, RequestsWaitWhileItIsUnavailable) {
-  change_policy_with_fault(cluster.logs[0]->unavailable_blocks);
+  commit_barrier_with_fault(cluster.logs[0]->unavailable_blocks);
   std::optional<Status> write_status;
   older.write(0, data, [&](Status status) { write_status = std::move(status); });
   bool is_read = false;
@@ -39,12 +39,10 @@ TEST_F(UnreadableHeader, RequestsWaitWhileItIsUnavailable) {
   cluster.logs[0]->unavailable_blocks.clear();
   ASSERT_TRUE(cluster.simulator.run_until([&] { return write_status && is_read; }));
   EXPECT_TRUE(*write_status);
-  EXPECT_TRUE(cluster.write_bytes(newer, 0, data));
-  EXPECT_EQ(get_error_code(cluster.write_bytes(older, 0, data)), ErrorCode::stale);
 }
 
 TEST_F(UnreadableHeader, ClientsThatHaveNotWrittenAreStaleIfItIsLost) {
-  change_policy_with_fault(cluster.logs[0]->unreadable_blocks);
+  commit_barrier_with_fault(cluster.logs[0]->unreadable_blocks);
   EXPECT_EQ(get_error_code(cluster.write_bytes(idle, 0, data)), ErrorCode::stale);
 }
 

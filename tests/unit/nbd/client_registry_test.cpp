@@ -78,7 +78,6 @@ TEST_F(ClientRegistryTest, AnotherHostWaitsForTheCloseOfADetachedClient) {
       [](const std::string&) -> Result<Bytes> { return file; },
       [](const std::string&) { return std::vector<std::string>{"host-0"}; }};
   const ProcessIdentity client = start_client();
-  registry->record_plain_connection(client, disk.id);
   registry->set_detached(client, disk.id, true);
   commit_registry();
   file = get_file();
@@ -198,40 +197,11 @@ TEST_F(ClientRegistryTest, RevocationAppliesOnlyToEarlierClients) {
   EXPECT_TRUE(registry->is_suspended(later, disk.id));
 }
 
-TEST_F(ClientRegistryTest, ReadsFormatVersion1) {
-  const ProcessIdentity open_client = start_process().get_identity();
-  const ProcessIdentity suspended_client = start_process().get_identity();
-  Bytes& file = get_file() = Bytes(24 + 3 * 456);
-  encode_into(file.data(), std::array<uint32_t, 4>{0x4c435646, 0x544e4549, 1, 3});
-  encode_into(&file[16], host->get_context().cluster.cluster_id);
-  encode_into(encode_into(&file[24], std::pair(uint32_t{1}, open_client)), disk.id);
-  encode_into(encode_into(&file[24 + 456], std::pair(uint32_t{2}, suspended_client)), disk.id);
-  encode_into(&file[24 + 456 + 40], uint64_t{7});
-  evidence = {.epoch = HostEpoch{5}};
-  ASSERT_TRUE(reopen_registry());
-  EXPECT_FALSE(registry->check_client(open_client, disk));
-  ASSERT_TRUE(registry->is_suspended(suspended_client, disk.id));
-  EXPECT_EQ(registry->find_writer_state(suspended_client, disk.id)->open_number, 7);
-}
-
-TEST_F(ClientRegistryTest, ReadsFormatVersion2) {
+TEST_F(ClientRegistryTest, FileOfAnEarlierVersionCountsAsLost) {
   const ProcessIdentity client = start_client(/*is_suspended=*/true);
-  const Bytes content(8, 1);
-  registry->find_writer_state(client, disk.id)->reads = {
-      .entries = {{{512, content.size(), compute_crc64(content)}}},
-      .entry_count = 1,
-      .barrier_revision = 9};
-  commit_registry();
-  // Version 3 has added the last 25 bytes of a WriterState, which ends this payload.
-  Bytes& file = get_file();
-  const uint32_t size = *decode<uint32_t>(ByteView(file).subspan(12, 4)) - 25;
-  const uint64_t checksum = compute_crc64(ByteView(file).subspan(24, size));
-  encode_into(encode_into(&file[8], std::pair(uint32_t{2}, size)), checksum);
+  encode_into(&get_file()[8], uint32_t{3});
   ASSERT_TRUE(reopen_registry());
-  ASSERT_TRUE(registry->is_suspended(client, disk.id));
-  const ReadSet& reads = registry->find_writer_state(client, disk.id)->reads;
-  EXPECT_EQ(reads.barrier_revision, 9);
-  EXPECT_EQ(reads.compute_checksum(content), reads.entries[0].checksum);
+  EXPECT_FALSE(registry->check_client(client, disk));
 }
 
 TEST_F(ClientRegistryTest, SuspensionNeedsNoFurtherSpace) {

@@ -24,15 +24,7 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
   // A destination has its source's memory, which the write of any other client makes outdated.
   if (traits.discards_early_reads && is_new_client_ &&
       gate_->record_.policy == DiskPolicy::single_writer) {
-    const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
-    if (has_writer) {
-      // A writer's claim precedes its record, so the record may still name an earlier writer.
-      state_->source_open_number = co_await gate_->claims_.find_newest_claim(
-          ClaimKind::writer, gate_->record_.open_number, state_->open_number);
-    }
-    if (state_->source_open_number == 0) {
-      co_await find_unwritten_source();
-    } else if (Status status = co_await check_earlier_migration(); !status) {
+    if (Status status = co_await record_source(); !status) {
       co_return status;
     }
   }
@@ -42,78 +34,14 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
 }
 
 void WriterPermit::add_client_claims() {
-  // Also under the shared policy, which can change while the client is idle.
   if (traits_.is_vm) {
     add_claim(ClaimKind::vm);
   } else if (traits_.may_be_migration) {
-    add_claim(traits_.is_application ? ClaimKind::application : ClaimKind::unknown_program);
+    add_claim(ClaimKind::unknown_program);
   }
   if (state_->has_written != 0) {
     add_claim(ClaimKind::writer);
   }
-}
-
-ClientPosition WriterPermit::get_position() const {
-  ClientPosition position{*state_, gate_->erased_writers_.revision};
-  // That reply may have been for another client of the proxy.
-  if (state_->is_superseded == WriterState::reply_dropped) {
-    position.writer.is_superseded = 0;
-  }
-  return position;
-}
-
-// I6: two processes with one open number could write at once. So the earlier handle loses its
-// permission for good, and the takeover before this one's first write waits for its started writes.
-void WriterPermit::resume_position(uint64_t address, std::optional<ClientPosition> saved,
-                                   bool is_forked_proxy) {
-  if (saved && saved->writer.open_number < std::max(own_state_.open_number, state_->open_number) &&
-      saved->writer.open_number != state_->open_number) {
-    for (WriterPermit* permit : gate_->permits_) {
-      if (permit->relayed_address_ == address && !permit->is_closed_ && !permit->is_replaced_) {
-        saved = permit->get_position();
-        permit->is_replaced_ = true;
-        permit->may_write_ = false;
-      }
-    }
-    if (saved->erased_revision != gate_->erased_writers_.revision) {
-      saved->writer.reads.record_erased_writer();
-      if (saved->writer.has_written != 0 &&
-          gate_->erased_writers_.max_open_number > saved->writer.open_number) {
-        saved->writer.is_superseded = 1;
-      }
-    }
-    // The other clients of the process must not get an old reader's or a stale position.
-    const bool is_current_writer = saved->writer.has_written != 0 &&
-                                   saved->writer.is_superseded == 0 &&
-                                   !gate_->is_superseded(saved->writer);
-    const bool is_new_process = own_state_.open_number != 0 && !has_other_connection();
-    if (!is_new_process || (!is_forked_proxy && !is_current_writer)) {
-      state_ = &own_state_;
-      are_writer_claims_added_ = false;
-    }
-    replace_state(saved->writer);
-    gate_->release_stale_claims();
-  }
-  relayed_address_ = address;
-}
-
-void WriterPermit::discard_inherited_position() {
-  if (own_state_.open_number > state_->open_number && !has_other_connection()) {
-    replace_state(own_state_);
-  }
-}
-
-bool WriterPermit::has_other_connection() const {
-  return std::ranges::any_of(gate_->permits_, [this](const WriterPermit* permit) {
-    return permit != this && !permit->is_closed_ && permit->state_ == state_;
-  });
-}
-
-void WriterPermit::replace_state(const WriterState& state) {
-  const auto earlier_claims = std::exchange(claims_, {});  // They end after the new ones begin.
-  *state_ = state;
-  update_staleness();
-  add_client_claims();
 }
 
 // The source may be the writer or a newer VM, whose first write would then have to make this client
@@ -134,38 +62,34 @@ Task<Status> WriterPermit::check_earlier_migration() {
                        "the disk");
 }
 
-// An application is not the source, but its write must make this client stale, even if it is older
-// than the source.
-Task<> WriterPermit::find_unwritten_source() {
+Task<Status> WriterPermit::record_source() {
   ClientClaims& claims = gate_->claims_;
   const uint64_t open_number = state_->open_number;
-  state_->has_ambiguous_source = co_await has_several_possible_sources();
-  if (state_->has_ambiguous_source) {
-    co_return;
+  const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
+  if (has_writer) {
+    // A writer's claim precedes its record, so the record may still name an earlier writer.
+    state_->source_open_number = co_await claims.find_newest_claim(
+        ClaimKind::writer, gate_->record_.open_number, open_number);
   }
-  const bool has_application = co_await claims.has_older_claim(ClaimKind::application, open_number);
-  if (!has_application) {
-    co_return;
+  if (state_->source_open_number != 0) {
+    co_return co_await check_earlier_migration();
   }
-  const uint64_t vm = co_await claims.find_newest_claim(ClaimKind::vm, 0, open_number);
-  const uint64_t source =
-      co_await claims.find_newest_claim(ClaimKind::unknown_program, vm, open_number);
-  const bool has_several =
-      co_await claims.has_several_older_claims(ClaimKind::application, open_number);
-  state_->source_open_number = source;
-  state_->has_ambiguous_source = source != 0 || has_several;
-}
-
-Task<bool> WriterPermit::has_several_possible_sources() {
-  ClientClaims& claims = gate_->claims_;
-  const uint64_t open_number = state_->open_number;
-  const bool has_vm = co_await claims.has_older_claim(ClaimKind::vm, open_number);
-  const bool has_program = co_await claims.has_older_claim(ClaimKind::unknown_program, open_number);
-  if (has_vm == has_program) {
-    co_return has_vm;
+  std::vector<uint64_t> candidates;  // The newest two of each kind.
+  for (const ClaimKind kind : {ClaimKind::vm, ClaimKind::unknown_program}) {
+    const uint64_t newest = co_await claims.find_newest_claim(kind, 0, open_number);
+    const uint64_t second_newest = co_await claims.find_newest_claim(kind, 0, newest);
+    candidates.insert(candidates.end(), {newest, second_newest});
   }
-  const ClaimKind kind = has_vm ? ClaimKind::vm : ClaimKind::unknown_program;
-  co_return co_await claims.has_several_older_claims(kind, open_number);
+  std::erase(candidates, 0);
+  if (candidates.empty() && traits_.is_vm) {
+    increment_counter<"disk.destination_without_source_refused">();
+    co_return make_error(ErrorCode::stale,
+                         "this QEMU has the -incoming option, but no source of a migration is "
+                         "connected to the single-writer disk; for a restore or a hot-plug, run "
+                         "`fencevol attach DISK`, and use the export /TOKEN/DISK");
+  }
+  state_->source_open_number = candidates.size() == 1 ? candidates.front() : open_number;
+  co_return {};
 }
 
 Task<Status> WriterPermit::check_claims() {

@@ -42,20 +42,6 @@ std::shared_ptr<ClientClaims::Claim> ClientClaims::add_claim(ClaimKind kind, uin
   return claim;
 }
 
-// Bisects the open numbers until both halves have a claim.
-Task<bool> ClientClaims::has_several_older_claims(ClaimKind kind, uint64_t open_number) {
-  for (uint64_t begin = 0, end = open_number; end - begin > 1;) {
-    const uint64_t middle = begin + (end - begin) / 2;
-    const bool has_lower = co_await has_claim(kind, begin, middle);
-    const bool has_upper = co_await has_claim(kind, middle, end);
-    if (has_lower == has_upper) {
-      co_return has_lower;
-    }
-    (has_lower ? end : begin) = middle;
-  }
-  co_return false;
-}
-
 Task<uint64_t> ClientClaims::find_newest_claim(ClaimKind kind, uint64_t lower, uint64_t upper) {
   // The first step tests the whole range, which usually has no claim.
   for (uint64_t middle = lower + 1; lower + 1 < upper; middle = lower + (upper - lower) / 2) {

@@ -118,66 +118,6 @@ void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callb
       std::move(done));
 }
 
-void ClientHandle::confirm_modification(uint64_t offset, uint64_t length, ByteView data,
-                                        bool allocate, Callback<Status> done) {
-  run_task(compare_content(offset, length, data, allocate), std::move(done));
-}
-
-// The earlier connection's modification may still run. As in release_after_modifications(), the
-// wait for it does not count as an operation.
-Task<Status> ClientHandle::compare_content(uint64_t offset, uint64_t length, ByteView data,
-                                           bool allocate) {
-  constexpr uint64_t max_read_length = 64 * kibibyte;
-  permit_.finish_operation();
-  co_await await_callback([this](auto done) {
-    reference_->get_modifications().wait_for_modifications(std::move(done));
-  });
-  permit_.start_operation();
-  for (uint64_t position = 0; position < length;) {
-    if (data.empty()) {
-      const auto runs =
-          co_await map_.get_allocation(info_.id, offset + position, length - position);
-      if (runs && !runs->front().is_allocated) {
-        position += runs->front().length;
-        continue;
-      }
-    }
-    Bytes content(std::min(length - position, max_read_length));
-    if (Status status = co_await io_.read(info_.id, offset + position, content); !status) {
-      co_return status;
-    }
-    if (data.empty() ? content != Bytes(content.size())
-                     : !std::ranges::equal(content, data.subspan(position, content.size()))) {
-      permit_.record_refused_repeat();
-      co_return make_error(ErrorCode::stale, "the write at offset {} may be a repeat", offset);
-    }
-    position += content.size();
-  }
-  if (allocate) {
-    co_return co_await run_with_permit(map_holes(offset, length));
-  }
-  co_return {};
-}
-
-Task<Status> ClientHandle::map_holes(uint64_t offset, uint64_t length) {
-  write_state_.discarded_ranges.remove_range(offset, offset + length);
-  for (uint64_t index = offset / extent_size; index * extent_size < offset + length; ++index) {
-    if (Status status = co_await run_unless_cancelled(map_hole(index), zero_cancellation_);
-        !status) {
-      co_return status;
-    }
-  }
-  co_return {};
-}
-
-Task<Status> ClientHandle::map_hole(uint64_t disk_extent) {
-  const Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(write_state_, disk_extent);
-  if (!extent) {
-    co_return forward_error(extent);
-  }
-  co_return {};
-}
-
 void ClientHandle::flush(Callback<Status> done) {
   if (permit_.is_stale()) {
     done(permit_.make_superseded_error());

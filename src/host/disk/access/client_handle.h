@@ -28,18 +28,6 @@ class ClientHandle final : public DiskHandle {
   void admit_client(ClientTraits traits, Callback<Status> done) override;
   void record_dropped_reply() override { permit_.record_dropped_reply(); }
   bool is_shared() const override { return permit_.is_disk_shared(); }
-  void confirm_modification(uint64_t offset, uint64_t length, ByteView data, bool allocate,
-                            Callback<Status> done) override;
-  ClientPosition get_position() const override { return permit_.get_position(); }
-  void resume_position(uint64_t address, const std::optional<ClientPosition>& saved,
-                       bool is_forked_proxy) override {
-    permit_.resume_position(address, saved, is_forked_proxy);
-  }
-  void discard_inherited_position() override { permit_.discard_inherited_position(); }
-  void mark_replaced() override { permit_.mark_replaced(); }
-  bool has_newer_writer(const WriterState& state) const override {
-    return permit_.has_newer_writer(state);
-  }
   Status check_staleness() const override {
     return permit_.is_stale() ? permit_.make_superseded_error() : Status{};
   }
@@ -49,9 +37,6 @@ class ClientHandle final : public DiskHandle {
   void verify_stored_range(uint64_t offset, uint64_t length, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
   void prepare_full_overwrite() override { permit_.prepare_full_overwrite(); }
-  void prepare_range_overwrite(uint64_t offset, uint64_t length, bool may_continue) override {
-    permit_.prepare_range_overwrite(offset, length, may_continue);
-  }
   void set_submission_barrier(SubmissionBarrier barrier) override {
     reference_->set_submission_barrier(std::move(barrier));
   }
@@ -105,9 +90,6 @@ class ClientHandle final : public DiskHandle {
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
   Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
   Task<Status> flush_and_validate();
-  Task<Status> compare_content(uint64_t offset, uint64_t length, ByteView data, bool allocate);
-  Task<Status> map_holes(uint64_t offset, uint64_t length);
-  Task<Status> map_hole(uint64_t disk_extent);
   Task<Status> release_after_modifications(RangeLockId id);
   void wait_for_protected_writes(Callback<> done);
   void finish_close();

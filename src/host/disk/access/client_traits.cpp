@@ -96,8 +96,8 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
   if (is_vm_program(program)) {
     return {.is_vm = true, .may_be_migration = is_incoming, .discards_early_reads = is_incoming};
   }
-  if (program == "socat" || program == "socat1") {
-    return {.is_proxy = true};
+  if (is_block_server(arguments) || may_be_intermediary(arguments, /*is_forked=*/false)) {
+    return {.may_be_migration = false, .is_intermediary = true};
   }
   if (program == "qemu-img" || program == "nbdcopy") {
     const bool needs_snapshot = program == "nbdcopy" || !has_force_share_option(arguments);
@@ -106,8 +106,7 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
             .needs_snapshot = needs_snapshot,
             .is_copy = needs_snapshot && is_copy};
   }
-  return {.may_be_migration = program != "fencevol",
-          .discards_early_reads = is_incoming || program == "qemu-storage-daemon"};
+  return {.may_be_migration = program != "fencevol", .discards_early_reads = is_incoming};
 }
 
 // QEMU's programs fork only to become daemons, and the jobs of fio never reconnect.
@@ -123,7 +122,11 @@ bool may_be_intermediary(std::span<const std::string> arguments, bool is_forked)
 
 bool is_block_server(std::span<const std::string> arguments) {
   const std::string program = get_program_name(arguments);
-  return program == "nbdkit" || program == "qemu-nbd" || program == "qemu-storage-daemon";
+  return program == "nbdkit" || program == "qemu-nbd" || is_storage_daemon(arguments);
+}
+
+bool is_storage_daemon(std::span<const std::string> arguments) {
+  return get_program_name(arguments) == "qemu-storage-daemon";
 }
 
 // qemu-img can compare what two hosts serve.

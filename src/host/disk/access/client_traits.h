@@ -19,8 +19,9 @@ struct ClientTraits {
   bool is_copy = false;          // It needs a snapshot from its first read on.
   // It may be a QEMU that receives a migration, which discards what it reads before the guest runs.
   bool discards_early_reads = false;
-  bool is_proxy = false;        // It may fork for each connection of another program.
-  bool is_application = false;  // The connection has the commands of libfencevol.
+  // It is a known proxy or block server. Its process does not identify its clients, so it can write
+  // only through an attachment.
+  bool is_intermediary = false;
 };
 
 ClientTraits classify_client(std::span<const std::string> arguments);
@@ -30,6 +31,7 @@ bool may_be_intermediary(std::span<const std::string> arguments, bool is_forked)
 // Whether the program exports the disk to a VM, whose flush can arrive through another process
 // after a migration or a restart.
 bool is_block_server(std::span<const std::string> arguments);
+bool is_storage_daemon(std::span<const std::string> arguments);
 // Whether the program reconnects without telling its user, and has no use for two hosts at once.
 bool may_reconnect_silently(std::span<const std::string> arguments);
 

@@ -11,8 +11,6 @@ namespace {
 constexpr size_t max_entry_length = size_t{1} << 20;
 constexpr std::array<uint8_t, 4> qcow2_magic{'Q', 'F', 'I', 0xfb};
 constexpr size_t luks_header_length = 592;
-constexpr size_t luks_stripe_count = 4000;  // A key slot has this many times the key's length.
-constexpr size_t max_luks_request_length = size_t{1} << 20;  // Of QEMU's driver.
 
 bool is_first_sector(uint64_t offset, size_t length) {
   return offset == 0 && length <= ReadSet::sector_size;
@@ -61,26 +59,8 @@ bool ReadSet::try_add_read(uint64_t offset, ByteView content, uint64_t key) {
   return true;
 }
 
-bool ReadSet::is_replaced_by_write(uint64_t offset, uint64_t length, bool may_continue) const {
-  const bool is_luks = entry_count > 0 && is_luks_header(entries[0].offset, entries[0].length);
-  const bool is_split = may_continue || (is_luks && length == max_luks_request_length);
-  uint64_t covered_length = 0;
-  for (const Entry& entry : get_entries().subspan(is_luks ? 1 : 0)) {
-    if (entry.offset < offset) {
-      if (!is_luks || entry.length % luks_stripe_count != 0) {
-        return false;
-      }
-    } else if (entry.offset + entry.length <= offset + length) {
-      covered_length += entry.length;
-    } else if (!is_split) {
-      return false;
-    }
-  }
-  return covered_length == length || (covered_length > 0 && entry_count == entries.size());
-}
-
 uint64_t ReadSet::compute_checksum(ByteView content) const {
-  return checksum_key == 0 ? compute_crc64(content) : compute_keyed_checksum(content, checksum_key);
+  return compute_keyed_checksum(content, checksum_key);
 }
 
 std::span<const ReadSet::Entry> ReadSet::get_entries() const {

@@ -5,46 +5,7 @@
 namespace fencevol {
 
 bool WriterPermit::is_tracking_reads() const {
-  return !state_->has_taken_over() && gate_->record_.policy == DiskPolicy::single_writer;
-}
-
-// The client's own writes change the content of its reads, and the grants of the shared policy name
-// no client. So only a barrier covers its reads, and none precedes the change of the policy.
-void WriterPermit::update_shared_writer() {
-  const WriterRecord& record = gate_->record_;
-  if (state_->has_written == 0 || record.supersedes(state_->open_number)) {
-    return;
-  }
-  ReadSet& reads = state_->reads;
-  if (record.open_number == state_->open_number) {
-    // No older client can write until a later revision has erased this writer.
-    if (state_->has_taken_over() ||
-        (reads.barrier_revision != 0 &&
-         !record.has_passed_barrier(state_->open_number, reads.barrier_revision))) {
-      reads.defer_barrier(record.revision + 1);
-    }
-    return;
-  }
-  if (state_->has_taken_over() && !reads.is_barrier_deferred()) {
-    reads.defer_barrier(record.revision);
-  }
-  state_->has_written = WriterState::shared_writer;
-  if (reads.barrier_revision == 0 || reads.is_barrier_pinned != 0) {
-    return;
-  }
-  // A suspended client misses revisions, so the other writer may already be erased.
-  const uint64_t revision = reads.barrier_revision & ~ReadSet::deferred_barrier;
-  if (std::min(record.grant_revision, gate_->erased_writers_.revision) > revision) {
-    reads.barrier_revision = revision;  // It stays passed, because both values only increase.
-  } else if (record.policy == DiskPolicy::shared) {
-    reads.defer_barrier(record.revision);
-  } else if (record.open_number == 0) {
-    // Only the shared policy has let others write since the barrier.
-    reads.barrier_revision = record.revision;
-  } else if (reads.is_barrier_deferred()) {
-    // The grant of a writer that the record names follows the change of the policy.
-    reads.barrier_revision = record.grant_revision - 1;
-  }
+  return state_->has_written == 0 && gate_->record_.policy == DiskPolicy::single_writer;
 }
 
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
@@ -53,7 +14,7 @@ Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output)
   if (output.size() == ReadSet::sector_size && std::exchange(is_geometry_probe_expected_, false)) {
     co_return co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
   }
-  if (state_->has_written != 0 || traits_.is_copy) {
+  if (traits_.is_copy) {
     if (Status status = co_await ensure_read_barrier(); !status) {
       co_return status;
     }
@@ -61,13 +22,9 @@ Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output)
   while (true) {
     const bool is_tracked = is_read_tracked(offset, output.size());
     const bool has_barrier = state_->reads.barrier_revision != 0;
-    const uint64_t erased_revision = gate_->erased_writers_.revision;
     Status status = co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
     if (!status || !is_tracked ||
         (state_->has_written == 0 && (try_record_read(offset, output) || has_barrier))) {
-      if (erased_revision != gate_->erased_writers_.revision) {
-        state_->reads.record_erased_writer();
-      }
       co_return status;
     }
     if (status = co_await ensure_read_barrier(); !status) {
@@ -104,45 +61,15 @@ void WriterPermit::prepare_full_overwrite() {
   }
 }
 
-// QEMU probes the geometry of a disk, but not of a flash device. After a reconnect it is unknown
-// whether it did, so the reads are kept.
-void WriterPermit::prepare_range_overwrite(uint64_t offset, uint64_t length, bool may_continue) {
-  if (traits_.is_vm && state_->has_written == 0 && is_geometry_probe_expected_ &&
-      state_->reads.is_replaced_by_write(offset, length, may_continue)) {
-    prepare_full_overwrite();
-  }
-}
-
 // As in acquire(), the wait does not count as an operation.
 Task<Status> WriterPermit::ensure_read_barrier() {
   Status status;
-  while (status && !state_->has_taken_over() && state_->reads.barrier_revision == 0) {
-    Task<Status> update = is_tracking_reads() ? commit_read_barrier() : set_shared_read_barrier();
+  while (status && is_tracking_reads() && state_->reads.barrier_revision == 0) {
     finish_operation();
-    status = co_await run_header_update(std::move(update));
+    status = co_await run_header_update(commit_read_barrier());
     start_operation();
   }
-  if (status && needs_pinned_barrier()) {
-    state_->reads.is_barrier_pinned = 1;
-  }
   co_return status;
-}
-
-// The shared policy needs no commit: a change of the policy revokes every permission to write.
-// Its grants are not announced, so only the header tells whether one precedes the barrier. If the
-// header is unreadable the known revision is used, which can only refuse more takeovers.
-Task<Status> WriterPermit::set_shared_read_barrier() {
-  if (state_->has_written == 0 && gate_->record_.needs_shared_grant()) {
-    const Result<DiskHeader> header = co_await gate_->table_.catalog_.read_header(gate_->disk_id_);
-    if (header) {
-      gate_->apply_record(*header);
-    }
-  }
-  if (!is_tracking_reads() && state_->reads.barrier_revision == 0) {
-    state_->reads.barrier_revision = std::max<uint64_t>(gate_->record_.revision, 1);
-    update_shared_writer();
-  }
-  co_return {};
 }
 
 Task<Status> WriterPermit::commit_read_barrier() {
@@ -176,23 +103,6 @@ Task<Status> WriterPermit::validate_reads() {
       state_->is_superseded = 1;
       co_return make_superseded_error();
     }
-  }
-  co_return {};
-}
-
-// The shared policy allows the write in any case, so an unreadable entry only counts as outdated.
-Task<Status> WriterPermit::verify_earlier_reads() {
-  ReadSet reads = state_->reads;
-  reads.entry_count = reads.unverified_count;
-  const uint64_t erased_revision = gate_->erased_writers_.revision;
-  const Result<bool> is_current = co_await are_entries_current(reads);
-  if (state_->has_written != 0 || state_->reads.unverified_count != reads.unverified_count ||
-      erased_revision != gate_->erased_writers_.revision) {
-    co_return {};
-  }
-  state_->reads.unverified_count = 0;
-  if (!is_current.value_or(false)) {
-    state_->reads.barrier_revision = 1;  // The grant of the erased writer has passed it.
   }
   co_return {};
 }

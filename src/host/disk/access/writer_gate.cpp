@@ -162,17 +162,11 @@ tl::unexpected<Error> WriterPermit::make_superseded_error() const {
 }
 
 void WriterPermit::record_dropped_reply() {
-  if (is_disk_shared()) {
-    record_refused_repeat();
-  }
-}
-
-void WriterPermit::record_refused_repeat() {
-  if (is_stale()) {
+  if (!is_disk_shared() || is_stale()) {
     return;
   }
   increment_counter<"disk.stale_after_dropped_reply">();
-  state_->is_superseded = is_disk_shared() ? WriterState::reply_dropped : 1;
+  state_->is_superseded = WriterState::reply_dropped;
   for (WriterPermit* permit : gate_->permits_) {
     permit->update_staleness();
   }
@@ -180,10 +174,6 @@ void WriterPermit::record_refused_repeat() {
 
 bool WriterPermit::is_disk_shared() const {
   return gate_->record_.policy == DiskPolicy::shared;
-}
-
-bool WriterPermit::has_newer_writer(const WriterState& state) const {
-  return gate_->is_superseded(state);
 }
 
 bool WriterPermit::is_awaiting_record() const {
@@ -209,9 +199,11 @@ Task<Status> WriterPermit::acquire() {
 
 Task<Status> WriterPermit::wait_for_permission() {
   while (!may_write_) {
-    if (is_replaced_) {
-      co_return make_error(ErrorCode::stale,
-                           "the client has replaced this connection by a newer one");
+    if (traits_.is_intermediary) {
+      increment_counter<"disk.intermediary_write_refused">();
+      co_return make_error(ErrorCode::unauthenticated,
+                           "a proxy or block server cannot write through a plain export name; run "
+                           "`fencevol attach DISK`, and use the export /TOKEN/DISK");
     }
     if (is_stale() || gate_->is_superseded(*state_)) {
       increment_counter<"disk.superseded_write_refused">();
@@ -228,15 +220,6 @@ Task<Status> WriterPermit::wait_for_permission() {
       continue;
     }
     const bool is_shared = gate_->record_.policy == DiskPolicy::shared;
-    if (is_shared && state_->has_written == 0 && state_->reads.unverified_count != 0) {
-      if (Status status = co_await run_header_update(verify_earlier_reads()); !status) {
-        co_return status;
-      }
-      continue;
-    }
-    if (is_shared && std::exchange(state_->reads.is_barrier_pinned, 0) != 0) {
-      update_shared_writer();  // Before the client's own grant.
-    }
     if (is_shared && !gate_->record_.needs_shared_grant()) {
       may_write_ = true;
       break;
@@ -246,15 +229,7 @@ Task<Status> WriterPermit::wait_for_permission() {
       co_return status;
     }
   }
-  if (state_->has_written == 0) {
-    state_->has_written = WriterState::shared_writer;
-    if (state_->reads.barrier_revision != 0) {
-      state_->reads.defer_barrier(state_->reads.barrier_revision);
-    } else if (state_->reads.entry_count != 0) {
-      state_->reads.defer_barrier(gate_->record_.revision);
-    }
-  }
-  update_shared_writer();
+  state_->has_written = 1;
   if (!are_writer_claims_added_) {
     gate_->add_writer_claims(*state_);
   }
@@ -303,11 +278,9 @@ Task<Status> WriterPermit::take_over_disk() {
   increment_counter<"disk.writer_takeover">();
   co_await table.announce_change(gate_->disk_id_);
   Status status = co_await validate_reads();
-  // If the disk has become shared meanwhile, the next attempt verifies a first writer's reads.
-  const bool is_validated = state_->has_written != 0 || is_tracking_reads();
-  if (status && is_validated && !is_stale() && !gate_->is_superseded(*state_)) {
+  if (status && !is_stale() && !gate_->is_superseded(*state_)) {
     state_->has_written = 1;
-    may_write_ = !is_replaced_ && !gate_->is_record_outdated_ &&
+    may_write_ = !gate_->is_record_outdated_ &&
                  gate_->record_.revocation_revision == record.revocation_revision;
   }
   co_return status;
@@ -333,7 +306,7 @@ Task<Status> WriterPermit::run_header_update(Task<Status> update) {
 
 bool WriterPermit::has_lost_snapshot() const {
   const WriterRecord& record = gate_->record_;
-  if (traits_.is_booted_vm() || (state_->has_ambiguous_source && state_->source_open_number == 0)) {
+  if (traits_.is_booted_vm()) {
     return record.get_foreign_revision(state_->open_number) > state_->open_revision;
   }
   return record.has_displaced_source(*state_) ||
@@ -345,7 +318,6 @@ void WriterPermit::update_staleness() {
   if (is_closed_) {
     return;  // Its writes are committed. Another handle of the client updates the state itself.
   }
-  update_shared_writer();
   if ((state_->has_written != 0 || traits_.is_vm) && !is_stale() && gate_->is_superseded(*state_)) {
     increment_counter<"disk.writer_superseded">();
     log_warning("a writer of disk {} is stale: a newer client has written", gate_->disk_id_);
@@ -396,12 +368,7 @@ void WriterGate::apply_record(const DiskHeader& header) {
   }
   const bool is_revoked = record.revocation_revision != record_.revocation_revision;
   record_ = record;
-  const bool is_writer_erased = header.erased_writers.revision != erased_writers_.revision;
-  erased_writers_ = header.erased_writers;
   for (WriterPermit* permit : permits_) {
-    if (is_writer_erased && !permit->is_closed_) {
-      permit->state_->reads.record_erased_writer();
-    }
     permit->may_write_ = permit->may_write_ && !is_revoked;
     permit->update_staleness();
   }
@@ -449,7 +416,7 @@ void WriterGate::add_writer_claims(const WriterState& state) {
 
 void WriterGate::release_stale_claims() {
   for (WriterPermit* permit : permits_) {
-    if (permit->is_stale() || permit->is_replaced_) {
+    if (permit->is_stale()) {
       permit->release_claims();
     }
   }

@@ -83,15 +83,6 @@ class WriterPermit {
   void release_claims() { claims_ = {}; }
   // As DiskHandle::record_dropped_reply().
   void record_dropped_reply();
-  // The same under either policy, for a repeat of a write that was started under the shared one.
-  void record_refused_repeat();
-  // As those of DiskHandle.
-  ClientPosition get_position() const;
-  void resume_position(uint64_t address, std::optional<ClientPosition> saved, bool is_forked_proxy);
-  void discard_inherited_position();
-  void mark_replaced() { is_replaced_ = !has_other_connection(); }
-  // As DiskHandle::has_newer_writer().
-  bool has_newer_writer(const WriterState& state) const;
   void close_permit() {
     is_closed_ = true;
     release_claims();
@@ -121,8 +112,7 @@ class WriterPermit {
 
   // If it returns true, the read must go through read_tracked().
   bool is_read_tracked(uint64_t offset, size_t length) const {
-    return state_->has_written == 0 ? state_->reads.needs_content(offset, length)
-                                    : needs_pinned_barrier();
+    return is_tracking_reads() && state_->reads.needs_content(offset, length);
   }
   // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
   Task<Status> read_tracked(uint64_t offset, MutableByteView output);
@@ -135,8 +125,6 @@ class WriterPermit {
   Task<Status> validate_source();
   // As DiskHandle::prepare_full_overwrite().
   void prepare_full_overwrite();
-  // As DiskHandle::prepare_range_overwrite().
-  void prepare_range_overwrite(uint64_t offset, uint64_t length, bool may_continue);
   // Makes the ReadSet cover a block status of the range. Call it within an operation.
   Task<Status> track_block_status(uint64_t offset, uint64_t length);
   // Makes the ReadSet cover all later reads. Call it within an operation.
@@ -163,34 +151,18 @@ class WriterPermit {
   Task<Status> check_claims();
   // Refuses a destination if a VM is connected that is newer than the writer.
   Task<Status> check_earlier_migration();
-  // For a destination that finds no writer.
-  Task<> find_unwritten_source();
-  Task<bool> has_several_possible_sources();
+  // Sets WriterState::source_open_number. Refuses a VM that finds no other client.
+  Task<Status> record_source();
   Task<bool> has_blocking_claim(ClaimKind kind);
   void add_claim(ClaimKind kind);
   void add_client_claims();
-  bool has_other_connection() const;
-  void replace_state(const WriterState& state);
 
   // In read_tracking.cpp.
-  // Reads are recorded under both policies, because the policy can change. This says whether they
-  // are validated.
   bool is_tracking_reads() const;
-  // Whether an earlier writer's barrier is absent, or could move past a read that starts now.
-  bool needs_pinned_barrier() const {
-    return state_->has_written == WriterState::shared_writer &&
-           !state_->reads.is_barrier_deferred() && state_->reads.is_barrier_pinned == 0;
-  }
-  // Makes a writer's next takeover validate its reads, if the header does not name that writer.
-  void update_shared_writer();
   bool try_record_read(uint64_t offset, ByteView content);
   Task<Status> commit_read_barrier();
-  Task<Status> set_shared_read_barrier();
   // Makes the client stale if its ReadSet is out of date.
   Task<Status> validate_reads();
-  // Before a first write under the shared policy, which discards the entries. If an unverified one
-  // is out of date, the client gets a barrier that refuses each later takeover.
-  Task<Status> verify_earlier_reads();
   Task<Result<bool>> are_reads_current(const ReadSet& reads);
   Task<Result<bool>> are_entries_current(const ReadSet& reads);
 
@@ -200,12 +172,10 @@ class WriterPermit {
   WriterState own_state_;
   WriterState* state_ = &own_state_;
   std::array<std::shared_ptr<ClientClaims::Claim>, claim_kinds.size()> claims_;
-  uint64_t relayed_address_ = 0;  // That of resume_position().
   ClientTraits traits_;
   bool is_new_client_ = false;  // This is the client's first connection.
   bool is_geometry_probe_expected_ = false;
   bool is_closed_ = false;
-  bool is_replaced_ = false;              // Another process has the client's position.
   bool are_writer_claims_added_ = false;  // To every connection of the client.
   bool may_write_ = false;
   bool is_updating_header_ = false;  // For a takeover or a read barrier.
@@ -245,7 +215,6 @@ class WriterGate {
   WriterTable& table_;
   const uint64_t disk_id_;
   WriterRecord record_;
-  ErasedWriters erased_writers_;  // From the header of `record_`.
   bool is_record_outdated_ = false;
   uint64_t invalidation_count_ = 0;
   std::vector<Callback<>> record_waiters_;

@@ -436,11 +436,8 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy, Cancellati
     status = cancellation.check_caller();
     if (status && header.writer.policy != policy) {
       const uint64_t revision = header.writer.revision + 1;
-      if (const uint64_t open_number = header.writer.open_number; open_number != 0) {
-        header.erased_writers = {
-            std::max(header.writer.grant_revision, header.erased_writers.revision + 1),
-            std::max(open_number, header.erased_writers.max_open_number)};
-      }
+      // P7: a client that `disk release` has suspended must not resume under another policy.
+      header.last_foreign_open = ++header.open_count;
       header.writer = {.revision = revision,
                        .revocation_revision = revision,
                        .policy = policy,
@@ -464,8 +461,7 @@ Task<Result<OpenHistory>> Catalog::get_open_history(uint64_t disk_id) {
   const DiskHeader& header = pinned->value;
   const bool is_last_opener = header.last_opener == store_.get_volume().get_identity().host;
   co_return OpenHistory{header.open_count,
-                        is_last_opener ? header.last_foreign_open : header.open_count,
-                        header.erased_writers};
+                        is_last_opener ? header.last_foreign_open : header.open_count};
 }
 
 }  // namespace fencevol

@@ -204,6 +204,28 @@ Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name
   co_return co_await catalog_.rename_entry(*entry, std::move(new_name));
 }
 
+// A client sees one policy for its whole life, so no read is tracked under the shared one.
+Task<Status> DiskMaintenance::set_policy(std::string name, DiskPolicy policy,
+                                         Cancellation cancellation) {
+  AdvisoryLockGuard disk_lock;
+  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  const Result<DiskHeader> header = co_await catalog_.read_header(entry->id);
+  if (!header || header->writer.policy == policy) {
+    co_return header.map([](const DiskHeader&) {});
+  }
+  AdvisoryLockGuard open_lock;
+  if (Status status = co_await exclude_clients(open_lock, *entry); !status) {
+    co_return status;
+  }
+  if (Status status = co_await confirm_change(cancellation); !status) {
+    co_return status;
+  }
+  co_return co_await catalog_.set_policy(entry->id, policy, cancellation);
+}
+
 Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
   const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
   if (!entries) {

@@ -1,4 +1,4 @@
-// Creates, deletes, resizes and renames disks.
+// Creates, deletes, resizes and renames disks, and changes their policy.
 //
 // Deleting and shrinking first commit the new size and a cleanup limit in the catalog, and then
 // free the extents in between. Any host can finish a cleanup that a crash interrupted.
@@ -28,6 +28,7 @@ class DiskMaintenance {
   Task<Status> rename_disk(std::string name, std::string new_name, Cancellation cancellation);
   // As DiskManager::check_names_are_free(). Requires at least one name.
   Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
+  Task<Status> set_policy(std::string name, DiskPolicy policy, Cancellation cancellation);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
