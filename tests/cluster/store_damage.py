@@ -1,15 +1,31 @@
 """Makes metadata blocks unreadable: finds their copies in the store files by their contents."""
 
+import re
 import struct
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 from harness import Cluster, Node, wait_until
 
 BLOCK_SIZE = 4096
 PAYLOAD_OFFSET = 16
 INVERTED_BYTES = bytes(reversed(range(256)))
+SECTOR_SIZE = 512
+# A segment stores this, with the store's nonce, in place of a sector of zeros.
+ZERO_PATTERN = re.compile(rb"(FEVZEROS.{7})(.)(?:\1\2){30}\1(.)", re.DOTALL)
 
 BlockPredicate = Callable[[bytes], bool]
+
+
+def decode_zeros(stored: bytes) -> bytes:
+    """Keeps the bit that corrupt_blocks() has flipped."""
+    return ZERO_PATTERN.sub(
+        lambda match: bytes(SECTOR_SIZE - 1) + bytes([match[2][0] ^ match[3][0]]), stored
+    )
+
+
+def read_decoded_store(path: Path) -> bytes:
+    return decode_zeros(path.read_bytes())
 
 
 def corrupt_blocks(targets: Iterable[Node], is_selected: BlockPredicate) -> None:
@@ -17,7 +33,7 @@ def corrupt_blocks(targets: Iterable[Node], is_selected: BlockPredicate) -> None
     for target in targets:
         with (target.directory / "data/store").open("r+b") as file:
             blocks = enumerate(iter(lambda: file.read(BLOCK_SIZE), b""))
-            selected = [(index, block) for index, block in blocks if is_selected(block)]
+            selected = [entry for entry in blocks if is_selected(decode_zeros(entry[1]))]
             assert selected, f"{target.name} has no such block"
             for index, block in selected:
                 file.seek((index + 1) * BLOCK_SIZE - 1)

@@ -11,7 +11,7 @@ import pytest
 
 from clients import connect_handle, open_disk
 from harness import MIB, wait_until
-from store_files import get_store_path, stop_second_target, write_bytes_at
+from store_files import get_store_path, stop_second_target, wait_for_reason, write_bytes_at
 
 BLOCK_SIZE = 4096
 SEGMENT_SIZE = 64 * BLOCK_SIZE
@@ -36,10 +36,24 @@ def flip_bit(path, offset):
     write_bytes_at(path, offset, bytes([path.read_bytes()[offset] ^ 1]))
 
 
+def tear_log(path, offset):
+    """Leaves earlier bytes, which are never zeros, from `offset` to the end of its segment."""
+    write_bytes_at(path, offset, b"\x5a" * (SEGMENT_SIZE - offset % SEGMENT_SIZE))
+
+
 def start_and_expect_data(cluster, disk, data):
     for node in cluster.nodes:
         node.start_process()
     expect_data(cluster, disk, data)
+
+
+def move_unusable_store_aside(cluster, target):
+    """Only the operator knows that the peer's disk is no old copy."""
+    wait_for_reason(cluster, target, "move this store aside")
+    target.stop_process()
+    path = get_store_path(target)
+    path.rename(path.with_name("damaged"))
+    target.start_process()
 
 
 def expect_data(cluster, disk, data):
@@ -102,11 +116,11 @@ def test_flipped_bit_in_the_last_header_loses_nothing_with_an_old_peer(unstarted
     path, peer_path = map(get_store_path, cluster.targets)
     flip_bit(path, path.read_bytes().index(block) - BLOCK_SIZE + 20)
     peer_offset = peer_path.read_bytes().index(block) - BLOCK_SIZE
-    write_bytes_at(peer_path, peer_offset, bytes(SEGMENT_SIZE - peer_offset % SEGMENT_SIZE))
+    tear_log(peer_path, peer_offset)
     start_and_expect_data(cluster, disk, block)
 
 
-def test_bad_block_before_a_torn_batch_does_not_block_a_cold_start(cluster):
+def test_bad_block_before_a_torn_batch_loses_nothing(cluster):
     disk = cluster.create_disk()
     blocks = [os.urandom(BLOCK_SIZE) for _ in range(10)]
     handle = connect_handle(cluster.hosts[0], disk)
@@ -123,9 +137,11 @@ def test_bad_block_before_a_torn_batch_does_not_block_a_cold_start(cluster):
     previous_offset = max(offset for offset in offsets if content.startswith(prefix, offset))
     flip_bit(path, previous_offset + HEADER_SIZE + 4)
     # Of the last batch, only the header has reached the disk.
-    torn_offset = last_offset + HEADER_SIZE
-    write_bytes_at(path, torn_offset, bytes(SEGMENT_SIZE - torn_offset % SEGMENT_SIZE))
-    start_and_expect_data(cluster, disk, b"".join(blocks))
+    tear_log(path, last_offset + HEADER_SIZE)
+    for node in cluster.nodes:
+        node.start_process()
+    move_unusable_store_aside(cluster, cluster.targets[0])
+    expect_data(cluster, disk, b"".join(blocks))
 
 
 def test_floor_of_old_monitors_does_not_cut_a_misread_log(cluster):

@@ -12,6 +12,7 @@ import pytest
 
 from harness import MIB, run_command
 from loop_device import attach_loop_device, resize_loop_device
+from store_damage import read_decoded_store
 from store_files import (
     assert_written_disk_is_intact,
     create_sparse_file,
@@ -206,6 +207,8 @@ def test_sparse_copy_of_a_store_is_allocated_or_waits_for_space(cluster):
     disk = create_written_disk(cluster)
     stop_second_target(cluster)
     path = get_store_path(target)
+    # Release 0.2.0 has zeros in its unused space.
+    path.write_bytes(read_decoded_store(path))
     copy = shutil.move(path, cluster.scratch_directory)
     image = create_sparse_file(cluster.scratch_directory / "image", 128 * MIB)
     run_command("mkfs.ext4", "-q", image)

@@ -1,6 +1,7 @@
 """After a power cut of all machines, a log ends in zeros that no torn write leaves."""
 
 import os
+import shutil
 import time
 
 import nbd
@@ -8,8 +9,15 @@ import pytest
 
 from clients import connect_handle
 from harness import wait_until
+from store_damage import decode_zeros
 from store_files import get_store_path, wait_for_reason, write_bytes_at
-from test_damaged_log_end import BLOCK_SIZE, expect_data
+from test_damaged_log_end import (
+    BLOCK_SIZE,
+    SEGMENT_SIZE,
+    cut_power_after_a_commit,
+    expect_data,
+    move_unusable_store_aside,
+)
 from test_misread_blocks import misread_blocks
 from test_old_disks import start_nodes
 
@@ -43,21 +51,26 @@ def cut_power_after_saved_writes(cluster, has_old_peer=False):
     return disk, data, old_contents
 
 
-def list_changed_offsets(path, old_content):
+def list_changed_offsets(path, old_content, is_unused_only=False):
     content = path.read_bytes()
     return [
         offset
         for offset in range(0, len(content), BLOCK_SIZE)
         if content[offset:offset + BLOCK_SIZE] != old_content[offset:offset + BLOCK_SIZE]
+        and not (is_unused_only and any(decode_zeros(old_content[offset:offset + BLOCK_SIZE])))
     ]
 
 
 @pytest.mark.parametrize("peer_fault", ["zeros", "old_copy"])
-def test_saved_writes_survive_zeros_at_the_end_of_the_log(unstarted_cluster, peer_fault):
+@pytest.mark.parametrize("is_unused_only", [False, True])
+def test_saved_writes_survive_zeros_at_the_end_of_the_log(
+    unstarted_cluster, peer_fault, is_unused_only
+):
+    """K450: with `is_unused_only`, the zeros are where the log had stored nothing before."""
     cluster = unstarted_cluster
     disk, data, old_contents = cut_power_after_saved_writes(cluster, peer_fault == "old_copy")
     end_faults = [
-        misread_blocks(path, list_changed_offsets(path, old_content))
+        misread_blocks(path, list_changed_offsets(path, old_content, is_unused_only))
         for path, old_content in old_contents.items()
     ]
     start_nodes(cluster.nodes)
@@ -65,7 +78,7 @@ def test_saved_writes_survive_zeros_at_the_end_of_the_log(unstarted_cluster, pee
     for target in faulty_targets:
         wait_for_reason(cluster, target, "no usable store")
     if peer_fault == "old_copy":
-        time.sleep(7)  # After 5 s, a target compares its log with the peer's.
+        time.sleep(7)  # After 5 s, a target accepts some damage of its log's end.
     # A running target could read the store while only some of its blocks are restored.
     for target, end_fault in zip(faulty_targets, end_faults):
         target.kill_process()
@@ -74,10 +87,29 @@ def test_saved_writes_survive_zeros_at_the_end_of_the_log(unstarted_cluster, pee
     expect_data(cluster, disk, data)
 
 
-def test_lasting_zeros_on_one_target_need_no_operator(unstarted_cluster):
+def test_lasting_zeros_on_one_target_lose_nothing(unstarted_cluster):
     cluster = unstarted_cluster
     disk, data, old_contents = cut_power_after_saved_writes(cluster)
     path, old_content = old_contents.popitem()
     misread_blocks(path, list_changed_offsets(path, old_content))
     start_nodes(cluster.nodes)
+    move_unusable_store_aside(cluster, cluster.targets[1])
     expect_data(cluster, disk, data)
+
+
+def test_last_commit_returns_after_reads_of_zeros_with_a_blank_peer(unstarted_cluster):
+    """K77: no marker and no floor covers that commit."""
+    cluster = unstarted_cluster
+    disk, block = cut_power_after_a_commit(cluster)
+    target, peer = cluster.targets
+    shutil.rmtree(peer.directory / "data")
+    path = get_store_path(target)
+    start = path.read_bytes().index(block) - BLOCK_SIZE
+    end = start - start % SEGMENT_SIZE + SEGMENT_SIZE
+    end_fault = misread_blocks(path, range(start, end, BLOCK_SIZE))
+    start_nodes(cluster.nodes)
+    wait_for_reason(cluster, target, "sectors of zeros")
+    target.kill_process()
+    end_fault()
+    target.start_process()
+    expect_data(cluster, disk, block)

@@ -7,7 +7,7 @@ import pytest
 from clients import run_qemu_io
 from harness import FENCEVOL, run_command, wait_until
 from store_damage import BLOCK_SIZE, INVERTED_BYTES, corrupt_blocks
-from store_damage import match_journal_blocks, match_map_block
+from store_damage import match_journal_blocks, match_map_block, read_decoded_store
 from store_files import get_store_path, stop_second_target
 
 DATA_EXTENT = 7
@@ -15,7 +15,7 @@ DATA_EXTENT = 7
 
 def find_newest_copy(target, is_selected, get_sort_key):
     """Returns an offset in the store, whose log also has earlier versions of each block."""
-    content = get_store_path(target).read_bytes()
+    content = read_decoded_store(get_store_path(target))
     bounds = [(start, start + BLOCK_SIZE) for start in range(0, len(content), BLOCK_SIZE)]
     copies = {start: content[start:end] for start, end in bounds if is_selected(content[start:end])}
     return max(copies, key=lambda offset: get_sort_key(copies[offset]))

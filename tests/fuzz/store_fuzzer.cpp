@@ -36,7 +36,9 @@ Sample create_sample() {
   }
   harness.kill_process();
   Sample sample{harness.get_disk().take_snapshot(), read_pages(harness.get_file())};
-  std::erase_if(sample.structures, [](const auto& page) { return peek_version(page.second); });
+  std::erase_if(sample.structures, [](const auto& page) {
+    return peek_version(page.second) || is_zero_pattern_page(page.second);
+  });
   return sample;
 }
 

@@ -66,7 +66,11 @@ void flip_bits(FaultContext& context, ClusterNode& node) {
   SimulatedDisk& disk = node.machine.get_disk();
   const std::vector<std::string> paths = disk.list_files();
   FileImage& file = disk.get_file(random.draw_element(paths));
-  const std::vector<uint64_t> pages = file.list_nonzero_pages();
+  std::vector<uint64_t> pages = file.list_nonzero_pages();
+  std::erase_if(pages, [&file, page = Bytes(file_alignment)](uint64_t offset) mutable {
+    file.read_bytes(offset, page);
+    return is_zero_pattern_page(page);
+  });
   const auto flip_count = random.draw_one_of<size_t>({1, 5, 50});
   context.record_fault("bit_flips", fmt::format("{} bits on {}", flip_count, node.get_name()));
   for (size_t count = flip_count; count > 0 && !pages.empty(); --count) {

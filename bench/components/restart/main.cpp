@@ -150,7 +150,8 @@ Task<Status> fill_store(NodeContext context, std::vector<EventLoop*> loops, Opti
   for (SegmentIndex segment = first_data_segment; segment < layout.segment_count; ++segment) {
     FENCEVOL_CHECK(shared.pool.claim_segment(segment, SegmentUse::log));
   }
-  shared.pool.finish_claims(std::vector<bool>(layout.segment_count), [] {});
+  shared.pool.finish_claims(
+      std::vector<bool>(layout.segment_count), [] {}, [] {});
 
   const uint64_t extent_count = options.fill_size / extent_size / group_count;
   const auto write_count =

@@ -46,6 +46,7 @@ struct GroupContext {
         layout(shared.superblock.layout),
         nonce(shared.superblock.nonce),
         checksums(shared.superblock.parameters.cluster_id),
+        has_old_format(shared.superblock.identity.store_id == StoreId{}),
         group(group),
         pool(shared.pool),
         quotas(shared.quotas),
@@ -60,6 +61,16 @@ struct GroupContext {
     const size_t size = size_t{block_count} * block_size;
     return layout.get_size() < 256 * mebibyte ? AlignedBuffer(size)
                                               : AlignedBuffer::make_contiguous(size);
+  }
+
+  // Precedes the use of block `index` of `result` as data. Only `checksum` tells whether its stored
+  // zeros stand for the ZeroPattern, or for zeros, as in format versions 1 to 3.
+  void resolve_zero_sectors(const TransferResult& result, size_t index, uint32_t checksum) const {
+    const auto sectors = result.zero_sectors.find(index);
+    const MutableByteView block = get_blocks(result.buffer, index, 1);
+    if (sectors != result.zero_sectors.end() && !checksums.is_intact(block, checksum)) {
+      ZeroPattern(nonce).fill_sectors(block, sectors->second);
+    }
   }
 
   // If so, a block that differs from its checksum says nothing about the data that was saved.
@@ -83,6 +94,7 @@ struct GroupContext {
   const StoreLayout layout;
   const StoreNonce nonce;
   const BlockChecksum checksums;
+  const bool has_old_format;  // The store had version 1, 2 or 3 when it was opened.
   const uint32_t group;
   SegmentPool& pool;
   QuotaTable& quotas;

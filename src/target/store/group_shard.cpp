@@ -144,6 +144,7 @@ void GroupShard::verify_tail_record(Lsn lsn, Callback<bool> done) {
         bool is_damaged = false;
         for (size_t index = 0; index < blocks.size(); ++index) {
           context_.segments.unpin_segment(context_.layout.get_segment(blocks[index].location));
+          context_.resolve_zero_sectors(result, index, blocks[index].checksum);
           is_damaged |= result.is_unreadable(index) ||
                         !context_.checksums.is_intact(get_blocks(result.buffer, index, 1),
                                                       blocks[index].checksum);
@@ -251,6 +252,7 @@ void GroupShard::finish_read(PendingRead& read, const TransferResult& result) {
     const ByteView data = get_blocks(buffer, index, 1);
     context_.segments.unpin_segment(context_.layout.get_segment(read.blocks[index].location));
     const BlockReference reference{read.extent * blocks_per_extent + offset, 0, read.blocks[index]};
+    context_.resolve_zero_sectors(result, index, reference.stored.checksum);
     if (result.is_unreadable(index) || !verify_block(reference, data)) {
       if (result.is_unreadable(index) || context_.has_lost_contents()) {
         unreadable.set(offset);

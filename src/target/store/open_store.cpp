@@ -22,15 +22,17 @@ Callback<Value> bind_to_loop(EventLoop& loop, Callback<Value> done) {
 class GroupedStore final : public Store {
  public:
   GroupedStore(const NodeContext& context, const Superblock& superblock,
-               std::unique_ptr<StoreFile> file, std::vector<EventLoop*> group_loops,
-               StoreRecoveryOptions options)
+               std::unique_ptr<StoreFile> file, std::unique_ptr<StoreFile> prewriter_file,
+               std::vector<EventLoop*> group_loops, StoreRecoveryOptions options)
       : context_(context),
         file_(std::move(file)),
         superblock_(superblock),
         shared_(superblock),
         loops_(std::move(group_loops)),
         options_(std::move(options)),
-        groups_(loops_.size()) {}
+        groups_(loops_.size()),
+        prewriter_(context.loop, std::move(prewriter_file), superblock, shared_.pool,
+                   [this] { return get_statistics().log_write_count; }) {}
 
   Task<Status> open(std::vector<LogSegments> log_segments) {
     Status status = co_await run_on_groups([&](uint32_t group, Callback<Status> done) {
@@ -54,12 +56,13 @@ class GroupedStore final : public Store {
       co_return status;
     }
     const StoreLayout& layout = shared_.superblock.layout;
-    shared_.pool.finish_claims(file_->find_unwritten_segments(layout), [this] { notify_groups(); });
+    shared_.pool.finish_claims(
+        file_->find_unwritten_segments(layout), [this] { notify_groups(); },
+        [this] { notify_prewriter(); });
+    tasks_.spawn(prewriter_.prewrite_segments());
     status = co_await run_on_groups(
         [this](uint32_t group, Callback<Status> done) { groups_[group]->start(std::move(done)); });
     tasks_.spawn(watch_superblocks());
-    tasks_.spawn(prewrite_segments(context_.loop, *file_, layout, shared_.pool,
-                                   [this] { return get_statistics().log_write_count; }));
     co_return status;
   }
 
@@ -207,6 +210,14 @@ class GroupedStore final : public Store {
     };
   }
 
+  void notify_prewriter() {
+    context_.loop.post([this, lifetime = std::weak_ptr(lifetime_)] {
+      if (!lifetime.expired()) {
+        prewriter_.notify_demand();
+      }
+    });
+  }
+
   void notify_groups() {
     for (size_t index = 0; index < groups_.size(); ++index) {
       loops_[index]->post([weak_group = std::weak_ptr(groups_[index])] {
@@ -228,6 +239,7 @@ class GroupedStore final : public Store {
   const std::vector<EventLoop*> loops_;
   const StoreRecoveryOptions options_;
   std::vector<std::shared_ptr<ShardGroup>> groups_;
+  SegmentPrewriter prewriter_;
   const std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
   TaskScope tasks_;
 };
@@ -274,9 +286,14 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   if (const Status status = (*file)->get_file().check_alignment(); !status) {
     log_warning("{}", status.error().message);
   }
+  auto prewriter_file = StoreFile::open(context);
+  if (!prewriter_file) {
+    co_return forward_error(prewriter_file);
+  }
   auto log_segments = co_await find_log_segments(**file, *superblock);
   auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(*file),
-                                              std::move(group_loops), std::move(options));
+                                              std::move(*prewriter_file), std::move(group_loops),
+                                              std::move(options));
   const Status status = co_await store->open(std::move(log_segments));
   if (!status) {
     co_return make_error(status.error().code, "cannot recover store {}: {}", path,

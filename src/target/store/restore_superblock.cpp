@@ -20,6 +20,7 @@ Task<std::optional<StoreNonce>> verify_layout(StoreFile& file, StoreLayout layou
       co_return std::nullopt;
     }
     nonce = nonce.value_or(root->nonce);
+    file.enable_zero_pattern(*nonce, layout);
     const AlignedBuffer page = co_await file.read_blocks(root->locate_page(layout, root->begin), 1);
     if (!decode_page(page.get_bytes(), {*nonce, group, root->begin})) {
       co_return std::nullopt;

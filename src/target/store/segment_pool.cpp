@@ -7,7 +7,10 @@
 namespace fencevol {
 
 SegmentPool::SegmentPool(const StoreLayout& layout)
-    : layout_(layout), is_claimed_(layout.segment_count), victim_scores_(layout.group_count) {}
+    : layout_(layout),
+      is_claimed_(layout.segment_count),
+      is_prewritten_(layout.segment_count),
+      victim_scores_(layout.group_count) {}
 
 bool SegmentPool::claim_segment(SegmentIndex segment, SegmentUse use) {
   const std::lock_guard lock(mutex_);
@@ -20,12 +23,14 @@ bool SegmentPool::claim_segment(SegmentIndex segment, SegmentUse use) {
   return true;
 }
 
-void SegmentPool::finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change) {
+void SegmentPool::finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change,
+                                Callback<> on_prewrite_demand) {
   const std::lock_guard lock(mutex_);
   on_change_ = std::move(on_change);
+  on_prewrite_demand_ = std::move(on_prewrite_demand);
   for (SegmentIndex segment = layout_.segment_count; segment-- > layout_.get_first_segment();) {
     if (!is_claimed_[segment]) {
-      (is_unwritten[segment] ? unwritten_segments_ : old_segments_).push_back(segment);
+      (is_unwritten[segment] ? unwritten_segments_ : raw_segments_).push_back(segment);
     }
   }
   // An earlier process has used a reduced reserve, and compaction needs it to free a segment.
@@ -37,7 +42,10 @@ std::vector<SegmentIndex> SegmentPool::allocate_segments(SegmentUse use, uint32_
   std::vector<SegmentIndex> segments;
   {
     const std::lock_guard lock(mutex_);
-    if (count_free_segments() < get_reserve(use) + count) {
+    const uint32_t usable_count = use == SegmentUse::log
+                                      ? count_prewritten_segments()
+                                      : count_free_segments() - prewriting_count_;
+    if (count_free_segments() < get_reserve(use) + count || usable_count < count) {
       return {};
     }
     std::generate_n(std::back_inserter(segments), count, [&] { return take_segment(use); });
@@ -48,6 +56,7 @@ std::vector<SegmentIndex> SegmentPool::allocate_segments(SegmentUse use, uint32_
   if (get_deficit() > 0) {
     on_change_();
   }
+  report_prewrite_demand();
   return segments;
 }
 
@@ -58,11 +67,14 @@ void SegmentPool::release_segments(std::span<const SegmentIndex> segments, Segme
   {
     const std::lock_guard lock(mutex_);
     auto& stack = use == SegmentUse::compaction ? old_segments_ : young_segments_;
-    stack.insert(stack.end(), segments.begin(), segments.end());
+    for (const SegmentIndex segment : segments) {
+      (is_prewritten_[segment] ? stack : raw_segments_).push_back(segment);
+    }
     checkpoint_segment_count_ -= use == SegmentUse::checkpoint ? segments.size() : 0;
     update_deficit();
   }
   on_change_();
+  report_prewrite_demand();
 }
 
 bool SegmentPool::can_allocate_segment(SegmentUse use) const {
@@ -79,19 +91,52 @@ void SegmentPool::reduce_checkpoint_reserve() {
   }
 }
 
-std::optional<SegmentIndex> SegmentPool::allocate_unwritten_segment() {
-  const std::lock_guard lock(mutex_);
-  if (unwritten_segments_.empty() || get_deficit() > 0) {
-    return std::nullopt;
+void SegmentPool::report_prewrite_demand() {
+  if (count_missing_prewritten() > 0) {
+    on_prewrite_demand_();
   }
-  const SegmentIndex segment = unwritten_segments_.back();
-  unwritten_segments_.pop_back();
-  return segment;
 }
 
-uint32_t SegmentPool::get_unwritten_count() const {
+uint32_t SegmentPool::count_missing_prewritten() const {
   const std::lock_guard lock(mutex_);
-  return unwritten_segments_.size();
+  const uint32_t count = layout_.get_prewritten_segment_count();
+  return count - std::min(count, count_prewritten_segments());
+}
+
+bool SegmentPool::has_unwritten_segment() const {
+  const std::lock_guard lock(mutex_);
+  return !unwritten_segments_.empty();
+}
+
+std::vector<SegmentPool::RawSegment> SegmentPool::begin_prewrite(uint32_t max_count,
+                                                                 bool includes_unwritten) {
+  const uint32_t missing_count = std::min(max_count, count_missing_prewritten());
+  const std::lock_guard lock(mutex_);
+  std::vector<RawSegment> segments;
+  const auto take_from = [&](std::vector<SegmentIndex>& stack, uint32_t count) {
+    for (; segments.size() < count && !stack.empty(); stack.pop_back()) {
+      segments.push_back({stack.back(), &stack == &unwritten_segments_});
+    }
+  };
+  take_from(raw_segments_, missing_count);
+  take_from(unwritten_segments_,
+            missing_count == 0 && includes_unwritten ? max_count : missing_count);
+  prewriting_count_ += segments.size();
+  return segments;
+}
+
+void SegmentPool::finish_prewrite(std::span<const RawSegment> segments, SegmentUse use) {
+  {
+    const std::lock_guard lock(mutex_);
+    auto& stack = use == SegmentUse::compaction ? old_segments_ : young_segments_;
+    for (const RawSegment& segment : segments) {
+      is_prewritten_[segment.index] = true;
+      stack.insert(stack.begin(), segment.index);  // A new store is used in ascending order.
+    }
+    prewriting_count_ -= segments.size();
+    prewrite_count_ += use == SegmentUse::log ? 1 : 0;
+  }
+  on_change_();
 }
 
 uint32_t SegmentPool::get_free_count() const {
@@ -112,13 +157,19 @@ double SegmentPool::publish_victim_score(uint32_t group, double score) {
 }
 
 uint32_t SegmentPool::count_free_segments() const {
-  return young_segments_.size() + old_segments_.size() + unwritten_segments_.size();
+  return count_prewritten_segments() + raw_segments_.size() + unwritten_segments_.size() +
+         prewriting_count_;
+}
+
+uint32_t SegmentPool::count_prewritten_segments() const {
+  return young_segments_.size() + old_segments_.size();
 }
 
 SegmentIndex SegmentPool::take_segment(SegmentUse use) {
-  const auto stacks = use == SegmentUse::compaction
-                          ? std::array{&old_segments_, &unwritten_segments_, &young_segments_}
-                          : std::array{&young_segments_, &old_segments_, &unwritten_segments_};
+  const auto stacks =
+      use == SegmentUse::compaction
+          ? std::array{&old_segments_, &raw_segments_, &unwritten_segments_, &young_segments_}
+          : std::array{&young_segments_, &old_segments_, &raw_segments_, &unwritten_segments_};
   std::vector<SegmentIndex>& stack =
       **std::ranges::find_if(stacks, [](const auto* segments) { return !segments->empty(); });
   const SegmentIndex segment = stack.back();

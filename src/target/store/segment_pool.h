@@ -18,29 +18,44 @@ enum class SegmentUse : uint8_t { log, compaction, checkpoint };
 
 class SegmentPool {
  public:
+  // A free segment that may have sectors of zeros, so that the log cannot use it (I17).
+  struct RawSegment {
+    SegmentIndex index = 0;
+    bool is_unwritten = false;  // See File::find_unwritten_offset().
+  };
+
   explicit SegmentPool(const StoreLayout& layout);
 
   // Recovery. Returns false if `segment` is out of range or already claimed.
   bool claim_segment(SegmentIndex segment, SegmentUse use);
   // Ends recovery: the unclaimed segments are free. `on_change` is called, on any thread, when a
-  // refused allocation may succeed or a group should reconsider compaction.
-  void finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change);
+  // refused allocation may succeed or a group should reconsider compaction. Likewise,
+  // `on_prewrite_demand` is called when count_missing_prewritten() may have become positive.
+  void finish_claims(const std::vector<bool>& is_unwritten, Callback<> on_change,
+                     Callback<> on_prewrite_demand);
 
-  // Returns `count` segments, or none.
+  // Returns `count` segments, or none. The log gets only prewritten ones.
   std::vector<SegmentIndex> allocate_segments(SegmentUse use, uint32_t count);
   // The segments are preferably allocated for the same generation as `use` again, so that young
   // data stays in one small part of the disk.
   void release_segments(std::span<const SegmentIndex> segments, SegmentUse use);
+  // Whether the reserves permit an allocation. It can still have to wait for a prewrite.
   bool can_allocate_segment(SegmentUse use) const;
   // I18: lets an overcommitted store log the discards that empty it. The log and compaction may use
   // half of the unused checkpoint budget, until the deficit is zero again.
   void reduce_checkpoint_reserve();
 
-  // Returns a free segment that has never been written, unless there is none or space is short.
-  std::optional<SegmentIndex> allocate_unwritten_segment();
+  // Of StoreLayout::get_prewritten_segment_count().
+  uint32_t count_missing_prewritten() const;
+  bool has_unwritten_segment() const;
+  // Returns up to `max_count` of the segments that the log lacks. If it lacks none and
+  // `includes_unwritten` is set, returns unwritten ones. They still count as free.
+  std::vector<RawSegment> begin_prewrite(uint32_t max_count, bool includes_unwritten);
+  void finish_prewrite(std::span<const RawSegment> segments, SegmentUse use);
+  // Counts the calls of finish_prewrite() for the log.
+  uint64_t get_prewrite_count() const { return prewrite_count_.load(std::memory_order_relaxed); }
 
   uint32_t get_free_count() const;
-  uint32_t get_unwritten_count() const;  // Of the free segments.
   // The number of further free segments that compaction aims for. From
   // StoreLayout::get_compaction_margin() on, the log may have to wait.
   uint32_t get_deficit() const { return deficit_.load(std::memory_order_relaxed); }
@@ -54,23 +69,30 @@ class SegmentPool {
 
  private:
   uint32_t count_free_segments() const;
+  uint32_t count_prewritten_segments() const;
   SegmentIndex take_segment(SegmentUse use);
   uint32_t get_unused_checkpoint_budget() const;
   uint32_t get_reserve(SegmentUse use) const;
   void update_deficit();
+  void report_prewrite_demand();
 
   const StoreLayout layout_;
   Callback<> on_change_;
+  Callback<> on_prewrite_demand_;
+  std::atomic<uint64_t> prewrite_count_ = 0;
   std::atomic<uint32_t> deficit_ = 0;
   std::atomic<bool> is_space_short_ = false;
   std::atomic<uint64_t> clock_ = 0;
 
   mutable std::mutex mutex_;
   std::vector<bool> is_claimed_;
-  // Stacks of free segments, by what they held last. Writing an unwritten one is slower.
+  std::vector<bool> is_prewritten_;
+  // Stacks of free segments. The prewritten ones are divided by what they held last.
   std::vector<SegmentIndex> young_segments_;
   std::vector<SegmentIndex> old_segments_;
+  std::vector<SegmentIndex> raw_segments_;  // Without the unwritten ones.
   std::vector<SegmentIndex> unwritten_segments_;
+  uint32_t prewriting_count_ = 0;  // The free segments that are in no stack.
   uint32_t checkpoint_segment_count_ = 0;
   bool is_checkpoint_reserve_reduced_ = false;
   std::vector<double> victim_scores_;

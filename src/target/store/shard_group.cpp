@@ -55,6 +55,8 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
     co_return forward_error(file);
   }
   context_.file = std::move(*file);
+  context_.file->enable_zero_pattern(context_.nonce, context_.layout);
+  context_.file->set_writes_zeros(context_.has_old_format);
   const Result<CheckpointRoot> root = co_await load_checkpoint(context_, contents_);
   if (!root) {
     co_return context_.file->get_unreadable_block_count() > 0 ? context_.file->make_read_error()
@@ -114,9 +116,15 @@ Status ShardGroup::claim_segments(const CheckpointRoot& root) {
 }
 
 Task<Status> ShardGroup::run_start() {
+  context_.file->set_writes_zeros(false);
   co_await log_.start(first_sequence_);
   // This checkpoint fixes the recovered end of the log, and records the new sequence number.
   co_await checkpoints_.start();
+  if (log_.get_cursor().location != no_location) {
+    log_.enable_writes();
+  } else {
+    tasks_.spawn(start_log_of_full_store());
+  }
   compactor_.start();
   for (ShardContents& contents : contents_) {
     if (contents.get_flags().first_unconverted_extent) {
@@ -125,6 +133,12 @@ Task<Status> ShardGroup::run_start() {
     }
   }
   co_return Status{};
+}
+
+Task<> ShardGroup::start_log_of_full_store() {
+  co_await log_.mark_end();
+  co_await checkpoints_.write_checkpoint();
+  log_.enable_writes();
 }
 
 void ShardGroup::on_pool_change() {

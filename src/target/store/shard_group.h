@@ -27,6 +27,7 @@ class ShardGroup final : private LogWriterHandler {
  private:
   Task<Status> run_recovery(LogSegments log_segments, StoreRecoveryOptions options);
   Task<Status> run_start();
+  Task<> start_log_of_full_store();
   void close_referenced_segments();
   Status claim_segments(const CheckpointRoot& root);
   GroupShard& find_shard(ShardId shard);

@@ -90,8 +90,6 @@ struct KnownPositions {
   std::set<ShardId> exact_shards;
   // The monitors' disks may be old copies, so `exact_shards` must not exempt damage (I22).
   bool is_view_unconfirmed = false;
-  // Where the log of an in-sync peer ends. Its disk may be an old copy.
-  std::map<ShardId, LogPosition> peer_positions;
   // Earlier attempts have read the log for some seconds, so its damage is no passing fault.
   bool has_retried = false;
 };

@@ -36,6 +36,24 @@ Result<std::unique_ptr<StoreFile>> StoreFile::open(const NodeContext& context) {
   return std::make_unique<StoreFile>(context, std::move(*file));
 }
 
+void StoreFile::enable_zero_pattern(StoreNonce nonce, const StoreLayout& layout) {
+  zero_pattern_.emplace(nonce);
+  first_segment_location_ = layout.get_start(layout.get_first_segment());
+}
+
+bool StoreFile::encode_blocks(Location location, MutableByteView data) const {
+  return has_zero_pattern(location) && !writes_zeros_ && zero_pattern_->exchange_sectors(data);
+}
+
+void StoreFile::decode_blocks(MutableByteView blocks, TransferResult& result) const {
+  size_t index = (blocks.data() - result.buffer.get_bytes().data()) / block_size;
+  for (; !blocks.empty(); blocks = blocks.subspan(block_size), ++index) {
+    if (const SectorMask sectors = zero_pattern_->decode_block(blocks); sectors != 0) {
+      result.zero_sectors[index] = sectors;
+    }
+  }
+}
+
 std::vector<bool> StoreFile::find_unwritten_segments(const StoreLayout& layout) const {
   const uint64_t segment_size = uint64_t{layout.segment_block_count} * block_size;
   std::vector<bool> is_unwritten(layout.segment_count);
@@ -81,6 +99,8 @@ void StoreFile::read_range(Location location, MutableByteView output,
       std::ranges::fill(output, 0);
       read->result.unreadable_indexes.insert(
           (output.data() - read->result.buffer.get_bytes().data()) / block_size);
+    } else if (has_zero_pattern(location)) {
+      decode_blocks(output, read->result);
     }
     if (--read->request_count == 0) {
       read_totals_.add_read(read_progress_time_ - read->start_time);
@@ -120,23 +140,28 @@ tl::unexpected<Error> StoreFile::make_read_error() const {
                     get_unreadable_block_count(), context_.node.store_path, last_read_error_);
 }
 
-void StoreFile::write(Location location, ByteView data, WriteMode mode, Callback<> done) {
-  file_->write(uint64_t{location} * block_size, data, mode,
-               [this, location, done = std::move(done)](const Status& status) mutable {
-                 if (status) {
-                   last_write_time_ = context_.loop.get_time();
-                   done();
-                   return;
-                 }
-                 exit_after_failure(fmt::format("write block {} of", location), status.error());
-               });
+void StoreFile::write(Location location, MutableByteView data, WriteMode mode, Callback<> done) {
+  const bool is_encoded = encode_blocks(location, data);
+  file_->write(
+      uint64_t{location} * block_size, data, mode,
+      [this, location, data, is_encoded, done = std::move(done)](const Status& status) mutable {
+        if (is_encoded) {
+          zero_pattern_->exchange_sectors(data);
+        }
+        if (status) {
+          last_write_time_ = context_.loop.get_time();
+          done();
+          return;
+        }
+        exit_after_failure(fmt::format("write block {} of", location), status.error());
+      });
 }
 
-Task<> StoreFile::write_blocks(Location location, ByteView data, WriteMode mode) {
+Task<> StoreFile::write_blocks(Location location, MutableByteView data, WriteMode mode) {
   co_await await_callback([&](auto done) { write(location, data, mode, std::move(done)); });
 }
 
-Task<> StoreFile::write_ranges(const TransferPlan& plan, ByteView data, WriteMode mode) {
+Task<> StoreFile::write_ranges(const TransferPlan& plan, MutableByteView data, WriteMode mode) {
   co_await await_callback([&](auto done) {
     const auto remaining_count = std::make_shared<size_t>(plan.get_ranges().size());
     for (const TransferPlan::Range& range : plan.get_ranges()) {
@@ -171,7 +196,8 @@ void StoreFile::exit_after_failure(std::string_view operation, const Error& erro
 }
 
 Task<Status> StoreFile::try_write_blocks(Location location, AlignedBuffer buffer) {
-  const ByteView data = buffer.get_bytes();
+  const MutableByteView data = buffer.get_bytes();
+  encode_blocks(location, data);
   co_return co_await await_callback<Status>([&](auto done) {
     file_->write(uint64_t{location} * block_size, data, WriteMode::durable,
                  [buffer = std::move(buffer), done = std::move(done)](Status status) {

@@ -2,13 +2,14 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <set>
 #include <vector>
 
 #include "runtime/loop/task.h"
 #include "runtime/node_context.h"
 #include "target/store/read_totals.h"
-#include "target/store/store_layout.h"
+#include "target/store/zero_pattern.h"
 
 namespace fencevol {
 
@@ -47,6 +48,8 @@ struct TransferResult {
 
   AlignedBuffer buffer;
   std::set<size_t> unreadable_indexes;  // The blocks of `buffer` whose read failed. They are zeros.
+  // The results of ZeroPattern::decode_block() that are not empty, by the index of the block.
+  std::map<size_t, SectorMask> zero_sectors;
 };
 
 class StoreFile {
@@ -54,6 +57,11 @@ class StoreFile {
   static Result<std::unique_ptr<StoreFile>> open(const NodeContext& context);
   StoreFile(const NodeContext& context, std::unique_ptr<File> file)
       : context_(context), file_(std::move(file)) {}
+
+  // From now on, reads and writes of the segments of `layout` apply the ZeroPattern of `nonce`.
+  void enable_zero_pattern(StoreNonce nonce, const StoreLayout& layout);
+  // If set, only reads apply it, so that an earlier release can read what is written.
+  void set_writes_zeros(bool value) { writes_zeros_ = value; }
 
   File& get_file() const { return *file_; }
   const std::string& get_path() const { return context_.node.store_path; }
@@ -80,10 +88,10 @@ class StoreFile {
   void probe_read_speed();
 
   // A failure of these ends the process, and they do not complete. `data` stays valid until they
-  // do, or until this object is destroyed.
-  void write(Location location, ByteView data, WriteMode mode, Callback<> done);
-  Task<> write_blocks(Location location, ByteView data, WriteMode mode = WriteMode::durable);
-  Task<> write_ranges(const TransferPlan& plan, ByteView data, WriteMode mode);
+  // do, or until this object is destroyed; it has its stored form until then.
+  void write(Location location, MutableByteView data, WriteMode mode, Callback<> done);
+  Task<> write_blocks(Location location, MutableByteView data, WriteMode mode = WriteMode::durable);
+  Task<> write_ranges(const TransferPlan& plan, MutableByteView data, WriteMode mode);
   Task<> sync();
   TimePoint get_last_write_time() const { return last_write_time_; }
 
@@ -94,11 +102,20 @@ class StoreFile {
  private:
   struct PendingRead;
 
+  bool has_zero_pattern(Location location) const {
+    return zero_pattern_ && location >= first_segment_location_;
+  }
+  // Returns whether it has changed `data`.
+  bool encode_blocks(Location location, MutableByteView data) const;
+  void decode_blocks(MutableByteView blocks, TransferResult& result) const;
   void exit_after_failure(std::string_view operation, const Error& error) const;
   void read_range(Location location, MutableByteView output, std::shared_ptr<PendingRead> read);
 
   NodeContext context_;
   std::unique_ptr<File> file_;
+  std::optional<ZeroPattern> zero_pattern_;
+  Location first_segment_location_ = 0;
+  bool writes_zeros_ = false;
   std::atomic<uint64_t> unreadable_block_count_ = 0;
   std::string last_read_error_;
   TimePoint last_write_time_;

@@ -88,6 +88,10 @@ uint32_t StoreLayout::get_compaction_margin() const {
   return std::max(2U, segment_count / 64);
 }
 
+uint32_t StoreLayout::get_prewritten_segment_count() const {
+  return 2 * (group_count + get_max_batch_segment_count());
+}
+
 uint64_t StoreLayout::get_capacity_block_count() const {
   const uint32_t open_segment_count = 2 * group_count;  // Of the log and of compaction.
   const uint32_t reserved_count = get_first_segment() + get_checkpoint_budget() +

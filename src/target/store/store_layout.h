@@ -12,6 +12,10 @@ namespace fencevol {
 using Location = uint32_t;  // The index of a 4 KiB block of the store.
 using SegmentIndex = uint32_t;
 
+// A random value that is chosen by each format and never leaves the store. It tells the store's own
+// structures from those of an earlier format, and from anything that a tenant writes as data.
+enum class StoreNonce : uint64_t {};
+
 // Block 0 holds the superblock, so no data has this location.
 inline constexpr Location no_location = 0;
 inline constexpr uint32_t superblock_copy_count = 2;
@@ -75,6 +79,8 @@ struct StoreLayout {
   uint32_t get_compaction_reserve() const;  // Free segments that the log cannot take.
   uint32_t get_max_batch_segment_count() const;
   uint32_t get_compaction_margin() const;  // How early compaction starts.
+  // The free segments that are kept ready for the log.
+  uint32_t get_prewritten_segment_count() const;
 
   // The live blocks that the store can hold while compaction still frees segments.
   uint64_t get_capacity_block_count() const;

@@ -6,9 +6,6 @@
 
 namespace fencevol {
 
-// A random value that is chosen by each format and never leaves the store. It tells the store's own
-// structures from those of an earlier format, and from anything that a tenant writes as data.
-enum class StoreNonce : uint64_t {};
 // The superblock has this nonce until the format is complete.
 inline constexpr StoreNonce incomplete_format_nonce{};
 

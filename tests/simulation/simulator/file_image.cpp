@@ -5,6 +5,13 @@
 
 namespace fencevol {
 
+bool is_zero_pattern_page(ByteView page) {
+  constexpr std::string_view magic = "FEVZEROS";
+  return std::ranges::equal(page.first(magic.size()), magic) &&
+         std::ranges::equal(page.first(page.size() - simulated_sector_size),
+                            page.subspan(simulated_sector_size));
+}
+
 void FileImage::read_bytes(uint64_t offset, MutableByteView buffer) const {
   while (!buffer.empty()) {
     const size_t page_offset = offset % file_alignment;

@@ -25,6 +25,9 @@ enum class PowerLossMode : uint8_t {
   tear_sectors,  // Each sector does.
 };
 
+// Whether `page` is how a store represents zeros, as in its unused space.
+bool is_zero_pattern_page(ByteView page);
+
 class FileImage {
  public:
   explicit FileImage(uint64_t size) : size_(size) {}

@@ -170,7 +170,8 @@ TEST_P(MetadataReplacement, ReadErrorsOfTheStagingFileLeaveACompleteCopy) {
   }
   cluster.start_target(1);
   cluster.run_for(2s);
-  if (file != nullptr) {
+  // The start removes the file if the store still has its old copy.
+  if (file != nullptr && disk.list_files() == paths) {
     file->write_pages(0, Bytes(block_size), WriteMode::durable);  // Zeros follow the read errors.
     cluster.run_for(2s);
     file->write_pages(0, page, WriteMode::durable);

@@ -25,7 +25,15 @@ class CompactorTest : public testing::Test {
     contents_.emplace_back(metadata_shard, context_->segments, [](const CheckpointOperation&) {});
     checkpoints_.emplace(*context_, contents_, [] { return WritePositions{}; });
     compactor_.emplace(*context_, contents_, *checkpoints_);
-    shared_.pool.finish_claims(std::vector<bool>(layout_.segment_count), [] {});
+    shared_.pool.finish_claims(
+        std::vector<bool>(layout_.segment_count, true), [] {}, [] {});
+    while (true) {
+      const auto raw_segments = shared_.pool.begin_prewrite(1, true);
+      if (raw_segments.empty()) {
+        break;
+      }
+      shared_.pool.finish_prewrite(raw_segments, SegmentUse::compaction);
+    }
     const std::vector<SegmentIndex> segments = allocate_free_segments(SegmentUse::log);
     victim_ = segments.at(0);
     destination_ = segments.at(1);

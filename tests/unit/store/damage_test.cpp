@@ -35,6 +35,7 @@ class DamageTest : public testing::TestWithParam<Damage>, public StoreHarness {
     }
     install_large_state(0);
     wait_for_commit_marks();
+    simulator.run_for(1s);
     ASSERT_TRUE(open());
     const uint64_t checkpoint_count = get_store().get_statistics().checkpoint_count;
     for (const uint32_t block_count : {1, 8, 1}) {

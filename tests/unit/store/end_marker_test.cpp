@@ -43,6 +43,32 @@ class EndMarkerTest : public testing::Test, public StoreHarness {
                            WriteMode::durable);
   }
 
+  // Leaves earlier bytes there, as a torn write does.
+  void tear_blocks(Location location, uint32_t block_count) {
+    get_file().write_pages(uint64_t{location} * block_size,
+                           Bytes(size_t{block_count} * block_size, 0x5a), WriteMode::durable);
+  }
+
+  void restore_blocks(const FileImage& old_image, Location location, uint32_t block_count) {
+    Bytes old_bytes(size_t{block_count} * block_size);
+    old_image.read_bytes(uint64_t{location} * block_size, old_bytes);
+    get_file().write_pages(uint64_t{location} * block_size, old_bytes, WriteMode::durable);
+  }
+
+  // A start during the fault must neither succeed nor cut the log.
+  void expect_wait_during_zeros(Location start, uint32_t block_count) {
+    kill_process();
+    Bytes intact(size_t{block_count} * block_size);
+    get_file().read_bytes(uint64_t{start} * block_size, intact);
+    erase_blocks(start, block_count);
+    const Status status = open();
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code, ErrorCode::stale);
+    kill_process();
+    get_file().write_pages(uint64_t{start} * block_size, intact, WriteMode::durable);
+    expect_whole_log();
+  }
+
   void expect_whole_log() {
     const Status status = open();
     ASSERT_TRUE(status) << status.error().message;
@@ -73,21 +99,10 @@ class EndMarkerTest : public testing::Test, public StoreHarness {
     simulator.run_for(100ms);
   }
 
-  // Zeros hide two further batches for one start, which must neither succeed nor cut the log.
   void expect_wait_for_erased_batches(uint32_t intact_block_count = 0) {
     const Location start = write_batch() + intact_block_count;
     write_batch();
-    kill_process();
-    const uint32_t block_count = layout_.count_remaining_blocks(start);
-    Bytes intact(size_t{block_count} * block_size);
-    get_file().read_bytes(uint64_t{start} * block_size, intact);
-    erase_blocks(start, block_count);
-    const Status status = open();
-    ASSERT_FALSE(status);
-    EXPECT_EQ(status.error().code, ErrorCode::stale);
-    kill_process();
-    get_file().write_pages(uint64_t{start} * block_size, intact, WriteMode::durable);
-    expect_whole_log();
+    expect_wait_during_zeros(start, layout_.count_remaining_blocks(start));
   }
 
   const StoreLayout layout_ = StoreLayout::make_for_size(store_size, 1);
@@ -126,7 +141,7 @@ TEST_F(EndMarkerTest, BadDataBlockAndEndMarkerOfTheLastBatchAreRestored) {
     SCOPED_TRACE(block_count);
     write_batch(block_count);
     kill_process();
-    erase_blocks(find_version_offset(last_version_) / block_size, 2);
+    tear_blocks(find_version_offset(last_version_) / block_size, 2);
     ASSERT_NO_FATAL_FAILURE(expect_whole_log());
   }
 }
@@ -172,19 +187,19 @@ TEST_F(EndMarkerTest, MisreadHeadersOfTheLastSegmentDoNotCutTheLog) {
   expect_whole_log();
 }
 
-TEST_F(EndMarkerTest, ErasedLastBatchIsReported) {
+TEST_F(EndMarkerTest, TornLastBatchIsReported) {
   write_batch();
   const Location header = write_batch();
   kill_process();
-  erase_blocks(header, layout_.count_remaining_blocks(header));
+  tear_blocks(header, layout_.count_remaining_blocks(header));
   expect_reported_loss();
 }
 
-TEST_F(EndMarkerTest, ErasedLastSegmentIsReported) {
+TEST_F(EndMarkerTest, TornLastSegmentIsReported) {
   write_batch(50);
   const Location header = write_batch(20);
   kill_process();
-  erase_blocks(header - 1, layout_.segment_block_count);
+  tear_blocks(header - 1, layout_.segment_block_count);
   expect_reported_loss();
 }
 
@@ -208,6 +223,25 @@ TEST_F(EndMarkerTest, ReadOfZerosDoesNotCutKnownRecords) {
     get_file().write_pages(uint64_t{location} * block_size, intact, WriteMode::durable);
     expect_whole_log();
   }
+}
+
+TEST_F(EndMarkerTest, ZerosFromAnyBlockOfABusyLogAreNotTakenForTorn) {
+  for (uint32_t intact_count = 0; intact_count < 10; ++intact_count) {
+    SCOPED_TRACE(intact_count);
+    write_batch(4);
+    const Location start = write_batch(4) + intact_count;
+    write_batch(4);
+    ASSERT_NO_FATAL_FAILURE(expect_wait_during_zeros(start, layout_.count_remaining_blocks(start)));
+  }
+}
+
+TEST_F(EndMarkerTest, ZerosInPlaceOfTheLastSegmentAreNotTakenForTorn) {
+  write_batch(50);
+  expect_wait_during_zeros(write_batch(20) - 1, layout_.segment_block_count);
+}
+
+TEST_F(EndMarkerTest, ZerosInTwoDataBlocksOfTheLastBatchAreNotTakenForTorn) {
+  expect_wait_during_zeros(write_batch(5) + 2, 2);
 }
 
 TEST_F(EndMarkerTest, ZerosAtTheCursorOfTheCheckpointAreNotTakenForTorn) {
@@ -256,7 +290,7 @@ TEST_F(EndMarkerTest, ZerosAcrossASegmentBoundaryDoNotHideALaterBatch) {
 TEST_F(EndMarkerTest, UnreadableBlockOfAnUnusedSegmentAfterATornBatchNeedsNoPeer) {
   const Location header = write_batch(4);
   kill_process();
-  erase_blocks(header + 2, 3 + max_end_marker_block_count);
+  tear_blocks(header + 2, 3 + max_end_marker_block_count);
   for (SegmentIndex distance = 3; distance < 8; ++distance) {
     const Location location = layout_.get_start(layout_.get_segment(header) + distance) + 20;
     get_file().make_unreadable(uint64_t{location} * block_size);
@@ -269,11 +303,10 @@ TEST_F(EndMarkerTest, BatchThatIsTornAfterItsHeaderNeedsNoPeer) {
     SCOPED_TRACE(int{value});
     write_batch();
     write_uniform_block(value);
+    const FileImage old_image = get_file();
     const Location data = write_batch() + 1;
     kill_process();
-    erase_blocks(data, 1 + max_end_marker_block_count);
-    get_file().write_pages(uint64_t{data} * block_size, Bytes(block_size, 0xff - value),
-                           WriteMode::durable);
+    restore_blocks(old_image, data, 1 + max_end_marker_block_count);
     ASSERT_NO_FATAL_FAILURE(expect_reported_loss());
   }
 }
@@ -283,11 +316,11 @@ TEST_F(EndMarkerTest, CommitMarksWithATornEndMarkerNeedNoPeer) {
   for (const uint8_t value : {0x00, 0x01, 0xff}) {
     SCOPED_TRACE(int{value});
     const Location header = write_batch() + 2;
-    const uint64_t parity_offset = uint64_t{header + 3} * block_size;
     write_uniform_block(value);
+    const FileImage old_image = get_file();
     write_commit_marks();
     kill_process();
-    get_file().write_pages(parity_offset, Bytes(block_size, 0xff - value), WriteMode::durable);
+    restore_blocks(old_image, header + 3, 1);
     ASSERT_NO_FATAL_FAILURE(expect_whole_log());
     EXPECT_EQ(get_shard(0).get_log_end(), LogEnd::torn);
   }
@@ -326,7 +359,7 @@ TEST_F(EndMarkerTest, UnreadableBlocksOutsideATornBatchNeedNoPeer) {
   const Location same_segment_block = write_batch(20) + 1;
   const Location header = write_batch(4);
   kill_process();
-  erase_blocks(header + 2, 3 + max_end_marker_block_count);
+  tear_blocks(header + 2, 3 + max_end_marker_block_count);
   for (const Location location : {earlier_segment_block, same_segment_block, header + 20}) {
     get_file().make_unreadable(uint64_t{location} * block_size);
   }
@@ -339,7 +372,7 @@ TEST_F(EndMarkerTest, HeaderOfATornDescriptionTellsWhichBlocksAreOutside) {
   const Location header = write_batch(4);
   kill_process();
   get_file().flip_bit(uint64_t{header} * block_size + batch_header_size, 0);
-  erase_blocks(header + 1, 4 + max_end_marker_block_count);
+  tear_blocks(header + 1, 4 + max_end_marker_block_count);
   get_file().make_unreadable(uint64_t{header + 5} * block_size);  // Of the end marker.
   EXPECT_FALSE(open());
   get_file().make_all_readable();
@@ -364,7 +397,7 @@ TEST_F(EndMarkerTest, StartCanBeInterruptedAfterATornFirstBatchOfASegment) {
   write_batch(50);
   const Location header = write_batch(20);
   kill_process();
-  erase_blocks(header - 1, layout_.segment_block_count);
+  tear_blocks(header - 1, layout_.segment_block_count);
   const DiskSnapshot torn_disk = get_disk().take_snapshot();
   uint64_t step_count = 0;
   begin_open();

@@ -34,6 +34,12 @@ class CompactionReadError : public testing::TestWithParam<uint64_t>, public Stor
     return true;
   }
 
+  void flip_bits(std::span<const uint64_t> block_offsets) {
+    for (const uint64_t offset : block_offsets) {
+      get_file().flip_bit(offset + 100, 0);
+    }
+  }
+
   void expect_contents() {
     ASSERT_TRUE(wait_until_durable(0));
     get_shard(0).commit(get_shard(0).get_durable_lsn());
@@ -90,25 +96,25 @@ TEST_P(CompactionReadError, BadSectorsStayInPlaceAndDoNotStopTheLog) {
 }
 
 TEST_P(CompactionReadError, MisreadBlockIsNotMovedWhileTheLogHasSpace) {
-  const uint64_t offset = find_copies(0).front();
+  const std::vector<uint64_t> offsets = find_copies(0);
   for (ExtentIndex extent = 0; extent * blocks_per_extent < block_count_; ++extent) {
     const BlockMask kept = extent == 0 ? BlockMask::make_single(0) : BlockMask{};
     commit_record(0, ZeroBlocks{{extent, ~kept}});
   }
   versions_ = {{0, versions_.at(0)}};
-  get_file().flip_bit(offset + 100, 0);
+  flip_bits(offsets);
   for (int round = 0; round < 20; ++round) {
     ASSERT_TRUE(overwrite_blocks(block_count_ / 8, 500));
     simulator.run_for(1s);
   }
   ASSERT_TRUE(reported_blocks_.contains(0));
-  get_file().flip_bit(offset + 100, 0);
+  flip_bits(offsets);
   expect_contents();
 }
 
 TEST_P(CompactionReadError, MisreadBlockIsNotMovedWhileOtherSegmentsHaveGarbage) {
-  const uint64_t offset = find_copies(0).front();
-  get_file().flip_bit(offset + 100, 0);
+  const std::vector<uint64_t> offsets = find_copies(0);
+  flip_bits(offsets);
   for (int round = 0; round < 20; ++round) {
     // Each burst of records outruns compaction.
     for (int burst = 0; burst < 10; ++burst) {
@@ -121,7 +127,7 @@ TEST_P(CompactionReadError, MisreadBlockIsNotMovedWhileOtherSegmentsHaveGarbage)
     simulator.run_for(200ms);
   }
   ASSERT_TRUE(reported_blocks_.contains(0));
-  get_file().flip_bit(offset + 100, 0);
+  flip_bits(offsets);
   expect_contents();
 }
 

@@ -121,7 +121,7 @@ uint64_t StoreHarness::find_version_offset(Version version) {
 }
 
 void StoreHarness::erase_data_parity(Version version) {
-  get_file().write_pages(find_version_offset(version) + 2 * block_size, Bytes(block_size),
+  get_file().write_pages(find_version_offset(version) + 2 * block_size, Bytes(block_size, 0x5a),
                          WriteMode::durable);
 }
 

@@ -45,7 +45,8 @@ class StoreHarness {
   FileImage& get_file();
   // Returns the first block of the file that holds `version`.
   uint64_t find_version_offset(Version version);
-  // Erases the data parity of the last batch, whose last data block holds `version`.
+  // Puts other bytes in place of the data parity of the last batch, whose last data block holds
+  // `version`.
   void erase_data_parity(Version version);
 
   // Appends a record in the shard's current epoch and returns its LSN.

@@ -155,16 +155,16 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
     log_info("the end of the log is torn or damaged; waiting for the monitors' view");
     co_await has_view_.wait();
   }
-  const bool may_use_peer =
+  const bool has_retried =
       first_failure_time_ && context_.loop.get_time() - *first_failure_time_ >= min_retry_time;
-  if (may_use_peer) {
+  if (has_retried) {
     co_await confirm_serving_peers();
   }
   const ViewPointer view = view_;
   const TargetId self = member_.get_target_id();
   KnownPositions known{.positions = DurablePositions(get_shard_count()),
                        .is_view_unconfirmed = member_.is_view_unconfirmed(),
-                       .has_retried = may_use_peer};
+                       .has_retried = has_retried};
   for (uint32_t index = 0; index < std::min(get_shard_count(), view->shards.size()); ++index) {
     const ShardId shard{index};
     const ShardEntry& entry = view->get_shard(shard);
@@ -172,7 +172,7 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
     const auto marked = marker ? marker->read_position() : std::nullopt;
     const bool is_sole_copy =
         entry.in_sync == std::vector{self} && entry.unconfirmed_exclusions.empty();
-    const bool is_covered = !entry.is_replica(self) || (may_use_peer && is_served_by_peer(shard));
+    const bool is_covered = !entry.is_replica(self) || (has_retried && is_served_by_peer(shard));
     if (!is_covered) {
       known.positions[index] =
           std::max(marked ? marked->position : LogPosition{},
@@ -181,11 +181,6 @@ Task<KnownPositions> StoreOpener::find_durable_positions() {
     if (is_covered || is_sole_copy ||
         (marked && marked->generation == view->get_target(self).generation)) {
       known.exact_shards.insert(shard);
-    }
-    if (may_use_peer && !is_covered) {
-      if (const std::optional<LogPosition> position = co_await query_peer_position(shard)) {
-        known.peer_positions[shard] = *position;
-      }
     }
   }
   co_return known;
@@ -215,26 +210,6 @@ bool StoreOpener::is_served_by_peer(ShardId shard) const {
   return std::ranges::any_of(absent_replicas_, [&](const auto& replica) {
     return replica->get_shard() == shard && replica->is_replaceable();
   });
-}
-
-// After a power cut, an in-sync peer has no proof either, and waits for this target.
-Task<std::optional<LogPosition>> StoreOpener::query_peer_position(ShardId shard) {
-  const ViewPointer view = view_;
-  const ShardEntry& entry = view->get_shard(shard);
-  const Sender sender{member_.get_target_id(), member_.get_incarnation(), *view};
-  for (const TargetId peer : entry.in_sync) {
-    if (peer == sender.target) {
-      continue;
-    }
-    const Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
-        context_.loop, get_peer_endpoint(*view, shard, peer),
-        PeerProbe{.sender = sender, .is_position_query = true}, probe_timeout);
-    if (status && status->position.lsn != 0 &&
-        (status->disk == DiskState::unproven || status->disk == DiskState::proven)) {
-      co_return status->position;
-    }
-  }
-  co_return std::nullopt;
 }
 
 // A missing file is a lost store only in an empty data directory.

@@ -40,8 +40,6 @@ class StoreOpener {
   Task<> confirm_serving_peers();
   // Whether another target serves `shard` without this one.
   bool is_served_by_peer(ShardId shard) const;
-  // Returns where the log of an in-sync peer ends, unless its disk is blank or known to be stale.
-  Task<std::optional<LogPosition>> query_peer_position(ShardId shard);
   Task<OpenResult> replace_store(Error cause);
   Status check_may_create_file() const;
   void report_failure(const Error& cause);

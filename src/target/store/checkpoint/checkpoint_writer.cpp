@@ -96,6 +96,14 @@ void CheckpointWriter::request_checkpoint() {
   }
 }
 
+Task<> CheckpointWriter::write_checkpoint() {
+  const uint64_t old_generation = context_.started_generation;
+  request_checkpoint();
+  while (context_.durable_generation <= old_generation) {
+    co_await is_finished_.wait();
+  }
+}
+
 Task<> CheckpointWriter::rewrite_stream() {
   constexpr Duration poll_interval = 2ms;
   for (const StreamPosition old_end = sealed_end_; durable_begin_ < old_end;) {

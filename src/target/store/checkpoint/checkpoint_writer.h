@@ -29,6 +29,8 @@ class CheckpointWriter {
   void on_log_growth(uint32_t block_count);
   // Starts a checkpoint from the event loop, after the one in progress.
   void request_checkpoint();
+  // Returns once a checkpoint that began after the call is durable.
+  Task<> write_checkpoint();
   // Completes once a restart needs no page, root or batch header that was written before the call.
   Task<> rewrite_stream();
   void on_pool_change() { has_work_.notify_all(); }

@@ -124,6 +124,10 @@ Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
   const TimePoint start_time = context_.loop.get_time();
   TransferResult result = co_await await_callback<TransferResult>(
       [&](auto done) { context_.file->read(plan, std::move(read_buffer_), std::move(done)); });
+  for (size_t index = 0; index < buffer_indexes.size(); ++index) {
+    context_.resolve_zero_sectors(result, buffer_indexes[index],
+                                  blocks[indexes[index]].reference.stored.checksum);
+  }
   read_buffer_ = std::move(result.buffer);
   co_await pacer_.pause_after_io(start_time);
 

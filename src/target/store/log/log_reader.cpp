@@ -10,9 +10,6 @@ namespace {
 
 // The blocks of a segment in which a batch that starts it has its two headers.
 constexpr uint32_t header_copy_count = 2;
-constexpr size_t min_sector_size = 512;
-// Unused segments are allocated in ascending order, so a used one precedes most of them.
-constexpr size_t max_searched_segment_count = 8;
 
 struct StoredBatch {
   BatchHeader header;
@@ -83,25 +80,6 @@ bool is_complete(const ShardContents& shard, const KnownPositions& known) {
   return known.exact_shards.contains(shard.get_shard()) && has_known_records(shard, known);
 }
 
-// Whether the peer has every record that is known to have been durable or committed here.
-bool is_peer_up_to_date(const ShardContents& shard, const KnownPositions& known) {
-  const auto peer = known.peer_positions.find(shard.get_shard());
-  return peer != known.peer_positions.end() &&
-         peer->second.get_record_position() >=
-             std::max(shard.get_committed_state().position.get_record_position(),
-                      get_durable_position(known.positions, shard.get_shard()));
-}
-
-bool is_peer_ahead(const ShardContents& shard, const KnownPositions& known) {
-  const auto peer = known.peer_positions.find(shard.get_shard());
-  return peer != known.peer_positions.end() &&
-         peer->second.get_record_position() > get_last_position(shard);
-}
-
-bool are_all_zero(ByteView bytes) {
-  return std::ranges::all_of(bytes, std::logical_not<>());
-}
-
 class LogReader {
  public:
   LogReader(GroupContext& context, GroupContents& contents, LogSegments log_segments,
@@ -113,16 +91,12 @@ class LogReader {
         options_(std::move(options)) {}
 
   Task<Result<uint64_t>> replay(LogCursor cursor) {
-    // A checkpoint names a cursor only after its end marker is durable.
-    if (co_await has_zeros_at(cursor)) {
-      erased_sequences_.insert(cursor.sequence);
-    }
+    are_zeros_unreadable_ = cursor.is_marked();
     std::optional<StoredBatch> batch = co_await read_batch(cursor);
     std::optional<LogCursor> torn_batch_end;
     while (batch) {
       const LogCursor next_cursor = batch->placement.get_next_cursor(layout_, batch->header);
       std::optional<StoredBatch> next_batch = co_await read_batch(next_cursor);
-      co_await record_erased_ends(*batch, next_batch);
       // Damaged data of a complete batch is found, block by block, when it is read.
       if (!next_batch && !co_await has_batch_from(next_cursor)) {
         const Result<bool> is_intact = co_await rewrite_intact_data(*batch, next_cursor);
@@ -157,205 +131,87 @@ class LogReader {
     }
     if (!status) {
       co_await mark_incomplete_shards(LogEnd::salvaged);
-    } else if (needs_peer_tail_ || co_await may_lack_batch(cursor)) {
+    } else if (co_await may_lack_batch(cursor)) {
       co_await mark_incomplete_shards(LogEnd::torn);
     }
     co_return cursor.sequence;
   }
 
  private:
-  Task<bool> has_zeros_at(LogCursor cursor) {
-    if (!cursor.is_marked() || cursor.location == no_location) {
-      co_return false;
-    }
-    const ByteView block = co_await read_to_segment_end(cursor.location);
-    co_return are_all_zero(block.first(batch_header_size)) &&
-        !unreadable_locations_.contains(cursor.location);
+  tl::unexpected<Error> make_damage_error(LogCursor cursor, ErrorCode code,
+                                          std::string_view reason) const {
+    return has_read_error_ ? context_.file->make_read_error()
+                           : make_error(code, "batch {} of the log of group {} is damaged, but {}",
+                                        cursor.sequence, context_.group, reason);
   }
 
-  // A torn write leaves the old or the new bytes in each sector. Records the ends of the log after
-  // `batch` whose zeros are neither.
-  Task<> record_erased_ends(const StoredBatch& batch, const std::optional<StoredBatch>& next) {
-    const LogCursor cursor = batch.placement.get_next_cursor(layout_, batch.header);
-    if (!next) {
-      if (co_await has_zeros_at(cursor)) {
-        const KnownPositions known = co_await query_positions();
-        if (is_last_batch_known_durable(batch.metadata.entries, known.positions)) {
-          erased_sequences_.insert(cursor.sequence);
-        }
-      }
-      co_return;
+  // I17: only the last batch can be torn, and the one at `cursor` is not the last.
+  Task<Status> describe_corrupt_batch(LogCursor cursor) {
+    increment_counter<"store.corrupt_log">();
+    // Segment headers that stay damaged are no read error, so the store can be replaced.
+    const Status& read_status = log_segments_.read_status;
+    if (!read_status && (read_status.error().code != ErrorCode::stale ||
+                         !(co_await query_positions()).has_retried)) {
+      co_return read_status;
     }
-    // A batch without an end marker has no parity behind it, so the old bytes are unknown.
-    if (!cursor.is_marked() || next->placement.start != cursor.location || !next->previous_parity) {
-      co_return;
+    std::string reason = "a later batch exists";
+    for (const Location start : get_possible_starts(cursor)) {
+      reason += ", " + describe_read(co_await read_to_segment_end(start));
     }
-    const LogCursor end = next->placement.get_next_cursor(layout_, next->header);
-    if (co_await has_zeros_at(end)) {
-      const Bytes old_block =
-          co_await compute_replaced_block(batch, *next, next->header.get_block_count());
-      if (!are_all_zero(ByteView(old_block).first(batch_header_size))) {
-        erased_sequences_.insert(end.sequence);
-      }
-    }
-    if (co_await is_first_data_block_erased(batch, *next)) {
-      erased_sequences_.insert(cursor.sequence);
-    }
+    co_return make_damage_error(cursor, ErrorCode::corruption, reason);
   }
 
-  Task<bool> is_first_data_block_erased(const StoredBatch& previous, const StoredBatch& batch) {
-    const auto entry = std::ranges::find_if(
-        batch.metadata.entries, [](const LogEntry& other) { return !other.checksums.empty(); });
-    if (entry == batch.metadata.entries.end()) {
-      co_return false;
+  // Fails if blocks that no torn write leaves can hide a complete batch at `cursor`.
+  Task<Status> check_no_batch_is_hidden(LogCursor cursor, std::optional<LogCursor> batch_end) {
+    const bool is_started = co_await has_batch_from(cursor);
+    const size_t damaged_count = co_await count_damaged_blocks(cursor);
+    // Of the header and the end marker of a complete batch, one bad block hides at most one. But a
+    // marker can name a segment, and zeros make the headers there look like unused space.
+    const bool may_hide_batch = is_started || !cursor.is_marked() || damaged_count > 1 ||
+                                zero_locations_.contains(cursor.location);
+    if (!batch_end) {
+      batch_end = co_await find_batch_end(cursor);
     }
-    const uint32_t index = batch.header.get_metadata_block_count();
-    const Location location = batch.placement.get_location(layout_, index);
-    const ByteView block = (co_await read_to_segment_end(location)).first(block_size);
-    if (!are_all_zero(block) || unreadable_locations_.contains(location) ||
-        context_.checksums.is_intact(block, entry->checksums.front())) {
-      co_return false;
+    const bool has_unreadable_start = std::ranges::any_of(
+        get_possible_starts(cursor),
+        [this](Location start) { return unreadable_locations_.contains(start); });
+    if (may_hide_batch && (has_unreadable_start || co_await has_damaged_header(cursor) ||
+                           (is_started && has_unreadable_end(cursor, batch_end)))) {
+      co_return make_damage_error(cursor, ErrorCode::stale,
+                                  zero_locations_.empty()
+                                      ? "may have been acknowledged"
+                                      : "may have been acknowledged: the log has sectors of zeros");
     }
-    const Bytes old_block = co_await compute_replaced_block(previous, batch, index);
-    for (size_t offset = 0; offset < block_size; offset += min_sector_size) {
-      if (are_all_zero(ByteView(old_block).subspan(offset, min_sector_size))) {
-        co_return false;  // The new data may be zero in all other sectors.
-      }
-    }
-    co_return true;
-  }
-
-  // Returns the parity that the write of `previous` left at block `index` > 0 of `batch`, which
-  // starts at its end marker. Returns zeros for a block beyond that write.
-  Task<Bytes> compute_replaced_block(const StoredBatch& previous, const StoredBatch& batch,
-                                     size_t index) {
-    const Bytes parity = encode(*batch.previous_parity);
-    const size_t marker_block_count = count_blocks_for_bytes(batch_header_size + parity.size());
-    if (index < marker_block_count) {
-      Bytes block(block_size);
-      const ByteView rest = ByteView(parity).subspan(index * block_size - batch_header_size);
-      copy_bytes(rest.first(std::min(rest.size(), block.size())), block.data());
-      co_return block;
-    }
-    if (index > marker_block_count || !previous.header.has_data_parity()) {
-      co_return Bytes(block_size);
-    }
-    const Bytes blocks = co_await read_batch_prefix(
-        previous.placement, size_t{previous.header.get_block_count()} * block_size);
-    co_return compute_data_parity(
-        ByteView(blocks).last(size_t{previous.header.data_block_count} * block_size));
-  }
-
-  // Whether the log continues in another segment, although zeros hide both the end marker at `end`,
-  // which would name that segment, and the segment's headers.
-  Task<bool> has_batch_beyond_zeros(LogCursor end) {
-    if (!co_await has_zeros_at(end)) {
-      co_return false;
-    }
-    const std::set<Location> unreadable_locations = unreadable_locations_;
-    size_t searched_count = 0;
-    for (const SegmentIndex segment : log_segments_.zero_header_segments) {
-      if (context_.segments.get_state(segment) != SegmentState::unowned) {
-        continue;
-      }
-      if (co_await has_batch_from({end.sequence, layout_.get_start(segment)})) {
-        co_return true;
-      }
-      if (++searched_count == max_searched_segment_count) {
-        break;
-      }
-    }
-    unreadable_locations_ = unreadable_locations;  // Errors in unused space are ignored.
-    co_return false;
+    co_return has_unreadable_segment() ? log_segments_.read_status : Status();
   }
 
   // The start checkpoint makes this end permanent, so no acknowledged record may follow it.
   Task<Status> check_log_end(LogCursor cursor, std::optional<LogCursor> torn_batch_end) {
-    const auto make_damage_error = [&](ErrorCode code, std::string_view reason) {
-      return unreadable_locations_.empty()
-                 ? make_error(code, "batch {} of the log of group {} is damaged, but {}",
-                              cursor.sequence, context_.group, reason)
-                 : context_.file->make_read_error();
-    };
     if (co_await has_batch_after(cursor)) {
-      // A torn last batch can lack the parity that would restore the one before it.
-      if (!co_await has_batch(cursor, cursor.sequence + 2) && co_await is_damage_confined(cursor)) {
-        const KnownPositions known = co_await query_positions();
-        if (std::ranges::all_of(contents_, [&](const ShardContents& shard) {
-              return is_peer_up_to_date(shard, known);
-            })) {
-          increment_counter<"store.log_end_left_to_peer">();
-          needs_peer_tail_ = true;
-          co_return {};
-        }
-      }
-      // I17: only the last batch can be torn.
-      increment_counter<"store.corrupt_log">();
-      // Segment headers that stay damaged are no read error, so the store can be replaced.
-      const Status& read_status = log_segments_.read_status;
-      if (!read_status && (read_status.error().code != ErrorCode::stale ||
-                           !(co_await query_positions()).has_retried)) {
-        co_return read_status;
-      }
-      std::string reason = "a later batch exists";
-      for (const Location start : get_possible_starts(cursor)) {
-        reason += ", " + describe_read(co_await read_to_segment_end(start));
-      }
-      co_return make_damage_error(ErrorCode::corruption, reason);
+      co_return co_await describe_corrupt_batch(cursor);
     }
     if (co_await is_end_proven(cursor)) {
       co_return {};
     }
-    const bool is_started = co_await has_batch_from(cursor);
-    const size_t damaged_count = co_await count_damaged_blocks(cursor);
-    // Of the header and the end marker of a complete batch, one bad block hides at most one.
-    const bool may_hide_batch = is_started || !cursor.is_marked() || damaged_count > 1;
-    std::optional<LogCursor> batch_end = torn_batch_end;
-    if (!batch_end) {
-      batch_end = co_await find_batch_end(cursor);
-    }
-    const bool is_end_erased = erased_sequences_.contains(cursor.sequence) ||
-                               co_await has_batch_beyond_zeros(batch_end.value_or(cursor));
-    Status tail_status;
-    if (may_hide_batch && (co_await has_damaged_header(cursor) ||
-                           (is_started && has_unreadable_end(cursor, batch_end)) ||
-                           unreadable_locations_.contains(cursor.location))) {
-      tail_status = make_damage_error(ErrorCode::stale, "may have been acknowledged");
-    } else if (has_unreadable_segment()) {
-      tail_status = log_segments_.read_status;
-    } else if (is_end_erased) {
-      tail_status = make_damage_error(
-          ErrorCode::stale, "may have been acknowledged: no torn write explains its zeros");
-    }
-    // An old copy that was made during a write can end so, but so can a read that returns zeros.
+    const Status tail_status = co_await check_no_batch_is_hidden(cursor, torn_batch_end);
+    // An old copy that was made during a write can end so.
     const bool may_be_old_copy =
         tail_status &&
         (torn_batch_end ||
          !(cursor.is_marked() ? (co_await find_header_block(cursor, cursor.sequence)).has_value()
-                              : is_started));
+                              : co_await has_batch_from(cursor)));
     if (may_be_old_copy &&
         (!cursor.is_marked() || (torn_batch_end && co_await is_end_proven(*torn_batch_end)))) {
       co_return {};
     }
     const KnownPositions known = co_await query_positions();
-    // A peer that has no further record of the group may be an old copy that lacks the erased ones.
-    const bool may_use_peer =
-        co_await is_damage_confined(cursor) &&
-        (!is_end_erased || std::ranges::any_of(contents_, [&](const ShardContents& shard) {
-          return is_peer_ahead(shard, known);
-        }));
     for (const ShardContents& shard : contents_) {
-      if (may_use_peer && is_peer_up_to_date(shard, known)) {
-        increment_counter<"store.log_end_left_to_peer">();
-        needs_peer_tail_ = true;
-        continue;
-      }
       if (!tail_status && (known.is_view_unconfirmed || !is_complete(shard, known))) {
         increment_counter<"store.log_end_unknown">();
         co_return tail_status;
       }
       if (!has_known_records(shard, known)) {
-        co_return make_damage_error(ErrorCode::stale,
+        co_return make_damage_error(cursor, ErrorCode::stale,
                                     may_be_old_copy
                                         ? "has been durable, so its disk is stale or misreads it"
                                         : "has been durable");
@@ -393,12 +249,6 @@ class LogReader {
       return is_in_segment(cursor) ? location >= cursor.location
                                    : !replayed_segments_.contains(segment);
     });
-  }
-
-  // A torn write can leave one bad block, so such an end is dropped like a torn batch. Wider
-  // damage can hide the commit marks that would show that the peer's disk is an old copy.
-  Task<bool> is_damage_confined(LogCursor cursor) {
-    co_return !has_unreadable_segment() && co_await count_damaged_blocks(cursor) <= 1;
   }
 
   // Returns the end marker that the batch at `cursor` replaces.
@@ -476,15 +326,20 @@ class LogReader {
   Task<ByteView> read_to_segment_end(Location location) {
     const SegmentIndex segment = layout_.get_segment(location);
     if (segment != buffered_segment_) {
-      TransferResult result = co_await context_.file->try_read_blocks(layout_.get_start(segment),
-                                                                      layout_.segment_block_count);
-      buffer_ = std::move(result.buffer);
+      const Location start = layout_.get_start(segment);
+      segment_read_ = co_await context_.file->try_read_blocks(start, layout_.segment_block_count);
       buffered_segment_ = segment;
-      for (const size_t index : result.unreadable_indexes) {
-        unreadable_locations_.insert(layout_.get_start(segment) + index);
+      has_read_error_ |= !segment_read_.unreadable_indexes.empty();
+      for (uint32_t index = 0; index < layout_.segment_block_count; ++index) {
+        if (segment_read_.is_unreadable(index)) {
+          unreadable_locations_.insert(start + index);
+        } else if (are_zeros_unreadable_ && segment_read_.zero_sectors.contains(index)) {
+          unreadable_locations_.insert(start + index);
+          zero_locations_.insert(start + index);
+        }
       }
     }
-    co_return get_blocks(buffer_, location - layout_.get_start(segment),
+    co_return get_blocks(segment_read_.buffer, location - layout_.get_start(segment),
                          layout_.count_remaining_blocks(location));
   }
 
@@ -583,6 +438,7 @@ class LogReader {
       const TransferResult result = co_await context_.file->try_read_blocks(location, 1);
       if (result.is_unreadable(0)) {
         unreadable_locations_.insert(location);
+        has_read_error_ = true;
       }
       const std::optional<EndMarker> marker = decode_own_marker(result.buffer.get_bytes());
       if (marker && marker->sequence == cursor.sequence + 1) {
@@ -680,6 +536,8 @@ class LogReader {
          batch.placement.locate_blocks(layout_, batch.header, batch.metadata)) {
       for (const StoredBlock& block : blocks) {
         const ByteView bytes = (co_await read_to_segment_end(block.location)).first(block_size);
+        context_.resolve_zero_sectors(segment_read_, block.location % layout_.segment_block_count,
+                                      block.checksum);
         if (context_.checksums.is_intact(bytes, block.checksum)) {
           copy_bytes(bytes, get_blocks(data, plan.add_block(block.location), 1).data());
         } else {
@@ -802,12 +660,15 @@ class LogReader {
   GroupContents& contents_;
   LogSegments log_segments_;
   std::set<Location> unreadable_locations_;  // In any read of the replay.
+  std::set<Location> zero_locations_;        // The subset that has a sector of zeros.
+  bool has_read_error_ = false;
+  // Format version 3 stores zeros, so its log has a doubtful end unless a marker proves it. Earlier
+  // versions have no markers.
+  bool are_zeros_unreadable_ = false;
   std::set<SegmentIndex> replayed_segments_;
-  std::set<uint64_t> erased_sequences_;  // Of the batches with zeros that no torn write leaves.
   std::optional<KnownPositions> known_positions_;
-  bool needs_peer_tail_ = false;
   const StoreRecoveryOptions options_;
-  AlignedBuffer buffer_;
+  TransferResult segment_read_;
   std::optional<SegmentIndex> buffered_segment_;
 };
 
@@ -835,14 +696,6 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
         return result.is_unreadable(copy) ||
                has_damaged_batch_header(get_blocks(buffer, copy, 1), superblock.nonce);
       };
-      const auto is_zero = [&](uint32_t copy) {
-        return are_all_zero(get_blocks(buffer, copy, 1).first(batch_header_size));
-      };
-      if (is_zero(index) && is_zero(index + 1)) {
-        for (LogSegments& group : groups) {
-          group.zero_header_segments.push_back(first + index / header_copy_count);
-        }
-      }
       if (is_bad(index) && is_bad(index + 1)) {
         const SegmentIndex segment = first + index / header_copy_count;
         for (LogSegments& group : groups) {

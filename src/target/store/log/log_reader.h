@@ -15,8 +15,6 @@ struct LogSegments {
   // The segments whose two headers are both unreadable or damaged, so they may be missing above.
   std::vector<SegmentIndex> unreadable_segments;
   Status read_status;  // An error if there is such a segment.
-  // The segments with zeros instead of both headers, in ascending order. Most were never used.
-  std::vector<SegmentIndex> zero_header_segments;
 };
 
 // Reads the start of every segment, and returns the log segments of each group.

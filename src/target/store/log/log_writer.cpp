@@ -39,16 +39,35 @@ LogWriter::LogWriter(GroupContext& context, LogWriterHandler& handler)
 
 Task<> LogWriter::start(uint64_t sequence) {
   cursor_ = {sequence | marked_sequence_bit | full_parity_sequence_bit, no_location};
-  const std::vector<SegmentIndex> segments = context_.pool.allocate_segments(SegmentUse::log, 1);
-  if (segments.empty()) {
-    co_return;  // Until a later checkpoint, a start cannot prove the end of an empty log.
+  while (context_.pool.can_allocate_segment(SegmentUse::log) && !co_await try_mark_end()) {
+    co_await pool_changed_.wait();
   }
-  context_.segments.open_segment(segments.front(), SegmentGeneration::young);
-  cursor_.location = context_.layout.get_start(segments.front()) + 1;
-  co_await context_.file->write_blocks(cursor_.location, encode_cursor_marker(0));
 }
 
-ByteView LogWriter::encode_cursor_marker(SegmentIndex next_segment) {
+Task<> LogWriter::mark_end() {
+  while (!co_await try_mark_end()) {
+    co_await pool_changed_.wait();
+  }
+}
+
+void LogWriter::enable_writes() {
+  are_writes_enabled_ = true;
+  on_pool_change();
+}
+
+Task<bool> LogWriter::try_mark_end() {
+  const std::vector<SegmentIndex> segments = context_.pool.allocate_segments(SegmentUse::log, 1);
+  if (segments.empty()) {
+    co_return false;
+  }
+  context_.segments.open_segment(segments.front(), SegmentGeneration::young);
+  const Location location = context_.layout.get_start(segments.front()) + 1;
+  co_await context_.file->write_blocks(location, encode_cursor_marker(0));
+  cursor_.location = location;
+  co_return true;
+}
+
+MutableByteView LogWriter::encode_cursor_marker(SegmentIndex next_segment) {
   encode_end_marker({context_.nonce, context_.group, cursor_.sequence, next_segment}, {},
                     marker_buffer_.get_bytes());
   return marker_buffer_.get_bytes();
@@ -102,6 +121,11 @@ void LogWriter::on_mark_timeout() {
 }
 
 void LogWriter::on_pool_change() {
+  pool_changed_.notify_all();
+  if (const uint64_t count = context_.pool.get_prewrite_count();
+      count != std::exchange(prewrite_count_, count) && active_write_count_ == 0) {
+    progress_time_ = context_.loop.get_time();
+  }
   if (!batches_.empty()) {
     write_timer_->start_unless_pending(0ns);
   }
@@ -141,7 +165,7 @@ void LogWriter::write_next_batch() {
     batch.previous_parity = std::exchange(last_parity_, {});
     batch.header.metadata_size += batch.previous_parity.size();
   }
-  if (!assign_batch_position(batch)) {
+  if (!are_writes_enabled_ || !assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
     context_.reduce_reserve_if_overcommitted();
     return;
@@ -153,7 +177,7 @@ void LogWriter::write_next_batch() {
   const StoreLayout& layout = context_.layout;
   const uint32_t header_index = encode_batch(batch);
   const uint32_t copy_count = is_segment_start(layout, batch.placement.start) ? 1 : 0;
-  ByteView bytes =
+  MutableByteView bytes =
       get_blocks(batch.buffer.memory, header_index - copy_count,
                  copy_count + batch.header.get_block_count() + batch.marker_block_count);
   context_.statistics.log_bytes += bytes.size();
@@ -289,7 +313,7 @@ void LogWriter::advance_cursor(const Batch& batch) {
   }
 }
 
-void LogWriter::write_range(Location location, ByteView data) {
+void LogWriter::write_range(Location location, MutableByteView data) {
   ++active_write_count_;
   context_.file->write(location, data, WriteMode::durable, [this] {
     if (--active_write_count_ == 0) {

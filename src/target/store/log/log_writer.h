@@ -26,9 +26,12 @@ class LogWriter {
  public:
   LogWriter(GroupContext& context, LogWriterHandler& handler);
 
-  // Sets the sequence number of the first batch, and marks the end of the log in a new segment. A
-  // checkpoint of the cursor must precede that batch.
+  // Sets the sequence number of the first batch. Marks the end of the log unless the store is full.
   Task<> start(uint64_t sequence);
+  // Waits for a new segment, and marks the end of the log there.
+  Task<> mark_end();
+  // Called once a checkpoint names that marker. No batch is written before.
+  void enable_writes();
   // The position after the last durable batch.
   LogCursor get_cursor() const { return cursor_; }
   Duration get_write_stall() const;
@@ -61,10 +64,11 @@ class LogWriter {
   };
 
   Batch& get_open_batch(size_t entry_size, uint32_t data_block_count);
+  Task<bool> try_mark_end();
   void write_next_batch();
   bool assign_batch_position(Batch& batch);
   // Returns an end marker for the cursor, without a parity. Valid until the next call.
-  ByteView encode_cursor_marker(SegmentIndex next_segment);
+  MutableByteView encode_cursor_marker(SegmentIndex next_segment);
   void close_segment(SegmentIndex segment, bool has_room_for_summary);
   // Returns the index in the batch's buffer of the header block.
   uint32_t encode_batch(Batch& batch);
@@ -72,7 +76,7 @@ class LogWriter {
   void encode_batch_end(Batch& batch) const;
   // Closes the segments that the durable `batch` has left or filled.
   void advance_cursor(const Batch& batch);
-  void write_range(Location location, ByteView data);
+  void write_range(Location location, MutableByteView data);
   void finish_batch();
   void on_mark_timeout();
 
@@ -89,6 +93,9 @@ class LogWriter {
   uint32_t active_write_count_ = 0;  // For the first batch.
   TimePoint write_start_time_;
   TimePoint progress_time_;
+  bool are_writes_enabled_ = false;
+  Condition pool_changed_;
+  uint64_t prewrite_count_ = 0;  // At the last change of the pool.
   bool has_unwritten_marks_ = false;
   uint64_t mark_timer_sequence_ = 0;
   std::unique_ptr<Timer> write_timer_;
