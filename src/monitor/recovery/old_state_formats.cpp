@@ -221,6 +221,15 @@ std::optional<StoredState> decode_padded_state(ByteView payload, size_t missing_
                      .view = convert_view(old->view)};
 }
 
+void add_format_4_fields(View& view) {
+  view.settings_revision = view.logged_settings_revision = view.operator_revision;
+  for (uint32_t index = 0; index < view.hosts.size(); ++index) {
+    if (view.hosts[index].state == HostState::stopped && !view.hosts[index].is_removed) {
+      view.hosts_stopped_at_upgrade.push_back(HostId{index});
+    }
+  }
+}
+
 std::optional<StoredState> decode_format_2(ByteView payload) {
   using StoredView = format_2::View<format_2::HostEntry, format_2::TargetEntry>;
   auto state = decode_padded_state<std::vector<Generation>, StoredView>(payload, 0);
@@ -233,6 +242,7 @@ std::optional<StoredState> decode_format_2(ByteView payload) {
     }
     // The generations show the overrides of that version, which must not be misidentified as new.
     view.epoch_floor = state->generations.get_epoch_floor();
+    add_format_4_fields(view);
   }
   return state;
 }
@@ -243,13 +253,7 @@ std::optional<StoredState> decode_format_3(ByteView payload) {
   auto state = decode_padded_state<Generations, format_4::View>(
       payload, 2 * sizeof(uint64_t) + 2 * empty_vector_size);
   if (state) {
-    View& view = state->view;
-    view.settings_revision = view.logged_settings_revision = view.operator_revision;
-    for (uint32_t index = 0; index < view.hosts.size(); ++index) {
-      if (view.hosts[index].state == HostState::stopped && !view.hosts[index].is_removed) {
-        view.hosts_stopped_at_upgrade.push_back(HostId{index});
-      }
-    }
+    add_format_4_fields(state->view);
   }
   return state;
 }
