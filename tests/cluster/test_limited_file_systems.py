@@ -35,3 +35,9 @@ def test_format_names_an_unsupported_sector_size(cluster):
         get_store_path(target).symlink_to(device)
         error = run_failing_command(FENCEVOL, "--config", cluster.config_path, "format", "target-1")
     assert "sectors of 16384 bytes" in error
+
+
+def test_format_refuses_a_store_without_data_capacity(unstarted_cluster):
+    command = [FENCEVOL, "cluster", "up", "--dir", unstarted_cluster.directory]
+    command += ["--store-size=4M", "--set", "data_shard_count=32", "--set", "shard_group_count=8"]
+    assert "no space for data" in run_failing_command(*command)

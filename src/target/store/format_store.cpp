@@ -1,4 +1,5 @@
 #include "base/counters.h"
+#include "protocol/stamp_table.h"
 #include "target/store/checkpoint/checkpoint_format.h"
 #include "target/store/checksummed_value.h"
 #include "target/store/store_ownership.h"
@@ -23,6 +24,12 @@ Result<StoreLayout> make_layout(const std::string& path, uint64_t size,
     return make_error(ErrorCode::invalid_argument,
                       "store {} has {} bytes, which is too few for {} groups; the minimum is {}",
                       path, size, layout.group_count, min_store_size);
+  }
+  if (subtract_stamp_blocks(layout.get_data_capacity(), parameters.shard_groups.size()) == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "store {} has {} bytes, which leave no space for data beside {} shards; "
+                      "raise store_size or lower data_shard_count",
+                      path, size, parameters.shard_groups.size());
   }
   return layout;
 }
