@@ -21,7 +21,8 @@ endfunction()
 # Selects a precompiled header for each target under `directory` that links a module.
 function(use_precompiled_headers directory)
   get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
-  list(REMOVE_ITEM targets test_headers)
+  # The fuzzers have other sanitizers than the precompiled headers, which clang rejects.
+  list(FILTER targets EXCLUDE REGEX "_(fuzzer|headers)$")
   foreach(target ${targets})
     get_target_property(libraries ${target} LINK_LIBRARIES)
     if(libraries MATCHES "GTest::")
