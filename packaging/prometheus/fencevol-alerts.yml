@@ -5,8 +5,8 @@ groups:
     rules:
       - alert: FencevolNoQuorum
         expr: >
-          max by (cluster_id) (fencevol_monitor_leader) == 0
-          or avg by (cluster_id) (fencevol_cluster_monitor_voting) <= 0.5
+          max by (cluster_id, pair) (fencevol_monitor_leader) == 0
+          or avg by (cluster_id, pair) (fencevol_cluster_monitor_voting) <= 0.5
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -21,10 +21,10 @@ groups:
 
       - alert: FencevolShardUnavailable
         expr: >
-          min by (cluster_id, shard) (fencevol_cluster_shard_serving) == 0
-          or min by (cluster_id, shard) (
+          min by (cluster_id, pair, shard) (fencevol_cluster_shard_serving) == 0
+          or min by (cluster_id, pair, shard) (
             fencevol_host_shard_reachable and on (cluster_id, node) fencevol_host_ready == 1) == 0
-          or max by (cluster_id, shard) (
+          or max by (cluster_id, pair, shard) (
             fencevol_target_disk_stall_seconds * fencevol_target_primary) >= 5
         for: 30s
         labels: {severity: critical}
@@ -32,7 +32,7 @@ groups:
           summary: Shard {{ $labels.shard }} has no primary that serves every host. `fencevol status` says why.
 
       - alert: FencevolNotRedundant
-        expr: min by (cluster_id) (fencevol_cluster_shard_copies) < 2
+        expr: min by (cluster_id, pair) (fencevol_cluster_shard_copies) < 2
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -68,7 +68,10 @@ groups:
           summary: '{{ $labels.monitor }} is down or waits to recover its state.'
 
       - alert: FencevolHostFenced
-        expr: max by (cluster_id, host) (fencevol_cluster_host_state{state=~"fencing|fenced"}) == 1
+        # A host stays fenced in a pair that it has not used since.
+        expr: >
+          max by (cluster_id, host) (fencevol_cluster_host_state{state=~"fencing|fenced"}) == 1
+          unless max by (cluster_id, host) (fencevol_cluster_host_state{state="active"}) == 1
         for: 1m
         labels: {severity: warning}
         annotations:

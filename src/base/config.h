@@ -12,6 +12,7 @@
 namespace fencevol {
 
 inline constexpr size_t max_monitor_count = 9;
+inline constexpr uint32_t max_host_count = 4096;  // The metadata layout has room for this many.
 inline constexpr size_t targets_per_pair = 2;
 inline constexpr uint32_t max_pair_count = 128;
 

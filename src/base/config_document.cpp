@@ -104,6 +104,21 @@ bool has_unquoted_string(const std::string& toml_text, size_t line_number) {
          is_valid_toml(fmt::format("{} = '{}'", key, text));
 }
 
+// The parser recurses once for each part of a dotted key, and a key cannot span lines.
+Status check_dot_counts(const std::string& toml_text) {
+  constexpr ptrdiff_t max_dot_count = 1000;
+  size_t line_number = 0;
+  for (const absl::string_view line : absl::StrSplit(toml_text, '\n')) {
+    ++line_number;
+    const ptrdiff_t dot_count = std::ranges::count(line, '.');
+    if (dot_count > max_dot_count) {
+      return make_error(ErrorCode::invalid_argument, "line {}: it has {} dots; expected at most {}",
+                        line_number, dot_count, max_dot_count);
+    }
+  }
+  return {};
+}
+
 std::string format_value(const std::string& text) {
   const bool is_integer = !text.empty() && text.size() < 16 && text[0] != '0' &&
                           std::ranges::all_of(text, absl::ascii_isdigit);
@@ -131,6 +146,9 @@ std::string get_node_role_name(NodeRole role) {
 }
 
 Result<ConfigDocument> parse_config_document(const std::string& toml_text) {
+  if (const Status status = check_dot_counts(toml_text); !status) {
+    return forward_error(status);
+  }
   toml::table table;
   try {
     table = toml::parse(toml_text);

@@ -162,6 +162,7 @@ std::span<const ConfigKey> get_config_keys() {
       make_key("data_directory", node, &NodeConfig::data_directory, parse_path),
       make_key("runtime_directory", node, &NodeConfig::runtime_directory, parse_path),
       make_key("store_path", node, &NodeConfig::store_path, parse_path),
+      make_key("failure_domain", node, &NodeConfig::failure_domain, parse_node_name),
       make_key("nbd_socket", node, &NodeConfig::nbd_socket, parse_path),
   };
   return keys;

@@ -1,9 +1,11 @@
 #include "base/config_loader.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "base/address.h"
 #include "base/config_keys.h"
@@ -12,8 +14,6 @@
 
 namespace fencevol {
 namespace {
-
-constexpr size_t target_count = 2;
 
 template <class... Arguments>
 tl::unexpected<Error> make_config_error(fmt::format_string<Arguments...> format,
@@ -111,6 +111,9 @@ Status resolve_node_paths(NodeRole role, ClusterId cluster_id, const std::string
   if (role != NodeRole::target && !node.store_path.empty()) {
     return make_config_error("store_path: only a target has a store");
   }
+  if (role != NodeRole::target && !node.failure_domain.empty()) {
+    return make_config_error("failure_domain: only a target has one");
+  }
   if (role != NodeRole::host && !node.nbd_socket.empty()) {
     return make_config_error("nbd_socket: only a host serves NBD");
   }
@@ -157,18 +160,36 @@ Status add_node(const ConfigDocument& document, const ConfigDocument::Node& entr
       });
 }
 
+Status validate_pairs(const std::vector<NodeConfig>& targets) {
+  if (targets.empty() || targets.size() % targets_per_pair != 0 ||
+      targets.size() > max_pair_count * targets_per_pair) {
+    return make_config_error("targets: there are {}; expected 2 for each of 1 to {} pairs",
+                             targets.size(), max_pair_count);
+  }
+  for (size_t index = 0; index < targets.size(); index += targets_per_pair) {
+    const std::string& domain = targets[index].failure_domain;
+    if (!domain.empty() && absl::EqualsIgnoreCase(domain, targets[index + 1].failure_domain)) {
+      return make_config_error("failure_domain: {} and {} form pair {}, but both are in {}",
+                               targets[index].name, targets[index + 1].name,
+                               index / targets_per_pair, domain);
+    }
+  }
+  return {};
+}
+
 Status validate_topology(const ClusterConfig& cluster) {
   if (cluster.monitors.size() % 2 == 0 || cluster.monitors.size() > max_monitor_count) {
     return make_config_error("monitors: there are {}; expected an odd number from 1 to {}",
                              cluster.monitors.size(), max_monitor_count);
   }
-  if (cluster.targets.size() != target_count) {
-    return make_config_error("targets: there are {}; expected {}", cluster.targets.size(),
-                             target_count);
+  if (cluster.hosts.size() > max_host_count) {
+    return make_config_error("hosts: there are {}; expected at most {}", cluster.hosts.size(),
+                             max_host_count);
   }
+  std::set<std::string_view> names;
   std::map<std::string, std::string> names_by_address;
   for (const auto& [role, node] : list_nodes(cluster)) {
-    if (find_node(cluster, node->name)->config != node) {
+    if (!names.insert(node->name).second) {
       return make_config_error("name: two nodes are called {}", node->name);
     }
     if (const auto [other, is_new] = names_by_address.emplace(node->address, node->name); !is_new) {
@@ -182,7 +203,7 @@ Status validate_topology(const ClusterConfig& cluster) {
       }
     }
   }
-  return {};
+  return validate_pairs(cluster.targets);
 }
 
 }  // namespace
@@ -244,9 +265,10 @@ std::vector<NodeReference> list_nodes(const ClusterConfig& cluster) {
 }
 
 Result<NodeReference> find_node(const ClusterConfig& cluster, const std::string& name) {
-  for (const NodeReference& node : list_nodes(cluster)) {
-    if (node.config->name == name) {
-      return node;
+  for (const NodeRole role : node_roles) {
+    const std::vector<NodeConfig>& nodes = get_nodes(cluster, role);
+    if (const auto node = std::ranges::find(nodes, name, &NodeConfig::name); node != nodes.end()) {
+      return NodeReference{role, &*node};
     }
   }
   return make_error(ErrorCode::not_found, "the configuration has no node named \"{}\"", name);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/config_loader.h"
+#include "base/pair_config.h"
 #include "host/host_admin.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/system_runtime.h"
@@ -14,8 +15,15 @@ inline constexpr Duration query_timeout = 2s;
 
 // What every administrative command needs. The referents outlive its task.
 struct AdminContext {
+  // A target listens only on the channels of its pair.
+  EventLoop& get_node_loop(const NodeConfig& node) const {
+    return get_pair_count(cluster) == 1 ? loop
+                                        : loop.get_pair_loop(find_node_pair(cluster, node.name));
+  }
+
   EventLoop& loop;
   const ClusterConfig& cluster;
+  std::optional<PairIndex> pair;  // See HostAdminCall::pair.
 };
 
 // Runs the task that `command` returns on a new runtime with the cluster's key.
@@ -23,8 +31,8 @@ Status run_admin_command(const ClusterConfig& cluster,
                          Function<Task<Status>(AdminContext)> command);
 
 // Runs `call(node)` for all `nodes` concurrently, and returns the results in their order.
-template <class Value, class Call>
-Task<std::vector<Result<Value>>> call_each_node(const std::vector<NodeConfig>& nodes, Call call) {
+template <class Value, class Node, class Call>
+Task<std::vector<Result<Value>>> call_each_node(const std::vector<Node>& nodes, Call call) {
   std::vector<Result<Value>> results(nodes.size());
   std::vector<Task<Status>> tasks;
   tasks.reserve(nodes.size());
@@ -52,7 +60,7 @@ Task<std::vector<Result<Response>>> call_each_target(AdminContext context, Reque
     co_return co_await call_target(loop, address, request, timeout);
   };
   co_return co_await call_each_node<Response>(context.cluster.targets, [&](const NodeConfig& node) {
-    return call(context.loop, node.address, request, timeout);
+    return call(context.get_node_loop(node), node.address, request, timeout);
   });
 }
 

@@ -95,6 +95,7 @@ void configure_process(const std::string& node_name) {
     spdlog::cfg::helpers::load_levels(level);
   }
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);  // A closed terminal or a log rotation must not act as a crash.
   // Memory that is returned to the kernel and then faulted in again costs more than the I/O that
   // uses it.
   ::mallopt(M_MMAP_THRESHOLD, 4 * mebibyte);

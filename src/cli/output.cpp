@@ -68,7 +68,7 @@ void print_table(const Table& table) {
   }
 }
 
-void print_json_table(const Json& entries, std::initializer_list<Column> columns) {
+void print_json_table(const Json& entries, const std::vector<Column>& columns) {
   Table table(entries.size() + 1);
   for (const Column& column : columns) {
     table.front().emplace_back(column.title);

@@ -24,7 +24,7 @@ struct Column {
   const char* key;
 };
 // Prints a row for each object of the array `entries`. A size is recognized by its key.
-void print_json_table(const Json& entries, std::initializer_list<Column> columns);
+void print_json_table(const Json& entries, const std::vector<Column>& columns);
 
 void print_json(const Json& value);
 // These two ignore errors, so that a closed terminal does not end a command.

@@ -13,7 +13,8 @@ namespace fencevol {
 
 // What a node reports about itself for metrics.
 struct NodeStatistics {
-  std::any by_role;  // A ClusterStatus, TargetStatisticsResponse or HostStatistics.
+  // A vector with each pair's ClusterStatus, a TargetStatisticsResponse or HostStatistics.
+  std::any by_role;
 };
 
 // A running node. It reports a failure to start or continue through Runtime::exit_with_error().

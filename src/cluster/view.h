@@ -8,13 +8,13 @@
 #include "base/config.h"
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "base/wire_version.h"
 #include "cluster/generations.h"
 #include "protocol/record.h"
 
 namespace fencevol {
 
-inline constexpr uint32_t max_host_count = 4096;  // The metadata layout has room for this many.
-inline constexpr size_t max_name_size = 200;      // Of a node's name, and of its address.
+inline constexpr size_t max_name_size = 200;  // Of a node's name, and of its address.
 
 enum class HostState : uint8_t { active, fencing, fenced, stopped };
 
@@ -175,6 +175,9 @@ struct View {
   bool is_move_check_pending = false;
   // Forced shards that start no primary, because `force` has yet to report the override (I23).
   std::vector<ShardId> unconfirmed_overrides;
+  WireVersion wire_level = min_wire_version;  // Every node decodes it; see base/wire_version.h.
+  // In pair 0: the targets of the other pairs, as of the last `config apply`. It never shrinks.
+  std::vector<NodeAddress> added_targets;
 };
 
 struct HostIdentity {

@@ -224,6 +224,9 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   if (const HostHeartbeat* host = heartbeat.find_host(); host != nullptr && host->identity) {
     acknowledgement.epoch = host->identity->epoch;
   }
+  if (pair_count_ != nullptr) {
+    acknowledgement.pair_count = *pair_count_;
+  }
   const View& accepted = get_accepted_view();
   member_views_.record_heartbeat(heartbeat);
   if (!consensus_.is_current()) {  // I16
@@ -387,6 +390,7 @@ void Monitor::run_step() {
       propose_decision(std::move(*decision));
     }
   }
+  on_step_();
   save_state(now);
   send_peer_states(now);
 }

@@ -2,6 +2,7 @@
 // and nothing on that loop waits for the disk.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <set>
 #include <vector>
@@ -24,6 +25,11 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   static Task<Status> format(NodeContext context);
   // Loads the state and starts to listen. A later disk failure ends the process.
   static Task<Result<std::unique_ptr<Monitor>>> start(NodeContext context);
+
+  // Every acknowledgement carries the current value of `pair_count`, which outlives this object.
+  void set_pair_count_source(const std::atomic<uint32_t>& pair_count) { pair_count_ = &pair_count; }
+  // `on_step` is called after the views may have changed, and before an accepted one is durable.
+  void set_step_handler(Callback<> on_step) { on_step_ = std::move(on_step); }
 
   MonitorId get_id() const { return identity_.monitor; }
   const Consensus& get_consensus() const { return consensus_; }
@@ -119,6 +125,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   bool has_had_confirmed_view_ = false;
   MonitorLocator locator_;
   AddressAnnouncer announcer_;
+  const std::atomic<uint32_t>* pair_count_ = nullptr;
+  Callback<> on_step_ = [] {};
   bool is_policy_due_ = false;
   uint64_t tick_count_ = 0;
   const std::unique_ptr<Timer> tick_timer_;

@@ -11,6 +11,7 @@ namespace fencevol {
 namespace {
 
 constexpr Duration retry_delay = 100ms;
+constexpr Duration format_call_timeout = 10s;
 constexpr Duration force_retry_timeout = 10s;
 constexpr Duration change_call_timeout = 3 * monitor_request_timeout;
 
@@ -114,6 +115,9 @@ Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& clus
     }
     const std::vector<HostEntry>& hosts = leader->status.view.hosts;
     const auto entry = std::ranges::find(hosts, name, &HostEntry::name);
+    if (entry == hosts.end() && leader->status.is_view_unconfirmed) {
+      co_return make_error(ErrorCode::unavailable, "the cold start has not ended");
+    }
     if (entry == hosts.end()) {
       co_return make_error(ErrorCode::not_found, "no host named {} has joined the cluster", name);
     }
@@ -132,19 +136,44 @@ bool is_refusal(const Error& error) {
          error.code == ErrorCode::not_found || error.code == ErrorCode::unauthenticated;
 }
 
+Task<Status> format_new_pairs(EventLoop& loop, const View& view, const OperatorChange& change) {
+  const auto* config = std::get_if<ConfigChange>(&change);
+  if (config == nullptr || config->desired.added_targets.size() <= view.added_targets.size()) {
+    co_return {};
+  }
+  const FormatPairsRequest request{view.operator_revision, config->desired};
+  for (const MonitorEntry& monitor : view.monitors) {
+    const auto response =
+        co_await call_monitor<std::monostate>(loop, monitor.address, request, format_call_timeout);
+    if (!response) {
+      co_return forward_error(
+          add_error_context("a new pair needs every monitor; " + monitor.name, response));
+    }
+  }
+  co_return {};
+}
+
 // A change is idempotent, so it is repeated if its answer is lost.
-Task<Result<std::vector<std::string>>> request_change(EventLoop& loop, const ClusterConfig& cluster,
-                                                      OperatorChange change, Duration timeout) {
+Task<Result<std::vector<std::string>>> request_change(
+    EventLoop& loop, const ClusterConfig& cluster, OperatorChange change, Duration timeout,
+    std::function<Task<Status>()> check_precondition = {}) {
   const TimePoint deadline = loop.get_time() + timeout;
   while (true) {
     const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
+    Status status = leader.map([](const LeaderStatus&) {});
+    if (status) {
+      status = co_await format_new_pairs(loop, leader->status.view, change);
+    }
+    if (status && check_precondition) {
+      status = co_await check_precondition();
+    }
     Result<std::vector<std::string>> changes;
-    if (leader) {
+    if (status) {
       changes = co_await call_monitor<std::vector<std::string>>(
           loop, leader->leader.address,
           ReconfigureRequest{leader->status.view.operator_revision, change}, change_call_timeout);
     } else {
-      changes = forward_error(leader);
+      changes = forward_error(status);
     }
     if (changes || is_refusal(changes.error()) || loop.get_time() >= deadline) {
       co_return changes;
@@ -333,6 +362,23 @@ Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterC
   co_return best;
 }
 
+Task<Result<ClusterStatus>> fetch_quorum_status(EventLoop& loop, const ClusterConfig& cluster) {
+  const auto answers = co_await call_all_monitors<ClusterStatus>(
+      loop, cluster, GetClusterStatus{}, 2s,
+      [](const ClusterStatus& status) { return status.has_quorum; });
+  co_return answers.map([](const std::vector<ClusterStatus>& statuses) {
+    return *std::ranges::max_element(statuses, {}, &ClusterStatus::has_quorum);
+  });
+}
+
+Task<Result<View>> fetch_current_view(EventLoop& loop, const ClusterConfig& cluster) {
+  Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
+  if (leader && leader->status.is_view_unconfirmed) {
+    co_return make_error(ErrorCode::unavailable, "the cold start has not ended");
+  }
+  co_return leader.map([](LeaderStatus& answer) { return std::move(answer.status.view); });
+}
+
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
                                    std::string host_name, Duration timeout) {
   const TimePoint deadline = loop.get_time() + timeout;
@@ -365,9 +411,10 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
   return request_change(loop, cluster, DrainChange{std::move(target_name), is_drained}, timeout);
 }
 
-Task<Result<std::vector<std::string>>> set_host_hold(EventLoop& loop, const ClusterConfig& cluster,
-                                                     HoldChange change, Duration timeout) {
-  return request_change(loop, cluster, std::move(change), timeout);
+Task<Result<std::vector<std::string>>> set_host_hold(
+    EventLoop& loop, const ClusterConfig& cluster, HoldChange change, Duration timeout,
+    std::function<Task<Status>()> check_precondition) {
+  return request_change(loop, cluster, std::move(change), timeout, std::move(check_precondition));
 }
 
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name,

@@ -72,7 +72,8 @@ struct ClusterStatus {
   std::vector<ShardStatus> shards;      // Indexed like view.shards.
   // Conditions that need an operator, such as two processes with one host name.
   std::vector<std::string> warnings;
-  bool is_view_old = false;  // No shard serves until an operator forces a target (I22).
+  bool is_view_old = false;          // No shard serves until an operator forces a target (I22).
+  bool is_view_unconfirmed = false;  // A cold start has not ended, so a newer view may be lost.
 };
 
 // The leader answers ErrorCode::timeout if a requested change takes longer. The change continues.
@@ -154,9 +155,17 @@ struct ReconfigureRequest {
   OperatorChange change;
 };
 
+// To every monitor, in pair 0, before a ConfigChange adds pairs. The monitor writes their first
+// views, with the holds of the view that has `operator_revision`. It runs a pair only once a view
+// of pair 0 lists it, so all monitors start with the same first view. Empty response.
+struct FormatPairsRequest {
+  uint64_t operator_revision = 0;
+  DesiredConfig desired;
+};
+
 using MonitorRequest =
     std::variant<GetClusterStatus, GetMonitorEvents, FenceHostRequest, ForceMonitorRequest,
-                 ForcePrimaryRequest, ReconfigureRequest, GetOverrideTicket>;
+                 ForcePrimaryRequest, ReconfigureRequest, GetOverrideTicket, FormatPairsRequest>;
 using MonitorResponse = std::variant<std::monostate, ClusterStatus, std::vector<Event>, HostEpoch,
                                      ForcedShards, std::vector<std::string>, OverrideTicket>;
 
@@ -176,6 +185,11 @@ Task<Result<Response>> call_monitor(EventLoop& loop, std::string address, Monito
 Task<Result<ClusterStatus>> fetch_cluster_status(EventLoop& loop, const ClusterConfig& cluster,
                                                  Duration timeout = 2s);
 
+// Returns the status from the first monitor that has quorum, without waiting for a paused leader.
+Task<Result<ClusterStatus>> fetch_quorum_status(EventLoop& loop, const ClusterConfig& cluster);
+// Fails unless the leader answers with a view that no cold start can have made old.
+Task<Result<View>> fetch_current_view(EventLoop& loop, const ClusterConfig& cluster);
+
 // Fences the current epoch of the host, across leader changes, and returns its new epoch once
 // `fenced` is committed. It revokes the host's clients, also if the host has no epoch.
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
@@ -192,8 +206,10 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
                                                           std::string target_name, bool is_drained,
                                                           Duration timeout);
 // Returns when the request is committed; the fence of an active host completes afterwards.
-Task<Result<std::vector<std::string>>> set_host_hold(EventLoop& loop, const ClusterConfig& cluster,
-                                                     HoldChange change, Duration timeout);
+// An attempt is void if another change is committed after the start of its `check_precondition`.
+Task<Result<std::vector<std::string>>> set_host_hold(
+    EventLoop& loop, const ClusterConfig& cluster, HoldChange change, Duration timeout,
+    std::function<Task<Status>()> check_precondition = {});
 
 struct OverrideCallbacks {
   // Once it returns true, the task ends as soon as no request can still take effect.

@@ -87,6 +87,11 @@ class RequestHandler {
     co_return make_cluster_status(context_, *monitor_);
   }
 
+  Response handle_request(FormatPairsRequest /*request*/) const {
+    co_return make_error(ErrorCode::invalid_argument, "pair {} cannot add pairs",
+                         context_.cluster.pair);
+  }
+
   Response handle_request(GetMonitorEvents /*request*/) { co_return context_.events.get_events(); }
 
   // Returns the revoked epoch. It is later than that of `host` if another command has revoked it.

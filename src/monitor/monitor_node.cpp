@@ -1,48 +1,141 @@
-// The monitor role: a Monitor and its administration server.
+// The monitor role: a Monitor, an administration server and a thread for each pair.
 #include "cluster/node.h"
 #include "monitor/monitor_admin_service.h"
 #include "monitor/monitor_status.h"
+#include "monitor/pair_formatter.h"
+#include "runtime/pair_context.h"
 
 namespace fencevol {
 namespace {
 
+uint32_t count_pairs(const View& view) {
+  return 1 + view.added_targets.size() / targets_per_pair;
+}
+
 class MonitorNode final : public Node {
  public:
-  explicit MonitorNode(const NodeContext& context)
-      : context_(context), admin_server_([this](MonitorRequest request) {
-          return answer_monitor_request(context_, *monitor_, std::move(request));
-        }) {
-    tasks_.spawn(start_monitor(), [this](const Status& status) {
-      if (!status) {
-        context_.runtime.exit_with_error(status.error());
-      }
-    });
+  explicit MonitorNode(const NodeContext& context) : context_(context), cluster_(context.cluster) {
+    start_instance(add_instance(context.loop));
   }
 
   // Everything that a monitor has promised is durable already.
   void shut_down(Callback<> done) override { context_.loop.post(std::move(done)); }
 
   Task<Result<NodeStatistics>> collect_statistics() override {
-    if (!monitor_) {
+    if (!instances_.front()->monitor) {
       co_return make_error(ErrorCode::unavailable, "the monitor is reading its state");
     }
-    co_return NodeStatistics{make_cluster_status(context_, *monitor_)};
+    std::vector<ClusterStatus> statuses;
+    while (statuses.size() < instances_.size()) {
+      ClusterStatus status = co_await fetch_status(*instances_[statuses.size()]);
+      statuses.push_back(std::move(status));
+    }
+    co_return NodeStatistics{std::move(statuses)};
   }
 
  private:
-  Task<Status> start_monitor() {
-    Result<std::unique_ptr<Monitor>> monitor = co_await Monitor::start(context_);
+  using AdminServer = RpcServer<MonitorRequest, MonitorResponse>;
+
+  // Except for `pair`, only the instance's thread uses the fields.
+  struct Instance {
+    Instance(const NodeContext& context, PairIndex index) : pair(context, index) {}
+
+    const PairContext pair;
+    std::unique_ptr<Monitor> monitor;
+    std::optional<AdminServer> admin_server;
+    TaskScope tasks;
+  };
+
+  Instance& add_instance(EventLoop& loop) {
+    const NodeContext context{context_.runtime, loop, cluster_, context_.node, context_.events};
+    return *instances_.emplace_back(
+        std::make_unique<Instance>(context, static_cast<PairIndex>(instances_.size())));
+  }
+
+  void start_instance(Instance& instance) {
+    instance.tasks.spawn(start_monitor(instance), [this](const Status& status) {
+      if (!status) {
+        context_.runtime.exit_with_error(status.error());
+      }
+    });
+  }
+
+  Task<Status> start_monitor(Instance& instance) {
+    const NodeContext& context = instance.pair.get_context();
+    Result<std::unique_ptr<Monitor>> monitor = co_await Monitor::start(context);
     if (!monitor) {
       co_return forward_error(monitor);
     }
-    monitor_ = std::move(*monitor);
-    co_return admin_server_.listen(context_.loop, {context_.node.address, admin_channel});
+    instance.monitor = std::move(*monitor);
+    instance.monitor->set_pair_count_source(pair_count_);
+    const bool is_first_pair = context.cluster.pair == PairIndex{};
+    if (is_first_pair) {
+      instance.monitor->set_step_handler([this] { track_pairs(); });
+    }
+    instance.admin_server.emplace([this, &instance, is_first_pair](MonitorRequest request) {
+      if (auto* format = std::get_if<FormatPairsRequest>(&request);
+          format != nullptr && is_first_pair) {
+        return format_pairs(std::move(*format));
+      }
+      return answer_monitor_request(instance.pair.get_context(), *instance.monitor,
+                                    std::move(request));
+    });
+    co_return instance.admin_server->listen(context.loop, {context.node.address, admin_channel});
+  }
+
+  const Consensus& get_first_consensus() const {
+    return instances_.front()->monitor->get_consensus();
+  }
+
+  // A pair runs only while every restart of this process would count it too: its addition is
+  // committed, or it is in the configuration file. The latter needs no quorum in pair 0.
+  void track_pairs() {
+    const Consensus& consensus = get_first_consensus();
+    const uint32_t accepted_count = count_pairs(*consensus.get_accepted_view());
+    if (const ViewPointer& committed = consensus.get_committed_view()) {
+      append_missing_targets(cluster_, committed->added_targets);
+    }
+    const uint32_t known_count = get_pair_count(cluster_);
+    pair_count_ = consensus.is_current() ? std::max(known_count, accepted_count) : 0;
+    while (!is_formatting_ && instances_.size() < std::min(known_count, accepted_count)) {
+      EventLoop& loop = context_.runtime.create_loop(fmt::format("pair-{}", instances_.size()));
+      loop.post([this, &instance = add_instance(loop)] { start_instance(instance); });
+    }
+  }
+
+  Task<Result<MonitorResponse>> format_pairs(FormatPairsRequest request) {
+    if (!get_first_consensus().is_current() || is_formatting_) {
+      co_return make_error(
+          ErrorCode::unavailable, "it {}",
+          is_formatting_ ? "is adding other pairs" : "has not recovered its state");
+    }
+    is_formatting_ = true;
+    const Status status =
+        co_await format_added_pairs(context_, *get_first_consensus().get_accepted_view(),
+                                    instances_.size(), std::move(request));
+    is_formatting_ = false;
+    co_return status.map([] { return MonitorResponse{}; });
+  }
+
+  // The status is empty while the instance reads its state.
+  Task<ClusterStatus> fetch_status(Instance& instance) {
+    const NodeContext& context = instance.pair.get_context();
+    co_return co_await await_callback<ClusterStatus>([&](auto done) {
+      context.loop.post([this, &instance, &context, done = std::move(done)]() mutable {
+        ClusterStatus status =
+            instance.monitor ? make_cluster_status(context, *instance.monitor) : ClusterStatus{};
+        context_.loop.post([done = std::move(done), status = std::move(status)]() mutable {
+          done(std::move(status));
+        });
+      });
+    });
   }
 
   const NodeContext context_;
-  std::unique_ptr<Monitor> monitor_;
-  RpcServer<MonitorRequest, MonitorResponse> admin_server_;
-  TaskScope tasks_;
+  ClusterConfig cluster_;  // With the targets that were added after the file was read.
+  std::atomic<uint32_t> pair_count_ = 0;  // See HeartbeatAcknowledgement::pair_count.
+  bool is_formatting_ = false;
+  std::vector<std::unique_ptr<Instance>> instances_;  // Indexed by PairIndex.
 };
 
 }  // namespace
@@ -52,7 +145,12 @@ std::unique_ptr<Node> start_monitor_node(const NodeContext& context) {
 }
 
 Task<Status> format_monitor_node(NodeContext context) {
-  return Monitor::format(context);
+  Status status;
+  for (uint32_t index = 0; status && index < get_pair_count(context.cluster); ++index) {
+    const PairContext pair(context, PairIndex{index});
+    status = co_await Monitor::format(pair.get_context());
+  }
+  co_return status;
 }
 
 }  // namespace fencevol

@@ -1,6 +1,7 @@
 #include "protocol/connection.h"
 
 #include "base/check.h"
+#include "base/log.h"
 
 namespace fencevol {
 namespace {
@@ -46,6 +47,7 @@ void FramedConnection::append_large_message(ByteView message, WireVersion versio
 size_t FramedConnection::on_data(ByteView data) {
   const std::shared_ptr<Handlers> handlers = handlers_;
   size_t consumed = 0;
+  has_received_data_ = true;
   while (!handlers->is_closed) {
     Decoder decoder(data.subspan(consumed));
     FrameHeader header;
@@ -58,11 +60,13 @@ size_t FramedConnection::on_data(ByteView data) {
       header.payload_size = max_frame_size;
     }
     if (header.version < min_wire_version || header.version > max_version_) {
-      on_close({ErrorCode::protocol_violation,
-                fmt::format("the peer runs {} release of fencevol: it uses wire version {}, and "
-                            "this release supports {} to {}",
-                            header.version < min_wire_version ? "an older" : "a newer",
-                            header.version, min_wire_version, max_version_)});
+      const std::string message = fmt::format(
+          "a peer runs {} release of fencevol: it uses wire version {}, and this release supports "
+          "{} to {}",
+          header.version < min_wire_version ? "an older" : "a newer", header.version,
+          min_wire_version, max_version_);
+      log_warning("{}", message);
+      on_close({ErrorCode::protocol_violation, message});
       break;
     }
     if (header.payload_size > max_frame_size) {
@@ -102,7 +106,12 @@ size_t FramedConnection::on_data(ByteView data) {
 void FramedConnection::on_close(const Error& error) {
   const std::shared_ptr<Handlers> handlers = handlers_;
   if (!std::exchange(handlers->is_closed, true)) {
-    handlers->on_close(error);
+    Error described = error;
+    // A node closes the connection at the first frame of a version that it does not support.
+    if (error.code == ErrorCode::connection_closed && !has_received_data_) {
+      described.message += " before it answered (it has stopped, or runs an incompatible release)";
+    }
+    handlers->on_close(described);
   }
 }
 

@@ -62,6 +62,7 @@ class FramedConnection : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<Handlers> handlers_;
   const WireVersion max_version_;
+  bool has_received_data_ = false;
   Bytes partial_message_;  // The payloads of the continued frames since the last complete message.
 };
 

@@ -13,8 +13,9 @@ class PairContext {
   // `node_context` has the whole cluster's configuration, which need not outlive this object.
   PairContext(const NodeContext& node_context, PairIndex pair)
       : config_(make_pair_config(node_context.cluster, pair)),
+        events_(node_context.events, pair),
         context_{node_context.runtime, node_context.loop.get_pair_loop(pair), config_,
-                 *find_node(config_, node_context.node.name).value().config, node_context.events} {}
+                 *find_node(config_, node_context.node.name).value().config, events_} {}
   PairContext(const PairContext&) = delete;
   PairContext& operator=(const PairContext&) = delete;
 
@@ -22,6 +23,7 @@ class PairContext {
 
  private:
   const ClusterConfig config_;
+  EventLog events_;
   const NodeContext context_;
 };
 

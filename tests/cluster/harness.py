@@ -186,10 +186,12 @@ class Cluster:
         volume_size: str = "8T",
         store_size: str = "64M",
         settings: Sequence[str] = (),
+        pair_count: int = 1,
     ) -> None:
         """Formats and starts the cluster. `settings` are values of --set."""
         options: list[Argument] = ["--hosts", host_count, "--size", volume_size]
         options += ["--store-size", store_size]
+        options += ["--pairs", pair_count] if pair_count > 1 else []
         for setting in ["host.cache_size=32M", *settings]:
             options += ["--set", setting]
         run_command(FENCEVOL, "cluster", "up", "--dir", self.directory, *options)

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import stat
 
 import nbd
@@ -279,6 +280,17 @@ def test_destroy_keeps_the_nodes_of_another_cluster(shared_cluster, unstarted_cl
     run_command(FENCEVOL, "cluster", "destroy", "--dir", cluster.directory)
     assert linked_node.get_pid() == pid
     assert sorted(os.listdir(cluster.directory)) == [linked_node.name, copied_node.name]
+
+
+def test_nodes_ignore_sighup(cluster):
+    pids = [node.get_pid() for node in cluster.nodes]
+    with open_disk(cluster.hosts[0], cluster.create_disk()) as handle:
+        handle.pwrite(b"unflushed", 0)
+        for node in cluster.nodes:
+            node.send_signal(signal.SIGHUP)
+        handle.flush()
+        assert handle.pread(9, 0) == b"unflushed"
+    assert [node.get_pid() for node in cluster.nodes] == pids
 
 
 def test_two_clusters_run_at_once(cluster):

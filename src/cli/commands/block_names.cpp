@@ -36,7 +36,7 @@ Task<> BlockNames::load_names(AdminContext context, const std::vector<ShardLockR
   }
   const auto results = co_await call_each_node<ExtentSearchResult>(
       context.cluster.hosts, [&](const NodeConfig& host) {
-        return call_host(context.loop, host.address, request, search_timeout);
+        return call_host(context.loop, host.address, request, search_timeout, context.pair);
       });
   for (const Result<ExtentSearchResult>& answer : results) {
     const ExtentSearchResult result = answer.value_or(ExtentSearchResult{});

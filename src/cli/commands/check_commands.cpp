@@ -6,6 +6,7 @@
 
 #include "cli/commands/disk_commands.h"
 #include "cli/commands/metadata_repair_command.h"
+#include "cli/pair_set.h"
 #include "host/disk/repair/block_kind.h"
 #include "monitor/monitor_admin.h"
 
@@ -178,10 +179,7 @@ void print_check_text(const Json& output) {
              output["shards"]["count"].dump());
 }
 
-}  // namespace
-
-Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFormat format,
-                           Duration timeout) {
+Task<Result<Json>> check_pair(AdminContext context, CheckOptions options, Duration timeout) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   if (!status) {
     co_return forward_error(status);
@@ -191,7 +189,7 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
   }
   // The hosts' part of the check would wait for such a fence.
   if (const Status fences = check_no_fence_waits(*status); !fences && !options.allows_degraded) {
-    co_return fences;
+    co_return forward_error(fences);
   }
   std::vector<std::string> problems;
   RepairReport repair;
@@ -246,11 +244,21 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
     problems.emplace_back("the metadata needs `fencevol check --repair`");
   }
   output["problems"] = problems;
-  format == OutputFormat::json ? print_json(output) : print_check_text(output);
-  co_return report_problems("check", problems);
+  co_return output;
 }
 
-Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {
+// An unavailable pair fails early, because it would delay the results of the others. A repair may
+// be what makes it available.
+Task<Result<Json>> check_one_of_several_pairs(AdminContext context, CheckOptions options,
+                                              Duration timeout) {
+  if (const Status status = co_await wait_until_pair_serves(context);
+      !status && !options.allows_degraded) {
+    co_return forward_error(status);
+  }
+  co_return co_await check_pair(context, options, timeout);
+}
+
+Task<Result<Json>> scrub_pair(AdminContext context, Duration timeout) {
   const auto responses = co_await call_each_target(context, ScrubRequest{}, timeout);
   // A target that is cut off does not know of its exclusion.
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
@@ -261,7 +269,6 @@ Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration t
              return status->view.get_target(target).name == name;
            });
   };
-  Table table{{"TARGET", "SHARD", "VERIFIED BLOCKS", "REPAIRED", "UNREPAIRED"}};
   Json replicas = Json::array();
   std::vector<std::string> problems;
   if (!has_quorum) {
@@ -274,10 +281,6 @@ Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration t
       continue;
     }
     for (const ScrubReport& report : responses[index]->shards) {
-      table.push_back({name, fmt::to_string(to_integer(report.shard)),
-                       fmt::to_string(report.verified_block_count),
-                       fmt::to_string(report.repaired_block_count),
-                       fmt::to_string(report.unrepaired_block_count)});
       replicas.push_back({{"target", name},
                           {"shard", report.shard},
                           {"verified_block_count", report.verified_block_count},
@@ -292,9 +295,62 @@ Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration t
       }
     }
   }
-  format == OutputFormat::json ? print_json({{"replicas", replicas}, {"problems", problems}})
-                               : print_table(table);
-  co_return report_problems("scrub", problems);
+  co_return Json{{"replicas", replicas}, {"problems", problems}};
+}
+
+void print_scrub_text(const Json& output) {
+  print_json_table(output["replicas"], {{"TARGET", "target"},
+                                        {"SHARD", "shard"},
+                                        {"VERIFIED BLOCKS", "verified_block_count"},
+                                        {"REPAIRED", "repaired_block_count"},
+                                        {"UNREPAIRED", "unrepaired_block_count"}});
+}
+
+Status print_reports(const char* command, const PairSet& pairs,
+                     const std::vector<Result<Json>>& reports, void (*print_output)(const Json&)) {
+  Json output = pairs.merge_reports(reports);
+  Status status = pairs.combine_errors(reports);
+  if (output.is_null()) {
+    return status;
+  }
+  if (!status) {
+    output["problems"].push_back(status.error().message);
+  }
+  print_output(output);
+  return report_problems(command, output["problems"].get<std::vector<std::string>>());
+}
+
+}  // namespace
+
+Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFormat format,
+                           Duration timeout) {
+  const PairSet pairs = co_await discover_pairs(context);
+  std::map<PairIndex, std::vector<std::string>> zeroed_disks;
+  for (const std::string& name : options.zeroed_disks) {
+    Result<PairIndex> pair = PairIndex{};
+    if (pairs.get_count() > 1) {
+      pair = co_await find_disk_pair(context, name, timeout);
+    }
+    if (!pair) {
+      co_return forward_error(pair);
+    }
+    zeroed_disks[*pair].push_back(name);
+  }
+  const auto reports = co_await pairs.call_each_pair<Json>([&](AdminContext pair) {
+    options.zeroed_disks = zeroed_disks[pair.cluster.pair];
+    return (pairs.get_count() == 1 ? check_pair : check_one_of_several_pairs)(pair, options,
+                                                                              timeout);
+  });
+  co_return print_reports("check", pairs, reports,
+                          format == OutputFormat::json ? print_json : print_check_text);
+}
+
+Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {
+  const PairSet pairs = co_await discover_pairs(context);
+  const auto reports = co_await pairs.call_each_pair<Json>(
+      [timeout](AdminContext pair) { return scrub_pair(pair, timeout); });
+  co_return print_reports("scrub", pairs, reports,
+                          format == OutputFormat::json ? print_json : print_scrub_text);
 }
 
 }  // namespace fencevol

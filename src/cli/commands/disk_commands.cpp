@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/units.h"
+#include "cli/pair_set.h"
+#include "host/disk/catalog/disk_name.h"
 
 namespace fencevol {
 namespace {
@@ -25,7 +28,8 @@ Task<Result<typename Request::Response>> query_host(AdminContext context, Reques
     if (!host) {
       co_return forward_error(host);
     }
-    auto response = co_await call_host(context.loop, (*host)->address, request, timeout);
+    auto response =
+        co_await call_host(context.loop, (*host)->address, request, timeout, context.pair);
     if (response || !is_interruption(response.error()) ||
         response.error().code == ErrorCode::timeout || attempt == max_query_attempt_count) {
       co_return add_error_context((*host)->name, std::move(response));
@@ -40,7 +44,7 @@ Task<Status> send_change(AdminContext context, Request request, Duration timeout
     co_return forward_error(host);
   }
   const auto response =
-      co_await call_host(context.loop, (*host)->address, std::move(request), timeout);
+      co_await call_host(context.loop, (*host)->address, std::move(request), timeout, context.pair);
   if (!response && is_interruption(response.error())) {
     co_return make_error(response.error().code,
                          "{}: {}; the change may have taken effect or may still do so, see "
@@ -50,11 +54,98 @@ Task<Status> send_change(AdminContext context, Request request, Duration timeout
   co_return response.map([](std::monostate) {});
 }
 
+using DiskLists = std::vector<Result<std::vector<DiskInfo>>>;  // Indexed by PairIndex.
+
+// An unavailable pair fails early, unless it is the only one.
+Task<DiskLists> fetch_disk_lists(const PairSet& pairs, Duration timeout) {
+  const auto fetch_list = [&](AdminContext pair) -> Task<Result<std::vector<DiskInfo>>> {
+    if (pairs.get_count() > 1) {
+      if (const Status status = co_await wait_until_pair_serves(pair); !status) {
+        co_return forward_error(status);
+      }
+    }
+    co_return co_await query_host(pair, ListDisksRequest{}, timeout);
+  };
+  co_return co_await pairs.call_each_pair<std::vector<DiskInfo>>(std::cref(fetch_list));
+}
+
+// Each pair creates all of its disks or none, but no transaction spans pairs.
+Status check_new_names(const DiskLists& lists, const std::vector<std::string>& names) {
+  std::set<std::string_view> new_names;
+  for (const std::string& name : names) {
+    if (Status status = validate_disk_name(name); !status) {
+      return status;
+    }
+    if (!new_names.insert(name).second) {
+      return make_error(ErrorCode::already_exists, "disk '{}' is named twice", name);
+    }
+  }
+  for (size_t index = 0; index < lists.size(); ++index) {
+    for (const DiskInfo& disk : *lists[index]) {
+      if (new_names.contains(disk.name)) {
+        return make_error(ErrorCode::already_exists, "disk '{}' already exists in pair {}",
+                          disk.name, index);
+      }
+    }
+  }
+  return {};
+}
+
+// Returns how many new disks each pair receives, so that the disk counts become most equal.
+std::vector<size_t> distribute_disks(const DiskLists& lists, size_t new_disk_count) {
+  std::vector<size_t> totals;
+  for (const auto& list : lists) {
+    totals.push_back(list->size());
+  }
+  std::vector<size_t> counts(lists.size());
+  for (; new_disk_count > 0; --new_disk_count) {
+    const auto lowest = std::ranges::min_element(totals);
+    ++*lowest;
+    ++counts[lowest - totals.begin()];
+  }
+  return counts;
+}
+
 }  // namespace
 
 Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
                           DiskPolicy policy, Duration timeout) {
-  return send_change(context, CreateDisksRequest{std::move(names), size, policy}, timeout);
+  const PairSet pairs = co_await discover_pairs(context);
+  std::vector<size_t> counts(pairs.get_count());
+  const uint32_t requested_index = to_integer(context.pair.value_or(PairIndex{}));
+  if (requested_index >= counts.size()) {
+    co_return make_error(ErrorCode::invalid_argument, "--pair {}: the cluster's last pair is {}",
+                         requested_index, counts.size() - 1);
+  }
+  counts[requested_index] = names.size();
+  if (counts.size() > 1) {
+    const DiskLists lists = co_await fetch_disk_lists(pairs, timeout);
+    Status status =
+        add_error_context("cannot verify that the names are free", pairs.combine_errors(lists))
+            .and_then([&] { return check_new_names(lists, names); });
+    if (!status) {
+      co_return status;
+    }
+    if (!context.pair) {
+      counts = distribute_disks(lists, names.size());
+    }
+  }
+  auto next = names.begin();
+  for (uint32_t index = 0; index < counts.size(); ++index) {
+    if (counts[index] == 0) {
+      continue;
+    }
+    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(counts[index]));
+    const CreateDisksRequest request{{first, next}, size, policy};
+    Status status = co_await send_change(pairs.get_context(PairIndex{index}), request, timeout);
+    if (!status) {
+      co_return first == names.begin()
+          ? status
+          : add_error_context(
+                fmt::format("the disks before '{}' were created; pair {}", *first, index), status);
+    }
+  }
+  co_return {};
 }
 
 Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout) {
@@ -112,27 +203,53 @@ Task<Status> release_disk(AdminContext context, std::string name, Duration timeo
 }
 
 Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout) {
-  return query_host(context, ListDisksRequest{}, timeout);
+  const PairSet pairs = co_await discover_pairs(context);
+  DiskLists lists = co_await fetch_disk_lists(pairs, timeout);
+  co_return pairs.combine_errors(lists).map([&lists] {
+    std::vector<DiskInfo> disks;
+    for (auto& list : lists) {
+      std::ranges::move(*list, std::back_inserter(disks));
+    }
+    return disks;
+  });
+}
+
+Task<Result<PairIndex>> find_disk_pair(AdminContext context, std::string name, Duration timeout) {
+  return query_host(context, FindDiskPairRequest{std::move(name)}, timeout);
 }
 
 Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout) {
-  auto disks = co_await fetch_disks(context, timeout);
-  if (!disks) {
-    co_return forward_error(disks);
+  const PairSet pairs = co_await discover_pairs(context);
+  const DiskLists lists = co_await fetch_disk_lists(pairs, timeout);
+  if (std::ranges::none_of(lists, [](const auto& list) { return list.has_value(); })) {
+    co_return pairs.combine_errors(lists);
   }
-  std::ranges::sort(*disks, {}, &DiskInfo::name);
+  std::vector<std::pair<DiskInfo, size_t>> disks;
+  for (size_t index = 0; index < lists.size(); ++index) {
+    for (DiskInfo& disk : lists[index].value_or(std::vector<DiskInfo>{})) {
+      disks.emplace_back(std::move(disk), index);
+    }
+  }
+  std::ranges::sort(disks, {},
+                    [](const auto& entry) { return std::string_view(entry.first.name); });
   Json entries = Json::array();
-  Table table{{"NAME", "SIZE"}};
-  for (const DiskInfo& disk : *disks) {
-    entries.push_back({{"name", disk.name}, {"size", disk.size}, {"id", disk.id}});
-    table.push_back({disk.name, format_size(disk.size)});
+  Table table{{"NAME", "SIZE", lists.size() > 1 ? "PAIR" : ""}};
+  for (const auto& [disk, pair] : disks) {
+    entries.push_back({{"name", disk.name}, {"size", disk.size}, {"id", disk.id}, {"pair", pair}});
+    table.push_back(
+        {disk.name, format_size(disk.size), lists.size() > 1 ? std::to_string(pair) : ""});
   }
   format == OutputFormat::json ? print_json(entries) : print_table(table);
-  co_return {};
+  co_return pairs.combine_errors(lists);
 }
 
 Task<Status> print_disk_description(AdminContext context, std::string name, OutputFormat format,
                                     Duration timeout) {
+  const Result<PairIndex> pair = co_await find_disk_pair(context, name, timeout);
+  if (!pair) {
+    co_return forward_error(pair);
+  }
+  context.pair = *pair;
   const auto disk = co_await query_host(context, DescribeDiskRequest{name}, timeout);
   if (!disk) {
     co_return forward_error(disk);
@@ -143,6 +260,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
     print_json({{"name", disk->info.name},
                 {"size", disk->info.size},
                 {"id", disk->info.id},
+                {"pair", *pair},
                 {"allocated_size", disk->allocated_size},
                 {"policy", policy},
                 {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
@@ -159,6 +277,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
       {"size", format_bytes(disk->info.size)},
       {"allocated", format_bytes(disk->allocated_size)},
       {"policy", policy},
+      {"pair", std::to_string(to_integer(*pair))},
       {"open on", users.hosts.empty() ? "-" : fmt::to_string(fmt::join(users.hosts, ", "))}};
   if (!disk->suspended_hosts.empty()) {
     table.push_back({"suspended on", fmt::to_string(fmt::join(disk->suspended_hosts, ", "))});

@@ -7,6 +7,7 @@
 namespace fencevol {
 
 // `timeout` bounds the wait for the host's answer. A change is sent once and never repeated.
+// Without context.pair, new disks go to the pairs with the fewest disks.
 Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
                           DiskPolicy policy, Duration timeout);
 Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout);
@@ -22,6 +23,7 @@ Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> name
 Task<Status> release_disk(AdminContext context, std::string name, Duration timeout);
 
 Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout);
+Task<Result<PairIndex>> find_disk_pair(AdminContext context, std::string name, Duration timeout);
 Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout);
 Task<Status> print_disk_description(AdminContext context, std::string name, OutputFormat format,
                                     Duration timeout);

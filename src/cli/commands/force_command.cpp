@@ -11,6 +11,7 @@
 #include "cli/commands/metadata_repair_command.h"
 #include "cli/commands/store_salvage.h"
 #include "cli/output.h"
+#include "cli/pair_set.h"
 #include "monitor/monitor_admin.h"
 
 namespace fencevol {
@@ -122,6 +123,48 @@ Task<Status> force_target(AdminContext context, std::string name) {
   co_return {};
 }
 
+// A monitor starts its other instances only once it has a view of pair 0.
+Task<Result<ClusterStatus>> fetch_instance_status(AdminContext pair, std::string address) {
+  const TimePoint deadline = pair.loop.get_time() + outcome_timeout;
+  while (true) {
+    auto status =
+        co_await call_monitor<ClusterStatus>(pair.loop, address, GetClusterStatus{}, query_timeout);
+    if (status || is_interrupted || pair.loop.get_time() >= deadline) {
+      co_return status;
+    }
+    co_await sleep_for(pair.loop, poll_interval);
+  }
+}
+
+// Forces the monitor in each pair in which it waits.
+Task<Status> force_monitor_instances(const PairSet& pairs, const NodeConfig& monitor) {
+  const OverrideCallbacks callbacks = defer_termination_signals();
+  std::vector<Status> results(pairs.get_count());
+  bool has_waiting_instance = false;
+  for (uint32_t index = 0; index < pairs.get_count() && results[0]; ++index) {
+    const AdminContext pair = pairs.get_context(PairIndex{index});
+    if (pairs.get_count() > 1) {
+      const Result<ClusterStatus> status = co_await fetch_instance_status(pair, monitor.address);
+      results[index] = status.map([](const ClusterStatus&) {});
+      if (!status || std::ranges::none_of(status->monitors, [&](const MonitorStatus& entry) {
+            return entry.name == monitor.name && entry.state == MonitorState::waiting;
+          })) {
+        continue;
+      }
+    }
+    has_waiting_instance = true;
+    results[index] = co_await force_monitor(pair.loop, pair.cluster, monitor.name, callbacks);
+    if (results[index]) {
+      fmt::print("{} accepts its state as current\n", pairs.label_text(index, monitor.name));
+    }
+  }
+  Status status = pairs.combine_errors(results);
+  if (status && !has_waiting_instance) {
+    co_return make_error(ErrorCode::busy, "{} is not waiting in any pair", monitor.name);
+  }
+  co_return status;
+}
+
 }  // namespace
 
 Task<Status> force_node(AdminContext context, std::string name) {
@@ -133,17 +176,17 @@ Task<Status> force_node(AdminContext context, std::string name) {
     co_return make_error(ErrorCode::invalid_argument,
                          "{} is a host; only a monitor or a target can be forced", name);
   }
+  const PairSet pairs(context);
   if (node->role == NodeRole::target) {
-    if (const Result<bool> is_serving = co_await salvage_store_if_needed(context, *node->config);
+    const AdminContext pair = pairs.get_node_context(name);
+    if (const Result<bool> is_serving = co_await salvage_store_if_needed(pair, *node->config);
         !is_serving || *is_serving) {
       co_return is_serving.map(
           [](bool) { fmt::print("every shard serves; no saved write is lost\n"); });
     }
-    co_return co_await force_target(context, name);
+    co_return co_await force_target(pair, name);
   }
-  const Status status =
-      co_await force_monitor(context.loop, context.cluster, name, defer_termination_signals());
-  co_return status.map([&name] { fmt::print("{} accepts its state as current\n", name); });
+  co_return co_await force_monitor_instances(pairs, *node->config);
 }
 
 }  // namespace fencevol

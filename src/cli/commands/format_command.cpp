@@ -1,6 +1,7 @@
 #include "cli/commands/format_command.h"
 
 #include "cli/admin_client.h"
+#include "cli/pair_set.h"
 #include "monitor/monitor_admin.h"
 
 namespace fencevol {
@@ -43,7 +44,7 @@ Status check_answers(const std::vector<NodeConfig>& nodes,
 }
 
 // The targets are asked too, because the monitors may be down or have lost their disks.
-Task<Status> check_cluster_is_new(AdminContext context) {
+Task<Status> check_pair_is_new(AdminContext context) {
   const auto call = [&context](const NodeConfig& node) {
     return call_monitor<ClusterStatus>(context.loop, node.address, GetClusterStatus{},
                                        query_timeout);
@@ -56,11 +57,23 @@ Task<Status> check_cluster_is_new(AdminContext context) {
   co_return check_answers(context.cluster.targets, targets);
 }
 
+// A target needs only a new pair.
+Task<Status> check_node_is_new(AdminContext context, NodeReference node) {
+  const PairSet pairs(context);
+  if (node.role == NodeRole::target) {
+    co_return co_await check_pair_is_new(pairs.get_node_context(node.config->name));
+  }
+  co_return pairs.combine_errors(co_await pairs.call_each_pair<void>(&check_pair_is_new));
+}
+
 }  // namespace
 
 Status format_node_of_new_cluster(const ClusterConfig& cluster, NodeReference node) {
   return add_error_context("cannot format " + node.config->name,
-                           run_admin_command(cluster, check_cluster_is_new))
+                           run_admin_command(cluster,
+                                             [node](AdminContext context) {
+                                               return check_node_is_new(context, node);
+                                             }))
       .and_then([&] { return format_node(cluster, node); });
 }
 

@@ -1,6 +1,7 @@
 #include "cli/commands/hold_commands.h"
 
 #include "base/config_loader.h"
+#include "cli/pair_set.h"
 #include "monitor/monitor_admin.h"
 
 namespace fencevol {
@@ -38,7 +39,98 @@ Task<Status> check_host_is_in_view(AdminContext context, std::string name, Error
   co_return {};
 }
 
+Duration get_remaining_time(const EventLoop& loop, TimePoint deadline) {
+  return std::max(deadline - loop.get_time(), Duration{});
+}
+
+// Succeeds only if `action` has succeeded for every pair that the cluster has afterwards.
+Task<Status> run_on_every_pair(AdminContext context, TimePoint deadline,
+                               std::function<Task<Status>(AdminContext)> action) {
+  PairSet pairs = co_await discover_pairs(context);
+  uint32_t completed_count = 0;
+  while (completed_count < pairs.get_count()) {
+    std::vector<Status> results(pairs.get_count());
+    co_await for_each_index(results.size() - completed_count, max_pair_count, [&](uint64_t offset) {
+      const size_t index = completed_count + offset;
+      return store_result(action(pairs.get_context(static_cast<PairIndex>(index))), results[index]);
+    });
+    if (Status status = pairs.combine_errors(results); !status) {
+      co_return status;
+    }
+    completed_count = pairs.get_count();
+    Result<View> view = co_await fetch_current_view(context.loop, context.cluster);
+    while (!view && context.loop.get_time() < deadline) {
+      co_await sleep_for(context.loop, poll_interval);
+      view = co_await fetch_current_view(context.loop, context.cluster);
+    }
+    if (!view) {
+      co_return forward_error(add_error_context("cannot confirm the number of pairs", view));
+    }
+    pairs = PairSet(context, view->added_targets);
+  }
+  co_return {};
+}
+
+// Returns the sum of the host's new epochs in the pairs that it has joined, as `status` does.
+Task<Result<uint64_t>> fence_in_every_pair(AdminContext context, std::string name,
+                                           Duration timeout) {
+  std::optional<uint64_t> epoch_sum;
+  Error unknown_host;
+  const auto fence_in_pair = [&](AdminContext pair) -> Task<Status> {
+    const Result<HostEpoch> epoch = co_await fence_host(pair.loop, pair.cluster, name, timeout);
+    if (!epoch && epoch.error().code == ErrorCode::not_found) {
+      unknown_host = epoch.error();
+      co_return {};
+    }
+    co_return epoch.map(
+        [&](HostEpoch value) { epoch_sum = epoch_sum.value_or(0) + to_integer(value); });
+  };
+  const Status status = co_await run_on_every_pair(context, context.loop.get_time() + timeout,
+                                                   std::cref(fence_in_pair));
+  if (!status || !epoch_sum) {
+    co_return tl::unexpected(status ? unknown_host : status.error());
+  }
+  co_return *epoch_sum;
+}
+
+// Pair 0 decides, so two hosts that fence each other cannot win one pair each. The other pairs copy
+// its committed value, and a copy is void if another command has changed that pair since the value
+// was read (models/pair_holds.pml).
+Task<Status> set_hold_in_every_pair(AdminContext context, HoldChange change, Duration timeout) {
+  Status decision;
+  const auto check_decision = [&]() -> Task<Status> {
+    if (!decision) {
+      co_return make_error(ErrorCode::busy, "unchanged, because pair 0 has failed");
+    }
+    const Result<View> view = co_await fetch_current_view(context.loop, context.cluster);
+    if (view && view->is_host_held(change.host_name) == change.is_held) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::unavailable, "pair 0 has not committed the change");
+  };
+  const auto set_hold = [&](AdminContext pair) -> Task<Status> {
+    if (pair.cluster.pair == PairIndex{}) {
+      decision =
+          (co_await set_host_hold(pair.loop, pair.cluster, change, timeout)).map([](const auto&) {
+          });
+      co_return decision;
+    }
+    const HoldChange copy{change.host_name, change.is_held};
+    co_return (
+        co_await set_host_hold(pair.loop, pair.cluster, copy, timeout, std::cref(check_decision)))
+        .map([](const auto&) {});
+  };
+  co_return co_await run_on_every_pair(context, context.loop.get_time() + timeout,
+                                       std::cref(set_hold));
+}
+
 }  // namespace
+
+Task<Status> fence_host_by_name(AdminContext context, std::string name, Duration timeout) {
+  const Result<uint64_t> epoch = co_await fence_in_every_pair(context, name, timeout);
+  co_return epoch.map(
+      [&name](uint64_t value) { fmt::print("{} is fenced; its epoch is now {}\n", name, value); });
+}
 
 Task<Status> change_host_hold(AdminContext context, HoldChange change, Duration timeout) {
   // The monitors cannot tell a misspelled name from a host that has never joined.
@@ -57,9 +149,8 @@ Task<Status> change_host_hold(AdminContext context, HoldChange change, Duration 
     co_return forward_error(add_error_context("--requester", requester));
   }
   const TimePoint deadline = context.loop.get_time() + timeout;
-  const auto changes = co_await set_host_hold(context.loop, context.cluster, change, timeout);
-  if (!changes) {
-    co_return forward_error(changes);
+  if (Status status = co_await set_hold_in_every_pair(context, change, timeout); !status) {
+    co_return status;
   }
   if (!host) {
     fmt::print("{} is not held, and is not in the configuration\n", change.host_name);
@@ -68,10 +159,9 @@ Task<Status> change_host_hold(AdminContext context, HoldChange change, Duration 
   if (!change.is_held) {
     co_return co_await wait_for_hold_end(context.loop, **host, deadline);
   }
-  const Result<HostEpoch> epoch =
-      co_await fence_host(context.loop, context.cluster, change.host_name,
-                          std::max(deadline - context.loop.get_time(), Duration{}));
-  co_return add_error_context("the hold stays in effect", epoch).map([&change](HostEpoch) {
+  const Result<uint64_t> epoch = co_await fence_in_every_pair(
+      context, change.host_name, get_remaining_time(context.loop, deadline));
+  co_return add_error_context("the hold stays in effect", epoch).map([&change](uint64_t) {
     fmt::print("{}\n", describe_hold(change.host_name));
   });
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "cli/commands/block_names.h"
+#include "cli/pair_set.h"
 
 namespace fencevol {
 namespace {
@@ -125,8 +126,6 @@ Json list_waiters(const Reports& reports, const BlockNames& names) {
       entry["wait_ms"] = waiter.wait_time / 1ms;
     }
   }
-  std::ranges::sort(waiters, std::greater(),
-                    [](const Json& entry) { return entry["wait_ms"].get<int64_t>(); });
   return waiters;
 }
 
@@ -145,7 +144,7 @@ Json list_application_locks(const Reports& reports, const BlockNames& names) {
   return locks;
 }
 
-Json list_hot_ranges(const Reports& reports, const BlockNames& names, size_t count) {
+Json list_hot_ranges(const Reports& reports, const BlockNames& names) {
   std::vector<Json> ranges;
   for (const ShardLockReport& report : reports) {
     for (const HotRange& hot : report.hot_ranges) {
@@ -154,11 +153,6 @@ Json list_hot_ranges(const Reports& reports, const BlockNames& names, size_t cou
       add_rates(entry, report, hot.activity);
     }
   }
-  std::ranges::sort(ranges, std::greater(), [](const Json& entry) {
-    return entry["callbacks_per_second"].get<double>() +
-           entry["direct_operations_per_second"].get<double>();
-  });
-  ranges.resize(std::min(ranges.size(), count));
   return ranges;
 }
 
@@ -174,7 +168,7 @@ std::string format_holders(const Json& holders) {
   return parts.empty() ? "-" : fmt::format("{}", fmt::join(parts, ", "));
 }
 
-void print_section(const char* title, Json entries, std::initializer_list<Column> columns) {
+void print_entries(const char* title, Json entries, const std::vector<Column>& columns) {
   fmt::print("\n{}:{}\n", title, entries.empty() ? " none" : "");
   for (Json& entry : entries) {
     if (entry.contains("holders")) {
@@ -186,7 +180,14 @@ void print_section(const char* title, Json entries, std::initializer_list<Column
   }
 }
 
-void print_text(const Json& result) {
+void print_text(const Json& result, bool shows_pair) {
+  const auto print_section = [shows_pair](const char* title, const Json& entries,
+                                          std::vector<Column> columns) {
+    if (shows_pair) {
+      columns.push_back({"PAIR", "pair"});
+    }
+    print_entries(title, entries, columns);
+  };
   fmt::print("{} callbacks and {} direct operations in the current shard epochs\n",
              result["callback_count"].get<uint64_t>(),
              result["direct_operation_count"].get<uint64_t>());
@@ -215,9 +216,7 @@ void print_text(const Json& result) {
   }
 }
 
-}  // namespace
-
-Task<Status> print_locks(AdminContext context, LockReportOptions options, OutputFormat format) {
+Task<Result<Json>> describe_pair_locks(AdminContext context, LockReportOptions options) {
   Json warnings = Json::array();
   const Result<Reports> reports = co_await fetch_reports(context, options.sample_time, warnings);
   if (!reports) {
@@ -231,16 +230,34 @@ Task<Status> print_locks(AdminContext context, LockReportOptions options, Output
     total.callback_count += report.total_activity.callback_count;
     total.direct_operation_count += report.total_activity.direct_operation_count;
   }
-  const Json result{{"callback_count", total.callback_count},
-                    {"direct_operation_count", total.direct_operation_count},
-                    {"shards", list_shards(*reports)},
-                    {"holders", list_holders(*reports)},
-                    {"waiters", list_waiters(*reports, names)},
-                    {"application_locks", list_application_locks(*reports, names)},
-                    {"hot_ranges", list_hot_ranges(*reports, names, options.range_count)},
-                    {"warnings", warnings}};
-  format == OutputFormat::json ? print_json(result) : print_text(result);
-  co_return {};
+  co_return Json{{"callback_count", total.callback_count},
+                 {"direct_operation_count", total.direct_operation_count},
+                 {"shards", list_shards(*reports)},
+                 {"holders", list_holders(*reports)},
+                 {"waiters", list_waiters(*reports, names)},
+                 {"application_locks", list_application_locks(*reports, names)},
+                 {"hot_ranges", list_hot_ranges(*reports, names)},
+                 {"warnings", warnings}};
+}
+
+}  // namespace
+
+Task<Status> print_locks(AdminContext context, LockReportOptions options, OutputFormat format) {
+  const PairSet pairs = co_await discover_pairs(context);
+  const auto reports = co_await pairs.call_each_pair<Json>(
+      [&](AdminContext pair) { return describe_pair_locks(pair, options); });
+  if (Json result = pairs.merge_reports(reports); !result.is_null()) {
+    std::ranges::sort(result["waiters"].get_ref<Json::array_t&>(), std::greater(),
+                      [](const Json& entry) { return entry["wait_ms"].get<int64_t>(); });
+    auto& ranges = result["hot_ranges"].get_ref<Json::array_t&>();
+    std::ranges::sort(ranges, std::greater(), [](const Json& entry) {
+      return entry["callbacks_per_second"].get<double>() +
+             entry["direct_operations_per_second"].get<double>();
+    });
+    ranges.resize(std::min(ranges.size(), options.range_count));
+    format == OutputFormat::json ? print_json(result) : print_text(result, pairs.get_count() > 1);
+  }
+  co_return pairs.combine_errors(reports);
 }
 
 }  // namespace fencevol

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/config_loader.h"
+#include "cli/pair_set.h"
 #include "monitor/monitor_admin.h"
 
 namespace fencevol {
@@ -18,11 +19,13 @@ struct NodeEvent {
 
 // Adds the decisions that no running monitor has recorded: their leader has stopped or restarted,
 // or lost its term before the commit. A recorded event is preferred; it has the time of the commit.
-void add_stored_events(const View& view, std::vector<NodeEvent>& events) {
+void add_stored_events(const View& view, PairIndex pair, std::vector<NodeEvent>& events) {
   using Key = std::tuple<std::string, std::string, std::string, std::string>;
   std::map<Key, size_t> recorded_counts;
   for (const auto& [node_name, event] : events) {
-    ++recorded_counts[{node_name, event.kind, event.subject, event.detail}];
+    if (event.pair == pair) {
+      ++recorded_counts[{node_name, event.kind, event.subject, event.detail}];
+    }
   }
   for (auto stored = view.events.rbegin(); stored != view.events.rend(); ++stored) {
     size_t& count =
@@ -31,21 +34,23 @@ void add_stored_events(const View& view, std::vector<NodeEvent>& events) {
       --count;
     } else {
       events.push_back({stored->leader_name,
-                        {stored->wall_time, stored->kind, stored->subject, stored->detail}});
+                        {stored->wall_time, stored->kind, stored->subject, stored->detail, pair}});
     }
   }
 }
 
-Task<Result<std::vector<NodeEvent>>> fetch_all_events(AdminContext context) {
+Task<Result<std::vector<NodeEvent>>> fetch_all_events(const PairSet& pairs) {
+  const AdminContext context = pairs.get_cluster_context();
   std::vector<NodeEvent> events;
   std::vector<std::string> silent_nodes;
   Status first_failure;
-  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  const auto statuses = co_await pairs.call_each_pair<ClusterStatus>(
+      [](AdminContext pair) { return fetch_cluster_status(pair.loop, pair.cluster); });
   for (const NodeRole role : node_roles) {
     const std::vector<NodeConfig>& nodes = get_nodes(context.cluster, role);
     const auto responses =
         co_await call_each_node<std::vector<Event>>(nodes, [&](const NodeConfig& node) {
-          return fetch_node_events(context.loop, role, node.address);
+          return fetch_node_events(context.get_node_loop(node), role, node.address);
         });
     for (size_t index = 0; index < nodes.size(); ++index) {
       if (!responses[index]) {
@@ -64,8 +69,10 @@ Task<Result<std::vector<NodeEvent>>> fetch_all_events(AdminContext context) {
   if (!silent_nodes.empty()) {
     print_note(fmt::format("no events from {}", fmt::join(silent_nodes, ", ")));
   }
-  if (status && status->has_quorum) {
-    add_stored_events(status->view, events);
+  for (uint32_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index] && statuses[index]->has_quorum) {
+      add_stored_events(statuses[index]->view, PairIndex{index}, events);
+    }
   }
   std::ranges::sort(events, {}, [](const NodeEvent& entry) { return entry.event.wall_time; });
   co_return events;
@@ -79,7 +86,8 @@ std::string format_wall_time(Duration wall_time) {
 }  // namespace
 
 Task<Status> print_events(AdminContext context, OutputFormat format) {
-  const Result<std::vector<NodeEvent>> events = co_await fetch_all_events(context);
+  const PairSet pairs = co_await discover_pairs(context);
+  const Result<std::vector<NodeEvent>> events = co_await fetch_all_events(pairs);
   if (!events) {
     co_return forward_error(events);
   }
@@ -90,18 +98,13 @@ Task<Status> print_events(AdminContext context, OutputFormat format) {
                        {"node", node_name},
                        {"kind", event.kind},
                        {"subject", event.subject},
-                       {"detail", event.detail}});
-    table.push_back(
-        {format_wall_time(event.wall_time), node_name, event.kind, event.subject, event.detail});
+                       {"detail", event.detail},
+                       {"pair", event.pair}});
+    table.push_back({format_wall_time(event.wall_time), node_name, event.kind, event.subject,
+                     pairs.label_text(to_integer(event.pair), event.detail)});
   }
   format == OutputFormat::json ? print_json(entries) : print_table(table);
   co_return {};
-}
-
-Task<Status> fence_host_by_name(AdminContext context, std::string name, Duration timeout) {
-  const Result<HostEpoch> epoch = co_await fence_host(context.loop, context.cluster, name, timeout);
-  co_return epoch.map(
-      [&name](HostEpoch value) { fmt::print("{} is fenced; its epoch is now {}\n", name, value); });
 }
 
 }  // namespace fencevol

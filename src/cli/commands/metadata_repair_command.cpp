@@ -37,10 +37,11 @@ RepairMetadataRequest make_repair_request(const std::vector<DamagedBlock>& block
   return request;
 }
 
-Task<Status> send_repair_request(EventLoop& loop, std::string name, std::string address,
+Task<Status> send_repair_request(AdminContext context, std::string name, std::string address,
                                  const RepairMetadataRequest& request, Duration timeout,
                                  RepairReport& report) {
-  const Result<RepairReport> response = co_await call_host(loop, address, request, timeout);
+  const Result<RepairReport> response =
+      co_await call_host(context.loop, address, request, timeout, context.pair);
   if (!response && request.options.is_cache_only &&
       response.error().code == ErrorCode::connection_refused) {
     co_return {};  // The process has exited, and its cache is gone.
@@ -60,7 +61,7 @@ Task<Status> send_cache_requests(AdminContext context, const View& view,
   std::vector<Task<Status>> calls;
   for (const HostEntry& host : view.hosts) {
     if (host.state == HostState::active) {
-      calls.push_back(send_repair_request(context.loop, host.name, host.address, request,
+      calls.push_back(send_repair_request(context, host.name, host.address, request,
                                           std::min(timeout, rewrite_timeout), report));
     }
   }
@@ -171,8 +172,8 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
   request.options.zeroed_disks = options.zeroed_disks;
   request.options.allows_degraded = options.allows_degraded;
   request.options.open_disk_ids = std::move(answers.open_disk_ids);
-  co_return co_await send_repair_request(context.loop, (*host)->name, (*host)->address, request,
-                                         timeout, report);
+  co_return co_await send_repair_request(context, (*host)->name, (*host)->address, request, timeout,
+                                         report);
 }
 
 Task<Status> run_repair_attempts(AdminContext context, const View& view,

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/config_loader.h"
 #include "base/units.h"
+#include "cli/pair_set.h"
 #include "monitor/cluster_health.h"
 #include "monitor/monitor_admin.h"
 #include "protocol/stamp_table.h"
@@ -152,6 +154,7 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
               {"volume_epoch", status.view.volume_epoch},
               {"epoch_floor", status.view.epoch_floor},
               {"volume_size", status.view.volume_size},
+              {"wire_level", status.view.wire_level},
               {"min_copies", status.view.min_copies},
               {"warnings", list_warnings(cluster, status)},
               {"monitors", Json::array()},
@@ -180,7 +183,79 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
   return output;
 }
 
-void print_section(const Json& entries, std::initializer_list<Column> columns) {
+// A host counts as fenced or held only if it is in every pair.
+void merge_host(Json& total, const Json& host) {
+  static const std::vector<std::string> states{"active", "fencing", "fenced", "stopped"};
+  const auto get_rank = [](const Json& entry) {
+    return std::ranges::find(states, entry["state"].get<std::string>());
+  };
+  if (get_rank(host) < get_rank(total) ||
+      (get_rank(host) == get_rank(total) && !host["has_lease"].get<bool>())) {
+    for (const char* key : {"state", "has_lease", "silence_ms"}) {
+      total[key] = host[key];
+    }
+  }
+  for (const char* key :
+       {"epoch", "lock_count", "dirty_bytes", "cached_bytes", "journal_pending_transactions"}) {
+    total[key] = total[key].get<uint64_t>() + host[key].get<uint64_t>();
+  }
+  auto shards = total["unreachable_shards"].get<std::set<size_t>>();
+  shards.merge(host["unreachable_shards"].get<std::set<size_t>>());
+  total["unreachable_shards"] = shards;
+}
+
+Json merge_hosts(const Json& memberships, size_t pair_count) {
+  Json hosts = Json::array();
+  std::map<std::string, size_t> indexes;
+  std::map<std::string, size_t> hold_counts;
+  for (const Json& host : memberships) {
+    const auto [entry, is_new] = indexes.emplace(host["name"].get<std::string>(), hosts.size());
+    if (is_new) {
+      hosts.emplace_back(host).erase("pair");
+    } else {
+      merge_host(hosts[entry->second], host);
+    }
+    hold_counts[entry->first] += host["is_held"].get<bool>() ? 1 : 0;
+    hosts[entry->second]["is_held"] = hold_counts[entry->first] == pair_count;
+  }
+  return hosts;
+}
+
+// The fields that cannot be merged are those of pair 0.
+Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& statuses) {
+  Json entries = Json::array();
+  std::vector<Result<Json>> lists;
+  HealthState health = HealthState::redundant;
+  for (uint32_t index = 0; index < statuses.size(); ++index) {
+    Json& entry = entries.emplace_back(
+        convert_status(pairs.get_context(PairIndex{index}).cluster, statuses[index]));
+    lists.emplace_back(entry);
+    health = std::max(health, assess_health(statuses[index]).state);
+  }
+  Json output = entries.front();
+  Json merged = pairs.merge_reports(lists);
+  for (const char* key : {"health_details", "warnings", "targets", "shards"}) {
+    output[key] = std::move(merged[key]);
+  }
+  output["health"] = get_state_name(health);
+  output["quorum"] = std::ranges::all_of(statuses, &ClusterStatus::has_quorum);
+  output["hosts"] = merge_hosts(merged["hosts"], statuses.size());
+  for (uint32_t index = 0; index < statuses.size(); ++index) {
+    Json& entry = output["pairs"].emplace_back(Json{{"pair", index}});
+    entries[index].erase("shards");
+    entries[index]["targets"] = Json::array();
+    entry.update(entries[index]);
+    for (const NodeConfig& target : pairs.get_context(PairIndex{index}).cluster.targets) {
+      entry["targets"].push_back(target.name);
+    }
+  }
+  return output;
+}
+
+void print_section(const Json& entries, std::vector<Column> columns, bool shows_pair = false) {
+  if (shows_pair) {
+    columns.insert(columns.begin(), {"PAIR", "pair"});
+  }
   if (!entries.empty()) {
     fmt::print("\n");
     print_json_table(entries, columns);
@@ -213,23 +288,36 @@ void print_status_text(const Json& status) {
   const Column lease{"LEASE", "has_lease"};
   const Column epoch{"EPOCH", "epoch"};
   const Column reason{"WAITING", "waiting_reason"};
+  const bool shows_pair = status["pairs"].size() > 1;
+  if (shows_pair) {
+    print_section(status["pairs"],
+                  {{"HEALTH", "health"},
+                   {"QUORUM", "quorum"},
+                   {"VIEW", "view_version"},
+                   {"TARGETS", "targets"}},
+                  shows_pair);
+  }
   print_section(status["monitors"],
                 {{"MONITOR", "name"}, state, {"TERM", "term"}, {"VIEW", "view_version"}, reason});
-  print_section(status["targets"], {{"TARGET", "name"},
-                                    state,
-                                    lease,
-                                    {"DATA", "live_bytes"},
-                                    {"CAPACITY", "data_capacity_bytes"},
-                                    {"UNCOMMITTED", "uncommitted_bytes"},
-                                    {"RESYNCED", "resync_copied_bytes"},
-                                    {"TO RESYNC", "resync_remaining_bytes"},
-                                    reason});
-  print_section(status["shards"], {{"SHARD", "shard"},
-                                   epoch,
-                                   {"PRIMARY", "primary"},
-                                   {"IN SYNC", "in_sync"},
-                                   {"SERVING", "is_serving"},
-                                   reason});
+  print_section(status["targets"],
+                {{"TARGET", "name"},
+                 state,
+                 lease,
+                 {"DATA", "live_bytes"},
+                 {"CAPACITY", "data_capacity_bytes"},
+                 {"UNCOMMITTED", "uncommitted_bytes"},
+                 {"RESYNCED", "resync_copied_bytes"},
+                 {"TO RESYNC", "resync_remaining_bytes"},
+                 reason},
+                shows_pair);
+  print_section(status["shards"],
+                {{"SHARD", "shard"},
+                 epoch,
+                 {"PRIMARY", "primary"},
+                 {"IN SYNC", "in_sync"},
+                 {"SERVING", "is_serving"},
+                 reason},
+                shows_pair);
   print_section(status["hosts"], {{"HOST", "name"},
                                   state,
                                   {"HELD", "is_held"},
@@ -301,19 +389,41 @@ Task<Status> print_status(AdminContext context, OutputFormat format) {
   if (!status && format == OutputFormat::text) {
     co_return forward_error(status);
   }
-  const Json output = convert_status(
-      context.cluster, status ? *status : make_unreachable_status(context.cluster, status.error()));
+  const PairSet pairs = status ? PairSet(context, status->view.added_targets) : PairSet(context);
+  const auto fetch_status = [](AdminContext pair,
+                               const Result<ClusterStatus>& first) -> Task<Result<ClusterStatus>> {
+    const size_t index = to_integer(pair.cluster.pair);
+    if (index == 0 || !first) {
+      co_return first;
+    }
+    if (first->has_quorum && index * targets_per_pair > first->view.added_targets.size()) {
+      co_return make_error(
+          ErrorCode::not_found,
+          "the cluster lacks this pair of the configuration file; see `fencevol config apply`");
+    }
+    co_return co_await fetch_cluster_status(pair.loop, pair.cluster);
+  };
+  auto results = co_await pairs.call_each_pair<ClusterStatus>(
+      [&](AdminContext pair) { return fetch_status(pair, status); });
+  std::vector<ClusterStatus> statuses;
+  statuses.reserve(results.size());
+  for (Result<ClusterStatus>& result : results) {
+    statuses.push_back(result ? std::move(*result)
+                              : make_unreachable_status(context.cluster, result.error()));
+  }
+  const Json output = convert_statuses(pairs, statuses);
   format == OutputFormat::json ? print_json(output) : print_status_text(output);
   co_return status.map([](const ClusterStatus&) {});
 }
 
 Task<Status> print_target_statistics(AdminContext context) {
-  const auto responses =
-      co_await call_each_target(context, TargetStatisticsRequest{}, query_timeout);
+  const PairSet pairs = co_await discover_pairs(context);
+  const auto responses = co_await call_each_target(pairs.get_cluster_context(),
+                                                   TargetStatisticsRequest{}, query_timeout);
   Json targets = Json::array();
   Status status;
   for (size_t index = 0; index < responses.size(); ++index) {
-    const std::string& name = context.cluster.targets[index].name;
+    const std::string& name = pairs.get_cluster_context().cluster.targets[index].name;
     if (!responses[index]) {
       status = forward_error(add_error_context(name, responses[index]));
       continue;

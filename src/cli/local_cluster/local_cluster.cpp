@@ -14,6 +14,7 @@
 #include "cli/local_cluster/runtime_directories.h"
 #include "cli/node_process.h"
 #include "cli/output.h"
+#include "cli/pair_set.h"
 #include "monitor/monitor_admin.h"
 #include "runtime/loop/reactor.h"
 
@@ -95,7 +96,7 @@ Status destroy_removed_nodes(const LocalCluster& cluster) {
   return {};
 }
 
-Task<Status> check_availability(AdminContext context) {
+Task<Status> check_pair_availability(AdminContext context) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   if (status && status->has_quorum &&
       std::ranges::all_of(status->shards, &ShardStatus::is_serving)) {
@@ -104,13 +105,22 @@ Task<Status> check_availability(AdminContext context) {
   co_return make_error(ErrorCode::unavailable, "the cluster does not serve");
 }
 
+// Hosts can still save writes while any pair serves.
+Task<Status> check_availability(AdminContext context) {
+  const PairSet pairs(context);
+  const auto results = co_await pairs.call_each_pair<void>(&check_pair_availability);
+  co_return *std::ranges::max_element(results, {}, &Status::has_value);
+}
+
 bool is_answering(const LocalCluster& cluster, const LocalNode& node) {
-  const auto probe = [](AdminContext context, NodeRole role, std::string address) -> Task<Status> {
-    co_return (co_await fetch_node_events(context.loop, role, address)).map([](const auto&) {});
+  const auto probe = [](AdminContext context, NodeRole role,
+                        const NodeConfig& config) -> Task<Status> {
+    co_return (co_await fetch_node_events(context.get_node_loop(config), role, config.address))
+        .map([](const auto&) {});
   };
   return run_admin_command(*cluster.config,
                            [&](AdminContext context) {
-                             return probe(context, node.get_role(), node.get_config().address);
+                             return probe(context, node.get_role(), node.get_config());
                            })
       .has_value();
 }

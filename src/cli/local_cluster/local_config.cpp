@@ -15,7 +15,6 @@ namespace {
 
 constexpr size_t default_host_count = 4;
 constexpr size_t default_monitor_count = 3;
-constexpr size_t target_count = 2;
 constexpr uint32_t first_port = 7400;
 constexpr uint32_t last_port = 32767;
 
@@ -73,10 +72,21 @@ Status add_nodes(ConfigDocument& document, NodeRole role, size_t total_count) {
     const std::string name = fmt::format("{}-{}", get_node_role_name(role), index);
     const std::string runtime_directory =
         fmt::format("{}{}/{}", runtime_root_prefix, document.values.at("cluster_id"), name);
-    document.nodes.push_back(
+    document.nodes.insert(
+        std::ranges::upper_bound(document.nodes, role, {}, &ConfigDocument::Node::role),
         {role, {{"name", name}, {"address", *address}, {"runtime_directory", runtime_directory}}});
   }
   return {};
+}
+
+Status set_pair_count(ConfigDocument& document, size_t pair_count) {
+  const size_t previous_count = count_nodes(document, NodeRole::target) / targets_per_pair;
+  if (pair_count < previous_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--pairs {}: the cluster has {} pairs, and a pair cannot be removed",
+                      pair_count, previous_count);
+  }
+  return add_nodes(document, NodeRole::target, pair_count * targets_per_pair);
 }
 
 Status set_host_count(ConfigDocument& document, size_t host_count) {
@@ -103,7 +113,7 @@ Result<ConfigDocument> create_local_config(const LocalClusterOptions& options) {
                  {"target.store_size", format_size(TargetSettings{}.store_size)}}};
   return add_nodes(document, NodeRole::monitor,
                    options.monitor_count.value_or(default_monitor_count))
-      .and_then([&] { return add_nodes(document, NodeRole::target, target_count); })
+      .and_then([&] { return set_pair_count(document, options.pair_count.value_or(1)); })
       .and_then(
           [&] { return set_host_count(document, options.host_count.value_or(default_host_count)); })
       .and_then([&] { return update_local_config(document, options); })
@@ -124,6 +134,9 @@ Status update_local_config(ConfigDocument& document, const LocalClusterOptions& 
     document.values["target.store_size"] = *options.store_size;
   }
   Status status = options.host_count ? set_host_count(document, *options.host_count) : Status();
+  if (status && options.pair_count) {
+    status = set_pair_count(document, *options.pair_count);
+  }
   for (const std::string& assignment : options.assignments) {
     status = status.and_then([&] { return apply_config_assignment(document, assignment); });
   }

@@ -48,14 +48,21 @@ Status check_directory_is_unused(const std::string& directory, const ClusterConf
   return {};
 }
 
-uint64_t sum_local_store_sizes(const ClusterConfig& config) {
+Status check_store_space(const std::string& directory, const std::vector<NodeReference>& nodes) {
   uint64_t size = 0;
-  for (const NodeConfig& target : config.targets) {
-    if (target.store_path.starts_with(target.data_directory)) {
-      size += target.settings.target.store_size;
+  for (const auto& [role, node] : nodes) {
+    if (node->store_path.starts_with(node->data_directory) &&
+        !filesystem::exists(node->store_path)) {
+      size += node->settings.target.store_size;
     }
   }
-  return size;
+  return add_error_context("--store-size is too large for all targets",
+                           check_free_space(directory, size))
+      .map([size] {
+        if (size > 2 * gibibyte) {
+          print_note(fmt::format("formatting {} of stores", format_size(size)));
+        }
+      });
 }
 
 Status format_cluster(const std::string& directory, const LocalClusterOptions& options) {
@@ -70,12 +77,8 @@ Status format_cluster(const std::string& directory, const LocalClusterOptions& o
   if (Status status = check_directory_is_unused(directory, *config); !status) {
     return status;
   }
-  const uint64_t store_size = sum_local_store_sizes(*config);
-  if (Status status = check_free_space(directory, store_size); !status) {
-    return add_error_context("--store-size is too large for two targets", status);
-  }
-  if (store_size > 2 * gibibyte) {
-    print_note(fmt::format("formatting {} of stores", format_size(store_size)));
+  if (Status status = check_store_space(directory, list_nodes(*config)); !status) {
+    return status;
   }
   const std::string pending_path = get_pending_config_path(directory);
   const bool has_key = filesystem::exists(config->key_file);
@@ -121,6 +124,25 @@ Status check_running_nodes(const std::string& directory, const ClusterConfig& pr
   return {};
 }
 
+// The file lists a target only after its format. An existing store is kept: either that command
+// was interrupted, or the file is older than the pair.
+Status format_added_targets(const std::string& directory, const ClusterConfig& config,
+                            size_t previous_target_count) {
+  std::vector<NodeReference> nodes;
+  for (const NodeConfig& target : std::span(config.targets).subspan(previous_target_count)) {
+    nodes.push_back({NodeRole::target, &target});
+  }
+  Status status = nodes.empty() ? Status() : check_store_space(directory, nodes);
+  for (const NodeReference& node : nodes) {
+    status = status.and_then([&] {
+      Status formatted = format_node(config, node);
+      return !formatted && formatted.error().code == ErrorCode::already_exists ? Status()
+                                                                               : formatted;
+    });
+  }
+  return status;
+}
+
 Status reconfigure_cluster(const std::string& directory, const LocalClusterOptions& options) {
   const std::string path = get_config_path(directory);
   filesystem::remove(get_pending_config_path(directory));
@@ -140,7 +162,7 @@ Status reconfigure_cluster(const std::string& directory, const LocalClusterOptio
     return status;
   }
   return check_formatted_values(*previous, *updated).and_then([&] {
-    for (size_t index = 0; index < updated->targets.size(); ++index) {
+    for (size_t index = 0; index < previous->targets.size(); ++index) {
       const NodeConfig& target = updated->targets[index];
       if (target.settings.target.store_size !=
           previous->targets[index].settings.target.store_size) {
@@ -148,7 +170,9 @@ Status reconfigure_cluster(const std::string& directory, const LocalClusterOptio
                                target.name));
       }
     }
-    return write_text_file(path, format_config_document(document));
+    return format_added_targets(directory, *updated, previous->targets.size()).and_then([&] {
+      return write_text_file(path, format_config_document(document));
+    });
   });
 }
 

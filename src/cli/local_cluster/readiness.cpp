@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "cli/output.h"
+#include "cli/pair_set.h"
 #include "monitor/cluster_health.h"
 #include "monitor/monitor_admin.h"
 
@@ -56,8 +57,19 @@ std::string describe_unready_host(const NodeConfig& host, const Result<HostReadi
 Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   std::string reason = status ? describe_unready_part(*status, goal) : status.error().message;
-  if (!reason.empty() || goal == ReadinessGoal::quorum) {
+  // A quorum in pair 0 is what adds the other pairs.
+  if (!status || goal == ReadinessGoal::quorum) {
     co_return reason;
+  }
+  const PairSet pairs(context, status->view.added_targets);
+  uint32_t pair_index = 0;
+  while (reason.empty() && ++pair_index < pairs.get_count()) {
+    const AdminContext pair = pairs.get_context(PairIndex{pair_index});
+    const Result<ClusterStatus> other = co_await fetch_cluster_status(pair.loop, pair.cluster);
+    reason = other ? describe_unready_part(*other, goal) : other.error().message;
+  }
+  if (!reason.empty()) {
+    co_return pairs.label_text(pair_index, reason);
   }
   const std::vector<NodeConfig>& hosts = context.cluster.hosts;
   const auto answers = co_await call_each_node<HostReadiness>(hosts, [&](const NodeConfig& host) {
@@ -129,8 +141,9 @@ Task<Status> wait_for_cluster(AdminContext context, std::span<const LocalNode> n
 
 Task<Status> wait_for_node(AdminContext context, const LocalNode& node, Duration timeout) {
   EventLoop& loop = context.loop;
-  Status status = co_await poll_until_ready(loop, {&node, 1}, timeout,
-                                            [&] { return probe_listener(loop, node); });
+  Status status = co_await poll_until_ready(loop, {&node, 1}, timeout, [&] {
+    return probe_listener(context.get_node_loop(node.get_config()), node);
+  });
   if (!status || node.get_role() != NodeRole::host) {
     co_return status;
   }

@@ -7,6 +7,7 @@
 
 #include "base/config_loader.h"
 #include "base/counters.h"
+#include "base/pair_config.h"
 #include "cli/commands/status_command.h"
 #include "host/host_admin.h"
 #include "monitor/monitor_admin.h"
@@ -54,6 +55,16 @@ class MetricSet {
                                              ? convert_value(get_latency_bound(bucket))
                                              : std::numeric_limits<double>::infinity()});
     }
+  }
+
+  void remove_pair_label() {
+    std::erase_if(common_labels_, [](const auto& label) { return label.name == "pair"; });
+  }
+
+  // Applies to the metrics that are added afterwards.
+  void set_pair_label(PairIndex pair) {
+    remove_pair_label();
+    common_labels_.push_back({"pair", std::to_string(to_integer(pair))});
   }
 
   std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
@@ -127,6 +138,16 @@ void add_role_metrics(MetricSet& metrics, const ClusterStatus& status) {
     metrics.add_gauge("fencevol_cluster_shard_copies", "Number of in-sync copies of the shard.",
                       std::ranges::count_if(status.view.shards[shard].in_sync, has_store), labels);
   }
+}
+
+void add_role_metrics(MetricSet& metrics, const std::vector<ClusterStatus>& statuses) {
+  for (uint32_t index = 0; index < statuses.size(); ++index) {
+    if (statuses.size() > 1) {
+      metrics.set_pair_label(PairIndex{index});
+    }
+    add_role_metrics(metrics, statuses[index]);
+  }
+  metrics.remove_pair_label();
 }
 
 void add_replica(MetricSet& metrics, const ReplicaStatistics& replica) {
@@ -223,13 +244,16 @@ void add_role_metrics(MetricSet& metrics, const HostStatistics& host) {
 std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node,
                            const NodeStatistics& statistics) {
   MetricSet metrics({{"cluster_id", format_cluster_id(cluster.cluster_id)}, {"node", node.name}});
+  if (get_pair_count(cluster) > 1 && find_node(cluster, NodeRole::target, node.name)) {
+    metrics.set_pair_label(find_node_pair(cluster, node.name));
+  }
   const auto add_role = [&metrics](NodeRole role, const auto* values) {
     if (values != nullptr) {
       metrics.add_gauge("fencevol_node_info", "Always 1.", 1, {{"role", get_node_role_name(role)}});
       add_role_metrics(metrics, *values);
     }
   };
-  add_role(NodeRole::monitor, std::any_cast<ClusterStatus>(&statistics.by_role));
+  add_role(NodeRole::monitor, std::any_cast<std::vector<ClusterStatus>>(&statistics.by_role));
   add_role(NodeRole::target, std::any_cast<TargetStatisticsResponse>(&statistics.by_role));
   add_role(NodeRole::host, std::any_cast<HostStatistics>(&statistics.by_role));
   for (const auto& [path, count] : get_counters()) {

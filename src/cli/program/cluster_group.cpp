@@ -43,10 +43,13 @@ class ClusterGroup final : public CommandGroup {
         ->check(CLI::Range(size_t{1}, max_local_host_count));
     up.add_option("--monitors", options_.monitor_count, "Number of monitors; default 3")
         ->check(CLI::IsMember({1, 3, 5, 7, 9}));
-    up.add_option("--size", options_.volume_size, "Size of the volume; default 8T")
+    up.add_option("--pairs", options_.pair_count,
+                  "Number of target pairs; default 1, and a larger number adds pairs online")
+        ->check(CLI::Range(1U, max_pair_count));
+    up.add_option("--size", options_.volume_size, "Size of each pair's volume; default 8T")
         ->type_name("SIZE");
     up.add_option("--store-size", options_.store_size,
-                  "Disk space that each of the two targets takes; default 12G")
+                  "Disk space that each target takes; default 12G")
         ->type_name("SIZE");
     line_.add_set_option(up);
     add_data_loss_flag(up, options_.accepts_data_loss);

@@ -17,11 +17,13 @@ class DiskGroup final : public CommandGroup {
     CLI::App& create = line_.add_admin_command(
         disk, "create", "Create disks, or none if a name is invalid or taken",
         [this](AdminContext context) {
+          context.pair = pair_;
           return create_disks(context, names_, size_, get_policy(), line_.get_timeout());
         });
     create.add_option("NAME", names_, "The NBD export names")->required();
     add_size_option(create);
     add_policy_flags(create);
+    add_pair_option(create);
 
     CLI::App& list =
         line_.add_admin_command(disk, "list", "List the disks", [this](AdminContext context) {
@@ -85,6 +87,7 @@ class DiskGroup final : public CommandGroup {
     CLI::App& importer = line_.add_admin_command(
         disk, "import", "Create a disk from a raw image; convert other formats with qemu-img",
         [this](AdminContext context) {
+          context.pair = pair_;
           return import_disk(context, image_options_, get_policy(), line_.get_timeout());
         });
     CLI::App& exporter = line_.add_admin_command(
@@ -107,6 +110,7 @@ class DiskGroup final : public CommandGroup {
       line_.add_timeout_option(*command, 2min);
     }
     add_policy_flags(importer);
+    add_pair_option(importer);
     exporter.add_flag("--salvage", image_options_.salvages,
                       "Write zeros in place of unreadable ranges, and list them");
     importer.add_flag("--raw", image_options_.is_raw,
@@ -122,6 +126,14 @@ class DiskGroup final : public CommandGroup {
         ->required()
         ->type_name("SIZE")
         ->transform(make_unit_transformer(parse_size));
+  }
+
+  void add_pair_option(CLI::App& command) {
+    command
+        .add_option_function<uint32_t>(
+            "--pair", [this](uint32_t index) { pair_ = PairIndex{index}; },
+            "The pair that stores the data; default the one with the fewest disks")
+        ->check(CLI::Range(0U, max_pair_count - 1));
   }
 
   void add_policy_flags(CLI::App& command) {
@@ -143,6 +155,7 @@ class DiskGroup final : public CommandGroup {
   std::string new_name_;
   std::vector<std::string> names_;
   uint64_t size_ = 0;
+  std::optional<PairIndex> pair_;
   bool may_shrink_ = false;
   bool is_single_writer_ = false;
   bool is_shared_ = false;

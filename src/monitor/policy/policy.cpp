@@ -330,6 +330,7 @@ View make_initial_view(const ClusterConfig& cluster, Duration lease_timeout) {
   for (const NodeConfig& target : cluster.targets) {
     view.targets.push_back({target.name, target.address});
   }
+  view.added_targets = cluster.added_targets;
   const auto target_count = static_cast<uint32_t>(view.targets.size());
   for (uint32_t shard = 0; shard <= cluster.data_shard_count; ++shard) {
     ShardEntry& entry = view.shards.emplace_back();

@@ -134,6 +134,30 @@ class Reconfiguration {
     return {};
   }
 
+  // Every monitor has formatted the new pairs; see FormatPairsRequest.
+  Status add_pairs() {
+    const std::vector<NodeAddress>& current = view_.added_targets;
+    const std::vector<NodeAddress>& desired = desired_.added_targets;
+    for (size_t index = 0; index < current.size(); ++index) {
+      if (index >= desired.size() || desired[index].name != current[index].name) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "targets: entry {} must be {}; a pair cannot be removed, renamed or reordered",
+            index + targets_per_pair, current[index].name);
+      }
+    }
+    draft_.edit_view().added_targets = desired;
+    if (desired.size() > current.size()) {
+      draft_.edit_view().raise_settings_revision();  // I22: the log exposes a view without them.
+    }
+    for (size_t index = current.size(); index + 1 < desired.size(); index += targets_per_pair) {
+      draft_.add_event("configuration", "pairs",
+                       fmt::format("added pair {} with {} and {}", 1 + index / targets_per_pair,
+                                   desired[index].name, desired[index + 1].name));
+    }
+    return {};
+  }
+
   // A running host is kept. The entry stays, because the host's index and epoch must never be
   // reused.
   void remove_hosts(const Evidence& evidence) {
@@ -217,6 +241,8 @@ DesiredConfig DesiredConfig::make_from_config(const ClusterConfig& cluster) {
   for (const NodeConfig& host : cluster.hosts) {
     desired.host_names.push_back(host.name);
   }
+  desired.added_targets = cluster.added_targets;
+  desired.data_shard_count = cluster.data_shard_count;
   return desired;
 }
 
@@ -242,6 +268,7 @@ Result<Decision> decide_reconfiguration(const View& view, const Evidence& eviden
   Reconfiguration change(view, desired, accepts_data_loss);
   return check_same_nodes("monitors", view.monitors, desired.monitors)
       .and_then([&] { return check_same_nodes("targets", view.targets, desired.targets); })
+      .and_then([&] { return change.add_pairs(); })
       .and_then([&] { return change.change_volume_size(); })
       .and_then([&] { return change.change_min_copies(); })
       .and_then([&] { return change.move_targets(evidence); })

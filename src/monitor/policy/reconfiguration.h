@@ -15,6 +15,8 @@ struct DesiredConfig {
   std::vector<MonitorEntry> monitors;
   std::vector<TargetEntry> targets;  // Only names and addresses count.
   std::vector<std::string> host_names;
+  std::vector<NodeAddress> added_targets;
+  uint32_t data_shard_count = 0;  // Of new pairs.
 };
 
 void move_target(ViewDraft& draft, TargetId target, const std::string& address);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/config_loader.h"
+#include "base/pair_config.h"
 #include "base/posix.h"
 #include "base/units.h"
 
@@ -99,12 +100,62 @@ TEST(ConfigTest, ErrorNamesTheKey) {
            {"t1:name=../x", "name: \"../x\" is not a name"},
            {"t0:peer_address.x=a:1", "t0: peer_address.x: "},
            {"t0:runtime_directory=t0/data/run", "is inside data_directory"},
+           {"m0:failure_domain=a", "failure_domain: only a target"},
            {"m0:store_path=/x", "only a target has a store"},
            {"t9:target_timeout=1s", "no node named \"t9\""},
            {"lease_timeout", "expected [NODE:]KEY=VALUE"}}) {
     const Result<ClusterConfig> cluster = resolve_example({assignment});
     ASSERT_FALSE(cluster) << assignment;
     EXPECT_NE(cluster.error().message.find(expected), std::string::npos) << cluster.error().message;
+  }
+}
+
+Result<ClusterConfig> resolve_with_more_nodes(const char* table, size_t count,
+                                              const char* keys = "") {
+  std::string text = example;
+  for (size_t index = 0; index < count; ++index) {
+    text += fmt::format("[[{0}]]\nname = 'n{1}'\naddress = 'n{1}:1'\n{2}\n", table, index, keys);
+  }
+  return resolve_config(parse_config_document(text).value(), "/etc/fencevol");
+}
+
+TEST(ConfigTest, InvalidTopologyIsRejected) {
+  const auto get_message = [](const Result<ClusterConfig>& result) {
+    return result ? "" : result.error().message;
+  };
+  EXPECT_EQ(get_message(resolve_with_more_nodes("targets", 1)),
+            "targets: there are 3; expected 2 for each of 1 to 128 pairs");
+  EXPECT_TRUE(resolve_with_more_nodes("targets", 254));
+  EXPECT_FALSE(resolve_with_more_nodes("targets", 256));
+  EXPECT_EQ(get_message(resolve_with_more_nodes("targets", 2, "failure_domain = 'rack-1'")),
+            "failure_domain: n0 and n1 form pair 1, but both are in rack-1");
+  EXPECT_TRUE(resolve_with_more_nodes("hosts", 4095));
+  EXPECT_EQ(get_message(resolve_with_more_nodes("hosts", 4096)),
+            "hosts: there are 4097; expected at most 4096");
+}
+
+TEST(ConfigTest, OnlyLaterPairsHaveTheirOwnIdAndDirectories) {
+  const ClusterConfig cluster = resolve_with_more_nodes("targets", 2).value();
+  const ClusterConfig first = make_pair_config(cluster, PairIndex{0});
+  EXPECT_EQ(first.cluster_id, cluster.cluster_id);
+  EXPECT_EQ(first.monitors[0].data_directory, "/etc/monitor");
+  EXPECT_EQ(first.targets.size(), 2);
+  EXPECT_TRUE((first.added_targets == std::vector<NodeAddress>{{"n0", "n0:1"}, {"n1", "n1:1"}}));
+  const ClusterConfig second = make_pair_config(cluster, PairIndex{1});
+  EXPECT_EQ(format_cluster_id(second.cluster_id), "b7da0fb566fc760d");  // Stores contain it.
+  EXPECT_EQ(second.monitors[0].data_directory, "/etc/monitor/pair-1");
+  EXPECT_EQ(second.hosts[0].runtime_directory, cluster.hosts[0].runtime_directory + "/pair-1");
+  EXPECT_EQ(second.targets.at(1).data_directory, "/etc/fencevol/n1/data");
+  EXPECT_TRUE(make_pair_config(cluster, PairIndex{2}).targets.empty());
+}
+
+TEST(ConfigTest, DeeplyNestedKeyIsRejected) {
+  std::string key = "a";
+  for (int index = 0; index < 100'000; ++index) {
+    key += ".a";
+  }
+  for (const std::string& text : {key + " = 1", "[" + key + "]", "b = {" + key + " = 1}"}) {
+    EXPECT_TRUE(parse_config_document(text).error().message.starts_with("line 1: it has 100000"));
   }
 }
 

@@ -1,0 +1,98 @@
+#include "cli/pair_set.h"
+
+#include <fmt/format.h>
+
+#include "monitor/cluster_health.h"
+
+namespace fencevol {
+
+PairSet::PairSet(AdminContext context, std::span<const NodeAddress> added_targets)
+    : loop_(&context.loop), cluster_(context.cluster) {
+  append_missing_targets(cluster_, added_targets);
+  for (uint32_t index = 0; index < get_pair_count(cluster_); ++index) {
+    configs_.push_back(make_pair_config(cluster_, PairIndex{index}));
+  }
+}
+
+AdminContext PairSet::get_context(PairIndex pair) const {
+  return {loop_->get_pair_loop(pair), configs_.at(to_integer(pair)), pair};
+}
+
+AdminContext PairSet::get_node_context(const std::string& node_name) const {
+  return get_context(find_node_pair(cluster_, node_name));
+}
+
+std::string PairSet::label_text(size_t index, const std::string& text) const {
+  return get_count() == 1 ? text : fmt::format("pair {}: {}", index, text);
+}
+
+void PairSet::append_error(Status& status, size_t index, const Error& error) const {
+  const std::string message = label_text(index, error.message);
+  if (status) {
+    status = tl::unexpected(Error{error.code, message});
+  } else {
+    status.error().message += "\n  " + message;
+  }
+}
+
+Json PairSet::merge_reports(const std::vector<Result<Json>>& reports) const {
+  Json total;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (reports[index]) {
+      merge_value(total, index, *reports[index]);
+    }
+  }
+  return total;
+}
+
+void PairSet::merge_value(Json& total, size_t index, const Json& value) const {
+  if (value.is_object()) {
+    for (const auto& [key, field] : value.items()) {
+      merge_value(total[key], index, field);
+    }
+  } else if (value.is_array()) {
+    if (total.is_null()) {
+      total = Json::array();
+    }
+    for (Json element : value) {
+      if (element.is_string()) {
+        element = label_text(index, element.get<std::string>());
+      } else if (element.is_object()) {
+        element["pair"] = index;
+      }
+      total.push_back(std::move(element));
+    }
+  } else if (total.is_null()) {
+    total = value;
+  } else if (value.is_number()) {
+    total = total.get<uint64_t>() + value.get<uint64_t>();
+  }
+}
+
+Task<PairSet> discover_pairs(AdminContext context) {
+  const Result<ClusterStatus> status = co_await fetch_quorum_status(context.loop, context.cluster);
+  co_return status ? PairSet(context, status->view.added_targets) : PairSet(context);
+}
+
+Task<Status> wait_until_pair_serves(AdminContext pair) {
+  constexpr Duration min_timeout = 5s;
+  constexpr Duration poll_interval = 100ms;
+  const TimePoint deadline =
+      pair.loop.get_time() + min_timeout + pair.cluster.monitors.front().settings.target_timeout;
+  while (true) {
+    const Result<ClusterStatus> status = co_await fetch_quorum_status(pair.loop, pair.cluster);
+    const ClusterHealth health =
+        status ? assess_health(*status)
+               : ClusterHealth{HealthState::unavailable, {status.error().message}};
+    if (health.state != HealthState::unavailable) {
+      co_return {};
+    }
+    if (pair.loop.get_time() >= deadline) {
+      co_return make_error(ErrorCode::unavailable, "it is unavailable: {}",
+                           fmt::join(health.details, "; "));
+    }
+    co_await sleep_for(pair.loop, poll_interval);
+  }
+}
+
+}  // namespace fencevol
