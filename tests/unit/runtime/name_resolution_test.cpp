@@ -78,6 +78,7 @@ TEST_F(NameResolution, AnAbandonedAddressStaysLastAfterARefresh) {
   second_mocked_address = "127.0.0.2";
   NameResolver resolver;
   wait_until([&] { return resolver.find_addresses(endpoint.address).has_value(); });
+  ASSERT_EQ(resolver.find_addresses(endpoint.address)->size(), 2U);
   const SocketAddress first_address = resolver.find_addresses(endpoint.address)->front();
   ASSERT_TRUE(TcpConnector(resolver, endpoint.address).start_connection());
   wait_until([&] {
