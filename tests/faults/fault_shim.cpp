@@ -19,6 +19,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <deque>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -175,6 +176,8 @@ void inject_faults(io_uring* ring) {
   }
 }
 
+thread_local std::map<unsigned, io_uring*> rings_by_descriptor;
+
 }  // namespace
 
 extern "C" {
@@ -202,6 +205,21 @@ int io_uring_submit_and_wait(io_uring* ring, unsigned wait_nr) {
   const int result =
       io_uring_submit_and_wait_timeout(ring, &completion, wait_nr, &poll_interval, nullptr);
   return result == -ETIME ? 0 : result;
+}
+
+int io_uring_queue_init_params(unsigned entries, io_uring* ring, io_uring_params* parameters) {
+  static auto* const original =
+      find_original<int(unsigned, io_uring*, io_uring_params*)>("io_uring_queue_init_params");
+  const int result = original(entries, ring, parameters);
+  if (result == 0) {
+    rings_by_descriptor[ring->ring_fd] = ring;
+  }
+  return result;
+}
+
+// The nodes call it only to submit and wait.
+int io_uring_enter(unsigned descriptor, unsigned, unsigned min_complete, unsigned, sigset_t*) {
+  return io_uring_submit_and_wait(rings_by_descriptor.at(descriptor), min_complete);
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.

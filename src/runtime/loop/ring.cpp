@@ -141,13 +141,15 @@ bool Ring::can_avoid_iowait() const {
   return (ring_.features & no_iowait_feature) != 0;
 }
 
-// io_uring_submit_and_wait() takes no flags.
+// io_uring_submit_and_wait() takes no flags. The fault tests intercept each call that submits, and
+// find the new entries from `sqe_head`.
 int Ring::submit_and_wait() {
-  ring_.sq.sqe_head = ring_.sq.sqe_tail;
   io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
-  return io_uring_enter(ring_.ring_fd, io_uring_sq_ready(&ring_), 1,
-                        IORING_ENTER_GETEVENTS | (can_avoid_iowait() ? no_iowait_flag : 0),
-                        nullptr);
+  const int result =
+      io_uring_enter(ring_.ring_fd, io_uring_sq_ready(&ring_), 1,
+                     IORING_ENTER_GETEVENTS | (can_avoid_iowait() ? no_iowait_flag : 0), nullptr);
+  ring_.sq.sqe_head = ring_.sq.sqe_tail;
+  return result;
 }
 
 void Ring::poll(bool may_block) {
