@@ -20,6 +20,7 @@
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/system_files.h"
 #include "runtime/process.h"
+#include "runtime/service_manager.h"
 #include "runtime/system_runtime.h"
 #include "target/store/store.h"
 
@@ -170,6 +171,12 @@ Status run_until_stopped(const ClusterConfig& cluster, NodeReference node) {
   log_info("starting as process {} on {}", ::getpid(), node.config->address);
   running_node = start_node(node.role, context);
   const std::unique_ptr<MetricsServer> metrics = start_metrics_server(context, *running_node);
+  // The node listens by now. A node whose start has failed runs no callback.
+  context.loop.post([] {
+    if (const Status status = notify_readiness(); !status) {
+      log_warning("{}", status.error().message);
+    }
+  });
   if (!runtime.run()) {
     // The destructors would wait for disk requests, which a failed disk may never complete.
     flush_log();
