@@ -55,6 +55,7 @@ inline constexpr uint16_t info_name = 1;
 inline constexpr uint16_t info_block_size = 3;
 
 inline constexpr uint16_t export_flag_has_flags = 1 << 0;
+inline constexpr uint16_t export_flag_read_only = 1 << 1;
 inline constexpr uint16_t export_flag_send_flush = 1 << 2;
 inline constexpr uint16_t export_flag_send_fua = 1 << 3;
 inline constexpr uint16_t export_flag_send_trim = 1 << 5;
@@ -79,6 +80,7 @@ inline constexpr uint16_t chunk_offset_data = 1;
 inline constexpr uint16_t chunk_block_status = 5;
 inline constexpr uint16_t chunk_error = (1 << 15) | 1;
 
+inline constexpr uint32_t error_not_permitted = 1;
 inline constexpr uint32_t error_io = 5;
 inline constexpr uint32_t error_invalid = 22;
 inline constexpr uint32_t error_no_space = 28;

@@ -37,6 +37,7 @@ enum class AdvisoryNamespace : uint8_t {
   disk_maintenance,  // Held to delete or resize a disk; on disk 0, by bucket, to create one.
   disk_writer,       // Never held. Its probes go to the holders of `open_disk`.
   client_claim,      // One byte for each writer and each VM that is connected to the disk.
+  attachment,        // One byte for each attachment. Its probes go to the holders of `open_disk`.
 };
 
 struct AdvisoryResource {

@@ -51,23 +51,13 @@ class ApplicationGroup final : public CommandGroup {
   CLI::App& add_application_command(CLI::App& parent, const char* name, const char* description,
                                     const std::function<Result<int>()>& action) {
     CLI::App& command = line_.add_command(parent, name, description, [this, action] {
-      Result<std::string> path = disk_.socket_path;
-      if (path->empty()) {
-        path = line_.load_cluster_config().and_then(
-            [this](const ClusterConfig& cluster) { return find_host_socket(cluster, host_name_); });
-      }
-      return path.map([this](const std::string& value) { disk_.socket_path = value; })
+      return line_.find_socket_path()
+          .map([this](const std::string& value) { disk_.socket_path = value; })
           .and_then(action)
           .map([this](int exit_status) { line_.set_exit_status(exit_status); });
     });
     command.add_option("DISK", disk_.disk_name)->required();
-    CLI::Option* host = command
-                            .add_option("--host", host_name_,
-                                        "Default: the first host with a socket on this machine")
-                            ->type_name("NODE");
-    command.add_option("--socket", disk_.socket_path, "A host's NBD socket; needs no --config")
-        ->type_name("PATH")
-        ->excludes(host);
+    line_.add_socket_options(command);
     return command;
   }
 
@@ -83,7 +73,6 @@ class ApplicationGroup final : public CommandGroup {
   }
 
   CommandLine& line_;
-  std::string host_name_;
   DiskLocation disk_;
   LockOptions lock_options_;
   uint64_t position_ = 0;

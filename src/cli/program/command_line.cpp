@@ -1,6 +1,7 @@
 #include "cli/program/command_line.h"
 
 #include "base/config_loader.h"
+#include "cli/commands/application_commands.h"
 
 namespace fencevol {
 namespace {
@@ -92,6 +93,24 @@ void CommandLine::add_timeout_option(CLI::App& command, Duration default_timeout
   command.preparse_callback([this, default_timeout](size_t) { timeout_ = default_timeout; });
   add_duration_option(command, "--timeout", timeout_,
                       "How long to wait; default " + format_duration(default_timeout));
+}
+
+void CommandLine::add_socket_options(CLI::App& command) {
+  CLI::Option* host =
+      command
+          .add_option("--host", host_name_, "Default: the first host with a socket on this machine")
+          ->type_name("NODE");
+  command.add_option("--socket", socket_path_, "A host's NBD socket; needs no --config")
+      ->type_name("PATH")
+      ->excludes(host);
+}
+
+Result<std::string> CommandLine::find_socket_path() const {
+  if (!socket_path_.empty()) {
+    return socket_path_;
+  }
+  return load_cluster_config().and_then(
+      [this](const ClusterConfig& cluster) { return find_host_socket(cluster, host_name_); });
 }
 
 void CommandLine::add_json_flag(CLI::App& command) {

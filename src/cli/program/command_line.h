@@ -23,6 +23,8 @@ class CommandLine {
   CLI::App& add_admin_command(CLI::App& parent, const char* name, const char* description,
                               const std::function<Task<Status>(AdminContext)>& create_task);
   void add_timeout_option(CLI::App& command, Duration default_timeout);
+  // For a command that uses the NBD socket of one host.
+  void add_socket_options(CLI::App& command);
   void add_json_flag(CLI::App& command);
   void add_set_option(CLI::App& command);
 
@@ -33,6 +35,7 @@ class CommandLine {
   Duration get_timeout() const { return timeout_; }
   OutputFormat get_format() const { return format_; }
   Result<ClusterConfig> load_cluster_config() const;
+  Result<std::string> find_socket_path() const;
   // Applies if the action returns no error.
   void set_exit_status(int exit_status) { exit_status_ = exit_status; }
 
@@ -42,6 +45,8 @@ class CommandLine {
   std::vector<std::string> arguments_;
   std::string config_path_;
   std::vector<std::string> assignments_;
+  std::string host_name_;
+  std::string socket_path_;
   Duration timeout_{};
   OutputFormat format_ = OutputFormat::text;
   int exit_status_ = EXIT_SUCCESS;
@@ -57,6 +62,7 @@ std::unique_ptr<CommandGroup> add_cluster_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_disk_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_inspection_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_application_group(CommandLine& line);
+std::unique_ptr<CommandGroup> add_attachment_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_node_group(CommandLine& line);
 
 void add_data_loss_flag(CLI::App& command, bool& accepts_data_loss);

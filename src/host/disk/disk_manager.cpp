@@ -4,6 +4,7 @@
 #include "host/disk/access/client_handle.h"
 #include "host/disk/allocation/extent_search.h"
 #include "host/disk/allocation/recovery_cleanup.h"
+#include "host/disk/attachment/disk_attachment.h"
 #include "host/disk/repair/foreign_data.h"
 #include "host/disk/repair/metadata_check.h"
 #include "host/disk/repair/metadata_repair.h"
@@ -30,6 +31,11 @@ Task<Status> fail_once_closed(EventLoop& loop, Function<bool()>& is_closed) {
 DiskInfo get_disk_info(const CatalogEntry& entry) {
   return {entry.id, entry.name, entry.size};
 }
+
+struct ProbedDisk {
+  DiskInfo info;
+  std::unique_ptr<OpenDiskTable::Reference> reference;
+};
 
 // The readers of the commands that change nothing, on a passive store.
 struct Inspection {
@@ -120,6 +126,12 @@ class DiskManagerImpl final : public DiskManager {
                   std::move(done));
   }
 
+  void open_attachment(std::string name, ClientToken token, Function<bool()> is_cancelled,
+                       Callback<Result<std::shared_ptr<Attachment>>> done) override {
+    start_request(open_attachment(std::move(name), token, std::move(is_cancelled)),
+                  std::move(done));
+  }
+
   void probe_disk(uint64_t disk_id, Function<bool()> is_client_closed,
                   Callback<Status> done) override {
     start_request(probe_disk(disk_id, std::move(is_client_closed)), std::move(done));
@@ -207,6 +219,8 @@ class DiskManagerImpl final : public DiskManager {
     } else if (resource.lock_namespace == AdvisoryNamespace::client_claim) {
       tasks_.spawn(writers_.wait_for_takeovers(resource.disk_id),
                    [answer = std::move(answer)](std::monostate) mutable { answer(); });
+    } else if (resource.lock_namespace == AdvisoryNamespace::attachment) {
+      open_disks_.commit_writes(resource.disk_id, std::move(answer));
     } else if (resource.lock_namespace == AdvisoryNamespace::application) {
       open_disks_.wait_for_lock_releases(resource.disk_id, nullptr, std::move(answer));
     } else if (resource.lock_namespace == AdvisoryNamespace::disk_maintenance) {
@@ -358,9 +372,8 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
-  Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
-                                                      std::optional<uint64_t> reopened_id,
-                                                      Function<bool()> is_client_closed) {
+  Task<Result<ProbedDisk>> lock_and_probe_disk(std::string name,
+                                               Function<bool()>& is_client_closed) {
     // I23: no client reads an extent before the foreign data is gone.
     if (const Status status = co_await foreign_data_.recover_volume(); !status) {
       co_return forward_error(status);
@@ -382,10 +395,41 @@ class DiskManagerImpl final : public DiskManager {
     if (Status status = co_await probe_unless_closed(entry->id, is_client_closed); !status) {
       co_return forward_error(status);
     }
-    std::shared_ptr<WriterGate> gate = writers_.get_gate(entry->id);
-    const bool is_reopened = entry->id == reopened_id;
+    co_return ProbedDisk{get_disk_info(*entry), std::move(reference)};
+  }
+
+  Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
+                                                      std::optional<uint64_t> reopened_id,
+                                                      Function<bool()> is_client_closed) {
+    Result<ProbedDisk> disk = co_await lock_and_probe_disk(std::move(name), is_client_closed);
+    if (!disk) {
+      co_return forward_error(disk);
+    }
+    co_return co_await create_handle(*disk, disk->info.id == reopened_id,
+                                     std::move(is_client_closed));
+  }
+
+  Task<Result<std::shared_ptr<Attachment>>> open_attachment(std::string name, ClientToken token,
+                                                            Function<bool()> is_cancelled) {
+    Result<ProbedDisk> disk = co_await lock_and_probe_disk(std::move(name), is_cancelled);
+    if (!disk) {
+      co_return forward_error(disk);
+    }
+    auto handle = co_await create_handle(*disk, /*is_reopened=*/true, [] { return false; });
+    if (!handle) {
+      co_return forward_error(handle);
+    }
+    const AttachmentContext context{
+        store_.get_context().loop, volume_, catalog_, map_, io_, open_disks_, writers_,
+        attachment_claims_};
+    co_return std::make_shared<DiskAttachment>(context, token, std::move(*handle));
+  }
+
+  Task<Result<std::unique_ptr<ClientHandle>>> create_handle(ProbedDisk& disk, bool is_reopened,
+                                                            Function<bool()> is_client_closed) {
+    std::shared_ptr<WriterGate> gate = writers_.get_gate(disk.info.id);
     Task<Result<DiskHeader>> header_task =
-        is_reopened ? catalog_.read_header(entry->id) : catalog_.record_open(entry->id);
+        is_reopened ? catalog_.read_header(disk.info.id) : catalog_.record_open(disk.info.id);
     const Result<DiskHeader> header = co_await header_task;
     if (!header) {
       co_return forward_error(header);
@@ -395,7 +439,7 @@ class DiskManagerImpl final : public DiskManager {
       co_return make_error(ErrorCode::unavailable, "the host is shutting down");
     }
     co_return std::make_unique<ClientHandle>(
-        volume_, map_, io_, get_disk_info(*entry), std::move(reference), std::move(gate),
+        volume_, map_, io_, disk.info, std::move(disk.reference), std::move(gate),
         is_reopened ? 0 : header->open_count, std::move(is_client_closed));
   }
 
@@ -409,8 +453,9 @@ class DiskManagerImpl final : public DiskManager {
   ForeignData foreign_data_{store_, stamps_, catalog_, map_};
   DiskIo io_{store_, catalog_, map_};
   OpenDiskTable open_disks_{store_.get_context().loop, volume_, io_};
-  WriterTable writers_{store_.get_context().loop, volume_, catalog_, io_};
   ClientSummaryStore summaries_{store_};
+  AttachmentClaims attachment_claims_{volume_, summaries_};
+  WriterTable writers_{store_.get_context().loop, volume_, catalog_, io_, attachment_claims_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
                          foreign_data_, summaries_, maintenance_,  writers_};

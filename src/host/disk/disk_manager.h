@@ -15,8 +15,11 @@
 #include "host/disk/access/client_traits.h"
 #include "host/disk/access/read_set.h"
 #include "host/disk/disk_range.h"
+#include "protocol/export_name.h"
 
 namespace fencevol {
+
+class Attachment;
 
 struct DiskInfo {
   uint64_t id = 0;  // Never reused.
@@ -259,6 +262,9 @@ class DiskManager {
   // does not count in the OpenHistory, unless the name now belongs to another disk (I6).
   virtual void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
                            Callback<Result<std::unique_ptr<DiskHandle>>> done) = 0;
+  // Opens the disk as reopen_disk() does, for an attachment that has yet to be prepared or resumed.
+  virtual void open_attachment(std::string name, ClientToken token, Function<bool()> is_cancelled,
+                               Callback<Result<std::shared_ptr<Attachment>>> done) = 0;
   // Completes once each host has released the disk for its disconnected clients, or is fenced.
   virtual void probe_disk(uint64_t disk_id, Function<bool()> is_client_closed,
                           Callback<Status> done) = 0;

@@ -12,6 +12,7 @@
 #include "cluster/journal_format.h"
 #include "cluster/metadata_block.h"
 #include "cluster/metadata_mirror.h"
+#include "host/disk/attachment/attachment_record.h"
 #include "host/disk/disk_manager.h"
 #include "protocol/stamp_table.h"
 
@@ -132,6 +133,14 @@ struct WriterRecord {
     return revocation_revision > 1 && grant_revision <= revocation_revision;
   }
 
+  void record_grant(uint64_t client_open_number, HostId client_host) {
+    if (std::exchange(open_number, client_open_number) != client_open_number) {
+      older_grant_revision = grant_revision;
+    }
+    grant_revision = ++revision;
+    host = client_host;
+  }
+
   uint64_t revision = 0;  // Incremented by every change.
   // Of the last change of `policy` or read barrier. Both revoke all permissions to write.
   uint64_t revocation_revision = 0;
@@ -164,6 +173,12 @@ struct DiskHeader {
     }
     return {last_foreign_open != 0 ? several : (open_count != 0 ? one : none), last_opener};
   }
+  void count_open(HostId host) {
+    if (std::exchange(last_opener, host) != host) {
+      last_foreign_open = open_count;
+    }
+    ++open_count;
+  }
 
   uint64_t id = 0;  // Of the slot's current or last disk.
   bool is_in_use = false;
@@ -174,6 +189,7 @@ struct DiskHeader {
   WriterRecord writer;
   std::array<uint64_t, 2> unused{};  // Release 0.2.0 may have left any values.
   EarlyOpeners early_openers;        // Recorded before the first change of the counters.
+  AttachmentRecord attachments;
 };
 
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.

@@ -32,7 +32,7 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
               client_pid_) {
   create_session();
   handshake_.emplace(server.loop, static_cast<ConnectionControl&>(*this), socket_, *session_,
-                     server.router);
+                     server.router, server.attachments);
   timeout_timer_->start(server_.limits.handshake_timeout);
 }
 
@@ -230,7 +230,7 @@ void ClientConnection::enter_transmission_if_negotiated() {
 // still disconnected.
 void ClientConnection::report_reconnect() {
   const DiskHandle* disk = session_->get_handle();
-  if (disk != nullptr &&
+  if (disk != nullptr && !session_->has_attachment() &&
       (transmission_->has_received_modification() || !session_->has_block_nodes())) {
     has_reported_reconnect_ = true;
     pair_->get_pending_reconnects().on_disk_opened(session_->get_client(), disk->get_info().id,
@@ -304,6 +304,9 @@ Task<> ClientConnection::close_disk() {
   co_await wait_for_exiting_holders();
   const uint64_t disk_id = session_->get_handle()->get_info().id;
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
+  if (transmission_ && !is_clean_stop && !transmission_->has_received_disconnect()) {
+    session_->mark_connection_broken();
+  }
   co_await session_->close_disk(is_clean_stop ? CloseReason::clean_stop : CloseReason::disconnect);
   if (!is_clean_stop && has_reported_reconnect_ && session_->has_block_nodes()) {
     pair_->get_pending_reconnects().on_writer_closed(session_->get_client(), disk_id);

@@ -20,10 +20,12 @@ using LockHolders = std::set<ProcessIdentity>;
 
 // The state that all connections of one server share, whatever their pair.
 struct ServerState {
-  EventLoop& loop;
+  const NodeContext context;
   Limits limits;
 
+  EventLoop& loop = context.loop;
   PairRouter router{loop};
+  AttachmentService attachments{context, router};
   RequestPools pools;
   std::string socket_path;
   // As ConnectionControl::check_lost_locks(). Returns the holders of read_holder_markers().

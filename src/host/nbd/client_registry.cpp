@@ -65,9 +65,12 @@ Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(const Node
 
 void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
   // The revisions and open counts of a host with another name have no meaning for this one.
-  const bool is_own = snapshot.host_name.empty() || snapshot.host_name == context_.node.name;
+  const bool is_own = snapshot.host_name == context_.node.name;
   revision_ = is_own ? snapshot.revision : RegistryRevision{};
   untrusted_processes_ = std::move(snapshot.untrusted_processes);
+  if (is_own) {
+    attachments_ = std::move(snapshot.attachments);
+  }
   for (SavedClient& saved : snapshot.clients) {
     const uint32_t flags = to_integer(saved.state) & state_flag_mask;
     saved.state = ClientState{to_integer(saved.state) & ~flags};
@@ -105,8 +108,8 @@ void ClientRegistry::apply_evidence(const Result<ClientEvidence>& evidence) {
                         : file_status_.error().message));
   }
   // An epoch repeats only after an override of the monitors, which may have undone a revocation.
-  if (!unrecorded.is_empty() || revision_.epoch <= evidence->revoked_epoch ||
-      revision_.epoch >= evidence->epoch) {
+  if (!unrecorded.is_empty() || revision_ < evidence->summary.revision ||
+      revision_.epoch <= evidence->revoked_epoch || revision_.epoch >= evidence->epoch) {
     if (mark_clients_stale(ClientState::suspended) > 0) {
       increment_counter<"nbd.suspended_clients_revoked">();
     }
@@ -134,6 +137,7 @@ void ClientRegistry::save_file() {
   ++revision_.sequence;
   RegistrySnapshot snapshot{context_.cluster.cluster_id, context_.node.name, revision_,
                             untrusted_processes_};
+  snapshot.attachments = attachments_;
   snapshot.clients.reserve(records_.size());
   for (const auto& [key, record] : records_) {
     const ClientState state = record.get_saved_state();
@@ -321,9 +325,13 @@ void ClientRegistry::cancel_reopen(const ProcessIdentity& client, uint64_t disk_
 }
 
 bool ClientRegistry::has_suspended_clients() const {
-  return std::ranges::any_of(records_, [](const auto& record) {
-    return record.second.state == ClientState::suspended || record.second.awaits_reopen;
-  });
+  const auto is_attachment_suspended = [](const auto& attachment) {
+    return attachment.second.state == ClientState::suspended;
+  };
+  return std::ranges::any_of(attachments_, is_attachment_suspended) ||
+         std::ranges::any_of(records_, [](const auto& record) {
+           return record.second.state == ClientState::suspended || record.second.awaits_reopen;
+         });
 }
 
 std::vector<SuspendedClient> ClientRegistry::list_suspended_clients(
@@ -498,6 +506,12 @@ std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
       disk_ids.insert(key.second);
     }
   }
+  for (const auto& [key, attachment] : attachments_) {
+    if (attachment.state == ClientState::suspended) {
+      disk_ids.insert(get_attached_disk_key(attachment.position.disk_id));
+      disk_ids.insert(get_attachment_key(attachment.position.id));
+    }
+  }
   return {disk_ids.begin(), disk_ids.end()};
 }
 
@@ -515,6 +529,15 @@ size_t ClientRegistry::mark_clients_stale(ClientState state) {
   for (auto& [key, record] : records_) {
     if (record.state == state) {
       record.mark_stale();
+      ++count;
+    }
+  }
+  for (auto& [key, attachment] : attachments_) {
+    if (attachment.state == state) {
+      attachment.mark_stale(
+          state == ClientState::open
+              ? "its host was fenced or has crashed"
+              : "its stopped host was fenced, or has an outdated client registry");
       ++count;
     }
   }

@@ -47,6 +47,8 @@ class ClientRegistry {
   // Increments the revision. Does nothing until evidence is applied, so a loss stays visible.
   void save_file();
   ClientSummary make_summary() const;
+  // AttachmentTable maintains them. The registry saves them, and makes them stale with its clients.
+  AttachmentRecords& get_attachments() { return attachments_; }
 
   // Fails with ErrorCode::stale if `client` is stale for `disk`, or if `disk` has taken the name of
   // a disk that the client would reconnect to.
@@ -180,6 +182,7 @@ class ClientRegistry {
   RegistryRevision revision_;
   ProcessSet untrusted_processes_;
   std::map<std::pair<ProcessIdentity, uint64_t /*disk_id*/>, Record> records_;
+  AttachmentRecords attachments_;
 };
 
 }  // namespace fencevol::nbd

@@ -34,14 +34,44 @@ DiskSession::DiskSession(ClientRegistry& registry, RegistryCommitter& committer,
       client_(std::move(client)),
       is_client_closed_(std::move(is_client_closed)) {}
 
-Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool is_application) {
-  // I6: a client without an identity could not be recognized when it reconnects.
+// I6: a client without an identity could not be recognized when it reconnects.
+Status DiskSession::check_client_identity() const {
   if (!client_) {
     increment_counter<"nbd.unidentified_client_refused">();
-    co_return make_error(ErrorCode::unauthenticated,
-                         "the host cannot identify the client process ({}); run the client in the "
-                         "host's PID namespace or in a descendant of it",
-                         client_.error().message);
+    return make_error(ErrorCode::unauthenticated,
+                      "the host cannot identify the client process ({}); run the client in the "
+                      "host's PID namespace or in a descendant of it",
+                      client_.error().message);
+  }
+  return {};
+}
+
+void DiskSession::classify_intermediary(std::span<const std::string> arguments) {
+  is_relay_ = may_be_intermediary(arguments, /*is_forked=*/false);
+  needs_write_through_ = is_block_server(arguments) ||
+                         may_be_intermediary(arguments, registry_.is_client_forked(*client_));
+}
+
+Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, AttachmentKey key) {
+  if (Status status = check_client_identity(); !status) {
+    co_return status;
+  }
+  const std::vector<std::string> arguments = co_await read_arguments(*client_);
+  classify_intermediary(arguments);
+  auto handle = co_await attachments.open_handle(key, [this] { return is_client_closed_(); });
+  if (!handle) {
+    co_return forward_error(handle);
+  }
+  handle_ = std::move(*handle);
+  attachments_ = &attachments;
+  attachment_key_ = std::move(key);
+  recorder_.attach_disk(handle_->get_info());
+  co_return {};
+}
+
+Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool is_application) {
+  if (Status status = check_client_identity(); !status) {
+    co_return status;
   }
   if (!is_host_reopen_) {
     namespace_commands_ = registry_.list_namespace_commands(*client_);
@@ -53,9 +83,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   const std::vector<std::string> arguments = co_await read_arguments(*client_);
   ClientTraits traits = classify_client(arguments);
   has_block_nodes_ = traits.is_vm || traits.discards_early_reads || is_storage_daemon(arguments);
-  is_relay_ = may_be_intermediary(arguments, /*is_forked=*/false);
-  needs_write_through_ = is_block_server(arguments) ||
-                         may_be_intermediary(arguments, registry_.is_client_forked(*client_));
+  classify_intermediary(arguments);
 
   // A stale client is refused before the open, which other hosts would count as a foreign open.
   const Result<DiskInfo> disk = co_await await_callback<Result<DiskInfo>>(
@@ -182,6 +210,12 @@ Task<std::vector<std::string>> DiskSession::read_arguments(ProcessIdentity proce
 }
 
 Task<> DiskSession::close_disk(CloseReason reason) {
+  if (has_attachment()) {
+    co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
+    attachments_->remove_handle(attachment_key_, *handle_, is_connection_broken_);
+    drop_handle();
+    co_return;
+  }
   const uint64_t disk_id = handle_->get_info().id;
   std::optional<OpenHistory> history;
   if (reason != CloseReason::disconnect || registry_.awaits_reopen(*client_, disk_id)) {

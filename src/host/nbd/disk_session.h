@@ -7,7 +7,7 @@
 
 #include "host/disk/access/traffic.h"
 #include "host/disk/disk_manager.h"
-#include "host/nbd/registry_committer.h"
+#include "host/nbd/attachment_table.h"
 #include "runtime/loop/task.h"
 
 namespace fencevol::nbd {
@@ -28,6 +28,11 @@ class DiskSession {
   void mark_host_reopen() { is_host_reopen_ = true; }
   // Opens the disk and records the client, or does neither. Cancel it only when the epoch ends.
   Task<Status> open_disk(DiskManager& disks, std::string name, bool is_application = false);
+  // The same for an attachment, whose client gets no record as a process.
+  Task<Status> open_attachment(AttachmentTable& attachments, AttachmentKey key);
+  bool has_attachment() const { return attachments_ != nullptr; }
+  // The connection has ended without NBD_CMD_DISC, and not by a clean stop.
+  void mark_connection_broken() { is_connection_broken_ = true; }
   // Null unless a disk is open.
   DiskHandle* get_handle() const { return handle_.get(); }
   // Requires that the client is identified, as it is if a disk is open.
@@ -60,6 +65,8 @@ class DiskSession {
   }
 
  private:
+  Status check_client_identity() const;
+  void classify_intermediary(std::span<const std::string> arguments);
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
   Task<Status> track_outer_locks();
@@ -81,6 +88,9 @@ class DiskSession {
   bool is_reopening_ = false;
   Function<bool()> is_client_closed_;
   DiskManager* disks_ = nullptr;  // That of handle_.
+  AttachmentTable* attachments_ = nullptr;
+  AttachmentKey attachment_key_;
+  bool is_connection_broken_ = false;
   std::unique_ptr<DiskHandle> handle_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "host/nbd/message_text.h"
 #include "host/nbd/option_parser.h"
 #include "host/nbd/reply.h"
@@ -14,8 +15,9 @@ namespace {
 constexpr uint16_t handshake_flags = handshake_flag_fixed_newstyle | handshake_flag_no_zeroes;
 constexpr uint16_t export_flags = export_flag_has_flags | export_flag_send_flush |
                                   export_flag_send_fua | export_flag_send_trim |
-                                  export_flag_send_write_zeroes | export_flag_can_multi_conn;
+                                  export_flag_send_write_zeroes;
 constexpr uint32_t max_option_length = 16 * kibibyte;
+static_assert(max_attachment_request_size <= max_option_length);
 // A list is sent in parts of this size, so that many concurrent ones do not occupy the event loop.
 constexpr size_t max_list_output_size = 4 * kibibyte;
 
@@ -30,6 +32,7 @@ uint32_t get_max_option_length(uint32_t type) {
     case option_list_meta_context:
     case option_set_meta_context:
     case option_applications:
+    case option_attachments:
       return max_option_length;
     default:
       return max_payload_size;  // The data is ignored.
@@ -70,8 +73,13 @@ bool has_query(const MetaContextQuery& query, std::string_view text) {
 }  // namespace
 
 Handshake::Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-                     DiskSession& session, PairRouter& router)
-    : loop_(loop), control_(control), socket_(socket), session_(session), router_(router) {
+                     DiskSession& session, PairRouter& router, AttachmentService& attachments)
+    : loop_(loop),
+      control_(control),
+      socket_(socket),
+      session_(session),
+      router_(router),
+      attachments_(attachments) {
   socket_.send_bytes({get_wire_bytes(Greeting{.handshake_flags = handshake_flags})});
 }
 
@@ -158,6 +166,9 @@ void Handshake::start_option() {
     case option_list:
       router_tasks_.spawn(list_exports());
       return;
+    case option_attachments:
+      router_tasks_.spawn(run_attachment_request());
+      return;
     case option_export_name:
     case option_info:
     case option_go:
@@ -200,18 +211,35 @@ void Handshake::start_disk_option() {
   }
 }
 
-Result<std::string> Handshake::get_disk_name() const {
+Result<std::string> Handshake::get_export_name() const {
   if (option_->type == option_export_name) {
     return std::string(option_->data.begin(), option_->data.end());
   }
   return parse_export_query(option_->data).map([](const ExportQuery& query) { return query.name; });
 }
 
+Task<Result<PairReference>> Handshake::route_export(std::string text) {
+  const std::optional<ExportName> name = parse_export_name(text);
+  if (!name) {
+    co_return make_error(ErrorCode::not_found,
+                         "the export name '{}' is malformed; expected DISK or /TOKEN/DISK", text);
+  }
+  option_->disk_name = name->disk_name;
+  if (name->client.empty()) {
+    co_return co_await router_.find_pair(name->disk_name);
+  }
+  const Result<AttachmentRoute> route = co_await attachments_.route_export(*name);
+  co_return route.map([this](const AttachmentRoute& found) {
+    option_->token = found.key.token;
+    return found.pair;
+  });
+}
+
 Task<> Handshake::route_option() {
-  const Result<std::string> name = get_disk_name();
+  const Result<std::string> name = get_export_name();
   Result<PairReference> pair = name.map([](const std::string&) { return PairReference(); });
   if (name) {
-    pair = co_await router_.find_pair(*name);
+    pair = co_await route_export(*name);
   }
   if (pair) {
     option_->pair = std::move(*pair);
@@ -291,6 +319,42 @@ Task<> Handshake::run_disk_option(DiskManager& disks) {
   control_.schedule_progress();
 }
 
+Task<> Handshake::run_attachment_request() {
+  AttachmentReply reply =
+      make_error(ErrorCode::protocol_violation, "the attachment request is malformed");
+  if (std::optional<AttachmentRequest> request = decode<AttachmentRequest>(option_->data)) {
+    // The request can outlive this task and its socket.
+    const auto socket = std::make_shared<ClientSocket*>(&socket_);
+    const auto is_closed = [weak_socket = std::weak_ptr(socket)] {
+      return weak_socket.expired() || (*weak_socket.lock())->is_peer_closed();
+    };
+    reply = co_await await_callback<AttachmentReply>([&](auto done) {
+      attachments_.start_request(std::move(*request), is_closed, std::move(done));
+    });
+  }
+  const Bytes data = encode(reply);
+  for (ByteView rest = data; !rest.empty();) {
+    while (socket_.get_queued_bytes() >= max_list_output_size) {
+      co_await output_sent_.wait();
+    }
+    const size_t length = std::min(rest.size(), max_list_output_size);
+    send_reply(reply_attachments, rest.first(length));
+    rest = rest.subspan(length);
+  }
+  send_reply(reply_ack);
+  option_.reset();
+  control_.schedule_progress();
+}
+
+uint16_t Handshake::get_export_flags() const {
+  if (!option_->token) {
+    return export_flags | export_flag_can_multi_conn;
+  }
+  const AttachmentStatus status =
+      option_->pair->get_attachments().get_status({*option_->token, option_->disk_name});
+  return export_flags | (status.state == AttachmentState::read_only ? export_flag_read_only : 0);
+}
+
 Task<> Handshake::list_exports() {
   const Result<std::vector<DiskList>> lists = co_await router_.list_disks();
   if (lists) {
@@ -327,22 +391,22 @@ Task<> Handshake::describe_export(DiskManager& disks) {
   const bool opens_disk = option_->type == option_go;
   Result<DiskInfo> disk;
   if (opens_disk) {
-    const Status status = co_await open_disk(disks, query->name);
+    const Status status = co_await open_disk(disks);
     disk = status.map([this] { return session_.get_handle()->get_info(); });
   } else {
     disk = co_await await_callback<Result<DiskInfo>>(
-        [&](auto done) { disks.find_disk(query->name, std::move(done)); });
+        [&](auto done) { disks.find_disk(option_->disk_name, std::move(done)); });
   }
   if (!disk) {
     send_error(make_export_error(disk.error()));
     co_return;
   }
   send_reply(reply_info,
-             get_wire_bytes(ExportInfo{.size = disk->size, .export_flags = export_flags}));
+             get_wire_bytes(ExportInfo{.size = disk->size, .export_flags = get_export_flags()}));
   send_reply(reply_info, get_wire_bytes(BlockSizeInfo{
                              .minimum = 1, .preferred = block_size, .maximum = max_payload_size}));
   if (query->requests_name) {
-    send_reply(reply_info, get_wire_bytes(Big16{info_name}), get_string_bytes(disk->name));
+    send_reply(reply_info, get_wire_bytes(Big16{info_name}), get_string_bytes(query->name));
   }
   send_reply(reply_ack);
   if (opens_disk) {
@@ -352,19 +416,24 @@ Task<> Handshake::describe_export(DiskManager& disks) {
 
 Task<> Handshake::open_export_by_name(DiskManager& disks) {
   const std::string name(option_->data.begin(), option_->data.end());
-  if (const Status status = co_await open_disk(disks, name); !status) {
+  if (const Status status = co_await open_disk(disks); !status) {
     end_with_error(status.error());
     co_return;
   }
   static constexpr std::array<uint8_t, export_name_padding_size> padding{};
-  const ExportNameReply reply{session_.get_handle()->get_info().size, export_flags};
+  const ExportNameReply reply{session_.get_handle()->get_info().size, get_export_flags()};
   socket_.send_bytes({get_wire_bytes(reply), omits_padding_ ? ByteView() : ByteView(padding)});
   enter_transmission(name);
 }
 
-Task<Status> Handshake::open_disk(DiskManager& disks, std::string name) {
+Task<Status> Handshake::open_disk(DiskManager& disks) {
+  std::string name = option_->disk_name;
   if (Status status = control_.check_lost_locks(name); !status) {
     co_return status;
+  }
+  if (option_->token) {
+    const AttachmentKey key{*option_->token, name};
+    co_return co_await session_.open_attachment(option_->pair->get_attachments(), key);
   }
   co_return co_await session_.open_disk(disks, std::move(name), has_application_commands_);
 }
@@ -375,6 +444,7 @@ void Handshake::enter_transmission(const std::string& export_name) {
                                .has_structured_replies = has_structured_replies_,
                                .has_allocation_context = allocation_export_ == export_name,
                                .has_application_commands = has_application_commands_,
+                               .is_read_only = (get_export_flags() & export_flag_read_only) != 0,
                                .is_write_through = session_.needs_write_through()};
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "host/nbd/attachment_service.h"
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"
 #include "host/nbd/disk_session.h"
@@ -17,7 +18,7 @@ class Handshake {
  public:
   // Sends the greeting.
   Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket, DiskSession& session,
-            PairRouter& router);
+            PairRouter& router, AttachmentService& attachments);
 
   // Handles the start of `data` and returns its length. An option whose pair has lost its epoch
   // waits for a later call.
@@ -47,6 +48,8 @@ class Handshake {
     uint32_t length = 0;
     Bytes data;          // Empty if the option is too long to be kept.
     PairReference pair;  // Of the disk that the option names, once it is known.
+    std::string disk_name;
+    std::optional<ClientToken> token;  // Of the attachment that the option names.
   };
 
   size_t consume_client_flags(ByteView data);
@@ -54,7 +57,8 @@ class Handshake {
   size_t consume_option(ByteView data);
   void start_option();
   void start_disk_option();
-  Result<std::string> get_disk_name() const;
+  Result<std::string> get_export_name() const;
+  Task<Result<PairReference>> route_export(std::string text);
   Task<> route_option();
   void refuse_long_option();
 
@@ -62,11 +66,13 @@ class Handshake {
   void enable_application_commands();
   void negotiate_meta_contexts();
   Task<> run_disk_option(DiskManager& disks);
+  Task<> run_attachment_request();
+  uint16_t get_export_flags() const;
   Task<> list_exports();
   Task<> send_export_names(DiskList disks);
   Task<> describe_export(DiskManager& disks);
   Task<> open_export_by_name(DiskManager& disks);
-  Task<Status> open_disk(DiskManager& disks, std::string name);
+  Task<Status> open_disk(DiskManager& disks);
   void enter_transmission(const std::string& export_name);
 
   void send_reply(uint32_t type, ByteView head = {}, ByteView tail = {});
@@ -79,6 +85,7 @@ class Handshake {
   ClientSocket& socket_;
   DiskSession& session_;
   PairRouter& router_;
+  AttachmentService& attachments_;
   Condition output_sent_;
   State state_ = State::client_flags;
   std::optional<Option> option_;

@@ -71,6 +71,7 @@ Task<> PairServer::load_evidence(DiskManager& disks) {
 void PairServer::start_serving(DiskManager& disks) {
   disks_ = &disks;
   pending_reconnects_->on_epoch_start(disks);
+  attachments_.on_epoch_start(disks);
   changes_.notify_waiters();
   observer_.on_pair_change(*this);
 }
@@ -85,6 +86,7 @@ void PairServer::on_epoch_end() {
   committer_.on_epoch_end();
   record_stale_clients(registry_->mark_open_clients_stale(), "caused by fencing");
   pending_reconnects_->on_epoch_end();
+  attachments_.on_epoch_end();
   observer_.on_pair_epoch_end(*this);
 }
 
@@ -186,6 +188,7 @@ void PairServer::start_scan() {
 }
 
 void PairServer::shut_down(const std::set<ProcessIdentity>& lock_holders) {
+  attachments_.shut_down();
   pending_reconnects_->shut_down();
   pending_reconnects_->forbid_resume_if_under_lock(lock_holders);
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "host/nbd/attachment_table.h"
 #include "host/nbd/change_notifier.h"
 #include "host/nbd/memory_account.h"
 #include "host/nbd/pending_reconnects.h"
@@ -64,18 +65,24 @@ class PairServer {
 
   // These three are the pair's part of the functions of Server.
   void shut_down(const std::set<ProcessIdentity>& lock_holders);
-  bool has_unsuspended_client() const { return pending_reconnects_->has_unsuspended_client(); }
-  void abandon_shutdown() { pending_reconnects_->abandon_shutdown(); }
+  bool has_unsuspended_client() const {
+    return pending_reconnects_->has_unsuspended_client() || attachments_.has_unsuspended_client();
+  }
+  void abandon_shutdown() {
+    pending_reconnects_->abandon_shutdown();
+    attachments_.abandon_shutdown();
+  }
   // The host keeps no disk open, except for connections.
-  bool is_idle() const { return pending_reconnects_->is_idle(); }
+  bool is_idle() const { return pending_reconnects_->is_idle() && attachments_.is_idle(); }
   void save_files();
 
   // False until the epoch has read its client summary.
   bool is_serving() const { return disks_ != nullptr; }
   // While it returns true, another host's open can still make a suspended client stale (I6).
   bool is_reopening_disks() const {
-    return is_serving() ? !pending_reconnects_->has_tried_all_disks()
-                        : registry_->has_suspended_clients();
+    return is_serving()
+               ? !pending_reconnects_->has_tried_all_disks() || !attachments_.has_tried_all_disks()
+               : registry_->has_suspended_clients();
   }
   size_t count_stale_clients();
 
@@ -87,6 +94,7 @@ class PairServer {
   RegistryCommitter& get_committer() { return committer_; }
   PendingReconnects& get_pending_reconnects() const { return *pending_reconnects_; }
   MemoryAccount& get_memory() { return memory_; }
+  AttachmentTable& get_attachments() { return attachments_; }
   TrafficTable& get_traffic() { return traffic_; }
 
  private:
@@ -124,6 +132,8 @@ class PairServer {
   MemoryAccount memory_;
   TrafficTable traffic_;
   const std::unique_ptr<PendingReconnects> pending_reconnects_;
+  AttachmentTable attachments_{context_.loop, *registry_, committer_,
+                               [this] { observer_.on_pair_idle(); }};
   size_t running_lookup_count_ = 0;
   bool is_scanning_ = false;
   std::shared_ptr<Query<DiskList>> next_scan_ = std::make_shared<Query<DiskList>>();

@@ -37,9 +37,29 @@ Header decode_header(ByteView bytes) {
                                              : *decode<Header>(bytes.first(Header::encoded_size));
 }
 
-}  // namespace
+template <class Snapshot>
+Result<Snapshot> decode_file(ByteView bytes, const std::string& path) {
+  const Header header = decode_header(bytes);
+  const Result<size_t> size = get_payload_size(header, path);
+  if (!size) {
+    return forward_error(size);
+  }
+  if (bytes.size() < Header::encoded_size + *size) {
+    return make_error(ErrorCode::corruption, "{} is truncated", path);
+  }
+  const ByteView payload = bytes.subspan(Header::encoded_size, *size);
+  std::optional<Snapshot> snapshot;
+  if (compute_crc64(payload) == header.checksum) {
+    snapshot = decode<Snapshot>(payload);
+  }
+  if (!snapshot) {
+    return make_error(ErrorCode::corruption, "{} has a wrong checksum", path);
+  }
+  return std::move(*snapshot);
+}
 
-Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path) {
+template <class Snapshot>
+Result<Snapshot> read_file(Runtime& runtime, const std::string& path) {
   auto region = runtime.map_volatile_region(path, Header::encoded_size);
   if (!region) {
     return forward_error(region);
@@ -52,43 +72,45 @@ Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string&
   if (!region) {
     return forward_error(region);
   }
-  return decode_registry_file((*region)->get_bytes(), path);
-}
-
-Result<RegistrySnapshot> decode_registry_file(ByteView bytes, const std::string& path) {
-  const Header header = decode_header(bytes);
-  const Result<size_t> size = get_payload_size(header, path);
-  if (!size) {
-    return forward_error(size);
-  }
-  if (bytes.size() < Header::encoded_size + *size) {
-    return make_error(ErrorCode::corruption, "{} is truncated", path);
-  }
-  const ByteView payload = bytes.subspan(Header::encoded_size, *size);
-  std::optional<RegistrySnapshot> snapshot;
-  if (compute_crc64(payload) == header.checksum) {
-    snapshot = decode<RegistrySnapshot>(payload);
-  }
-  if (!snapshot) {
-    return make_error(ErrorCode::corruption, "{} has a wrong checksum", path);
-  }
-  return std::move(*snapshot);
+  return decode_file<Snapshot>((*region)->get_bytes(), path);
 }
 
 // The file is mapped anew each time, which recreates it if it was deleted or truncated.
-Status write_registry_file(Runtime& runtime, const std::string& path,
-                           const RegistrySnapshot& snapshot) {
-  const Bytes payload = encode(snapshot);
+Status write_file(Runtime& runtime, const std::string& path, ByteView payload,
+                  size_t reserve_size) {
   const Header header{registry_magic, registry_version, static_cast<uint32_t>(payload.size()),
                       compute_crc64(payload)};
-  const size_t reserve_size = get_encoded_size(WriterState{}) *
-                              std::ranges::count_if(snapshot.clients, [](const SavedClient& saved) {
-                                return !saved.writer;
-                              });
   return runtime.map_volatile_region(path, Header::encoded_size + payload.size() + reserve_size)
       .map([&](const std::unique_ptr<VolatileRegion>& region) {
         std::ranges::copy(payload, encode_into(region->get_bytes().data(), header));
       });
+}
+
+}  // namespace
+
+Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path) {
+  return read_file<RegistrySnapshot>(runtime, path);
+}
+
+Result<RegistrySnapshot> decode_registry_file(ByteView bytes, const std::string& path) {
+  return decode_file<RegistrySnapshot>(bytes, path);
+}
+
+Status write_registry_file(Runtime& runtime, const std::string& path,
+                           const RegistrySnapshot& snapshot) {
+  const size_t reserve_size = get_encoded_size(WriterState{}) *
+                              std::ranges::count_if(snapshot.clients, [](const SavedClient& saved) {
+                                return !saved.writer;
+                              });
+  return write_file(runtime, path, encode(snapshot), reserve_size);
+}
+
+Result<TokenSnapshot> read_token_file(Runtime& runtime, const std::string& path) {
+  return read_file<TokenSnapshot>(runtime, path);
+}
+
+Status write_token_file(Runtime& runtime, const std::string& path, const TokenSnapshot& snapshot) {
+  return write_file(runtime, path, encode(snapshot), 0);
 }
 
 }  // namespace fencevol::nbd

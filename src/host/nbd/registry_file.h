@@ -1,10 +1,11 @@
 // The copy of the client registry that outlives the host process; docs/nbd.md has the format.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
-#include "host/disk/disk_manager.h"
+#include "host/disk/attachment/attachment.h"
 #include "runtime/loop/event_loop.h"
 
 namespace fencevol::nbd {
@@ -31,16 +32,48 @@ struct SavedClient {
   std::optional<WriterState> writer;
 };
 
+struct AttachmentKey {
+  ClientToken token{};
+  std::string disk_name;
+  auto operator<=>(const AttachmentKey&) const = default;
+};
+
+struct SavedAttachment {
+  void mark_stale(std::string_view reason) {
+    state = ClientState::stale;
+    position.state = AttachmentState::stale;
+    position.stale_reason = reason;
+  }
+
+  ClientState state{};  // `suspended` means that every acknowledged write is committed.
+  AttachmentPosition position;
+};
+
+using AttachmentRecords = std::map<AttachmentKey, SavedAttachment>;
+
 struct RegistrySnapshot {
   ClusterId cluster_id{};
-  std::string host_name;  // Empty for format version 1.
+  std::string host_name;
   RegistryRevision revision;
   ProcessSet untrusted_processes;
   std::vector<SavedClient> clients;
+  AttachmentRecords attachments;
+};
+
+struct SavedToken {
+  std::string alias;
+  std::map<std::string, PairIndex> disk_pairs;  // By the name of each attached disk.
+};
+
+// A host has one of these, and a RegistrySnapshot for each pair.
+struct TokenSnapshot {
+  ClusterId cluster_id{};
+  std::string host_name;
+  std::map<ClientToken, SavedToken> tokens;
 };
 
 // Fails with ErrorCode::not_found if the file is missing, empty or of another boot, and with
-// ErrorCode::corruption if it is damaged or of an unknown version.
+// ErrorCode::corruption if it is damaged or of another version.
 Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path);
 // The same for a copy of the file's region.
 Result<RegistrySnapshot> decode_registry_file(ByteView bytes, const std::string& path);
@@ -48,5 +81,8 @@ Result<RegistrySnapshot> decode_registry_file(ByteView bytes, const std::string&
 // they are suspended, so that a clean stop succeeds on a full file system.
 Status write_registry_file(Runtime& runtime, const std::string& path,
                            const RegistrySnapshot& snapshot);
+// As those of the registry.
+Result<TokenSnapshot> read_token_file(Runtime& runtime, const std::string& path);
+Status write_token_file(Runtime& runtime, const std::string& path, const TokenSnapshot& snapshot);
 
 }  // namespace fencevol::nbd

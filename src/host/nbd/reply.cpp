@@ -10,6 +10,8 @@ uint32_t get_error_value(ErrorCode code, const NegotiatedFeatures& features) {
   switch (code) {
     case ErrorCode::invalid_argument:
       return error_invalid;
+    case ErrorCode::unauthenticated:
+      return error_not_permitted;
     case ErrorCode::no_space:
       return error_no_space;
     case ErrorCode::busy:

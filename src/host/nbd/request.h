@@ -11,6 +11,7 @@ struct NegotiatedFeatures {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
   bool has_application_commands = false;
+  bool is_read_only = false;
   bool is_write_through = false;  // Every modification is treated as if it had FUA.
 };
 

@@ -28,6 +28,9 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
   server->listener_ = std::move(*listener);
 
   // Owning the socket shows that no other process of this host still uses the registry.
+  if (const Status status = server->state_.attachments.load_tokens(); !status) {
+    return forward_error(status);
+  }
   return server->add_pair(context).map([&](PairServer*) { return std::move(server); });
 }
 
@@ -41,7 +44,7 @@ Result<PairServer*> Server::add_pair(const NodeContext& context) {
 }
 
 Server::Server(const NodeContext& context, const Limits& limits)
-    : context_(context), state_{context.loop, limits} {
+    : context_(context), state_{context, limits} {
   state_.limits.promise_interval = context.node.settings.heartbeat_interval / 2;
   state_.limits.promise_margin = context.node.settings.lease_timeout / 10;
   state_.socket_path = context.node.nbd_socket;

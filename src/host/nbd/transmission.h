@@ -91,6 +91,7 @@ class Transmission {
   // Whether a modification was acknowledged after the start of the last successful flush.
   bool has_unflushed_modification() const { return flushed_count_ < acknowledged_count_; }
   bool has_received_modification() const { return has_received_modification_; }
+  bool has_received_disconnect() const { return has_received_disconnect_; }
   void on_output_sent() { has_queued_modification_reply_ = false; }
 
  private:

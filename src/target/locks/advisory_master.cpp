@@ -298,7 +298,8 @@ void AdvisoryMaster::process_probe(uint64_t id) {
   }
   PendingProbe& pending = probes_.at(id);
   AdvisoryResource key = pending.probe.resource;
-  if (key.lock_namespace == AdvisoryNamespace::disk_writer) {
+  if (key.lock_namespace == AdvisoryNamespace::disk_writer ||
+      key.lock_namespace == AdvisoryNamespace::attachment) {
     key.lock_namespace = AdvisoryNamespace::open_disk;
   }
   const auto resource = resources_.find(key);

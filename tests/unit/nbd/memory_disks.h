@@ -61,6 +61,11 @@ class MemoryDiskManager final : public DiskManager {
                  Callback<Result<std::unique_ptr<DiskHandle>>> done) override;
   void reopen_disk(DiskInfo disk, Function<bool()> is_client_closed,
                    Callback<Result<std::unique_ptr<DiskHandle>>> done) override;
+  void open_attachment(std::string /*name*/, ClientToken /*token*/,
+                       Function<bool()> /*is_cancelled*/,
+                       Callback<Result<std::shared_ptr<Attachment>>> done) override {
+    done(make_error(ErrorCode::unavailable, "memory disks have no headers"));
+  }
   void probe_disk(uint64_t /*disk_id*/, Function<bool()> /*is_client_closed*/,
                   Callback<Status> done) override {
     done({});

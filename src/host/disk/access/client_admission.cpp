@@ -10,6 +10,11 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
   is_geometry_probe_expected_ = traits.is_vm && is_new_client_;
   if (traits.is_booted_vm() && is_new_client_ &&
       gate_->record_.policy == DiskPolicy::single_writer) {
+    if (Status status = co_await gate_->table_.attachment_claims_.check_no_owner(
+            gate_->disk_id_, gate_->attachments_);
+        !status) {
+      co_return status;
+    }
     const bool is_in_use = co_await has_blocking_claim(ClaimKind::writer);
     if (is_in_use) {
       increment_counter<"disk.second_start_refused">();

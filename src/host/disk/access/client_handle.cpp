@@ -124,6 +124,10 @@ void ClientHandle::flush(Callback<Status> done) {
     return;
   }
   flush_predictor_.record_flush();
+  if (permit_.is_successor()) {
+    start_task(permit_.commit_predecessor_writes(), std::move(done));
+    return;
+  }
   if (permit_.needs_source_validation()) {
     start_task(flush_and_validate(), std::move(done));
     return;

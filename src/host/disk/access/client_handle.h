@@ -25,6 +25,11 @@ class ClientHandle final : public DiskHandle {
     reference_->set_owner(state);
     permit_.track_writer(state);
   }
+  // Replaces track_writer() and admit_client().
+  void track_attachment(std::shared_ptr<DiskAttachment> attachment, WriterState& state) {
+    reference_->set_owner(state);
+    permit_.track_attachment(std::move(attachment), state);
+  }
   void admit_client(ClientTraits traits, Callback<Status> done) override;
   void record_dropped_reply() override { permit_.record_dropped_reply(); }
   bool is_shared() const override { return permit_.is_disk_shared(); }

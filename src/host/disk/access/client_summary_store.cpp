@@ -91,12 +91,10 @@ Task<Status> ClientSummaryStore::update_block(BlockIndex block,
 }
 
 void ClientSummaryStore::update_summaries(ClientSummaryBlock& block) const {
-  std::vector<ClientSummary> summaries;
-  if (!summary_.clients.is_empty()) {
-    summaries.push_back(summary_);
-  }
+  // Without any process, its revision still shows whether a registry's attachments are current.
+  std::vector<ClientSummary> summaries{summary_};
   for (ClientSummary& other : block.summaries) {
-    if (other.boot_id != summary_.boot_id &&
+    if (other.boot_id != summary_.boot_id && !other.clients.is_empty() &&
         summaries.size() < ClientSummaryBlock::max_summary_count) {
       other.clients.limit_listed_count(0);
       summaries.push_back(std::move(other));
@@ -138,20 +136,32 @@ Task<bool> ClientSummaryStore::may_have_opened_disk(HostId host, uint64_t disk_i
   co_return !header || header->id != disk_id || header->get_early_openers().may_include(host);
 }
 
+Task<Result<ReservedDiskBlock>> ClientSummaryStore::read_valid_reservations(HostId host,
+                                                                            uint64_t disk_id) {
+  Result<ReservedDiskBlock> block = co_await read_reserved_disks(host, disk_id);
+  transient_locks_.schedule_release(get_reserved_disk_block(host));
+  // The block's epoch exceeds the entry's if an override has restored an old view.
+  const HostEntry* entry = store_.get_volume().get_view().find_host(host);
+  if (block && entry != nullptr &&
+      entry->revoked_epoch >= std::min(block->epoch, entry->get_last_started_epoch())) {
+    co_return ReservedDiskBlock{};
+  }
+  co_return block;
+}
+
 Task<Status> ClientSummaryStore::append_if_reserving(HostId host, uint64_t disk_id,
                                                      std::vector<ReservingHost>& hosts) {
-  const Result<ReservedDiskBlock> block = co_await read_reserved_disks(host, disk_id);
-  transient_locks_.schedule_release(get_reserved_disk_block(host));
+  const Result<ReservedDiskBlock> block = co_await read_valid_reservations(host, disk_id);
   if (!block) {
     co_return forward_error(block);
   }
-  if (!block->reserves_all_disks && std::ranges::count(block->disk_ids, disk_id) == 0) {
+  if (!block->reserves_all_disks && !block->has_key(disk_id) &&
+      !block->has_key(get_attached_disk_key(disk_id))) {
     co_return {};
   }
-  // The block's epoch exceeds the entry's if an override has restored an old view.
   if (const HostEntry* entry = store_.get_volume().get_view().find_host(host); entry == nullptr) {
     hosts.push_back({.name = fmt::format("host {}", host)});
-  } else if (entry->revoked_epoch < std::min(block->epoch, entry->get_last_started_epoch())) {
+  } else {
     hosts.push_back({entry->name, entry->state == HostState::active});
   }
   co_return {};

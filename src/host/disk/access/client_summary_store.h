@@ -17,8 +17,9 @@ struct ClientSummaryBlock {
     return {.override_epoch = lost_epoch};
   }
 
-  ShardEpoch override_epoch{};           // That of the metadata shard, at the last write.
-  std::vector<ClientSummary> summaries;  // Of different boots, newest first. None is empty.
+  ShardEpoch override_epoch{};  // That of the metadata shard, at the last write.
+  std::vector<ClientSummary>
+      summaries;  // Of different boots, newest first. Only the first can be empty.
   // View::volume_epoch at the last write. It is inverted, because a block of an earlier version has
   // zeros here, or the rest of a longer list.
   uint64_t inverted_volume_epoch = 0;
@@ -35,10 +36,11 @@ struct ReservedDiskBlock {
     return {.epoch = HostEpoch{UINT64_MAX}, .reserves_all_disks = true};
   }
   bool operator==(const ReservedDiskBlock&) const = default;
+  bool has_key(uint64_t key) const { return std::ranges::count(disk_ids, key) != 0; }
 
   HostEpoch epoch{};                // Of the last write; may be zero if no disk is reserved.
   bool reserves_all_disks = false;  // There are more than max_disk_count.
-  std::vector<uint64_t> disk_ids;
+  std::vector<uint64_t> disk_ids;   // Or the keys of attachment_record.h.
 };
 
 inline constexpr BlockIndex client_region_begin = BlockIndex{1} << 20;
@@ -72,6 +74,8 @@ class ClientSummaryStore {
   Task<Status> restore_reserved_disks();
   // Returns the hosts that have reserved the disk for a client that is not revoked.
   Task<Result<std::vector<ReservingHost>>> list_reserving_hosts(uint64_t disk_id);
+  // Returns an empty block if the host's clients are revoked. It is valid only for `disk_id`.
+  Task<Result<ReservedDiskBlock>> read_valid_reservations(HostId host, uint64_t disk_id);
 
  private:
   // Calls `update` with the exclusively pinned value of `block`. Completes at commit.

@@ -49,19 +49,23 @@ void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
   table_.scan_timer_->start_unless_pending(0s);
 }
 
-// The last release destroys the write group with its flush callbacks, so a release completes too.
 void OpenDiskTable::Reference::commit_writes(Callback<> done) {
   if (disk_ == nullptr) {
     done();
     return;
   }
+  table_.commit_client_writes(*disk_, *client_, std::move(done));
+}
+
+// The last release destroys the write group with its flush callbacks, so a release completes too.
+void OpenDiskTable::commit_client_writes(OpenDisk& disk, Client& client, Callback<> done) {
   const auto finish_once = [done = std::make_shared<Callback<>>(std::move(done))] {
     if (*done) {
       std::exchange(*done, nullptr)();
     }
   };
-  client_->release_waiters.emplace_back(finish_once);
-  table_.io_.flush(disk_->write_state, finish_once);
+  client.release_waiters.emplace_back(finish_once);
+  io_.flush(disk.write_state, finish_once);
 }
 
 void OpenDiskTable::Reference::start_lock_release() {
@@ -95,6 +99,26 @@ Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {
   co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
   co_await await_callback(
       [&](auto done) { volume_.probe_holders(get_open_resource(disk_id), std::move(done)); });
+}
+
+Task<> OpenDiskTable::commit_writes_on_all_hosts(uint64_t disk_id) {
+  co_await await_callback([&](auto done) { commit_writes(disk_id, std::move(done)); });
+  co_await await_callback([&](auto done) {
+    volume_.probe_holders({AdvisoryNamespace::attachment, disk_id}, std::move(done));
+  });
+}
+
+void OpenDiskTable::commit_writes(uint64_t disk_id, Callback<> done) {
+  const auto disk = disks_.find(disk_id);
+  if (disk == disks_.end()) {
+    done();
+    return;
+  }
+  const Countdown countdown(disk->second.clients.size() + 1, std::move(done));
+  for (Client& client : disk->second.clients) {
+    commit_client_writes(disk->second, client, countdown);
+  }
+  countdown();
 }
 
 std::vector<DiskInfo> OpenDiskTable::list_disks() const {

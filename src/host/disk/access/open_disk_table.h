@@ -93,10 +93,15 @@ class OpenDiskTable {
   void wait_for_lock_releases(uint64_t disk_id, const WriterState* owner, Callback<> done);
   // Completes when the disconnected and killed clients of all disks can modify them no more.
   void wait_for_ending_clients(Callback<> done);
+  // Completes when each host has committed its finished writes of the disk, or is fenced.
+  Task<> commit_writes_on_all_hosts(uint64_t disk_id);
+  // This host's part of that.
+  void commit_writes(uint64_t disk_id, Callback<> done);
   std::vector<DiskInfo> list_disks() const;
 
  private:
   static bool has_connected_client(OpenDisk& disk);
+  void commit_client_writes(OpenDisk& disk, Client& client, Callback<> done);
   void scan_clients();
   void wait_for_releases(uint64_t disk_id, Callback<> done);
   void wait_for_submissions(OpenDisk& disk);

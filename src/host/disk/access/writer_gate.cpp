@@ -153,6 +153,9 @@ void WriterPermit::track_writer(WriterState& state) {
 }
 
 tl::unexpected<Error> WriterPermit::make_superseded_error() const {
+  if (attachment_) {
+    return make_attachment_error();
+  }
   const std::string_view hint = traits_.needs_snapshot
                                     ? "Stop the writer, or freeze it for a copy of its disk"
                                     : shared_policy_hint;
@@ -189,7 +192,8 @@ void WriterPermit::wait_for_record(Callback<> done) {
 // on this host's answer, and that waits for the operations of stale handles.
 Task<Status> WriterPermit::acquire() {
   finish_operation();
-  Status status = co_await wait_for_permission();
+  Task<Status> wait = attachment_ ? wait_for_attachment_grant() : wait_for_permission();
+  Status status = co_await wait;
   if (!status) {
     gate_->release_stale_claims();
   }
@@ -224,7 +228,8 @@ Task<Status> WriterPermit::wait_for_permission() {
       may_write_ = true;
       break;
     }
-    Task<Status> update = is_shared ? record_shared_writer() : run_counted_takeover();
+    Task<Status> update =
+        is_shared ? record_shared_writer() : run_counted_takeover(take_over_disk());
     if (Status status = co_await run_header_update(std::move(update)); !status) {
       co_return status;
     }
@@ -242,9 +247,9 @@ Task<Status> WriterPermit::record_shared_writer() {
   co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
 }
 
-Task<Status> WriterPermit::run_counted_takeover() {
+Task<Status> WriterPermit::run_counted_takeover(Task<Status> takeover) {
   ++gate_->running_takeover_count_;
-  Status status = co_await take_over_disk();
+  Status status = co_await takeover;
   --gate_->running_takeover_count_;
   gate_->takeover_finished_.notify_all();
   co_return status;
@@ -255,6 +260,12 @@ Task<Status> WriterPermit::run_counted_takeover() {
 // earlier writer running if the takeover is refused; the second one decides, because that writer
 // has stopped.
 Task<Status> WriterPermit::take_over_disk() {
+  const AttachmentRecord attachments = gate_->attachments_;
+  if (Status status = co_await gate_->table_.attachment_claims_.check_no_owner_or_reader(
+          gate_->disk_id_, attachments);
+      !status) {
+    co_return make_error(ErrorCode::unauthenticated, "{}", status.error().message);
+  }
   if (Status status = co_await check_claims(); !status) {
     co_return status;
   }
@@ -264,14 +275,15 @@ Task<Status> WriterPermit::take_over_disk() {
   add_claim(ClaimKind::writer);  // Before the earlier writer releases its claim.
   WriterTable& table = gate_->table_;
   const uint64_t barrier_revision = is_tracking_reads() ? state_->reads.barrier_revision : 0;
-  const Result<DiskHeader> header =
-      co_await table.catalog_.record_writer(gate_->disk_id_, *state_, barrier_revision);
+  const Result<DiskHeader> header = co_await table.catalog_.record_writer(
+      gate_->disk_id_, *state_, barrier_revision, attachments);
   if (!header) {
     co_return forward_error(header);
   }
   gate_->apply_record(*header);
   const WriterRecord& record = header->writer;
-  if (gate_->is_superseded(*state_) || record.has_displaced_source(*state_) ||
+  if (record.open_number != state_->open_number || record.grant_revision != record.revision ||
+      record.has_displaced_source(*state_) ||
       record.has_passed_barrier(state_->open_number, barrier_revision)) {
     co_return {};  // The next attempt refuses the write.
   }
@@ -317,6 +329,10 @@ bool WriterPermit::has_lost_snapshot() const {
 void WriterPermit::update_staleness() {
   if (is_closed_) {
     return;  // Its writes are committed. Another handle of the client updates the state itself.
+  }
+  if (attachment_) {
+    update_attachment();
+    return;
   }
   if ((state_->has_written != 0 || traits_.is_vm) && !is_stale() && gate_->is_superseded(*state_)) {
     increment_counter<"disk.writer_superseded">();
@@ -368,6 +384,7 @@ void WriterGate::apply_record(const DiskHeader& header) {
   }
   const bool is_revoked = record.revocation_revision != record_.revocation_revision;
   record_ = record;
+  attachments_ = header.attachments;
   for (WriterPermit* permit : permits_) {
     permit->may_write_ = permit->may_write_ && !is_revoked;
     permit->update_staleness();
@@ -420,6 +437,13 @@ void WriterGate::release_stale_claims() {
       permit->release_claims();
     }
   }
+}
+
+void WriterGate::drain_revoked_clients(Callback<> done) {
+  for (WriterPermit* permit : permits_) {
+    permit->update_staleness();
+  }
+  drain_stale_writers(std::move(done));
 }
 
 void WriterGate::drain_stale_writers(Callback<> done) {

@@ -17,10 +17,12 @@
 
 #include "host/disk/access/client_claims.h"
 #include "host/disk/access/open_disk_table.h"
+#include "host/disk/attachment/attachment_claims.h"
 #include "host/disk/catalog/catalog.h"
 
 namespace fencevol {
 
+class DiskAttachment;
 class WriterGate;
 
 constexpr std::string_view shared_policy_hint =
@@ -29,8 +31,13 @@ constexpr std::string_view shared_policy_hint =
 // The gates of the disks that this host has open.
 class WriterTable {
  public:
-  WriterTable(EventLoop& loop, Volume& volume, Catalog& catalog, DiskIo& io)
-      : loop_(loop), volume_(volume), catalog_(catalog), io_(io) {}
+  WriterTable(EventLoop& loop, Volume& volume, Catalog& catalog, DiskIo& io,
+              AttachmentClaims& attachment_claims)
+      : loop_(loop),
+        volume_(volume),
+        catalog_(catalog),
+        io_(io),
+        attachment_claims_(attachment_claims) {}
 
   // Requires the disk's open lock, so that the gate learns of every later change of the header.
   std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
@@ -58,6 +65,7 @@ class WriterTable {
   Volume& volume_;
   Catalog& catalog_;
   DiskIo& io_;
+  AttachmentClaims& attachment_claims_;
   const uint64_t checksum_key_ = loop_.get_random() | 1;
   std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
   std::map<uint64_t, std::vector<Callback<>>> announcement_waiters_;  // By disk id.
@@ -87,6 +95,12 @@ class WriterPermit {
     is_closed_ = true;
     release_claims();
   }
+
+  // In attachment_permit.cpp. The attachment then decides whether the handle may write.
+  void track_attachment(std::shared_ptr<DiskAttachment> attachment, WriterState& state);
+  bool is_successor() const;
+  // Replaces a successor's flush. Call it within an operation.
+  Task<Status> commit_predecessor_writes();
 
   bool is_disk_shared() const;
   bool may_write() const { return may_write_; }
@@ -136,7 +150,7 @@ class WriterPermit {
   Task<Status> wait_for_permission();
   // Runs `update` unless another one is running; then it only waits for that one.
   Task<Status> run_header_update(Task<Status> update);
-  Task<Status> run_counted_takeover();
+  Task<Status> run_counted_takeover(Task<Status> takeover);
   Task<Status> take_over_disk();
   Task<Status> record_shared_writer();
   // Returns whether a client that has not written needs what another one may have overwritten.
@@ -145,6 +159,11 @@ class WriterPermit {
   // Requires is_stale(). Completes when the handle's writes have ended and are committed.
   void drain_writes(Callback<> done);
   void flush_stale_writes();
+
+  // In attachment_permit.cpp.
+  void update_attachment();
+  tl::unexpected<Error> make_attachment_error() const;
+  Task<Status> wait_for_attachment_grant();
 
   // In client_admission.cpp.
   // Makes the client stale if its first write would displace a client that it may not displace.
@@ -169,6 +188,7 @@ class WriterPermit {
   std::shared_ptr<WriterGate> gate_;
   std::list<WriterPermit*>::iterator position_;
   OpenDiskTable::Reference& reference_;
+  std::shared_ptr<DiskAttachment> attachment_;  // Null for a plain client.
   WriterState own_state_;
   WriterState* state_ = &own_state_;
   std::array<std::shared_ptr<ClientClaims::Claim>, claim_kinds.size()> claims_;
@@ -197,6 +217,11 @@ class WriterGate {
 
   // Ignores a record that is older than the known one.
   void apply_record(const DiskHeader& header);
+  const WriterRecord& get_record() const { return record_; }
+  const AttachmentRecord& get_attachments() const { return attachments_; }
+  // Call it after setting WriterState::is_superseded. Completes when the requests of the stale
+  // clients have ended, and their writes are committed.
+  void drain_revoked_clients(Callback<> done);
 
  private:
   friend class WriterPermit;
@@ -215,6 +240,7 @@ class WriterGate {
   WriterTable& table_;
   const uint64_t disk_id_;
   WriterRecord record_;
+  AttachmentRecord attachments_;  // From the header of `record_`.
   bool is_record_outdated_ = false;
   uint64_t invalidation_count_ = 0;
   std::vector<Callback<>> record_waiters_;

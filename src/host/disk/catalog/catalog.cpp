@@ -384,31 +384,23 @@ Task<Result<DiskHeader>> Catalog::update_header(uint64_t disk_id, Callback<DiskH
 
 Task<Result<DiskHeader>> Catalog::record_open(uint64_t disk_id) {
   const HostId host = store_.get_volume().get_identity().host;
-  return update_header(disk_id, [host](DiskHeader& header) {
-    if (std::exchange(header.last_opener, host) != host) {
-      header.last_foreign_open = header.open_count;
-    }
-    ++header.open_count;
-  });
+  return update_header(disk_id, [host](DiskHeader& header) { header.count_open(host); });
 }
 
 Task<Result<DiskHeader>> Catalog::record_writer(uint64_t disk_id, const WriterState& client,
-                                                uint64_t barrier_revision) {
+                                                uint64_t barrier_revision,
+                                                AttachmentRecord attachments) {
   const uint64_t open_number = client.open_number;
   const HostId host = store_.get_volume().get_identity().host;
   co_return co_await update_header(disk_id, [=](DiskHeader& header) {
     WriterRecord& writer = header.writer;
     if (writer.policy == DiskPolicy::shared || writer.supersedes(open_number) ||
-        writer.has_displaced_source(client) ||
+        writer.has_displaced_source(client) || header.attachments != attachments ||
         writer.has_passed_barrier(open_number, barrier_revision)) {
       return;
     }
-    ++writer.revision;
-    if (std::exchange(writer.open_number, open_number) != open_number) {
-      writer.older_grant_revision = writer.grant_revision;
-    }
-    writer.grant_revision = writer.revision;
-    writer.host = host;
+    writer.record_grant(open_number, host);
+    header.attachments.record_plain_writer(open_number);
   });
 }
 
@@ -438,6 +430,7 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy, Cancellati
       const uint64_t revision = header.writer.revision + 1;
       // P7: a client that `disk release` has suspended must not resume under another policy.
       header.last_foreign_open = ++header.open_count;
+      header.attachments.reset_attachments();
       header.writer = {.revision = revision,
                        .revocation_revision = revision,
                        .policy = policy,
@@ -449,8 +442,10 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy, Cancellati
 }
 
 Task<Result<DiskHeader>> Catalog::record_shrink(uint64_t disk_id) {
-  return update_header(disk_id,
-                       [](DiskHeader& header) { header.last_foreign_open = ++header.open_count; });
+  return update_header(disk_id, [](DiskHeader& header) {
+    header.last_foreign_open = ++header.open_count;
+    header.attachments.reset_attachments();
+  });
 }
 
 Task<Result<OpenHistory>> Catalog::get_open_history(uint64_t disk_id) {

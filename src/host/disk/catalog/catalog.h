@@ -46,14 +46,16 @@ class Catalog {
   Task<Status> rename_entry(CatalogEntry entry, std::string new_name);
 
   Task<Result<DiskHeader>> read_header(uint64_t disk_id);
-  // These six complete at commit.
+  // The changes complete at commit. `update` increments each counter at most once.
+  Task<Result<DiskHeader>> update_header(uint64_t disk_id, Callback<DiskHeader&> update);
   Task<Result<DiskHeader>> record_open(uint64_t disk_id);
   // Counts as an open that is foreign to every host.
   Task<Result<DiskHeader>> record_shrink(uint64_t disk_id);
   // Changes nothing if the policy is `shared`, if the client is superseded, or if another
-  // client has passed its read barrier or displaced its source.
+  // client has passed its read barrier or displaced its source, or unless the header has
+  // `attachments`.
   Task<Result<DiskHeader>> record_writer(uint64_t disk_id, const WriterState& client,
-                                         uint64_t barrier_revision);
+                                         uint64_t barrier_revision, AttachmentRecord attachments);
   // Changes nothing unless the policy is `shared` and WriterRecord::needs_shared_grant().
   Task<Result<DiskHeader>> record_shared_writer(uint64_t disk_id);
   Task<Result<WriterRecord>> record_read_barrier(uint64_t disk_id);
@@ -76,7 +78,6 @@ class Catalog {
   Task<Status> visit_bucket(uint32_t bucket, PageVisitor& visit);
   Task<Result<JournalPosition>> erase_entry(BlockIndex block, uint64_t disk_id);
   Task<Result<Pinned<DiskHeader>>> pin_header(uint64_t disk_id, LockMode mode);
-  Task<Result<DiskHeader>> update_header(uint64_t disk_id, Callback<DiskHeader&> update);
   // Replaces the entry with the id of `entry`. The two pages may be the same.
   Task<Result<JournalPosition>> move_entry(BlockIndex source, BlockIndex destination,
                                            CatalogEntry entry);

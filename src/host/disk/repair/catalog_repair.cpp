@@ -25,7 +25,8 @@ DiskHeader make_rebuilt_header(uint64_t disk_id, DiskPolicy policy, uint64_t ver
                      .policy = policy,
                      .host = HostId{max_host_count},
                      .open_number = writer_open_number,
-                     .grant_revision = writer_open_number}};
+                     .grant_revision = writer_open_number},
+          .attachments = {.reset_count = version}};
 }
 
 }  // namespace

@@ -1,0 +1,174 @@
+#include "host/disk/attachment/attach_rules.h"
+
+namespace fencevol {
+namespace {
+
+tl::unexpected<Error> make_predecessor_error(ClientToken predecessor) {
+  return make_error(ErrorCode::stale,
+                    "token {} of --from is not the disk's live owner: it is unknown, detached or "
+                    "stale, or its own migration has had no handover",
+                    format_client_token(predecessor));
+}
+
+Status check_restore(const AttachPlan& plan, uint64_t volume_epoch) {
+  const AttachmentRecord& record = plan.header.attachments;
+  std::string_view cause;
+  if (plan.predecessor != record.owner.token && plan.predecessor != record.restored_from) {
+    cause = "it is not the disk's last owner, or the disk has changed since its detach";
+  } else if (record.is_attached) {
+    cause = "the disk's last owner has not detached it cleanly";
+  } else if (record.detach_volume_epoch != volume_epoch) {
+    cause = "`fencevol force` may have discarded writes since its detach";
+  } else {
+    return {};
+  }
+  return make_error(ErrorCode::stale,
+                    "the disk may not match the state that token {} has saved: {}. Discard that "
+                    "state, and attach without --after",
+                    format_client_token(plan.predecessor), cause);
+}
+
+// A VM that came from a plain name has no predecessor whose detach would hand the disk over. So it
+// is still the successor if it has not written, and its own migration makes it the owner.
+Task<Status> check_migration(AttachmentClaims& claims, AttachPlan plan) {
+  const AttachmentRecord& record = plan.header.attachments;
+  const AttachmentHolder source = record.has_plain_source() ? record.successor : record.owner;
+  const Result<Liveness> liveness = co_await claims.get_liveness(plan.header.id, source);
+  if (!liveness) {
+    co_return forward_error(liveness);
+  }
+  if (source.token != plan.predecessor || *liveness != Liveness::live ||
+      (!record.is_attached && !record.has_plain_source())) {
+    co_return make_predecessor_error(plan.predecessor);
+  }
+  Task<Status> check = record.has_plain_source()
+                           ? claims.check_no_plain_writer(plan.header)
+                           : claims.check_no_holder(plan.header.id, record.successor, "successor");
+  co_return co_await check;
+}
+
+// The owner gets the newest open number, which supersedes every plain client that is open now.
+void record_owner(DiskHeader& header, AttachmentHolder holder) {
+  AttachmentRecord& record = header.attachments;
+  record = {.owner = holder, .is_attached = true, .reset_count = record.reset_count};
+  header.count_open(holder.host);
+  header.writer.record_grant(header.open_count, holder.host);
+}
+
+}  // namespace
+
+Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, AttachPlan plan) {
+  using enum AttachmentState;
+  const bool is_shared = plan.header.writer.policy == DiskPolicy::shared;
+  if (plan.mode == AttachMode::read_only) {
+    co_return read_only;
+  }
+  if (plan.mode != AttachMode::from_token) {
+    co_return is_shared ? shared : (plan.mode == AttachMode::from_plain ? successor : owner);
+  }
+  const bool is_reader =
+      co_await claims.has_token_claim(plan.header.id, read_only, plan.predecessor);
+  if (is_reader) {
+    co_return read_only;
+  }
+  co_return is_shared ? shared : successor;
+}
+
+Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
+                                       uint64_t volume_epoch) {
+  const DiskHeader& header = plan.header;
+  if (plan.mode == AttachMode::from_token) {
+    if (plan.state == AttachmentState::successor) {
+      co_return co_await check_migration(claims, plan);
+    }
+    const bool is_live = co_await claims.has_token_claim(header.id, plan.state, plan.predecessor);
+    if (!is_live) {
+      co_return make_predecessor_error(plan.predecessor);
+    }
+  }
+  if (plan.mode == AttachMode::force || header.writer.policy == DiskPolicy::shared) {
+    co_return {};
+  }
+  std::vector<Task<Status>> checks;
+  checks.push_back(plan.state == AttachmentState::read_only
+                       ? claims.check_no_owner(header.id, header.attachments)
+                       : claims.check_no_owner_or_reader(header.id, header.attachments));
+  checks.push_back(claims.check_no_holder(header.id, header.attachments.successor, "successor"));
+  if (plan.mode != AttachMode::from_plain) {
+    checks.push_back(claims.check_no_plain_writer(header));
+  }
+  if (plan.state == AttachmentState::owner) {
+    checks.push_back(claims.check_no_plain_vm(header.id));
+  }
+  for (Task<Status>& check : checks) {
+    if (Status status = co_await check; !status) {
+      co_return status;
+    }
+  }
+  co_return plan.mode == AttachMode::after ? check_restore(plan, volume_epoch) : Status{};
+}
+
+// A reader's condition ignores the revisions of other readers, but each changes the revision that a
+// writer's condition compares.
+bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentHolder& holder) {
+  AttachmentRecord& record = header.attachments;
+  const bool is_unchanged = plan.state == AttachmentState::read_only
+                                ? header.writer.grant_revision == plan.header.writer.grant_revision
+                                : header.writer.revision == plan.header.writer.revision;
+  if (record != plan.header.attachments ||
+      (!is_unchanged && header.writer.policy != DiskPolicy::shared)) {
+    return false;
+  }
+  if (plan.state == AttachmentState::owner) {
+    record_owner(header, holder);
+    record.restored_from = plan.mode == AttachMode::after ? plan.predecessor : ClientToken{};
+    return true;
+  }
+  if (plan.state == AttachmentState::successor && plan.mode == AttachMode::from_token) {
+    if (record.has_plain_source()) {
+      record_owner(header, record.successor);
+    } else {
+      ++header.writer.revision;
+    }
+    record.successor = holder;
+    return true;
+  }
+  // A holder without a claim or a reservation could still resume, after an abandoned stop.
+  if (record.is_attached) {
+    record = {.reset_count = record.reset_count};
+  }
+  remove_successor(header);
+  if (plan.state == AttachmentState::successor) {
+    record.successor = holder;
+    record.source_open_number = plan.source_open_number;
+  } else if (plan.state == AttachmentState::shared) {
+    header.count_open(holder.host);  // I6: it may replace a plain client of a stopped host.
+  }
+  return true;
+}
+
+void record_write_grant(DiskHeader& header, const AttachmentHolder& holder) {
+  if (header.attachments.successor == holder) {
+    record_owner(header, holder);
+  } else {
+    header.writer.record_grant(header.writer.open_number, holder.host);
+  }
+}
+
+void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written,
+                         uint64_t volume_epoch) {
+  AttachmentRecord& record = header.attachments;
+  record = {.owner = holder,
+            .restored_from = has_written ? ClientToken{} : record.restored_from,
+            .detach_volume_epoch = volume_epoch,
+            .reset_count = record.reset_count};
+  ++header.writer.revision;
+}
+
+void remove_successor(DiskHeader& header) {
+  header.attachments.successor = {};
+  header.attachments.source_open_number = 0;
+  ++header.writer.revision;
+}
+
+}  // namespace fencevol

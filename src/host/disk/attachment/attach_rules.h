@@ -1,0 +1,31 @@
+// The preconditions of `fencevol attach`, and the changes that attachments make to a disk's header.
+// models/attachments.pml checks them.
+#pragma once
+
+#include "host/disk/attachment/attachment_claims.h"
+
+namespace fencevol {
+
+struct AttachPlan {
+  AttachMode mode{};
+  ClientToken predecessor{};
+  AttachmentState state{};  // Of the new attachment.
+  DiskHeader header;        // The one that the precondition is tested against.
+  uint64_t source_open_number = 0;
+};
+
+// Returns `plan.state`, given the plan's other first fields.
+Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, AttachPlan plan);
+Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
+                                       uint64_t volume_epoch);
+
+// Returns false, and changes nothing, if the precondition has to be tested again.
+bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentHolder& holder);
+// Lets `holder` write, which is the owner or the successor.
+void record_write_grant(DiskHeader& header, const AttachmentHolder& holder);
+// Makes `holder` the last owner. It is the owner, or a successor whose plain source has ended.
+void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written,
+                         uint64_t volume_epoch);
+void remove_successor(DiskHeader& header);
+
+}  // namespace fencevol

@@ -1,0 +1,376 @@
+#include "host/disk/attachment/disk_attachment.h"
+
+#include "base/counters.h"
+
+namespace fencevol {
+
+tl::unexpected<Error> make_stale_attachment_error(ClientToken token, std::string_view disk_name,
+                                                  std::string_view reason) {
+  return make_error(ErrorCode::stale,
+                    "token {} is stale for disk '{}': {}; stop its client and detach the token",
+                    format_client_token(token), disk_name, reason);
+}
+
+DiskAttachment::DiskAttachment(const AttachmentContext& context, ClientToken token,
+                               std::unique_ptr<ClientHandle> own_handle)
+    : context_(context),
+      token_(token),
+      info_(own_handle->get_info()),
+      gate_(context.writers.get_gate(info_.id)),
+      position_{.id = AttachmentId{to_integer(make_client_token(context.loop.get_random()))},
+                .disk_id = info_.id,
+                .epoch = context.volume.get_identity().epoch},
+      own_handle_(std::move(own_handle)) {
+  own_handle_->track_attachment({std::shared_ptr<void>(), this}, writer_state_);
+}
+
+AttachmentHolder DiskAttachment::get_holder() const {
+  return {token_, position_.id, context_.volume.get_identity().host};
+}
+
+Task<Status> DiskAttachment::prepare_attach(AttachMode mode, ClientToken predecessor) {
+  plan_ = {.mode = mode, .predecessor = predecessor};
+  return test_precondition();
+}
+
+// The claim precedes the header that names it, and a reader's claim precedes its test for writers.
+Task<Status> DiskAttachment::test_precondition() {
+  const Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
+  if (!header) {
+    co_return forward_error(header);
+  }
+  plan_.header = *header;
+  const Result<AttachmentState> state = co_await select_attachment_state(context_.claims, plan_);
+  if (!state) {
+    co_return forward_error(state);
+  }
+  if (std::exchange(plan_.state, *state) != *state) {
+    position_.state = *state;
+    claim_.release();
+    co_await context_.claims.acquire_claim(claim_, token_, position_);
+  }
+  if (is_successor() && plan_.mode == AttachMode::from_plain) {
+    plan_.source_open_number = co_await context_.claims.find_plain_source(*header);
+  }
+  co_return co_await check_attach_precondition(context_.claims, plan_,
+                                               context_.volume.get_view().volume_epoch);
+}
+
+Task<Status> DiskAttachment::commit_attach() {
+  while (!is_recorded_) {
+    bool is_applied = false;
+    const Result<DiskHeader> header = co_await context_.catalog.update_header(
+        info_.id,
+        [&](DiskHeader& value) { is_applied = record_attach(value, plan_, get_holder()); });
+    if (!header) {
+      co_return forward_error(header);
+    }
+    gate_->apply_record(*header);
+    if (!is_applied) {
+      increment_counter<"attachment.precondition_retested">();
+      if (Status status = co_await test_precondition(); !status) {
+        co_return status;
+      }
+      continue;
+    }
+    position_.revision = header->writer.revision;
+    position_.reset_count = header->attachments.reset_count;
+    is_recorded_ = true;
+    update_state();
+    if (header->attachments.owner != plan_.header.attachments.owner ||
+        plan_.header.attachments.successor.is_set()) {
+      co_await context_.writers.announce_change(info_.id);
+    }
+    if (plan_.state == AttachmentState::owner) {
+      granted_revision_ = header->writer.revocation_revision;
+    }
+  }
+  co_return check_staleness();
+}
+
+// The first test keeps an outdated reader from holding a claim, which `attach --from` relies on.
+Task<Status> DiskAttachment::resume_attachment(AttachmentPosition position) {
+  position.epoch = position_.epoch;
+  position_ = std::move(position);
+  is_recorded_ = true;
+  update_state();
+  if (!is_stale()) {
+    co_await context_.claims.acquire_claim(claim_, token_, position_);
+  }
+  co_return check_staleness();
+}
+
+Task<Status> DiskAttachment::hand_over_disk() {
+  if (Status status = co_await refresh_record(); !status) {
+    co_return status;
+  }
+  while ((is_successor() || position_.state == AttachmentState::owner) && !has_write_grant()) {
+    if (Status status = co_await request_write_grant(); !status) {
+      co_return status;
+    }
+  }
+  co_return check_staleness();
+}
+
+bool DiskAttachment::has_write_grant() const {
+  const WriterRecord& writer = gate_->get_record();
+  if (position_.state == AttachmentState::shared) {
+    return !writer.needs_shared_grant();
+  }
+  return position_.state == AttachmentState::owner &&
+         granted_revision_ == writer.revocation_revision;
+}
+
+Task<Status> DiskAttachment::request_write_grant() {
+  if (is_granting_) {
+    co_await grant_finished_.wait();
+    co_return {};
+  }
+  is_granting_ = true;
+  Status status = co_await grant_writes();
+  is_granting_ = false;
+  grant_finished_.notify_all();
+  co_return status;
+}
+
+Task<Status> DiskAttachment::grant_writes() {
+  if (position_.state == AttachmentState::read_only) {
+    co_return make_error(ErrorCode::unauthenticated, "token {} has attached disk '{}' read-only",
+                         format_client_token(token_), info_.name);
+  }
+  if (position_.state == AttachmentState::shared) {
+    const Result<DiskHeader> header = co_await context_.catalog.record_shared_writer(info_.id);
+    co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
+  }
+  if (Status status = co_await commit_predecessor_writes(); !status) {
+    co_return status;
+  }
+  if (is_successor()) {
+    increment_counter<"attachment.handover">();
+  }
+  uint64_t revision = 0;
+  const Result<bool> is_applied =
+      co_await update_header(gate_->get_attachments(), [&](DiskHeader& header) {
+        record_write_grant(header, get_holder());
+        revision = header.writer.revocation_revision;
+      });
+  if (!is_applied) {
+    co_return forward_error(is_applied);
+  }
+  if (*is_applied) {
+    co_await context_.writers.announce_change(info_.id);
+    granted_revision_ = revision;
+  }
+  co_return {};
+}
+
+// An owner that is live after the probe has answered it, or has committed its writes at a clean
+// stop. If it has detached meanwhile, the header names this attachment as the owner.
+Task<Status> DiskAttachment::commit_predecessor_writes() {
+  while (is_successor()) {
+    const AttachmentRecord record = gate_->get_attachments();
+    co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
+    if (record.has_plain_source()) {
+      break;
+    }
+    const Result<Liveness> liveness = co_await context_.claims.get_liveness(info_.id, record.owner);
+    if (!liveness) {
+      co_return forward_error(liveness);
+    }
+    if (*liveness == Liveness::live) {
+      break;
+    }
+    const Result<bool> is_applied = co_await update_header(record, [&](DiskHeader& header) {
+      increment_counter<"attachment.successor_lost_owner">();
+      remove_successor(header);
+      position_.stale_reason = "its predecessor became stale first, and may have lost writes";
+    });
+    if (!is_applied) {
+      co_return forward_error(is_applied);
+    }
+  }
+  co_return check_staleness();
+}
+
+// The claim stays until the header shows the detach, or a successor would take it for a crash.
+Task<Status> DiskAttachment::detach_disk(bool is_undo) {
+  if (!is_recorded_ || is_stale()) {
+    co_return {};
+  }
+  const bool is_in_header = is_successor() || position_.state == AttachmentState::owner;
+  mark_stale("it was detached");
+  co_await await_callback([this](auto done) { gate_->drain_revoked_clients(std::move(done)); });
+  while (is_granting_) {
+    co_await grant_finished_.wait();
+  }
+  for (bool is_finished = !is_in_header; !is_finished;) {
+    const Result<bool> result = co_await try_record_detach(is_undo);
+    if (!result) {
+      co_return forward_error(result);
+    }
+    is_finished = *result;
+  }
+  co_return {};
+}
+
+Task<Result<bool>> DiskAttachment::try_record_detach(bool is_undo) {
+  const Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
+  if (!header) {
+    co_return forward_error(header);
+  }
+  const AttachmentRecord& record = header->attachments;
+  if (record.successor == get_holder()) {
+    bool is_abort = is_undo || !record.has_plain_source();
+    if (!is_abort) {
+      const Status has_source_ended = co_await context_.claims.check_no_plain_writer(*header);
+      is_abort = !has_source_ended;
+    }
+    if (is_abort) {
+      co_return co_await update_header(record, remove_successor);
+    }
+  } else if (record.owner != get_holder()) {
+    co_return true;
+  } else {
+    const auto liveness = co_await context_.claims.get_liveness(info_.id, record.successor);
+    if (!liveness) {
+      co_return forward_error(liveness);
+    }
+    if (*liveness != Liveness::dead) {
+      increment_counter<"attachment.handover_by_detach">();
+      Result<bool> is_applied = co_await update_header(
+          record, [&](DiskHeader& value) { record_write_grant(value, record.successor); });
+      co_await context_.writers.announce_change(info_.id);
+      co_return is_applied;
+    }
+  }
+  const AttachmentRecord& previous = plan_.header.attachments;
+  co_return co_await update_header(record, [&](DiskHeader& value) {
+    if (value.writer.grant_revision != header->writer.grant_revision) {
+      remove_successor(value);  // Its plain source has written after all.
+      return;
+    }
+    record_clean_detach(value, get_holder(), position_.has_written,
+                        context_.volume.get_view().volume_epoch);
+    if (is_undo && !previous.is_attached && !previous.successor.is_set()) {
+      value.attachments = previous;
+    }
+  });
+}
+
+Task<Result<bool>> DiskAttachment::update_header(AttachmentRecord expected,
+                                                 Callback<DiskHeader&> update) {
+  bool is_applied = false;
+  const Result<DiskHeader> header =
+      co_await context_.catalog.update_header(info_.id, [&](DiskHeader& value) {
+        is_applied = value.attachments == expected;
+        if (is_applied) {
+          update(value);
+        }
+      });
+  co_return header.map([&](const DiskHeader& value) {
+    gate_->apply_record(value);
+    return is_applied;
+  });
+}
+
+Task<Status> DiskAttachment::refresh_record() {
+  const Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
+  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
+}
+
+Task<Result<std::unique_ptr<DiskHandle>>> DiskAttachment::open_handle(
+    Function<bool()> is_client_closed) {
+  const Result<CatalogEntry> entry = co_await context_.catalog.find_entry(info_.name);
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  if (const Status status = check_staleness(); !status) {
+    co_return forward_error(status);
+  }
+  DiskInfo info = info_;
+  info.size = entry->size;  // The disk may have grown.
+  auto reference = std::make_unique<OpenDiskTable::Reference>(context_.open_disks, info);
+  auto handle =
+      std::make_unique<ClientHandle>(context_.volume, context_.map, context_.io, std::move(info),
+                                     std::move(reference), gate_, 0, std::move(is_client_closed));
+  handle->track_attachment(shared_from_this(), writer_state_);
+  has_handle_written_ = false;
+  co_return handle;
+}
+
+// P6: NBD cannot identify a repeated write, which could overwrite a later one of another client.
+void DiskAttachment::record_handle_close(bool is_broken) {
+  update_state();
+  if (is_broken && position_.state == AttachmentState::shared && has_handle_written_) {
+    increment_counter<"attachment.stale_after_broken_connection">();
+    mark_stale("its connection to the shared disk broke, so its client could repeat a write");
+    claim_.release();
+  }
+}
+
+Task<Status> DiskAttachment::flush_writes() {
+  if (is_successor()) {
+    co_return {};
+  }
+  co_return co_await await_callback<Status>(
+      [this](auto done) { own_handle_->flush(std::move(done)); });
+}
+
+Task<> DiskAttachment::close_attachment() {
+  co_await await_callback([this](auto done) { own_handle_->close(std::move(done)); });
+  claim_.release();
+}
+
+Status DiskAttachment::check_staleness() const {
+  return is_stale() ? make_stale_attachment_error(token_, info_.name, position_.stale_reason)
+                    : Status{};
+}
+
+void DiskAttachment::update_state() {
+  if (!is_recorded_ || is_stale()) {
+    return;
+  }
+  if (std::string reason = find_stale_reason(); !reason.empty()) {
+    increment_counter<"attachment.displaced">();
+    mark_stale(std::move(reason));
+    claim_.release();
+  } else if (gate_->get_attachments().owner == get_holder()) {
+    position_.state = AttachmentState::owner;
+  }
+}
+
+std::string DiskAttachment::find_stale_reason() const {
+  const AttachmentRecord& record = gate_->get_attachments();
+  if (writer_state_.is_superseded != 0) {
+    return std::string(writer_state_.get_stale_reason());
+  }
+  if (position_.disk_id != info_.id || position_.reset_count != record.reset_count) {
+    return "the disk was replaced or shrunk, its policy has changed, or its header was lost";
+  }
+  if (gate_->get_record().policy == DiskPolicy::shared) {
+    return {};
+  }
+  const bool is_permitted = position_.state == AttachmentState::read_only
+                                ? gate_->get_record().grant_revision <= position_.revision
+                                : record.successor == get_holder() ||
+                                      (record.is_attached && record.owner == get_holder());
+  if (is_permitted) {
+    return {};
+  }
+  return record.owner.is_set() ? fmt::format("the disk has passed to token {}",
+                                             format_client_token(record.owner.token))
+                               : "the disk has passed to another client";
+}
+
+void DiskAttachment::mark_stale(std::string reason) {
+  position_.state = AttachmentState::stale;
+  if (position_.stale_reason.empty()) {
+    position_.stale_reason = std::move(reason);
+  }
+  writer_state_.is_superseded = 1;
+  if (on_stale_) {
+    on_stale_();
+  }
+}
+
+}  // namespace fencevol

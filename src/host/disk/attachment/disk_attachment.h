@@ -1,0 +1,87 @@
+// The Attachment implementation. The disk's header decides who may write: each transition tests the
+// claims, updates the header if it is unchanged, and then announces the change to the hosts that
+// have the disk open.
+#pragma once
+
+#include "host/disk/access/client_handle.h"
+#include "host/disk/attachment/attach_rules.h"
+
+namespace fencevol {
+
+struct AttachmentContext {
+  EventLoop& loop;
+  Volume& volume;
+  Catalog& catalog;
+  ExtentMap& map;
+  DiskIo& io;
+  OpenDiskTable& open_disks;
+  WriterTable& writers;
+  AttachmentClaims& claims;
+};
+
+class DiskAttachment final : public Attachment,
+                             public std::enable_shared_from_this<DiskAttachment> {
+ public:
+  // `own_handle` keeps the disk open, and serves no client.
+  DiskAttachment(const AttachmentContext& context, ClientToken token,
+                 std::unique_ptr<ClientHandle> own_handle);
+
+  const DiskInfo& get_info() const override { return info_; }
+  const AttachmentPosition& get_position() const override { return position_; }
+  void set_stale_handler(Callback<> on_stale) override { on_stale_ = std::move(on_stale); }
+  Task<Status> prepare_attach(AttachMode mode, ClientToken predecessor) override;
+  Task<Status> commit_attach() override;
+  Task<Status> resume_attachment(AttachmentPosition position) override;
+  Task<Status> hand_over_disk() override;
+  Task<Status> detach_disk(bool is_undo) override;
+  Task<Result<std::unique_ptr<DiskHandle>>> open_handle(Function<bool()> is_client_closed) override;
+  void record_handle_close(bool is_broken) override;
+  Task<Status> flush_writes() override;
+  bool check_writes_committed() override { return own_handle_->check_writes_committed(); }
+  Task<> close_attachment() override;
+
+  // The rest is for the attachment's handles.
+  Status check_staleness() const;
+  // Call it after each change of the gate's record, or of the WriterState.
+  void update_state();
+  bool is_successor() const { return position_.state == AttachmentState::successor; }
+  bool has_write_grant() const;
+  // One attempt to make has_write_grant() true. Concurrent calls share it.
+  Task<Status> request_write_grant();
+  void record_write() { position_.has_written = has_handle_written_ = true; }
+  // Commits the writes that the predecessor has acknowledged. If it may have lost one, the
+  // successor becomes stale (P7).
+  Task<Status> commit_predecessor_writes();
+
+ private:
+  AttachmentHolder get_holder() const;
+  bool is_stale() const { return position_.state == AttachmentState::stale; }
+  // Returns an empty text if the gate's record permits the attachment.
+  std::string find_stale_reason() const;
+  void mark_stale(std::string reason);
+  Task<Status> refresh_record();
+  Task<Status> test_precondition();
+  // Calls `update` if the header's record equals `expected`, and returns whether it did.
+  Task<Result<bool>> update_header(AttachmentRecord expected, Callback<DiskHeader&> update);
+  Task<Status> grant_writes();
+  Task<Result<bool>> try_record_detach(bool is_undo);
+
+  const AttachmentContext context_;
+  const ClientToken token_;
+  const DiskInfo info_;
+  const std::shared_ptr<WriterGate> gate_;
+  AttachmentPosition position_;
+  AttachPlan plan_;
+  WriterState writer_state_;  // Shared by the handles, which use only its staleness.
+  bool is_recorded_ = false;  // The attach is committed, so the header must permit it.
+  bool has_handle_written_ = false;
+  // WriterRecord::revocation_revision at the last announced grant.
+  std::optional<uint64_t> granted_revision_;
+  bool is_granting_ = false;
+  Condition grant_finished_;
+  Callback<> on_stale_;
+  AdvisoryLockGuard claim_;
+  const std::unique_ptr<ClientHandle> own_handle_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,72 @@
+// The tokens and aliases of a host, and the commands on them, which span all pairs.
+#pragma once
+
+#include <set>
+
+#include "host/nbd/pair_router.h"
+
+namespace fencevol::nbd {
+
+struct AttachmentRoute {
+  AttachmentKey key;
+  PairReference pair;
+};
+
+class AttachmentService {
+ public:
+  // Bounds both the tokens and the attachments of a host.
+  static constexpr size_t capacity = 16384;
+
+  AttachmentService(const NodeContext& context, PairRouter& router)
+      : context_(context), router_(router), changes_(context.loop) {}
+
+  // Reads the file in the runtime directory. If it is lost, every earlier token is unknown.
+  Status load_tokens();
+  bool has_attachment(const AttachmentKey& key) const;
+  // Requires that `name` has a client.
+  Task<Result<AttachmentRoute>> route_export(ExportName name);
+  // The requests of one token run one at a time. An attach undoes itself once `is_cancelled`
+  // returns true; any other request that has started runs to its end.
+  void start_request(AttachmentRequest request, std::function<bool()> is_cancelled,
+                     Callback<AttachmentReply> done);
+
+ private:
+  using Predicate = std::function<bool()>;
+  using Routes = std::vector<AttachmentRoute>;
+
+  Task<AttachmentReply> run_request(AttachRequest request, Predicate is_cancelled);
+  Task<AttachmentReply> run_request(HandoverRequest request, Predicate is_cancelled);
+  Task<AttachmentReply> run_request(DetachRequest request, Predicate is_cancelled);
+  Task<AttachmentReply> run_request(ListTokensRequest request, Predicate is_cancelled);
+  // Runs `task` once no other request uses the token, unless that one has ended it.
+  Task<AttachmentReply> run_locked(ClientToken token, Task<Status> task, Predicate is_cancelled);
+  Task<Status> wait_for_unlock(ClientToken token);
+  Task<Status> run_until_cancelled(Task<Status> task, Predicate is_cancelled);
+
+  Task<Status> attach_disks(ClientToken token, AttachRequest request, Predicate is_cancelled);
+  Status validate_disk_names(ClientToken token, const std::vector<std::string>& disk_names) const;
+  Task<Status> find_serving_pair(AttachmentRoute& route);
+  Task<Status> hand_over_disks(ClientToken token, Predicate is_cancelled);
+  Task<Status> detach_disks(ClientToken token, std::vector<std::string> disk_names);
+  Task<Status> detach_disk(AttachmentKey key);
+  // These two require that the attachment exists. The second also waits for an epoch of its pair,
+  // unless it is stale.
+  Task<Result<AttachmentRoute>> route_attachment(AttachmentKey key);
+  Task<Status> wait_for_attachment(AttachmentRoute& route);
+
+  Result<ClientToken> find_token(const std::string& client) const;
+  Result<ClientToken> create_token(const std::string& alias);
+  TokenStatus get_token_status(ClientToken token) const;
+  std::string get_path() const { return context_.node.runtime_directory + "/tokens"; }
+  void save_tokens();
+
+  const NodeContext context_;
+  PairRouter& router_;
+  std::map<ClientToken, SavedToken> tokens_;
+  std::set<ClientToken> locked_tokens_;
+  std::set<ClientToken> unconfirmed_tokens_;  // Their first attach is running; they are not saved.
+  ChangeNotifier changes_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol::nbd

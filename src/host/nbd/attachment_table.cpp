@@ -1,0 +1,400 @@
+#include "host/nbd/attachment_table.h"
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "host/nbd/limits.h"
+
+namespace fencevol::nbd {
+namespace {
+
+tl::unexpected<Error> make_interruption_error() {
+  return make_error(ErrorCode::unavailable, "the host is stopping, or has just been fenced");
+}
+
+}  // namespace
+
+AttachmentTable::AttachmentTable(EventLoop& loop, ClientRegistry& registry,
+                                 RegistryCommitter& committer, Callback<> on_idle)
+    : loop_(loop),
+      records_(registry.get_attachments()),
+      committer_(committer),
+      on_idle_(std::move(on_idle)),
+      changes_(loop) {}
+
+void AttachmentTable::on_epoch_start(DiskManager& disks) {
+  disks_ = &disks;
+  std::vector<EntryPointer> suspended_entries;
+  for (const auto& [key, record] : records_) {
+    if (record.state == ClientState::suspended && !is_stopping_) {
+      suspended_entries.push_back(add_entry(key));
+      suspended_entries.back()->is_confirmed = true;
+    }
+  }
+  first_attempt_count_ = suspended_entries.size();
+  for (EntryPointer& entry : suspended_entries) {
+    spawn_task(resume_until_decided(std::move(entry)));
+  }
+}
+
+void AttachmentTable::on_epoch_end() {
+  disks_ = nullptr;
+  ++ended_epoch_count_;
+  first_attempt_count_ = 0;
+  tasks_.cancel_all();
+  entries_.clear();
+  changes_.notify_waiters();
+  on_idle_();
+}
+
+AttachmentTable::EntryPointer AttachmentTable::add_entry(const AttachmentKey& key) {
+  return entries_[key] = std::make_shared<Entry>(Entry{.key = key});
+}
+
+AttachmentTable::EntryPointer AttachmentTable::find_entry(const AttachmentKey& key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? nullptr : found->second;
+}
+
+AttachmentStatus AttachmentTable::get_status(const AttachmentKey& key) const {
+  const auto record = records_.find(key);
+  if (record == records_.end()) {
+    return {.disk_name = key.disk_name, .stale_reason = "its host has lost its client registry"};
+  }
+  const EntryPointer entry = find_entry(key);
+  const bool is_open = entry && entry->attachment && record->second.state == ClientState::open;
+  const AttachmentPosition& position =
+      is_open ? entry->attachment->get_position() : record->second.position;
+  return {key.disk_name, position.state, is_open && entry->handle != nullptr,
+          position.stale_reason};
+}
+
+tl::unexpected<Error> AttachmentTable::make_missing_entry_error(const AttachmentKey& key) const {
+  const AttachmentStatus status = get_status(key);
+  return status.state == AttachmentState::stale
+             ? make_stale_attachment_error(key.token, key.disk_name, status.stale_reason)
+             : make_interruption_error();
+}
+
+void AttachmentTable::save_record(const Entry& entry, ClientState state) {
+  const AttachmentPosition& position = entry.attachment->get_position();
+  const bool is_stale = position.state == AttachmentState::stale;
+  records_[entry.key] = {is_stale ? ClientState::stale : state, position};
+  committer_.schedule_commit();
+}
+
+void AttachmentTable::spawn_task(Task<Status> task, Callback<Status> done) {
+  tasks_.spawn(std::move(task), [this, done = std::move(done)](Status status) mutable {
+    if (done) {
+      done(std::move(status));
+    }
+    changes_.notify_waiters();
+    on_idle_();
+  });
+}
+
+Task<Status> AttachmentTable::run_in_epoch(Task<Status> task) {
+  const auto result = std::make_shared<std::optional<Status>>();
+  const uint64_t epoch_count = ended_epoch_count_;
+  spawn_task(std::move(task), [result](Status status) { *result = std::move(status); });
+  while (!*result && epoch_count == ended_epoch_count_) {
+    co_await changes_.wait_for_change();
+  }
+  co_return result->value_or(make_interruption_error());
+}
+
+// This task outlives the epoch, so its frame must not refer to the entry.
+Task<Status> AttachmentTable::run_operation(AttachmentKey key, Operation operation) {
+  if (!entries_.contains(key)) {
+    co_return make_missing_entry_error(key);
+  }
+  Task<Status> task = run_locked(entries_.at(key), (this->*operation)(*entries_.at(key)));
+  co_return co_await run_in_epoch(std::move(task));
+}
+
+Task<Status> AttachmentTable::run_locked(EntryPointer entry, Task<Status> task) {
+  // A cancellation destroys this variable before the parameter `entry`, which the task uses.
+  Task<Status> locked_task = std::move(task);
+  while (entry->is_locked) {
+    co_await changes_.wait_for_change();
+  }
+  if (entry->is_removed) {
+    co_return entry->is_confirmed ? make_missing_entry_error(entry->key)
+                                  : make_interruption_error();
+  }
+  entry->is_locked = true;
+  Status status = co_await locked_task;
+  entry->is_locked = false;
+  changes_.notify_waiters();
+  co_return status;
+}
+
+Task<Status> AttachmentTable::prepare_attach(AttachmentKey key, AttachMode mode,
+                                             ClientToken predecessor,
+                                             std::function<bool()> is_cancelled) {
+  if (disks_ == nullptr || is_stopping_ || entries_.contains(key)) {
+    co_return make_interruption_error();
+  }
+  add_entry(key);
+  Task<Status> task =
+      run_locked(entries_.at(key),
+                 prepare_entry(*entries_.at(key), mode, predecessor, std::move(is_cancelled)));
+  co_return co_await run_in_epoch(std::move(task));
+}
+
+Task<Status> AttachmentTable::commit_attach(AttachmentKey key) {
+  if (Status status = check_attach(key); !status) {
+    co_return status;
+  }
+  co_return co_await run_operation(key, &AttachmentTable::commit_entry);
+}
+
+Task<Status> AttachmentTable::undo_attach(AttachmentKey key) {
+  return run_operation(std::move(key), &AttachmentTable::detach_entry);
+}
+
+Status AttachmentTable::check_attach(const AttachmentKey& key) const {
+  const EntryPointer entry = find_entry(key);
+  if (!entry || is_stopping_) {
+    return make_interruption_error();
+  }
+  const AttachmentPosition& position = entry->attachment->get_position();
+  if (position.state == AttachmentState::stale) {
+    return make_error(ErrorCode::busy, "{}", position.stale_reason);
+  }
+  return {};
+}
+
+void AttachmentTable::confirm_attach(const AttachmentKey& key) {
+  Entry& entry = *entries_.at(key);
+  entry.is_confirmed = true;
+  save_record(entry, ClientState::open);
+}
+
+Task<Status> AttachmentTable::hand_over_disk(AttachmentKey key) {
+  return run_operation(std::move(key), &AttachmentTable::hand_over_entry);
+}
+
+Task<Status> AttachmentTable::detach_disk(AttachmentKey key) {
+  Status status = co_await run_operation(key, &AttachmentTable::detach_entry);
+  if (!status && status.error().code != ErrorCode::stale) {
+    co_return status;
+  }
+  records_.erase(key);
+  committer_.schedule_commit();
+  co_return {};
+}
+
+Task<Status> AttachmentTable::open_disk(Entry& entry, std::function<bool()> is_cancelled) {
+  auto attachment = co_await await_callback<Result<std::shared_ptr<Attachment>>>([&](auto done) {
+    disks_->open_attachment(
+        entry.key.disk_name, entry.key.token,
+        [this, is_cancelled] { return is_stopping_ || (is_cancelled && is_cancelled()); },
+        std::move(done));
+  });
+  if (!attachment) {
+    co_return forward_error(attachment);
+  }
+  entry.attachment = std::move(*attachment);
+  entry.attachment->set_stale_handler([this, weak_entry = std::weak_ptr(entries_.at(entry.key))] {
+    if (const EntryPointer stale_entry = weak_entry.lock();
+        stale_entry && stale_entry->is_confirmed && !stale_entry->is_removed) {
+      save_record(*stale_entry, ClientState::stale);
+      spawn_task(close_when_stale(stale_entry));
+    }
+  });
+  co_return {};
+}
+
+// The handler that starts this task runs while the disk's handles are being visited.
+Task<Status> AttachmentTable::close_when_stale(EntryPointer entry) {
+  co_await sleep_for(loop_, 0s);
+  co_return co_await run_locked(entry, remove_entry(*entry));
+}
+
+Task<Status> AttachmentTable::remove_entry(Entry& entry) {
+  if (entry.attachment) {
+    co_await entry.attachment->close_attachment();
+  }
+  entry.is_removed = true;
+  entries_.erase(entry.key);
+  co_return {};
+}
+
+Task<Status> AttachmentTable::prepare_entry(Entry& entry, AttachMode mode, ClientToken predecessor,
+                                            std::function<bool()> is_cancelled) {
+  if (Status status = co_await open_disk(entry, is_cancelled); !status) {
+    co_return status;
+  }
+  co_return add_error_context(fmt::format("cannot attach '{}'", entry.key.disk_name),
+                              co_await entry.attachment->prepare_attach(mode, predecessor));
+}
+
+Task<Status> AttachmentTable::commit_entry(Entry& entry) {
+  Status status = co_await entry.attachment->commit_attach();
+  co_return add_error_context(fmt::format("cannot attach '{}'", entry.key.disk_name),
+                              status.and_then([&] { return check_attach(entry.key); }));
+}
+
+Task<Status> AttachmentTable::resume_until_decided(EntryPointer entry) {
+  Status status = co_await run_locked(entry, resume_entry(*entry));
+  --first_attempt_count_;
+  while (!status && !entry->is_removed && !is_stopping_) {
+    co_await sleep_for(loop_, metadata_retry_interval);
+    status = co_await run_locked(entry, resume_entry(*entry));
+  }
+  co_return status;
+}
+
+// P7: the reservation proves that no write is lost, so it ends before the first request. The same
+// commit outdates every copy of the registry that lists the attachment as suspended.
+Task<Status> AttachmentTable::resume_entry(Entry& entry) {
+  SavedAttachment& record = records_.at(entry.key);
+  Status status;
+  if (!entry.attachment) {
+    status = co_await open_disk(entry, nullptr);
+    if (status) {
+      status = co_await entry.attachment->resume_attachment(record.position);
+      save_record(entry, ClientState::open);
+      entry.needs_commit = true;
+    } else if (status.error().code == ErrorCode::not_found) {
+      record.mark_stale("the disk was deleted or renamed while its host was stopped");
+      committer_.schedule_commit();
+      co_await remove_entry(entry);
+      status = make_missing_entry_error(entry.key);
+    }
+  }
+  if (status && entry.needs_commit) {
+    increment_counter<"attachment.resumed">();
+    status = co_await committer_.commit_changes();
+    entry.needs_commit = !status;
+  }
+  co_return status;
+}
+
+Task<Status> AttachmentTable::hand_over_entry(Entry& entry) {
+  if (Status status = co_await resume_entry(entry); !status) {
+    co_return status;
+  }
+  co_return co_await entry.attachment->hand_over_disk();
+}
+
+Task<Status> AttachmentTable::detach_entry(Entry& entry) {
+  Status status;
+  if (entry.is_confirmed) {
+    status = co_await resume_entry(entry);
+    if (!status && (!entry.attachment || status.error().code != ErrorCode::stale)) {
+      co_return status;
+    }
+  }
+  if (entry.attachment) {
+    status = co_await entry.attachment->detach_disk(/*is_undo=*/!entry.is_confirmed);
+  }
+  co_await remove_entry(entry);
+  co_return status;
+}
+
+Task<Result<std::unique_ptr<DiskHandle>>> AttachmentTable::open_handle(
+    AttachmentKey key, std::function<bool()> is_client_closed) {
+  std::unique_ptr<DiskHandle> handle;
+  while (!handle) {
+    const EntryPointer entry = find_entry(key);
+    if (!entry || !entry->is_confirmed || is_stopping_) {
+      co_return make_missing_entry_error(key);
+    }
+    if (entry->handle == nullptr) {
+      Task<Status> connect = connect_entry(*entry, is_client_closed, handle);
+      if (const Status status = co_await run_locked(entry, std::move(connect)); !status) {
+        co_return forward_error(status);
+      }
+    } else if (entry->is_client_closed()) {
+      increment_counter<"attachment.reconnect_waited_for_close">();
+      co_await changes_.wait_for_change();  // I7
+    } else {
+      increment_counter<"attachment.second_connection_refused">();
+      co_return make_error(ErrorCode::busy,
+                           "token {} is in use: another connection has disk '{}' open with it. "
+                           "Each client needs its own token from `fencevol attach`",
+                           format_client_token(key.token), key.disk_name);
+    }
+  }
+  co_return handle;
+}
+
+// Leaves `handle` null if another connection was first.
+Task<Status> AttachmentTable::connect_entry(Entry& entry, std::function<bool()> is_client_closed,
+                                            std::unique_ptr<DiskHandle>& handle) {
+  if (Status status = co_await resume_entry(entry); !status || entry.handle != nullptr) {
+    co_return status;
+  }
+  Result<std::unique_ptr<DiskHandle>> opened =
+      co_await entry.attachment->open_handle(is_client_closed);
+  if (!opened) {
+    co_return forward_error(opened);
+  }
+  handle = std::move(*opened);
+  entry.handle = handle.get();
+  entry.is_client_closed = std::move(is_client_closed);
+  co_return {};
+}
+
+void AttachmentTable::remove_handle(const AttachmentKey& key, const DiskHandle& handle,
+                                    bool is_broken) {
+  const EntryPointer entry = find_entry(key);
+  if (!entry || entry->handle != &handle) {
+    return;  // The handle's attachment is stale or detached.
+  }
+  entry->attachment->record_handle_close(is_broken);
+  entry->handle = nullptr;
+  entry->is_client_closed = nullptr;
+  changes_.notify_waiters();
+}
+
+void AttachmentTable::shut_down() {
+  is_stopping_ = true;
+  for (const auto& [key, entry] : std::map(entries_)) {
+    spawn_task(suspend_when_disconnected(entry));
+  }
+}
+
+Task<Status> AttachmentTable::suspend_when_disconnected(EntryPointer entry) {
+  while ((entry->handle != nullptr || entry->is_locked) && !entry->is_removed) {
+    co_await changes_.wait_for_change();
+  }
+  Task<Status> task = entry->is_confirmed ? suspend_entry(*entry) : detach_entry(*entry);
+  co_return co_await run_locked(entry, std::move(task));
+}
+
+// The reservation is committed after the writes, and before the claim is released.
+Task<Status> AttachmentTable::suspend_entry(Entry& entry) {
+  if (entry.attachment) {
+    Status status = co_await entry.attachment->flush_writes();
+    if (status) {
+      save_record(entry, ClientState::suspended);
+      status = co_await committer_.commit_changes();
+    }
+    if (!status) {
+      log_warning("disk '{}' is not reserved while this host is stopped: {}", entry.key.disk_name,
+                  status.error().message);
+    }
+  }
+  co_return co_await remove_entry(entry);
+}
+
+bool AttachmentTable::has_unsuspended_client() const {
+  return std::ranges::any_of(
+      records_, [](const auto& record) { return record.second.state == ClientState::open; });
+}
+
+// Only the header shows whether another client has taken an attachment's place, and it does not
+// name the attachments of a shared disk.
+void AttachmentTable::abandon_shutdown() {
+  for (const auto& [key, entry] : entries_) {
+    if (entry->is_confirmed && entry->attachment && records_.at(key).state == ClientState::open &&
+        entry->attachment->get_position().state != AttachmentState::shared &&
+        entry->attachment->check_writes_committed()) {
+      save_record(*entry, ClientState::suspended);
+    }
+  }
+}
+
+}  // namespace fencevol::nbd

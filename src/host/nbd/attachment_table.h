@@ -1,0 +1,115 @@
+// The attachments of one host in one pair. Their records are in the client registry:
+//
+//   (none) --confirm_attach--> open --clean stop--> suspended --next epoch--> open
+//                              open --displacement, fencing or crash--> stale
+//                         suspended --displacement or revocation--> stale
+//
+// Only a detach removes a record. An attachment whose record is lost counts as stale.
+#pragma once
+
+#include <functional>
+
+#include "host/nbd/change_notifier.h"
+#include "host/nbd/registry_committer.h"
+
+namespace fencevol::nbd {
+
+class AttachmentTable {
+ public:
+  // `on_idle` is called whenever is_idle() may have become true.
+  AttachmentTable(EventLoop& loop, ClientRegistry& registry, RegistryCommitter& committer,
+                  Callback<> on_idle);
+
+  // Resumes the suspended attachments.
+  void on_epoch_start(DiskManager& disks);
+  // Call it after Volume::close().
+  void on_epoch_end();
+
+  // These five fail if the epoch ends, and continue if they are cancelled. An attach consists of
+  // prepare_attach(), commit_attach(), and either confirm_attach() or undo_attach().
+  Task<Status> prepare_attach(AttachmentKey key, AttachMode mode, ClientToken predecessor,
+                              std::function<bool()> is_cancelled);
+  Task<Status> commit_attach(AttachmentKey key);
+  Task<Status> undo_attach(AttachmentKey key);
+  Task<Status> hand_over_disk(AttachmentKey key);
+  // A stale attachment needs no epoch.
+  Task<Status> detach_disk(AttachmentKey key);
+  // Fails if the committed attach has been lost since, or the host is stopping.
+  Status check_attach(const AttachmentKey& key) const;
+  // Requires that check_attach() has just succeeded.
+  void confirm_attach(const AttachmentKey& key);
+
+  // Fails while the attachment's previous connection is open, and waits while it is closing. Cancel
+  // it only when the epoch ends.
+  Task<Result<std::unique_ptr<DiskHandle>>> open_handle(AttachmentKey key,
+                                                        std::function<bool()> is_client_closed);
+  // Call it after the close of `handle`. `is_broken` says that the client may lack replies.
+  void remove_handle(const AttachmentKey& key, const DiskHandle& handle, bool is_broken);
+
+  AttachmentStatus get_status(const AttachmentKey& key) const;
+
+  // Suspends each attachment once its connection is closed.
+  void shut_down();
+  // These four are as those of PendingReconnects.
+  bool has_unsuspended_client() const;
+  void abandon_shutdown();
+  bool has_tried_all_disks() const { return first_attempt_count_ == 0; }
+  bool is_idle() const { return entries_.empty() && tasks_.is_empty(); }
+
+ private:
+  // An attachment that is being attached, is suspended, or has its disk open.
+  struct Entry {
+    AttachmentKey key;
+    std::shared_ptr<Attachment> attachment;  // Null until the disk is open.
+    bool is_confirmed = false;
+    bool is_locked = false;  // An operation is running.
+    bool is_removed = false;
+    bool needs_commit = false;           // The volume may still have its reservation.
+    const DiskHandle* handle = nullptr;  // Of the connection.
+    std::function<bool()> is_client_closed;
+  };
+  using EntryPointer = std::shared_ptr<Entry>;
+  using Operation = Task<Status> (AttachmentTable::*)(Entry&);
+
+  EntryPointer add_entry(const AttachmentKey& key);
+  EntryPointer find_entry(const AttachmentKey& key) const;
+  tl::unexpected<Error> make_missing_entry_error(const AttachmentKey& key) const;
+  void spawn_task(Task<Status> task, Callback<Status> done = nullptr);
+  Task<Status> run_in_epoch(Task<Status> task);
+  Task<Status> run_operation(AttachmentKey key, Operation operation);
+  // Runs `task` once no other one uses the entry, unless that one has removed it.
+  Task<Status> run_locked(EntryPointer entry, Task<Status> task);
+  Task<Status> resume_until_decided(EntryPointer entry);
+  Task<Status> close_when_stale(EntryPointer entry);
+  Task<Status> suspend_when_disconnected(EntryPointer entry);
+
+  // These require the entry's lock.
+  Task<Status> open_disk(Entry& entry, std::function<bool()> is_cancelled);
+  Task<Status> prepare_entry(Entry& entry, AttachMode mode, ClientToken predecessor,
+                             std::function<bool()> is_cancelled);
+  Task<Status> commit_entry(Entry& entry);
+  // Does nothing unless the attachment is suspended.
+  Task<Status> resume_entry(Entry& entry);
+  Task<Status> hand_over_entry(Entry& entry);
+  Task<Status> detach_entry(Entry& entry);
+  Task<Status> connect_entry(Entry& entry, std::function<bool()> is_client_closed,
+                             std::unique_ptr<DiskHandle>& handle);
+  Task<Status> suspend_entry(Entry& entry);
+  Task<Status> remove_entry(Entry& entry);
+
+  void save_record(const Entry& entry, ClientState state);
+
+  EventLoop& loop_;
+  AttachmentRecords& records_;
+  RegistryCommitter& committer_;
+  Callback<> on_idle_;
+  DiskManager* disks_ = nullptr;
+  uint64_t ended_epoch_count_ = 0;
+  bool is_stopping_ = false;
+  size_t first_attempt_count_ = 0;
+  std::map<AttachmentKey, EntryPointer> entries_;
+  ChangeNotifier changes_;
+  TaskScope tasks_;
+};
+
+}  // namespace fencevol::nbd
