@@ -5,7 +5,8 @@
 namespace fencevol {
 
 bool WriterPermit::is_tracking_reads() const {
-  return state_->has_written == 0 && !attachment_ && gate_->record_.policy == DiskPolicy::single_writer;
+  return state_->has_written == 0 && !attachment_ &&
+         gate_->record_.policy == DiskPolicy::single_writer;
 }
 
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
