@@ -57,7 +57,7 @@ void PairSet::merge_value(Json& total, size_t index, const Json& value) const {
     for (Json element : value) {
       if (element.is_string()) {
         element = label_text(index, element.get<std::string>());
-      } else if (element.is_object()) {
+      } else if (element.is_object() && get_count() > 1) {
         element["pair"] = index;
       }
       total.push_back(std::move(element));

@@ -41,7 +41,7 @@ class PairSet {
   }
 
   // Adds the numbers and concatenates the arrays of the successful `reports`, which are objects.
-  // Each element of an array is labelled with its pair. Returns null if all have failed.
+  // With several pairs, each array element names its own. Returns null if all have failed.
   Json merge_reports(const std::vector<Result<Json>>& reports) const;
 
  private:

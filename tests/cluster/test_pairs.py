@@ -9,6 +9,8 @@ import pytest
 from clients import QemuClient, run_qemu_io
 from harness import FENCEVOL, run_command, run_failing_command, wait_until
 from test_monitoring import fetch_metrics, get_values
+from test_operations import erase_machine
+from verifying_load import run_load
 
 
 @pytest.fixture
@@ -215,13 +217,24 @@ def test_format_and_config_apply_add_a_pair(unstarted_cluster):
     assert "already in service" in cluster.run_failing_cli("format", "target-2")
 
 
-def test_monitors_with_empty_disks_recover_every_pair(cluster):
-    for monitor in cluster.monitors:
-        cluster.cut_power([monitor])
-        shutil.rmtree(monitor.directory / "data")
-        monitor.start_process()
-        cluster.run_cli("wait")
+def test_machines_are_replaced_under_load(cluster):
+    with run_load(cluster) as load:
+        for node in get_targets(cluster, 1) + cluster.monitors:
+            erase_machine(cluster, node)
+            load.wait_for_writes()
+            if node.name.startswith("target"):
+                cluster.wait_for_exclusion(node)
+            address = cluster.make_unused_address(node)
+            cluster.replace_config_text(cluster.read_node_config(node)["address"], address)
+            assert address in cluster.run_cli("config", "apply")
+            node.start_process()
+            cluster.run_cli("wait")
+    cluster.cut_power(cluster.nodes)
+    cluster.reopen_cluster()
     verify_disks(cluster, 0, 1)
+
+
+def test_monitor_is_forced_in_every_pair(cluster):
     assert "not waiting" in cluster.run_failing_cli("force", "monitor-0", "--accept-data-loss")
 
     cluster.cut_power(cluster.monitors)

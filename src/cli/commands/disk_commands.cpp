@@ -56,17 +56,19 @@ Task<Status> send_change(AdminContext context, Request request, Duration timeout
 
 using DiskLists = std::vector<Result<std::vector<DiskInfo>>>;  // Indexed by PairIndex.
 
+Task<Result<std::vector<DiskInfo>>> fetch_disks_if_serving(AdminContext pair, Duration timeout) {
+  if (const Status status = co_await wait_until_pair_serves(pair); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await query_host(pair, ListDisksRequest{}, timeout);
+}
+
 // An unavailable pair fails early, unless it is the only one.
 Task<DiskLists> fetch_disk_lists(const PairSet& pairs, Duration timeout) {
-  const auto fetch_list = [&](AdminContext pair) -> Task<Result<std::vector<DiskInfo>>> {
-    if (pairs.get_count() > 1) {
-      if (const Status status = co_await wait_until_pair_serves(pair); !status) {
-        co_return forward_error(status);
-      }
-    }
-    co_return co_await query_host(pair, ListDisksRequest{}, timeout);
-  };
-  co_return co_await pairs.call_each_pair<std::vector<DiskInfo>>(std::cref(fetch_list));
+  return pairs.call_each_pair<std::vector<DiskInfo>>([&pairs, timeout](AdminContext pair) {
+    return pairs.get_count() > 1 ? fetch_disks_if_serving(pair, timeout)
+                                 : query_host(pair, ListDisksRequest{}, timeout);
+  });
 }
 
 // Each pair creates all of its disks or none, but no transaction spans pairs.

@@ -71,57 +71,62 @@ Task<Status> run_on_every_pair(AdminContext context, TimePoint deadline,
   co_return {};
 }
 
+// Adds the host's new epoch to `epoch_sum`, which has an error while no pair knows the host.
+Task<Status> fence_in_pair(AdminContext pair, std::string name, Duration timeout,
+                           Result<uint64_t>& epoch_sum) {
+  const Result<HostEpoch> epoch = co_await fence_host(pair.loop, pair.cluster, name, timeout);
+  if (!epoch && epoch.error().code == ErrorCode::not_found) {
+    epoch_sum = epoch_sum ? epoch_sum : forward_error(epoch);
+    co_return {};
+  }
+  co_return epoch.map(
+      [&](HostEpoch value) { epoch_sum = epoch_sum.value_or(0) + to_integer(value); });
+}
+
 // Returns the sum of the host's new epochs in the pairs that it has joined, as `status` does.
 Task<Result<uint64_t>> fence_in_every_pair(AdminContext context, std::string name,
                                            Duration timeout) {
-  std::optional<uint64_t> epoch_sum;
-  Error unknown_host;
-  const auto fence_in_pair = [&](AdminContext pair) -> Task<Status> {
-    const Result<HostEpoch> epoch = co_await fence_host(pair.loop, pair.cluster, name, timeout);
-    if (!epoch && epoch.error().code == ErrorCode::not_found) {
-      unknown_host = epoch.error();
-      co_return {};
-    }
-    co_return epoch.map(
-        [&](HostEpoch value) { epoch_sum = epoch_sum.value_or(0) + to_integer(value); });
-  };
-  const Status status = co_await run_on_every_pair(context, context.loop.get_time() + timeout,
-                                                   std::cref(fence_in_pair));
-  if (!status || !epoch_sum) {
-    co_return tl::unexpected(status ? unknown_host : status.error());
+  Result<uint64_t> epoch_sum = tl::unexpected(Error{ErrorCode::not_found});
+  const Status status = co_await run_on_every_pair(
+      context, context.loop.get_time() + timeout,
+      [&](AdminContext pair) { return fence_in_pair(pair, name, timeout, epoch_sum); });
+  co_return status ? epoch_sum : forward_error(status);
+}
+
+Task<Status> check_hold_decision(AdminContext context, HoldChange change, const Status& decision) {
+  if (!decision) {
+    co_return make_error(ErrorCode::busy, "unchanged, because pair 0 has failed");
   }
-  co_return *epoch_sum;
+  const Result<View> view = co_await fetch_current_view(context.loop, context.cluster);
+  if (view && view->is_host_held(change.host_name) == change.is_held) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::unavailable, "pair 0 has not committed the change");
 }
 
 // Pair 0 decides, so two hosts that fence each other cannot win one pair each. The other pairs copy
 // its committed value, and a copy is void if another command has changed that pair since the value
-// was read (models/pair_holds.pml).
+// was read (models/pair_holds.pml). `decision` receives the result of pair 0.
+Task<Status> set_hold_in_pair(AdminContext context, AdminContext pair, HoldChange change,
+                              Duration timeout, Status& decision) {
+  if (pair.cluster.pair == PairIndex{}) {
+    decision =
+        (co_await set_host_hold(pair.loop, pair.cluster, change, timeout)).map([](const auto&) {});
+    co_return decision;
+  }
+  change.requester_name.clear();
+  const auto changes = co_await set_host_hold(pair.loop, pair.cluster, change, timeout, [&] {
+    return check_hold_decision(context, change, decision);
+  });
+  co_return changes.map([](const auto&) {});
+}
+
 Task<Status> set_hold_in_every_pair(AdminContext context, HoldChange change, Duration timeout) {
   Status decision;
-  const auto check_decision = [&]() -> Task<Status> {
-    if (!decision) {
-      co_return make_error(ErrorCode::busy, "unchanged, because pair 0 has failed");
-    }
-    const Result<View> view = co_await fetch_current_view(context.loop, context.cluster);
-    if (view && view->is_host_held(change.host_name) == change.is_held) {
-      co_return {};
-    }
-    co_return make_error(ErrorCode::unavailable, "pair 0 has not committed the change");
-  };
-  const auto set_hold = [&](AdminContext pair) -> Task<Status> {
-    if (pair.cluster.pair == PairIndex{}) {
-      decision =
-          (co_await set_host_hold(pair.loop, pair.cluster, change, timeout)).map([](const auto&) {
-          });
-      co_return decision;
-    }
-    const HoldChange copy{change.host_name, change.is_held};
-    co_return (
-        co_await set_host_hold(pair.loop, pair.cluster, copy, timeout, std::cref(check_decision)))
-        .map([](const auto&) {});
-  };
-  co_return co_await run_on_every_pair(context, context.loop.get_time() + timeout,
-                                       std::cref(set_hold));
+  co_return co_await run_on_every_pair(
+      context, context.loop.get_time() + timeout, [&](AdminContext pair) {
+        return set_hold_in_pair(context, pair, change, timeout, decision);
+      });
 }
 
 }  // namespace

@@ -79,7 +79,7 @@ Task<Result<size_t>> apply_config_file(AdminContext context, bool accepts_data_l
   size_t change_count = 0;
   for (size_t index = 0; index < results.size(); ++index) {
     for (const std::string& change : results[index].value_or(std::vector<std::string>{})) {
-      fmt::print("{}\n", pairs.label_text(index, change));
+      fmt::print("{}\n", index == 0 ? change : pairs.label_text(index, change));
       ++change_count;
     }
   }
