@@ -1,5 +1,6 @@
 #include "host/session/primary_session.h"
 
+#include "base/backoff.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "protocol/channels.h"
@@ -7,10 +8,12 @@
 namespace fencevol {
 namespace {
 
-constexpr Duration min_retry_delay = 2ms;
-constexpr Duration max_retry_delay = 50ms;
+constexpr Duration first_retry_limit = 2ms;
+constexpr Backoff standby_backoff{200ms, 3200ms};
 // A connection is replaced sooner if a spare stream shows that the primary is reachable.
 constexpr Duration connect_timeout = 1s;
+// An overloaded primary would otherwise spend its time on handshakes that have been abandoned.
+constexpr Backoff handshake_backoff{connect_timeout, 8s};
 constexpr Duration silence_timeout = 4s;
 constexpr int max_lost_large_ping_count = 2;
 
@@ -49,7 +52,7 @@ void PrimarySession::set_view(const View& view) {
   epoch_ = entry.epoch;
   primary_address_ = std::move(address);
   unanswered_ping_count_ = 0;
-  retry_delay_ = {};
+  disconnect_count_ = handshake_timeout_count_ = 0;
   spare_streams_.stop_attempts();
   disconnect();
 }
@@ -61,6 +64,10 @@ void PrimarySession::set_standby_addresses(const View& view) {
   for (const TargetId target : entry.in_sync) {
     const std::string& address = view.get_target(target).address;
     if (target != entry.primary || previous_streams.contains(address)) {
+      if (!previous_streams.contains(address)) {
+        standby_retry_count_ = 0;
+        next_standby_time_ = {};
+      }
       standby_streams_[address] = std::move(previous_streams[address]);
     }
   }
@@ -68,7 +75,13 @@ void PrimarySession::set_standby_addresses(const View& view) {
 
 void PrimarySession::open_standby_streams() {
   for (auto& [address, stream] : standby_streams_) {
-    if (address != primary_address_ && (!stream || stream->is_closed())) {
+    if (stream && stream->is_established()) {
+      standby_retry_count_ = 0;
+    } else if (address != primary_address_ && (!stream || stream->is_closed()) &&
+               context_.loop.get_time() >= next_standby_time_) {
+      next_standby_time_ =
+          context_.loop.get_time() +
+          standby_backoff.get_delay(standby_retry_count_++, context_.loop.get_random());
       stream = std::make_unique<IdleStream>(
           context_.loop.connect({address, get_shard_channel(shard_)}), [] {});
     }
@@ -158,8 +171,10 @@ void PrimarySession::disconnect() {
   connection_.reset();
   retry_timer_->cancel();
   if (primary_address_) {
-    retry_timer_->start(retry_delay_);
-    retry_delay_ = std::clamp(2 * retry_delay_, min_retry_delay, max_retry_delay);
+    // After the longest delay, the primary does not yet count as unreachable.
+    const Backoff backoff{first_retry_limit, context_.node.settings.target_timeout / 4};
+    const uint64_t count = disconnect_count_++;
+    retry_timer_->start(count == 0 ? 0s : backoff.get_delay(count - 1, context_.loop.get_random()));
   }
 }
 
@@ -179,7 +194,7 @@ void PrimarySession::handle_message(const PrimaryMessage& message) {
   }
   unanswered_ping_count_ = 0;
   if (std::holds_alternative<Pong>(message)) {
-    retry_delay_ = {};
+    disconnect_count_ = handshake_timeout_count_ = 0;
   } else if (std::holds_alternative<StallNotice>(message)) {
     has_stall_notice_ = true;
   } else if (std::holds_alternative<LargePing>(message)) {
@@ -214,8 +229,12 @@ void PrimarySession::check_liveness() {
   if (is_established_ && connection_->get_stream().take_input_activity()) {
     keep_connection();
   }
-  const Duration timeout = is_established_ ? silence_timeout : connect_timeout;
+  const bool is_in_handshake = connection_ && !connection_->get_stream().is_established();
+  const Duration timeout =
+      is_established_ ? silence_timeout
+                      : handshake_backoff.get_limit(is_in_handshake ? handshake_timeout_count_ : 0);
   if (connection_ && connection_ping_count_++ * ping_interval_ >= timeout) {
+    handshake_timeout_count_ += is_in_handshake ? 1 : 0;
     record_silent_session();
     disconnect();
   } else if (connection_ping_count_ * ping_interval_ > context_.node.settings.fence_timeout / 2 &&

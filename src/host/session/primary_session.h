@@ -69,7 +69,11 @@ class PrimarySession final : public PrimarySender {
   uint64_t session_number_ = 0;
   bool is_established_ = false;
   bool has_stall_notice_ = false;  // On the current connection.
-  Duration retry_delay_{};
+  // These two count since the last Pong or change of the primary.
+  uint64_t disconnect_count_ = 0;
+  uint64_t handshake_timeout_count_ = 0;
+  uint64_t standby_retry_count_ = 0;
+  TimePoint next_standby_time_;
   // Time is counted in pings, so that a pause of this process is not taken for silence.
   int unanswered_ping_count_ = 0;
   int connection_ping_count_ = 0;  // Unanswered on the current connection.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -11,7 +12,8 @@ namespace {
 constexpr size_t max_attempt_count = 16;
 constexpr int polls_per_interval = 4;
 // A peer whose machine answers is probably slow, and more handshakes would add to its load.
-constexpr int answered_interval_count = 4;
+constexpr int first_answered_interval_count = 4;
+constexpr int max_answered_interval_count = 32;
 
 }  // namespace
 
@@ -43,9 +45,16 @@ void SpareStreams::poll_attempts() {
     on_established_(std::move(stream));
     return;
   }
+  const Backoff backoff{first_answered_interval_count * interval_,
+                        max_answered_interval_count * interval_};
+  const size_t handshake_count = std::ranges::count_if(attempts_, [](const IdleStream& attempt) {
+    return !attempt.is_connecting() && !attempt.is_closed();
+  });
   if (!attempts_.empty() &&
       loop_.get_time() - last_attempt_time_ <
-          interval_ * (attempts_.back().is_connecting() ? 1 : answered_interval_count)) {
+          (attempts_.back().is_connecting()
+               ? interval_
+               : backoff.get_limit(std::max<size_t>(handshake_count, 1) - 1))) {
     return;
   }
   if (attempts_.size() == max_attempt_count) {
