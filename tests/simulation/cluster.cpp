@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/pair_config.h"
 #include "host/host_admin.h"
 #include "simulation/checkers.h"
 
@@ -57,7 +58,7 @@ std::vector<std::string> describe_outstanding_requests(const History& history) {
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
-    : simulator_(seed),
+    : owned_simulator_(std::make_unique<Simulator>(seed)),
       controller_(simulator_.start_process("controller")),
       observer_(simulator_, history_,
                 [this](Violation violation) { report_violation(std::move(violation)); }) {
@@ -75,7 +76,24 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
   for (ClusterNode& node : nodes_) {
     start_node(node);
   }
+  if (const uint32_t pair_count = get_pair_count(get_config()); pair_count > 1) {
+    pair_config_ = make_pair_config(get_config(), PairIndex{});
+    for (uint32_t index = 1; index < pair_count; ++index) {
+      other_pairs_.emplace_back(new SimulatedCluster(*this, PairIndex{index}));
+    }
+  }
 }
+
+SimulatedCluster::SimulatedCluster(SimulatedCluster& first, PairIndex pair)
+    : history_(first.history_),
+      pair_config_(make_pair_config(first.simulator_.get_cluster_config(), pair)),
+      nodes_(first.nodes_),
+      nodes_by_role_(first.nodes_by_role_),
+      simulator_(first.simulator_),
+      controller_(first.controller_),
+      observer_(
+          simulator_, history_,
+          [this](Violation violation) { report_violation(std::move(violation)); }, pair) {}
 
 void SimulatedCluster::start_node(ClusterNode& node) {
   if (node.is_running()) {
@@ -95,7 +113,9 @@ void SimulatedCluster::request_stop(ClusterNode& node) {
     return;
   }
   if (node.role == Role::host) {
-    observer_.record_stop_request(node.index);
+    for (size_t pair = 0; pair <= other_pairs_.size(); ++pair) {
+      get_pair(pair).observer_.record_stop_request(node.index);
+    }
   }
   node.process->get_main_loop().post(
       [&node] { node.node->shut_down([&node] { node.process->kill_process(); }); });
@@ -126,13 +146,14 @@ Task<size_t> SimulatedCluster::create_disk(size_t host, uint64_t size, Duration 
                                            DiskPolicy policy,
                                            std::optional<size_t> disk_with_same_name) {
   const size_t disk = history_.disks.size();
+  const std::string prefix = pair_config_ ? fmt::format("pair-{}-", pair_config_->pair) : "";
   history_.disks.push_back({disk_with_same_name ? history_.disks[*disk_with_same_name].name
-                                                : fmt::format("disk-{}", disk),
+                                                : fmt::format("{}disk-{}", prefix, disk),
                             size,
                             {get_time()}});
-  const Result<std::monostate> result =
-      co_await call_host(get_controller_loop(), get_config().hosts[host].address,
-                         CreateDisksRequest{{history_.disks[disk].name}, size, policy}, timeout);
+  const Result<std::monostate> result = co_await call_host(
+      get_controller_loop(), get_config().hosts[host].address,
+      CreateDisksRequest{{history_.disks[disk].name}, size, policy}, timeout, get_config().pair);
   history_.disks[disk].creation.end = result ? get_time() : never;
   log_info("creation of disk {} as {}: {}", disk, history_.disks[disk].name,
            describe_result(result));

@@ -24,17 +24,27 @@ struct ClusterNode {
   DiskSnapshot formatted_disk;
 };
 
+// With several pairs, there is one object for each. They share the simulator and the nodes, but
+// each has its own configuration, history and observer, because epochs and leases are per pair.
 class SimulatedCluster {
  public:
   // Formats the monitors and targets, and starts all nodes.
   SimulatedCluster(uint64_t seed, ClusterConfig config);
 
+  // Requires that this is pair 0.
+  SimulatedCluster& get_pair(size_t index) {
+    return index == 0 ? *this : *other_pairs_.at(index - 1);
+  }
   Simulator& get_simulator() { return simulator_; }
   SimulatedNetwork& get_network() { return simulator_.get_network(); }
   Random& get_random() { return simulator_.get_random(); }
   Duration get_time() const { return simulator_.get_time(); }
-  const ClusterConfig& get_config() { return simulator_.get_cluster_config(); }
-  EventLoop& get_controller_loop() { return controller_.get_main_loop(); }
+  const ClusterConfig& get_config() {
+    return pair_config_ ? *pair_config_ : simulator_.get_cluster_config();
+  }
+  EventLoop& get_controller_loop() {
+    return controller_.get_main_loop().get_pair_loop(get_config().pair);
+  }
   History& get_history() { return history_; }
   MembershipObserver& get_observer() { return observer_; }
 
@@ -75,6 +85,8 @@ class SimulatedCluster {
   std::optional<Violation> find_violation();
 
  private:
+  SimulatedCluster(SimulatedCluster& first, PairIndex pair);
+
   Task<Status> record_truncation(size_t disk, CellIndex cell_count,
                                  Task<Result<std::monostate>> command);
   void add_nodes(Role role, const std::vector<NodeConfig>& configs);
@@ -83,9 +95,14 @@ class SimulatedCluster {
 
   History history_;
   std::optional<Violation> violation_;
-  std::deque<ClusterNode> nodes_;
+  std::optional<ClusterConfig> pair_config_;  // Only with several pairs.
+  // These three are empty except in pair 0. The simulator's clients use every history.
+  std::vector<std::unique_ptr<SimulatedCluster>> other_pairs_;
+  std::deque<ClusterNode> owned_nodes_;
+  std::unique_ptr<Simulator> owned_simulator_;
+  std::deque<ClusterNode>& nodes_ = owned_nodes_;
   std::array<std::vector<ClusterNode*>, 3> nodes_by_role_;
-  Simulator simulator_;
+  Simulator& simulator_ = *owned_simulator_;
   SimulatedProcess& controller_;
   MembershipObserver observer_;
 };

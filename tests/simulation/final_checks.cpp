@@ -71,7 +71,7 @@ Task<Status> compare_replicas_once(SimulatedCluster& cluster) {
 
 Task<Result<std::vector<DiskInfo>>> list_disks(SimulatedCluster& cluster) {
   return call_host(cluster.get_controller_loop(), cluster.get_config().hosts[0].address,
-                   ListDisksRequest{}, request_timeout);
+                   ListDisksRequest{}, request_timeout, cluster.get_config().pair);
 }
 
 bool is_listed(const std::vector<DiskInfo>& disks, const DiskRecord& disk) {
@@ -128,7 +128,7 @@ Task<Status> compare_replicas(SimulatedCluster& cluster) {
 Task<Status> check_metadata(SimulatedCluster& cluster) {
   const Result<DiskCheckReport> report =
       co_await call_host(cluster.get_controller_loop(), cluster.get_config().hosts.back().address,
-                         CheckMetadataRequest{}, request_timeout);
+                         CheckMetadataRequest{}, request_timeout, cluster.get_config().pair);
   if (!report) {
     co_return forward_error(report);
   }

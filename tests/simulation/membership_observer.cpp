@@ -47,13 +47,14 @@ uint64_t count_fence_timeouts() {
 }  // namespace
 
 MembershipObserver::MembershipObserver(Simulator& simulator, History& history,
-                                       Callback<Violation> on_violation)
+                                       Callback<Violation> on_violation, PairIndex pair)
     : simulator_(simulator),
       history_(history),
       on_violation_(std::move(on_violation)),
       fence_timeout_count_(count_fence_timeouts()) {
-  simulator.get_network().set_output_observer([this](const OutputBatch& batch) {
-    if (batch.channel == heartbeat_channel && batch.is_from_server) {
+  simulator.get_network().add_output_observer([this, pair](const OutputBatch& batch) {
+    if (batch.channel == to_integer(pair) * channels_per_pair + heartbeat_channel &&
+        batch.is_from_server) {
       record_fence_timeouts();
       parse_output(batch);
     }

@@ -12,7 +12,8 @@ namespace fencevol {
 
 class MembershipObserver {
  public:
-  MembershipObserver(Simulator& simulator, History& history, Callback<Violation> on_violation);
+  MembershipObserver(Simulator& simulator, History& history, Callback<Violation> on_violation,
+                     PairIndex pair = {});
 
   // The newest committed view.
   const View& get_view() const { return view_; }

@@ -73,8 +73,8 @@ class SimulatedNetwork {
   size_t count_accepted_streams() const;
 
   // `observer` sees each batch when its sender hands it to the operating system.
-  void set_output_observer(Callback<const OutputBatch&> observer) {
-    output_observer_ = std::move(observer);
+  void add_output_observer(Callback<const OutputBatch&> observer) {
+    output_observers_.push_back(std::move(observer));
   }
 
   // The following functions are for the other classes of the simulator.
@@ -114,7 +114,7 @@ class SimulatedNetwork {
 
   Scheduler& scheduler_;
   NetworkOptions options_;
-  Callback<const OutputBatch&> output_observer_;
+  std::vector<Callback<const OutputBatch&>> output_observers_;
   std::vector<SimulatedMachine*> machines_;
   std::map<std::pair<size_t, size_t>, Link> links_;
   std::map<std::string, SimulatedMachine*> bound_addresses_;

@@ -173,13 +173,16 @@ void Socket::flush_output() {
 
 void Socket::report_new_output() {
   const size_t size = std::exchange(unreported_size_, 0);
-  if (size > 0 && !is_local_ && network_.output_observer_) {
+  if (size == 0 || is_local_) {
+    return;
+  }
+  for (auto& observer : network_.output_observers_) {
     const bool is_server = !listener_key_.first.empty();
-    network_.output_observer_({.source = machine_,
-                               .destination = peer_->machine_,
-                               .channel = (is_server ? this : peer_)->listener_key_.second,
-                               .is_from_server = is_server,
-                               .data = ByteView(output_).last(size)});
+    observer({.source = machine_,
+              .destination = peer_->machine_,
+              .channel = (is_server ? this : peer_)->listener_key_.second,
+              .is_from_server = is_server,
+              .data = ByteView(output_).last(size)});
   }
 }
 

@@ -1,0 +1,64 @@
+// The fixture of tests with several pairs. When a test ends, the history of each pair must pass the
+// checkers.
+#pragma once
+
+#include "base/counters.h"
+#include "simulation/seed_run.h"
+#include "simulation/tests/scenario.h"
+
+namespace fencevol {
+
+class PairScenario : public testing::Test {
+ protected:
+  static constexpr size_t pair_count = 3;
+  static constexpr size_t host_count = 3;
+  static constexpr HostSettings host_settings{.cache_size = 4 * mebibyte,
+                                              .dirty_limit = 2 * mebibyte};
+
+  explicit PairScenario(uint64_t seed = 1) : seed(seed), cluster(seed, make_config()) {}
+
+  void SetUp() override {
+    for (size_t pair = 0; pair < pair_count; ++pair) {
+      run_step(cluster.get_pair(pair).wait_until_healthy(30s));
+    }
+  }
+
+  void TearDown() override {
+    for (size_t pair = 0; pair < pair_count; ++pair) {
+      // Faults are recorded in the history of pair 0.
+      for (size_t host = 0; host < host_count; ++host) {
+        HostHistory& history = cluster.get_pair(pair).get_history().hosts[host];
+        history.disruptions = cluster.get_history().hosts[host].disruptions;
+        history.silences = cluster.get_history().hosts[host].silences;
+      }
+      const std::optional<Violation> violation = cluster.get_pair(pair).find_violation();
+      EXPECT_FALSE(violation) << "pair " << pair << ": " << format_report(seed, {violation});
+    }
+  }
+
+  void run_step(Task<Status> step) {
+    const Status status = simulator.run_task(std::move(step));
+    ASSERT_TRUE(status) << status.error().message;
+  }
+
+  const uint64_t seed;
+  SimulatedCluster cluster;
+  Simulator& simulator = cluster.get_simulator();
+
+ private:
+  static ClusterConfig make_config() {
+    ClusterConfig config = make_cluster_config(3, targets_per_pair * pair_count, host_count);
+    config.volume_size = 64 * gibibyte;
+    config.data_shard_count = 2;
+    config.shard_group_count = 1;
+    for (NodeConfig& target : config.targets) {
+      target.settings.target.store_size = 64 * mebibyte;
+    }
+    for (NodeConfig& host : config.hosts) {
+      host.settings.host = host_settings;
+    }
+    return config;
+  }
+};
+
+}  // namespace fencevol
