@@ -152,15 +152,18 @@ TEST_F(PairRouting, OpenDuringALeaveWaitsForTheNextMembership) {
     monitor->process->pause_process();
   }
   simulator.run_for(4s);
-  Client& client = cluster.get_pair(1).start_client(0, 0);
-  std::optional<Outcome> outcome;
-  client.get_tasks().spawn(client.open_disk(), [&](Outcome result) { outcome = result; });
+  std::vector<Outcome> outcomes;
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    Client& client = cluster.get_pair(pair).start_client(0, 0);
+    client.get_tasks().spawn(client.open_disk(),
+                             [&](Outcome outcome) { outcomes.push_back(outcome); });
+  }
   simulator.run_for(100ms);
   for (ClusterNode& node : cluster.get_all_nodes()) {
     node.process->resume_process();
   }
-  ASSERT_TRUE(simulator.run_until([&] { return outcome.has_value(); }));
-  EXPECT_EQ(save_blocks(client), Outcome::success);
+  ASSERT_TRUE(simulator.run_until([&] { return outcomes.size() == pair_count; }));
+  EXPECT_EQ(outcomes, std::vector(pair_count, Outcome::success));
   EXPECT_GT(named_counter<"host.pair_used_during_leave">, initial_count);
 }
 
@@ -172,7 +175,7 @@ TEST_F(PairRouting, FenceInOnePairLeavesTheClientsOfOtherPairsRunning) {
     SimulatedCluster& fencing_pair = cluster.get_pair(pair);
     ASSERT_TRUE(simulator.run_task(
         fence_host(fencing_pair.get_controller_loop(), fencing_pair.get_config(), "host-0", 10s)));
-    EXPECT_EQ(save_blocks(fenced_client), Outcome::io_error);
+    EXPECT_EQ(save_blocks(fenced_client), Outcome::failure);
     EXPECT_EQ(save_blocks(other_client), Outcome::success);
   }
 }
