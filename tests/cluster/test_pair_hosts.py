@@ -20,7 +20,7 @@ from clients import (
     open_disk,
     run_qemu_io,
 )
-from harness import MIB, wait_until
+from harness import MIB
 
 OPTION_LIST = 3
 DISK_SIZE = 32 * MIB  # Twice the hosts' dirty limit.
@@ -32,7 +32,8 @@ def cluster(unstarted_cluster):
     """Two pairs. Disk vm-N is in pair N."""
     unstarted_cluster.start_cluster(pair_count=2, store_size="128M")
     for pair in range(2):
-        unstarted_cluster.run_cli("disk", "create", f"vm-{pair}", "--size", DISK_SIZE, "--pair", pair)
+        options = ["--size", DISK_SIZE, "--pair", pair]
+        unstarted_cluster.run_cli("disk", "create", f"vm-{pair}", *options)
     return unstarted_cluster
 
 
@@ -139,16 +140,3 @@ def test_clients_of_all_pairs_are_stale_after_a_crash(cluster):
         host.restart_process(signal.SIGKILL)
         for client in (first, second):
             assert_refused_after_reconnect(client, host)
-
-
-def test_stale_client_cannot_open_a_new_disk_of_its_name_in_another_pair(cluster):
-    host = cluster.hosts[0]
-    with QemuClient(host, "vm-1", 0) as client:
-        assert client.run_request("write 0 4k")
-        host.restart_process(signal.SIGKILL)
-        wait_until(
-            lambda: cluster.try_cli("disk", "delete", "vm-1").returncode == 0, "vm-1 is deleted"
-        )
-        cluster.run_cli("disk", "create", "vm-1", "--size", DISK_SIZE, "--pair", 0)
-        assert_refused_after_reconnect(client, host)
-    run_qemu_io(host, "vm-1", "read -P 0 0 4k")

@@ -1,3 +1,4 @@
+#include "base/counters.h"
 #include "simulation/faults.h"
 
 namespace fencevol {
@@ -86,6 +87,7 @@ Task<> stop_node_cleanly(FaultContext& context, ClusterNode& node, Duration down
   if (is_joining_host(context.cluster, node)) {
     context.record_disruption(node, stop_timeout + downtime);
   }
+  const uint64_t skipped_leave_count = named_counter<"host.leave_of_unreachable_pair_skipped">;
   context.cluster.request_stop(node);
   const Duration deadline = context.cluster.get_time() + stop_timeout;
   while (node.is_running() && context.cluster.get_time() < deadline) {
@@ -95,6 +97,8 @@ Task<> stop_node_cleanly(FaultContext& context, ClusterNode& node, Duration down
     context.record_fault("kill_after_stop_timeout", node.get_name());
     context.record_disruption(node, downtime);
     node.process->kill_process();
+  } else if (named_counter<"host.leave_of_unreachable_pair_skipped"> != skipped_leave_count) {
+    context.record_disruption(node, downtime);
   }
 }
 

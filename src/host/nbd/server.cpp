@@ -117,27 +117,36 @@ size_t Server::get_memory_usage() const {
 }
 
 // Handshakes that wait for an unavailable pair must not keep the clients of other pairs out.
-void Server::evict_waiting_connection() {
-  const auto oldest = std::ranges::find_if(
-      connections_, [](const auto& entry) { return entry.second->is_waiting_for_pair(); });
+void Server::evict_waiting_connection(std::optional<uint32_t> pid) {
+  if (state_.router.list_pairs().size() == 1) {
+    return;
+  }
+  const auto oldest = std::ranges::find_if(connections_, [pid](const auto& entry) {
+    return entry.second->is_waiting_for_pair() && (!pid || entry.second->get_client_pid() == pid);
+  });
   if (oldest != connections_.end()) {
     increment_counter<"nbd.waiting_connection_evicted">();
     remove_connection(oldest->first, oldest->second->get_client_pid());
   }
 }
 
+size_t Server::count_connections(uint32_t pid) const {
+  const auto count = connection_counts_.find(pid);
+  return count == connection_counts_.end() ? 0 : count->second;
+}
+
 void Server::accept_connection(std::unique_ptr<Stream> stream) {
-  if (connections_.size() >= state_.limits.max_connections &&
-      state_.router.list_pairs().size() > 1) {
-    evict_waiting_connection();
-  }
   Result<ProcessIdentity> client = stream->get_peer_process();
   if (client && client->pid == 0) {
     client = make_error(ErrorCode::not_found, "the peer's pid is 0");
   }
   const uint32_t pid = client ? client->pid : 0;
-  const auto count = connection_counts_.find(pid);
-  const size_t process_connection_count = count == connection_counts_.end() ? 0 : count->second;
+  if (count_connections(pid) >= state_.limits.max_connections_per_process) {
+    evict_waiting_connection(pid);
+  } else if (connections_.size() >= state_.limits.max_connections) {
+    evict_waiting_connection(std::nullopt);
+  }
+  const size_t process_connection_count = count_connections(pid);
   if (connections_.size() >= state_.limits.max_connections ||
       process_connection_count >= state_.limits.max_connections_per_process) {
     increment_counter<"nbd.connection_limit_reached">();

@@ -46,7 +46,9 @@ class Server final : private PairObserver {
   void on_pair_idle() override { finish_shutdown_if_idle(); }
 
   void accept_connection(std::unique_ptr<Stream> stream);
-  void evict_waiting_connection();
+  // Closes the oldest connection, of `pid` or of any process, that waits for a pair.
+  void evict_waiting_connection(std::optional<uint32_t> pid);
+  size_t count_connections(uint32_t pid) const;
   void remove_connection(uint64_t id, uint32_t pid);
   LockHolders list_lock_holders() const;
   void forget_former_holder(const ProcessIdentity& process);
