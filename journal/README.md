@@ -47,6 +47,8 @@ are history; [docs/](../docs/) describes the present.
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves
 - [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients
 - [host-memory](host-memory.md): A host's memory beyond its cache
+- [hosts-in-several-pairs](hosts-in-several-pairs.md): Routing, memberships, unique names and memory on a host with several pairs
+- [reconnect-backoff](reconnect-backoff.md): One exponential backoff, and a failover with 256 hosts
 
 ## Speed
 
