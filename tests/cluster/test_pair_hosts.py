@@ -1,4 +1,4 @@
-"""One host in several pairs: its socket, its restarts, and isolation from a pair that has failed."""
+"""One host in several pairs: its socket, its restarts, and isolation from a dead pair."""
 
 import concurrent.futures
 import contextlib

@@ -1,6 +1,7 @@
 #include "host/pairs/host_budget.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 namespace fencevol {

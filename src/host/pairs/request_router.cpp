@@ -1,5 +1,7 @@
 #include "host/pairs/request_router.h"
 
+#include <fmt/ranges.h>
+
 namespace fencevol {
 namespace {
 

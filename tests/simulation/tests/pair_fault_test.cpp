@@ -1,5 +1,7 @@
 // Random faults in a cluster of several pairs, each of which has a random workload.
 // FENCEVOL_PAIR_SEED_COUNT sets the number of seeds.
+#include <fmt/ranges.h>
+
 #include "simulation/faults.h"
 #include "simulation/final_checks.h"
 #include "simulation/simulator/environment.h"
