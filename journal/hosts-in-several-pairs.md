@@ -49,6 +49,10 @@ pair 1 continues. The creator instead holds the lock of its own pair, and visits
 
 The second failure is why each creation waits for one heartbeat, also with one pair.
 
+A name can also move between pairs, by a deletion and a creation. The rule that refuses a stale client for a new disk
+of its old name looked at only one pair's registry, and a test showed a stale QEMU writing to the new disk. A
+first open now consults the registries of all pairs.
+
 ## Memory
 
 Shares are max-min fair, and follow usage every 100 ms. A share grows by at most 1/32 of the total at a time,

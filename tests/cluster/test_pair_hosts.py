@@ -5,11 +5,13 @@ import contextlib
 import os
 import signal
 import struct
+import subprocess
 import threading
 
 import nbd
 import pytest
 
+from attachments import attach_disks, get_states, list_attachments, run_on_host, run_refused
 from clients import (
     OPTION_GO,
     OPTION_MAGIC,
@@ -20,9 +22,11 @@ from clients import (
     open_disk,
     run_qemu_io,
 )
-from harness import MIB
+from harness import FENCEVOL, MIB, wait_until
+from test_pairs import get_targets
 
 OPTION_LIST = 3
+DISKS = ["vm-0", "vm-1"]
 DISK_SIZE = 32 * MIB  # Twice the hosts' dirty limit.
 MAX_CONNECTION_COUNT = 8192
 
@@ -60,7 +64,7 @@ class OptionFlood:
 @pytest.mark.parametrize("dead_pair", [0, 1])
 def test_disks_open_and_migrate_under_a_flood_for_a_dead_pair(cluster, dead_pair):
     dead_disk, live_disk = f"vm-{dead_pair}", f"vm-{1 - dead_pair}"
-    dead_targets = cluster.targets[2 * dead_pair:2 * dead_pair + 2]
+    dead_targets = get_targets(cluster, dead_pair)
     waiting_data = os.urandom(DISK_SIZE)
     flood = OptionFlood(cluster.hosts[0], dead_disk)
     with contextlib.ExitStack() as stack:
@@ -120,9 +124,14 @@ def test_one_socket_lists_all_pairs_and_continues_after_each_option(cluster):
     run_qemu_io(cluster.hosts[1], "vm-1", "read -P 0 0 4k")
 
 
-def test_clients_of_all_pairs_resume_after_a_clean_restart(cluster):
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_clients_of_all_pairs_resume_after_a_clean_restart(cluster, is_attached):
     host = cluster.hosts[0]
-    with QemuClient(host, "vm-0", 600) as first, QemuClient(host, "vm-1", 600) as second:
+    prefix = f"/{attach_disks(host, *DISKS)}/" if is_attached else ""
+    with (
+        QemuClient(host, f"{prefix}vm-0", 600) as first,
+        QemuClient(host, f"{prefix}vm-1", 600) as second,
+    ):
         for pattern, client in enumerate([first, second], 1):
             assert client.run_request(f"write -P {pattern} 0 1M")
         host.restart_process()
@@ -140,3 +149,76 @@ def test_clients_of_all_pairs_are_stale_after_a_crash(cluster):
         host.restart_process(signal.SIGKILL)
         for client in (first, second):
             assert_refused_after_reconnect(client, host)
+
+
+def test_stale_client_cannot_open_a_new_disk_of_its_name_in_another_pair(cluster):
+    host = cluster.hosts[0]
+    with QemuClient(host, "vm-1", 0) as client:
+        assert client.run_request("write 0 4k")
+        host.restart_process(signal.SIGKILL)
+        wait_until(
+            lambda: cluster.try_cli("disk", "delete", "vm-1").returncode == 0, "vm-1 is deleted"
+        )
+        cluster.run_cli("disk", "create", "vm-1", "--size", DISK_SIZE, "--pair", 0)
+        assert_refused_after_reconnect(client, host)
+    run_qemu_io(host, "vm-1", "read -P 0 0 4k")
+
+
+@pytest.mark.parametrize("taken_pair", [0, 1])
+def test_attach_that_fails_in_one_pair_changes_no_other(cluster, taken_pair):
+    host, other_host = cluster.hosts
+    free_disk = DISKS[1 - taken_pair]
+    saved_token = attach_disks(host, free_disk)
+    run_on_host(host, "detach", saved_token)
+    owner = attach_disks(other_host, DISKS[taken_pair])
+    assert owner in run_refused(host, "attach", *DISKS)
+    assert list_attachments(host) == []
+    attach_disks(other_host, "--after", saved_token, free_disk)
+
+
+@pytest.mark.parametrize("paused_pair", [0, 1])
+def test_partial_handover_is_completed_after_its_command_is_killed(cluster, paused_pair):
+    source, destination = cluster.hosts
+    old_token = attach_disks(source, *DISKS)
+    for disk in DISKS:
+        run_qemu_io(source, f"/{old_token}/{disk}", "write -P 5 0 4k")
+    token = attach_disks(destination, "--from", old_token, *DISKS)
+    paused_targets = get_targets(cluster, paused_pair)
+    for target in paused_targets:
+        target.pause_process()
+    command = subprocess.Popen([FENCEVOL, "handover", "--socket", destination.socket_path, token])
+    try:
+        wait_until(
+            lambda: get_states(destination, token)[DISKS[1 - paused_pair]] == "owner",
+            "the disk of the running pair is handed over",
+        )
+        assert command.poll() is None
+    finally:
+        command.kill()
+        command.wait()
+    for target in paused_targets:
+        target.resume_process()
+    for host, host_token, state in [(destination, token, "owner"), (source, old_token, "stale")]:
+        wait_until(
+            lambda: get_states(host, host_token) == dict.fromkeys(DISKS, state),
+            f"every attachment on {host.name} is {state}",
+        )
+    for disk in DISKS:
+        run_qemu_io(destination, f"/{token}/{disk}", "read -P 5 0 4k", "write -f 0 4k")
+
+
+@pytest.mark.parametrize("dead_pair", [0, 1])
+def test_attachment_migrates_beside_a_dead_pair(cluster, dead_pair):
+    disk = DISKS[1 - dead_pair]
+    for target in get_targets(cluster, dead_pair):
+        target.kill_process()
+    source, destination = cluster.hosts
+    old_token = attach_disks(source, disk)
+    with QemuClient(source, f"/{old_token}/{disk}", 0) as client:
+        token = attach_disks(destination, "--from", old_token, disk)
+        assert client.run_request("write -P 5 0 4k")
+        run_on_host(destination, "handover", token)
+        assert not client.run_request("write -P 6 0 4k")
+    run_on_host(source, "detach", old_token)
+    destination.restart_process()
+    run_qemu_io(destination, f"/{token}/{disk}", "read -P 5 0 4k", "write -f 0 4k")

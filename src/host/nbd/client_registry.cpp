@@ -207,7 +207,26 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
                         client.pid, disk.name);
     }
   }
+  if (!records_.contains({client, disk.id}) &&
+      std::ranges::any_of(other_pairs_, [&](const ClientRegistry* other) {
+        return other->may_reconnect_by_name(client, name_checksum);
+      })) {
+    return make_error(ErrorCode::stale,
+                      "process {} is stale for disk '{}': it may have had an earlier disk of that "
+                      "name open in another pair; restart the process",
+                      client.pid, disk.name);
+  }
   return {};
+}
+
+bool ClientRegistry::may_reconnect_by_name(const ProcessIdentity& client,
+                                           uint32_t name_checksum) const {
+  return untrusted_processes_.contains(client) ||
+         std::any_of(records_.lower_bound({client, 0}), records_.upper_bound({client, UINT64_MAX}),
+                     [name_checksum](const auto& entry) {
+                       return entry.second.state != ClientState::open &&
+                              entry.second.name_checksum == name_checksum;
+                     });
 }
 
 // P7: an open record counts too, because a host that has crashed leaves it so.

@@ -57,6 +57,8 @@ class ClientRegistry {
   // `disk`. `probe_disk` waits for that host's close, as DiskManager::probe_disk() does.
   Task<Status> check_other_hosts(ProcessIdentity client, DiskInfo disk,
                                  Callback<Callback<Status>> probe_disk) const;
+  // `registry` is this host's for another pair, from which a deleted disk's name may have come.
+  void add_other_pair(const ClientRegistry& registry) { other_pairs_.push_back(&registry); }
   void set_region_reader(RegionReader read_region) { read_region_ = read_region; }
   // Null if there is no record. It is valid until the record's last handle is removed.
   WriterState* find_writer_state(const ProcessIdentity& client, uint64_t disk_id);
@@ -167,6 +169,8 @@ class ClientRegistry {
   std::map<std::string, std::string> list_other_registries() const;
   // Returns none if the file is absent, unreadable or damaged, or a copy of another host's.
   Task<std::vector<SavedClient>> read_other_clients(std::string path, std::string host_name) const;
+  // Whether `client` may still try to reconnect to a disk of this pair with that name.
+  bool may_reconnect_by_name(const ProcessIdentity& client, uint32_t name_checksum) const;
   void load_snapshot(RegistrySnapshot snapshot);
   // Returns the processes of which the registry may lack a record.
   ProcessSet find_unrecorded_clients(const ClientEvidence& evidence) const;
@@ -177,6 +181,7 @@ class ClientRegistry {
   const NodeContext context_;
   const size_t capacity_;
   RegionReader read_region_ = nullptr;
+  std::vector<const ClientRegistry*> other_pairs_;
   Status file_status_;  // The result of reading the file, until evidence is applied.
   std::optional<Status> evidence_status_;
   RegistryRevision revision_;

@@ -38,6 +38,10 @@ Task<SearchResult> interrupt_search(ChangeNotifier& notifier) {
 
 PairServer& PairRouter::add_pair(std::unique_ptr<PairServer> pair) {
   FENCEVOL_CHECK(to_integer(pair->get_index()) == pairs_.size());
+  for (const auto& other : pairs_) {
+    other->get_registry().add_other_pair(pair->get_registry());
+    pair->get_registry().add_other_pair(other->get_registry());
+  }
   pair_added_.notify_waiters();
   return *pairs_.emplace_back(std::move(pair));
 }
