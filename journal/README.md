@@ -9,6 +9,7 @@ are history; [docs/](../docs/) describes the present.
 - [monitor-generations](monitor-generations.md): Keeping a replaced monitor's or target's machine from acting again
 - [operations](operations.md): Changing a running cluster: `min_copies`, drains, addresses, store growth
 - [overrides](overrides.md): What `force` may discard: extent stamps, staged metadata, and whom to fence
+- [pairs](pairs.md): Monitors and commands for several pairs, holds across pairs, and wire versions
 
 ## Replication and the store
 
