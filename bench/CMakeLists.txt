@@ -2,7 +2,8 @@
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 add_library(fencevol_bench STATIC ${sources})
 target_include_directories(fencevol_bench PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(fencevol_bench PUBLIC fencevol_protocol nlohmann_json::nlohmann_json)
+target_link_libraries(fencevol_bench PUBLIC fencevol_client fencevol_protocol
+                                            nlohmann_json::nlohmann_json)
 
 add_executable(fencevol-bench main.cpp nbd_back_end.cpp)
 target_link_libraries(fencevol-bench fencevol_bench CLI11::CLI11)

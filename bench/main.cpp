@@ -2,7 +2,6 @@
 #include <CLI/CLI.hpp>
 
 #include "base/units.h"
-#include "bench/load/peer_process.h"
 #include "bench/metadata/metadata_load.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/tool/disk_roofline.h"
@@ -163,12 +162,13 @@ void add_run_command(CLI::App& parent, const std::string& name, const WorkloadPr
   add_connection_options(app, options);
   add_socket_option(app, options);
   app.add_option("--config", options.config_path,
-                 "With --socket: create the disks in this fencevol cluster");
+                 "With --socket: create and attach the disks in this fencevol cluster");
   app.add_option("--probe-dir", options.probe_directory,
                  "Measure the disk under this directory (default: DIR)");
   app.add_option("--shares", arguments->share_count, "Divide disks and rates by this number")
       ->check(count_range);
   app.add_option("--share-index", arguments->share_index, "The share that this generator runs");
+  app.add_flag("--plain-names", options.uses_plain_names, "Do not attach the private disks");
   app.add_flag("--read-back", options.should_read_back, "Read every written block at the end");
   add_measurement_options(app, options);
   add_workload_options(app, arguments->workload);
@@ -322,9 +322,6 @@ int report_error(const char* prefix, const std::exception& error, int exit_statu
 int main(int argument_count, char** argument_values) {
   using namespace fencevol::bench;
   try {
-    if (argument_count == 4 && argument_values[1] == peer_process_command) {
-      return run_peer_process(argument_values[2], argument_values[3]);
-    }
     fencevol::raise_resource_limits();
     install_interrupt_handlers();
     return run_command_line(argument_count, argument_values);

@@ -5,9 +5,8 @@ namespace fencevol::bench {
 
 std::unique_ptr<BlockConnection> open_block_connection(EventLoop& loop, const std::string& endpoint,
                                                        const std::string& disk_name,
-                                                       BlockConnection::Handler& handler,
-                                                       bool is_new_process) {
-  return std::make_unique<NbdConnection>(loop, endpoint, disk_name, handler, is_new_process);
+                                                       BlockConnection::Handler& handler) {
+  return std::make_unique<NbdConnection>(loop, endpoint, disk_name, handler);
 }
 
 }  // namespace fencevol::bench

@@ -153,8 +153,7 @@ class RbdConnection final : public BlockConnection {
 
 std::unique_ptr<BlockConnection> open_block_connection(EventLoop& loop, const std::string& endpoint,
                                                        const std::string& disk_name,
-                                                       BlockConnection::Handler& handler,
-                                                       bool /*is_new_process*/) {
+                                                       BlockConnection::Handler& handler) {
   return std::make_unique<RbdConnection>(loop, endpoint, disk_name, handler);
 }
 

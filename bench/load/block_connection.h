@@ -42,10 +42,8 @@ class BlockConnection {
 };
 
 // Defined by the back end that the program links. `endpoint` is one value of --socket.
-// With `is_new_process`, the server sees a client process that it has not seen before.
 std::unique_ptr<BlockConnection> open_block_connection(EventLoop& loop, const std::string& endpoint,
                                                        const std::string& disk_name,
-                                                       BlockConnection::Handler& handler,
-                                                       bool is_new_process);
+                                                       BlockConnection::Handler& handler);
 
 }  // namespace fencevol::bench

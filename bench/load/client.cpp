@@ -1,6 +1,7 @@
 #include "bench/load/client.h"
 
 #include "base/check.h"
+#include "bench/load/attachment_controller.h"
 
 namespace fencevol::bench {
 namespace {
@@ -9,8 +10,6 @@ namespace {
 constexpr uint32_t max_in_flight_count = 128;
 constexpr uint64_t max_in_flight_bytes = 2 * mebibyte;
 constexpr uint32_t recovery_depth = 32;
-// A management system ends the source of a migration soon after the destination runs.
-constexpr Duration source_exit_delay = 100ms;
 
 }  // namespace
 
@@ -23,18 +22,39 @@ Client::Client(ClientContext& context, ClientOptions options, DiskModel& model,
       host_index_(options_.host_index),
       flush_groups_(context.workload.writes_per_flush) {}
 
-std::unique_ptr<VerifiedConnection> Client::connect_to(uint32_t host_index, Callback<> on_open) {
+void Client::connect_to(uint32_t host_index, std::unique_ptr<VerifiedConnection>& connection,
+                        ClientToken& token, Callback<> on_open) {
   on_open_ = std::move(on_open);
-  VerifiedConnection::Handler& handler = *this;
-  // This process stays stale on a host where it was superseded.
-  const bool is_new_process = connection_ != nullptr;
-  return std::make_unique<VerifiedConnection>(context_.loop, host_index,
-                                              context_.socket_paths[host_index], options_.disk_name,
-                                              model_, handler, is_new_process);
+  const auto open_export = [this, host_index, &connection](std::string client) {
+    VerifiedConnection::Handler& handler = *this;
+    connection = std::make_unique<VerifiedConnection>(
+        context_.loop, host_index, context_.socket_paths[host_index],
+        format_export_name({std::move(client), options_.disk_name}), model_, handler);
+  };
+  if (!options_.is_attached) {
+    return open_export("");
+  }
+  context_.attachments->attach_disk(
+      context_.loop, context_.socket_paths[host_index], options_.disk_name,
+      state_ == State::opening_destination ? std::optional(token_) : std::nullopt,
+      [this, host_index, &token, open_export](const Result<ClientToken>& result) {
+        if (check_command(result.map([](ClientToken) {}), "attach", host_index)) {
+          token = *result;
+          open_export(format_client_token(token));
+        }
+      });
+}
+
+bool Client::check_command(const Status& status, std::string_view command, uint32_t host_index) {
+  if (!status) {
+    report_failure("I/O error", fmt::format("{} failed: {}", command, status.error().message),
+                   host_index);
+  }
+  return state_ != State::failed;
 }
 
 void Client::open_disk(Callback<> done) {
-  connection_ = connect_to(host_index_, [this, done = std::move(done)]() mutable {
+  connect_to(host_index_, connection_, token_, [this, done = std::move(done)]() mutable {
     state_ = State::running;
     done();
   });
@@ -146,12 +166,6 @@ void Client::send_queued_operations(TimePoint now) {
 
 void Client::on_complete(const Operation& operation, TimePoint send_time, bool is_cold) {
   const TimePoint now = context_.loop.get_time();
-  // After a long pause, the destination's first write is among the requests that have queued up.
-  const bool is_idle = queue_.empty() && connection_->get_in_flight_count() == 0;
-  if (is_source_connected_ && (operation.command == Command::write ||
-                               (is_idle && now - pause_start_time_ > source_exit_delay))) {
-    disconnect_source();
-  }
   // Blocked writes go first, or new writes to the same block would starve them.
   send_queued_operations(now);
   switch (operation.origin) {
@@ -233,10 +247,9 @@ void Client::submit_batch_operation(TimePoint now) {
 
 void Client::migrate_to(uint32_t host_index, const SectorRange& hottest_block) {
   FENCEVOL_CHECK(can_migrate());
-  disconnect_source();
   state_ = State::opening_destination;
   hottest_block_ = hottest_block;
-  destination_ = connect_to(host_index, [this] {
+  connect_to(host_index, destination_, destination_token_, [this] {
     send_control(*destination_, Command::read, {0, 1});
   });
 }
@@ -254,23 +267,46 @@ void Client::advance_migration(TimePoint now) {
     state_ = State::draining;
     pause_start_time_ = now;
   } else if (state_ == State::flushing_source) {
-    state_ = State::resuming;
-    is_source_connected_ = true;
-    previous_connection_ = std::exchange(connection_, std::move(destination_));
-    host_index_ = connection_->get_host_index();
-    model_.record_host_change();
-    send_control(*connection_, Command::read, hottest_block_);
-    send_queued_operations(now);
+    hand_over_disk();
   } else if (state_ == State::resuming) {
     state_ = State::running;
     record_latency(LatencyClass::migration_pause, now - pause_start_time_);
   }
 }
 
-void Client::disconnect_source() {
-  if (std::exchange(is_source_connected_, false)) {
-    previous_connection_->disconnect();
+// The source's connection stays open during the handover, as that of a paused QEMU does.
+void Client::hand_over_disk() {
+  if (!options_.is_attached) {
+    return resume_at_destination();
   }
+  state_ = State::handing_over;
+  const uint32_t destination_index = destination_->get_host_index();
+  context_.attachments->hand_over_disk(context_.loop, context_.socket_paths[destination_index],
+                                       destination_token_,
+                                       [this, destination_index](const Status& status) {
+                                         if (check_command(status, "handover", destination_index)) {
+                                           resume_at_destination();
+                                         }
+                                       });
+}
+
+void Client::resume_at_destination() {
+  connection_->disconnect();
+  if (options_.is_attached) {
+    ++running_detach_count_;
+    context_.attachments->detach_disk(context_.loop, context_.socket_paths[host_index_],
+                                      std::exchange(token_, destination_token_),
+                                      [this, source_index = host_index_](const Status& status) {
+                                        --running_detach_count_;
+                                        check_command(status, "detach", source_index);
+                                      });
+  }
+  state_ = State::resuming;
+  previous_connection_ = std::exchange(connection_, std::move(destination_));
+  host_index_ = connection_->get_host_index();
+  model_.record_host_change();
+  send_control(*connection_, Command::read, hottest_block_);
+  send_queued_operations(context_.loop.get_time());
 }
 
 void Client::expect_host_loss() {
@@ -291,26 +327,23 @@ void Client::restart_on(uint32_t host_index, Callback<> done) {
   is_host_loss_expected_ = false;
   was_restarted_ = true;
   // The open completes only after the previous host has been fenced.
-  connection_ = connect_to(
-      host_index, [this, unanswered = std::move(unanswered), done = std::move(done)]() mutable {
-        state_ = State::recovering;
-        model_.record_host_change();
-        run_batch(make_operations(Command::read, model_.begin_recovery(std::move(unanswered))),
-                  recovery_depth, [this, done = std::move(done)]() mutable {
-                    model_.complete_recovery();
-                    state_ = State::running;
-                    start_closed_loop();
-                    done();
-                  });
-      });
+  connect_to(host_index, connection_, token_,
+             [this, unanswered = std::move(unanswered), done = std::move(done)]() mutable {
+               state_ = State::recovering;
+               model_.record_host_change();
+               run_batch(
+                   make_operations(Command::read, model_.begin_recovery(std::move(unanswered))),
+                   recovery_depth, [this, done = std::move(done)]() mutable {
+                     model_.complete_recovery();
+                     state_ = State::running;
+                     start_closed_loop();
+                     done();
+                   });
+             });
 }
 
 void Client::on_failure(VerifiedConnection& connection, VerifiedConnection::FailureKind kind,
                         const std::string& message) {
-  if (&connection == previous_connection_.get()) {
-    is_source_connected_ = false;  // It has no request, and its host may be lost.
-    return;
-  }
   const bool is_wrong_answer = kind == VerifiedConnection::FailureKind::wrong_answer;
   if (is_host_loss_expected_ && !is_wrong_answer && context_.has_host_loss_begun) {
     state_ = State::host_lost;
@@ -327,7 +360,8 @@ void Client::report_failure(std::string_view kind, std::string_view message, uin
 }
 
 bool Client::is_idle() const {
-  return state_ == State::running && queue_.empty() && connection_->get_in_flight_count() == 0;
+  return state_ == State::running && queue_.empty() && connection_->get_in_flight_count() == 0 &&
+         running_detach_count_ == 0;
 }
 
 std::optional<TimePoint> Client::find_oldest_send_time() const {

@@ -7,8 +7,11 @@
 #include "bench/load/failure_log.h"
 #include "bench/load/flush_groups.h"
 #include "bench/load/verified_connection.h"
+#include "protocol/export_name.h"
 
 namespace fencevol::bench {
+
+class AttachmentController;
 
 // What the clients of one thread have in common.
 struct ClientContext {
@@ -16,6 +19,7 @@ struct ClientContext {
   const Workload& workload;
   const std::vector<std::string>& socket_paths;  // By host index.
   FailureLog& failures;
+  AttachmentController* attachments;  // Null if every client uses a plain export name.
   Random random;
   Statistics statistics;
   bool is_load_running = false;
@@ -29,6 +33,7 @@ struct ClientOptions {
   uint64_t min_disk_size = 0;
   uint32_t host_index = 0;
   bool is_shared = false;
+  bool is_attached = false;
 };
 
 // Used from the thread of its context. After a failure, no `done` callback is called.
@@ -73,6 +78,7 @@ class Client final : private VerifiedConnection::Handler {
     opening_destination,  // The source still serves the load.
     draining,             // Nothing new is sent.
     flushing_source,
+    handing_over,
     resuming,  // The destination serves the load; the first read there is unanswered.
     host_lost,
     recovering,
@@ -91,7 +97,11 @@ class Client final : private VerifiedConnection::Handler {
   void on_failure(VerifiedConnection& connection, VerifiedConnection::FailureKind kind,
                   const std::string& message) override;
 
-  std::unique_ptr<VerifiedConnection> connect_to(uint32_t host_index, Callback<> on_open);
+  // Replaces `connection`, and sets `token` if the disk is attached.
+  void connect_to(uint32_t host_index, std::unique_ptr<VerifiedConnection>& connection,
+                  ClientToken& token, Callback<> on_open);
+  // Reports the failure of an attachment command, and returns whether the client continues.
+  bool check_command(const Status& status, std::string_view command, uint32_t host_index);
   void schedule_operation(Operation operation);
   void continue_closed_loop(TimePoint now);
   void submit_operation(const Operation& operation, TimePoint now);
@@ -104,7 +114,8 @@ class Client final : private VerifiedConnection::Handler {
   void submit_batch_operation(TimePoint now);
   void send_control(VerifiedConnection& connection, Command command, const SectorRange& range);
   void advance_migration(TimePoint now);
-  void disconnect_source();
+  void hand_over_disk();
+  void resume_at_destination();
 
   ClientContext& context_;
   ClientOptions options_;
@@ -117,9 +128,11 @@ class Client final : private VerifiedConnection::Handler {
 
   std::unique_ptr<VerifiedConnection> connection_;
   std::unique_ptr<VerifiedConnection> destination_;
-  // The source of the last migration. The destination's first write takes the disk from it.
+  // The source of the last migration, which its own handler may not destroy.
   std::unique_ptr<VerifiedConnection> previous_connection_;
-  bool is_source_connected_ = false;
+  ClientToken token_{};
+  ClientToken destination_token_{};
+  uint32_t running_detach_count_ = 0;
   Callback<> on_open_;
 
   std::deque<Operation> queue_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bench/load/attachment_controller.h"
+
 namespace fencevol::bench {
 namespace {
 
@@ -39,7 +41,8 @@ Fleet::Fleet(const Workload& workload, FleetState state, FleetOptions options)
       region_sampler_(
           WeightedSampler::make_zipf(workload.get_regions_per_disk(), workload.zipf_exponent)),
       shared_history_(DiskContent(state_.seed, shared_disk_index), state_.shared_snapshot),
-      runtime_(create_runtime()) {
+      runtime_(create_runtime()),
+      attachments_(options_.uses_attachments ? std::make_unique<AttachmentController>() : nullptr) {
   if (!state_.shared_disk_name.empty()) {
     shared_client_count_ = workload.shared_client_count != 0
                                ? workload.shared_client_count
@@ -51,9 +54,9 @@ Fleet::Fleet(const Workload& workload, FleetState state, FleetOptions options)
     EventLoop& loop = *loops_.emplace_back(&runtime_->create_loop(fmt::format("load-{}", index)));
     const Random random(combine_hash(combine_hash(state_.seed, state_.run_count), index));
     workers_.push_back(call_on_loop(loop, [&] {
-      return std::make_unique<Worker>(
-          ClientContext{loop, workload_, options_.socket_paths, failures_, random},
-          options_.stall_timeout);
+      return std::make_unique<Worker>(ClientContext{loop, workload_, options_.socket_paths,
+                                                    failures_, attachments_.get(), random},
+                                      options_.stall_timeout);
     }));
   }
   run_on_workers([&](Worker& worker) {
@@ -71,6 +74,9 @@ Fleet::Fleet(const Workload& workload, FleetState state, FleetOptions options)
 }
 
 Fleet::~Fleet() {
+  if (attachments_) {
+    attachments_->stop_threads();
+  }
   runtime_->stop();
   static_cast<void>(runtime_->run());  // Joins the threads. Nothing here calls exit_with_error().
 }

@@ -14,6 +14,7 @@ struct FleetOptions {
   std::vector<std::string> socket_paths;  // By host index.
   uint32_t thread_count = 1;
   Duration stall_timeout = 60s;
+  bool uses_attachments = false;  // For the private disks that receive load.
 };
 
 // Runs `function` on `loop` and returns its result.
@@ -87,6 +88,7 @@ class Fleet {
   SharedHistory shared_history_;
   std::unique_ptr<SystemRuntime> runtime_;
   std::vector<EventLoop*> loops_;
+  std::unique_ptr<AttachmentController> attachments_;
   // Disk i and shared client i belong to worker i % workers_.size().
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -25,21 +25,12 @@ uint16_t encode_command(Command command) {
 }  // namespace
 
 NbdConnection::NbdConnection(EventLoop& loop, const std::string& socket_path,
-                             std::string export_name, Handler& handler, bool is_new_process)
+                             std::string export_name, Handler& handler)
     : export_name_(std::move(export_name)), handler_(handler) {
-  if (is_new_process) {
-    peer_process_.emplace(loop, socket_path, [this](Result<std::unique_ptr<Stream>> stream) {
-      attach_stream(std::move(stream));
-    });
-  } else {
-    attach_stream(loop.connect_local(socket_path));
-  }
-}
-
-void NbdConnection::attach_stream(Result<std::unique_ptr<Stream>> stream) {
+  Result<std::unique_ptr<Stream>> stream = loop.connect_local(socket_path);
   if (!stream) {
     on_close(stream.error());
-  } else if (phase_ != Phase::closed) {
+  } else {
     stream_ = std::move(*stream);
     stream_->set_handler(*this);
   }

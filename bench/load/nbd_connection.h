@@ -6,14 +6,13 @@
 #include <vector>
 
 #include "bench/load/block_connection.h"
-#include "bench/load/peer_process.h"
 
 namespace fencevol::bench {
 
 class NbdConnection final : public BlockConnection, private StreamHandler {
  public:
   NbdConnection(EventLoop& loop, const std::string& socket_path, std::string export_name,
-                Handler& handler, bool is_new_process = false);
+                Handler& handler);
 
   SentRequest send_request(Command command, const SectorRange& range) override;
   Slot send_trim(const SectorRange& range);
@@ -32,7 +31,6 @@ class NbdConnection final : public BlockConnection, private StreamHandler {
     uint32_t read_size = 0;
   };
 
-  void attach_stream(Result<std::unique_ptr<Stream>> stream);
   size_t on_data(ByteView data) override;
   void on_close(const Error& error) override;
 
@@ -44,7 +42,6 @@ class NbdConnection final : public BlockConnection, private StreamHandler {
   SentRequest send_command(uint16_t command, uint16_t flags, const SectorRange& range);
   void append_bytes(ByteView bytes);
 
-  std::optional<PeerProcess> peer_process_;
   std::unique_ptr<Stream> stream_;
   std::string export_name_;
   Handler& handler_;

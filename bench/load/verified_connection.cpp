@@ -25,12 +25,11 @@ std::vector<Operation> make_operations(Command command, const std::vector<Sector
 
 VerifiedConnection::VerifiedConnection(EventLoop& loop, uint32_t host_index,
                                        const std::string& socket_path, const std::string& disk_name,
-                                       DiskModel& model, VerifiedConnection::Handler& handler,
-                                       bool is_new_process)
+                                       DiskModel& model, VerifiedConnection::Handler& handler)
     : host_index_(host_index),
       model_(model),
       handler_(handler),
-      connection_(open_block_connection(loop, socket_path, disk_name, *this, is_new_process)),
+      connection_(open_block_connection(loop, socket_path, disk_name, *this)),
       handshake_start_time_(loop.get_time()) {}
 
 std::optional<TimePoint> VerifiedConnection::find_oldest_send_time() const {

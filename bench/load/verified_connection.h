@@ -45,8 +45,7 @@ class VerifiedConnection final : private BlockConnection::Handler {
   };
 
   VerifiedConnection(EventLoop& loop, uint32_t host_index, const std::string& socket_path,
-                     const std::string& disk_name, DiskModel& model, Handler& handler,
-                     bool is_new_process);
+                     const std::string& disk_name, DiskModel& model, Handler& handler);
 
   uint32_t get_host_index() const { return host_index_; }
   uint32_t get_in_flight_count() const { return in_flight_count_; }

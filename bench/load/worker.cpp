@@ -38,7 +38,8 @@ PrivateDisk::PrivateDisk(ClientContext& context, const WeightedSampler& region_s
       client(context,
              {.disk_name = state.disks[index].name,
               .min_disk_size = state.disks[index].size,
-              .host_index = choose_host(context, state.disks[index].host_index.value_or(index))},
+              .host_index = choose_host(context, state.disks[index].host_index.value_or(index)),
+              .is_attached = context.attachments != nullptr && index < state.layout.disk_count},
              model, pattern.get()) {}
 
 SharedDiskClient::SharedDiskClient(ClientContext& context, SharedHistory& history,

@@ -3,6 +3,9 @@
 #include <fstream>
 #include <random>
 
+#include "base/log.h"
+#include "bench/load/attachment_controller.h"
+
 namespace fencevol::bench {
 namespace {
 
@@ -106,9 +109,25 @@ Session::Session(SessionOptions options, const Workload& workload,
   }
   FleetState state = prepare_disks(std::move(auxiliary_disks));
   report_["seed"] = state.seed;
-  fleet_ = std::make_unique<Fleet>(workload, std::move(state), make_fleet_options(options_));
+  FleetOptions fleet_options = make_fleet_options(options_);
+  fleet_options.uses_attachments = !options_.config_path.empty() && !options_.uses_plain_names;
+  fleet_ = std::make_unique<Fleet>(workload, std::move(state), std::move(fleet_options));
   recorder_ =
       std::make_unique<Recorder>(*fleet_, cluster_ ? &*cluster_ : nullptr, options_.interval);
+}
+
+Session::~Session() {
+  recorder_.reset();
+  fleet_.reset();
+  if (const Status status = detach_own_disks(); !status) {
+    log_warning("disks stay attached until the next run: {}", status.error().message);
+  }
+}
+
+Status Session::detach_own_disks() const {
+  return options_.config_path.empty()
+             ? Status{}
+             : detach_disks(options_.socket_paths, get_disk_name(""), options_.stall_timeout);
 }
 
 // The dot, which --disk-prefix excludes, keeps one prefix from matching the disks of another.
@@ -149,6 +168,9 @@ FleetState Session::prepare_disks(std::vector<DiskState> auxiliary_disks) {
     disk.name = get_disk_name(disk.name);
     disk.content_index = static_cast<uint32_t>(state->disks.size());
     state->disks.push_back(std::move(disk));
+  }
+  if (const Status status = detach_own_disks(); !status) {
+    throw SetupError("cannot detach the disks of an earlier run: {}", status.error().message);
   }
   if (commands) {
     recreate_disks(*commands, get_disk_name(""), *state, !needs_prefill_);

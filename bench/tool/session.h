@@ -22,6 +22,7 @@ struct SessionOptions {
   Duration interval = 1s;
   Duration warmup = 5s;
   Duration duration = 60s;
+  bool uses_plain_names = false;
   bool should_read_back = false;
   std::vector<std::string> verified_disk_names;
 };
@@ -34,6 +35,8 @@ class Session {
   // `options` are resolved. The names of `auxiliary_disks` are appended to the run's disk prefix.
   Session(SessionOptions options, const Workload& workload,
           std::vector<DiskState> auxiliary_disks = {});
+  // Disconnects and detaches the disks.
+  ~Session();
 
   const SessionOptions& get_options() const { return options_; }
   Fleet& get_fleet() { return *fleet_; }
@@ -53,6 +56,7 @@ class Session {
  private:
   FleetState prepare_disks(std::vector<DiskState> auxiliary_disks);
   std::optional<FleetState> load_reusable_state(const std::string& cluster_id) const;
+  Status detach_own_disks() const;
   void write_report(const std::string& error_message);
 
   SessionOptions options_;
