@@ -1,4 +1,4 @@
-<!-- A libvirt domain whose disk is the fencevol disk vm-1. See docs/deployment.md. -->
+<!-- A libvirt domain with the fencevol disk vm-1. Export names are /DOMAIN/DISK; see docs/libvirt.md. -->
 <domain type='kvm'>
   <name>vm-1</name>
   <memory unit='GiB'>2</memory>
@@ -12,7 +12,7 @@
   <devices>
     <disk type='network' device='disk'>
       <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop' rerror_policy='stop'/>
-      <source protocol='nbd' name='vm-1'>
+      <source protocol='nbd' name='/vm-1/vm-1'>
         <host transport='unix' socket='/run/fencevol/nbd/nbd.sock'/>
       </source>
       <target dev='vda' bus='virtio'/>

@@ -1,42 +1,20 @@
-"""The manual's QEMU commands, and the example domain under the QEMU driver inside virsh."""
+"""The manual's QEMU commands, and the example domain under libvirt."""
 
 import contextlib
-import os
 import re
 import subprocess
 from xml.etree import ElementTree
 
 import pytest
 
+from boot_sectors import BOOT_SECTOR, CHUNK_SIZE, CHUNK_WRITER_BOOT_SECTOR, GUEST_TIMEOUT
 from clients import open_disk
-from harness import KIB, run_command, wait_until
+from harness import BIN_DIRECTORY, run_command, wait_until
+from libvirt_daemon import run_libvirt_daemon
 from manual import find_manual_commands, replace_socket_path
 
-# Only a hang reaches this timeout, also with emulation on two busy cores.
-GUEST_TIMEOUT = 300.0
-# fmt: off
-BOOT_SECTOR = bytes.fromhex(
-    "31c0 8ed8 8ec0"                  # ds = es = 0
-    "66ff06007e"                      # loop: increment the counter at 0x7e00
-    "b80103 bb007e b90200 ba8000"     # one sector, from 0x7e00, to offset 512 of the first disk
-    "cd13"                            # call the BIOS
-    "fb f4 ebe9"                      # wait for the timer, and jump to loop
-).ljust(510, b"\0") + b"\x55\xaa"
-CHUNK_SIZE = 32 * KIB
-# Writes the chunks 1 to 256 in a cycle, and halts at the first error. Chunk N starts with N - 1.
-CHUNK_WRITER_BOOT_SECTOR = bytes.fromhex(
-    "31c0 8ed8"                       # ds = 0
-    "66ff06007e"                      # loop: increment the counter at 0x7e00
-    "0fb606007e 40 c1e006 a32c7c"     # the first sector is (counter % 256 + 1) * 64
-    "be247c b80043 b280 cd13"         # call the BIOS with the request at 0x7c24
-    "73e3 fa f4 90"                   # jump to loop, or halt after an error
-    "1000 4000 007e0000"              # the request: 64 sectors, from 0x7e00
-).ljust(510, b"\0") + b"\x55\xaa"
-# fmt: on
 QEMU_COMMANDS = find_manual_commands("^qemu-system")
-DRIVER_CONFIG = 'stdio_handler = "file"'
-# As root, the driver would need the users and control groups of a system installation.
-USER_COMMAND = ["unshare", "--map-user=65534", "--map-group=65534"] if os.getuid() == 0 else []
+ATTACH_COMMAND = find_manual_commands("^TOKEN=")["deployment-0"]
 
 
 @contextlib.contextmanager
@@ -65,27 +43,22 @@ def run_console(command, marker_command, marker):
 @contextlib.contextmanager
 def run_example_domain(cluster, prefix):
     """Yields a function that runs a command in virsh."""
-    directory = cluster.scratch_directory
+    path = cluster.scratch_directory / "domain.xml"
     domain = ElementTree.parse(prefix / "share/fencevol/domain.xml")
     domain.getroot().set("type", "qemu")
-    domain.find("devices/disk/source/host").set("socket", str(cluster.hosts[0].socket_path))
-    domain.write(directory / "domain.xml")
-    (directory / "etc").mkdir()
-    (directory / "etc/qemu.conf").write_text(DRIVER_CONFIG + "\n")
-    uri = f"qemu:///embed?root={directory}"
-    with run_console([*USER_COMMAND, "virsh", "--connect", uri], "uri", uri) as run_virsh_command:
-        run_virsh_command(f"create {directory}/domain.xml")
-        try:
-            yield run_virsh_command
-        finally:
-            run_virsh_command("destroy vm-1")
+    domain.write(path)
+    with run_libvirt_daemon(cluster, cluster.hosts[0], prefix) as daemon:
+        daemon.run_virsh("create", path)
+        yield daemon.run_virsh
 
 
 def run_manual_qemu(cluster, command):
     """Runs `command` under emulation, with its monitor in place of the guest's console."""
     command = replace_socket_path(command, cluster.hosts[0].socket_path)
     command = re.sub(r",accel=kvm|-nographic|\.\.\.", "", command)
-    script = f"exec {command} -display none -nic none -monitor stdio -name end-of-output"
+    script = replace_socket_path(ATTACH_COMMAND, cluster.hosts[0].socket_path)
+    script = f"PATH={BIN_DIRECTORY}:$PATH; {script} && exec {command}"
+    script += " -display none -nic none -monitor stdio -name end-of-output"
     return run_console(["sh", "-c", script], "info name", "end-of-output")
 
 

@@ -1,0 +1,267 @@
+"""The package's libvirt hook, with two daemons and guests that increment a counter on the disk."""
+
+import json
+from xml.etree import ElementTree
+
+import pytest
+
+from boot_sectors import BOOT_SECTOR, GUEST_TIMEOUT
+from harness import FENCEVOL, KIB, MIB, run_command, run_failing_command, wait_until
+from libvirt_daemon import run_libvirt_daemon
+
+NAME = "vm-1"
+SECRET_UUID = "5d1f6c0e-8f0b-4b59-9a52-3c7e0f4a1b11"
+SECRET_OPTIONS = ["--object", "secret,id=key,data=password"]
+SOCKET_ELEMENT = "<host transport='unix' socket='/run/fencevol/nbd/nbd.sock'/>"
+
+
+@pytest.fixture
+def daemons(cluster, prefix):
+    with (
+        run_libvirt_daemon(cluster, cluster.hosts[0], prefix) as first,
+        run_libvirt_daemon(cluster, cluster.hosts[1], prefix) as second,
+    ):
+        yield first, second
+
+
+@pytest.fixture
+def domain(prefix):
+    root = ElementTree.parse(prefix / "share/fencevol/domain.xml").getroot()
+    root.set("type", "qemu")
+    root.find("memory").set("unit", "MiB")
+    root.find("memory").text = "16"
+    root.find("vcpu").text = "1"
+    return root
+
+
+def create_boot_disk(cluster, image_format="raw"):
+    image_path = cluster.scratch_directory / "boot.raw"
+    image_path.write_bytes(BOOT_SECTOR.ljust(MIB, b"\0"))
+    converted_path = image_path.with_suffix(".converted")
+    options = ["-o", "key-secret=key,iter-time=10"] if image_format == "luks" else []
+    run_command(
+        "qemu-img", "convert", *SECRET_OPTIONS, "-O", image_format, *options,
+        image_path, converted_path,
+    )
+    cluster.run_cli("disk", "create", NAME, "--size", "16M")
+    run_command("nbdcopy", "--flush", converted_path, cluster.hosts[0].get_uri(NAME))
+
+
+def read_counter(cluster, image_format="raw"):
+    path = cluster.scratch_directory / "copy.raw"
+    options = f"driver={image_format},file.driver=nbd,file.export={NAME}"
+    options += f",file.path={cluster.hosts[0].socket_path}"
+    options += ",key-secret=key" if image_format == "luks" else ""
+    run_command("qemu-img", "convert", *SECRET_OPTIONS, "--image-opts", options, path)
+    return int.from_bytes(path.read_bytes()[512:516], "little")
+
+
+def write_domain(daemon, domain):
+    path = daemon.directory / "domain.xml"
+    path.write_bytes(ElementTree.tostring(domain))
+    return path
+
+
+def start_domain(daemon, domain):
+    daemon.run_virsh("create", write_domain(daemon, domain))
+    wait_for_writes(daemon, domain.findtext("name"))
+
+
+def run_monitor_command(daemon, command, name=NAME):
+    return daemon.run_virsh("qemu-monitor-command", name, "--hmp", command)
+
+
+def get_guest_counter(daemon, name=NAME):
+    return int(run_monitor_command(daemon, "xp/1wu 0x7e00", name).split()[-1])
+
+
+def wait_for_writes(daemon, name=NAME):
+    """Returns a counter value that the guest has written. A failed write would pause it."""
+    daemon.wait_for_stored_token(name)
+    counter = get_guest_counter(daemon, name) + 2
+    wait_until(lambda: get_guest_counter(daemon, name) > counter, "the guest writes", GUEST_TIMEOUT)
+    return counter
+
+
+def migrate_domain(source, destination, *options, name=NAME):
+    source.run_virsh(*destination.make_migration_arguments(name), *options)
+    counter = wait_for_writes(destination, name)
+    assert not list_attachments(source)
+    return counter
+
+
+def list_attachments(daemon):
+    command = [FENCEVOL, "attachments", "--socket", daemon.host.socket_path, "--json"]
+    return json.loads(run_command(*command).stdout)
+
+
+def add_disk(domain, disk_name, device, options=""):
+    element = f"""<disk type='network'><driver type='raw' cache='none'/>{options}
+      <source protocol='nbd' name='/{NAME}/{disk_name}'>{SOCKET_ELEMENT}</source>
+      <target dev='{device}' bus='virtio'/></disk>"""
+    domain.find("devices").append(ElementTree.fromstring(element))
+
+
+@pytest.mark.parametrize("image_format", ["raw", "qcow2", "luks"])
+def test_guest_migrates_repeatedly(cluster, daemons, domain, image_format):
+    create_boot_disk(cluster, image_format)
+    if image_format == "luks":
+        secret = f"<secret type='passphrase' uuid='{SECRET_UUID}'/>"
+        encryption = ElementTree.fromstring(f"<encryption format='luks'>{secret}</encryption>")
+        domain.find("devices/disk/source").append(encryption)
+        secret_path = cluster.scratch_directory / "secret.xml"
+        secret_path.write_text(f"<secret><uuid>{SECRET_UUID}</uuid></secret>")
+        for daemon in daemons:
+            daemon.run_virsh("secret-define", secret_path)
+            daemon.run_virsh("secret-set-value", SECRET_UUID, "cGFzc3dvcmQ=")
+    else:
+        domain.find("devices/disk/driver").set("type", image_format)
+    first, second = daemons
+    start_domain(first, domain)
+    migrate_domain(first, second)
+    migrate_domain(second, first)
+    counter = migrate_domain(first, second)
+    second.run_virsh("destroy", NAME)
+    assert not list_attachments(second)
+    assert read_counter(cluster, image_format) >= counter
+
+
+def test_guest_migrates_with_flash_read_only_and_shared_disks(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    flash_disk = cluster.create_disk(128 * KIB)
+    loader = "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>"
+    source = f"<source protocol='nbd' name='/{NAME}/{flash_disk}'>{SOCKET_ELEMENT}</source>"
+    for element in (loader, f"<nvram type='network'>{source}</nvram>"):
+        domain.find("os").append(ElementTree.fromstring(element))
+    template = cluster.create_disk()
+    add_disk(domain, template, "vdb", "<readonly/>")
+    add_disk(domain, cluster.create_disk(is_shared=True), "vdc", "<shareable/>")
+    first, second = daemons
+    start_domain(first, domain)
+    # QEMU rewrites the whole flash device from the guest's memory after each migration.
+    migrate_domain(first, second)
+    migrate_domain(second, first)
+    assert len(list_attachments(first)) == 4
+    run_failing_command("qemu-io", "-f", "raw", "-c", "write 0 4k", second.host.get_uri(template))
+    run_monitor_command(first, 'qemu-io libvirt-pflash1-format "write -P 7 0 512"')
+    first.run_virsh("destroy", NAME)
+    run_command("qemu-io", "-f", "raw", "-c", "read -P 7 0 512", second.host.get_uri(flash_disk))
+
+
+def test_second_start_is_refused_before_qemu_runs(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    first, second = daemons
+    start_domain(first, domain)
+    assert "fencevol hook" in second.run_failing_virsh("create", write_domain(second, domain))
+    assert not list_attachments(second)
+    wait_for_writes(first)
+    first.run_virsh("destroy", NAME)
+    start_domain(second, domain)
+
+
+def test_aborted_migration_leaves_the_source_running(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    first, second = daemons
+    start_domain(first, domain)
+    # Aborts the migration once the destination has opened the disk.
+    hook_path = second.directory / "etc/hooks/qemu.d/refuse"
+    hook_path.write_text('#!/bin/sh\ncat >/dev/null\n[ "$2" != started ]\n')
+    hook_path.chmod(0o755)
+    assert "refuse" in first.run_failing_virsh(*second.make_migration_arguments(NAME))
+    assert not list_attachments(second)
+    wait_for_writes(first)
+    hook_path.unlink()
+    migrate_domain(first, second)
+
+
+def test_saved_image_is_restored_only_until_its_disk_is_written(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    first, second = daemons
+    image_path = cluster.scratch_directory / "saved"
+    start_domain(first, domain)
+    first.run_virsh("save", NAME, image_path)
+    second.run_virsh("restore", image_path)
+    counter = wait_for_writes(second)
+    assert "fencevol hook" in first.run_failing_virsh("restore", image_path)
+    second.run_virsh("destroy", NAME)
+    assert "fencevol hook" in first.run_failing_virsh("restore", image_path)
+    assert read_counter(cluster) >= counter
+
+
+def test_migration_moves_a_plain_name_onto_a_token(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    domain.find("devices/disk/source").set("name", NAME)
+    first, second = daemons
+    start_domain(first, domain)
+    assert not list_attachments(first)
+    migrate_domain(first, second)
+    assert [attachment["disk"] for attachment in list_attachments(second)] == [NAME]
+    migrate_domain(second, first)
+
+
+def test_image_without_a_token_is_restored_only_by_the_manual(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    domain.find("devices/disk/source").set("name", NAME)
+    daemon = daemons[0]
+    image_path = cluster.scratch_directory / "saved"
+    start_domain(daemon, domain)
+    daemon.run_virsh("save", NAME, image_path)
+    assert "has no token" in daemon.run_failing_virsh("restore", image_path)
+    saved_domain = ElementTree.fromstring(daemon.run_virsh("save-image-dumpxml", image_path))
+    saved_domain.remove(saved_domain.find("metadata"))
+    daemon.run_virsh("restore", image_path, "--xml", write_domain(daemon, saved_domain))
+    wait_for_writes(daemon)
+
+
+def test_names_and_foreign_metadata_survive_a_persistent_migration(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    name = "é <&> $(x)"
+    domain.find("name").text = name
+    domain.find("devices/disk/source").set("name", f"/{name}/{NAME}")
+    first, second = daemons
+    start_domain(first, domain)
+    first.run_virsh("metadata", name, "urn:panel", "--key=panel", "--set", "<owner>a&amp;b</owner>")
+    migrate_domain(first, second, "--persistent", name=name)
+    assert ">a&amp;b</panel:owner>" in second.run_virsh("dumpxml", name)
+    assert "a&amp;b" in second.run_virsh("metadata", name, "urn:panel")
+    wait_until(
+        lambda: "urn:fencevol" not in second.run_virsh("dumpxml", "--inactive", name),
+        "the definition has no token",
+    )
+    second.run_virsh("destroy", name)
+    second.run_virsh("start", name)
+    wait_for_writes(second, name)
+
+
+def test_domain_that_ended_while_its_host_was_stopped_starts_again(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    daemon = daemons[0]
+    daemon.run_virsh("define", write_domain(daemon, domain))
+    daemon.run_virsh("start", NAME)
+    wait_for_writes(daemon)
+    daemon.host.stop_process()
+    daemon.run_virsh("destroy", NAME)
+    daemon.host.start_process()
+    daemon.run_virsh("start", NAME)
+    wait_for_writes(daemon)
+
+
+def test_domain_starts_elsewhere_after_its_host_has_died(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    first, second = daemons
+    start_domain(first, domain)
+    first.host.kill_process()
+    start_domain(second, domain)
+    first.host.start_process()
+
+    def is_paused():
+        return "paused (I/O error)" in first.run_virsh("domstate", "--reason", NAME)
+
+    wait_until(is_paused, "the old guest pauses")
+    counter = get_guest_counter(first)
+    first.run_virsh("resume", NAME)
+    wait_until(is_paused, "the old guest pauses again")
+    assert get_guest_counter(first) == counter
+    first.run_virsh("destroy", NAME)
+    assert not list_attachments(first)
+    wait_for_writes(second)
