@@ -68,6 +68,7 @@ are history; [docs/](../docs/) describes the present.
 
 ## Tools and packaging
 
+- [libvirt-hook](libvirt-hook.md): Carrying a token through libvirt's migrations and saved images
 - [local-cluster](local-cluster.md): Addresses and runtime directories of local clusters
 - [monitoring](monitoring.md): Metrics and the log limit
 - [packaging](packaging.md): The package, and following the deployment guide

@@ -6,11 +6,12 @@ stores of 16 GiB.
 
 import json
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import FENCEVOL, FENCEVOL_BENCH, run_command
+from harness import FENCEVOL, FENCEVOL_BENCH, run_command, wait_until
 
 SCENARIOS = [
     "host-killed",
@@ -47,14 +48,31 @@ def test_scenario(unstarted_cluster, name):
 def test_fleet_migrations_take_over_from_a_connected_source(cluster):
     options = "--disks 4 --working-set 4M --rate 1000 --first-write-rate 0 --migration-rate 20"
     command = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *options.split()]
+
+    def list_tokens():
+        outputs = [
+            run_command(FENCEVOL, "attachments", "--socket", host.socket_path, "--json").stdout
+            for host in cluster.hosts
+        ]
+        return {attachment["token"] for output in outputs for attachment in json.loads(output)}
+
+    # With more handovers than disks, some disk has returned to a host where it was superseded.
+    tokens = set()
+    with subprocess.Popen([*command, "--duration", "300"], stdout=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: tokens.update(list_tokens()) or len(tokens) > 12, "disks migrate")
+            assert process.poll() is None
+        finally:
+            process.kill()
+    assert list_tokens()
     run_command(*command, "--warmup", 0, "--duration", 3)
+    assert not list_tokens()
+    run_command(*command, "--warmup", 0, "--duration", 3, "--plain-names")
     policies = [
         json.loads(cluster.run_cli("disk", "info", disk["name"], "--json"))["policy"]
         for disk in json.loads(cluster.run_cli("disk", "list", "--json"))
     ]
     assert sorted(policies) == ["shared"] + ["single-writer"] * 4
-    # With more takeovers than disks, some disk has returned to a host where it was superseded.
-    assert sum(host.read_log().count("a newer client has written") for host in cluster.hosts) > 4
 
 
 def draw_plot(kind, directory, *extract_arguments):

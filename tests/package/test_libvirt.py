@@ -56,9 +56,10 @@ def run_manual_qemu(cluster, command):
     """Runs `command` under emulation, with its monitor in place of the guest's console."""
     command = replace_socket_path(command, cluster.hosts[0].socket_path)
     command = re.sub(r",accel=kvm|-nographic|\.\.\.", "", command)
-    script = replace_socket_path(ATTACH_COMMAND, cluster.hosts[0].socket_path)
-    script = f"PATH={BIN_DIRECTORY}:$PATH; {script} && exec {command}"
-    script += " -display none -nic none -monitor stdio -name end-of-output"
+    script = f"exec {command} -display none -nic none -monitor stdio -name end-of-output"
+    if "$TOKEN" in command:
+        attach_command = replace_socket_path(ATTACH_COMMAND, cluster.hosts[0].socket_path)
+        script = f"PATH={BIN_DIRECTORY}:$PATH; {attach_command} && {script}"
     return run_console(["sh", "-c", script], "info name", "end-of-output")
 
 

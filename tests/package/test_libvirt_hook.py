@@ -141,8 +141,9 @@ def test_guest_migrates_with_flash_read_only_and_shared_disks(cluster, daemons, 
     # QEMU rewrites the whole flash device from the guest's memory after each migration.
     migrate_domain(first, second)
     migrate_domain(second, first)
-    assert len(list_attachments(first)) == 4
-    run_failing_command("qemu-io", "-f", "raw", "-c", "write 0 4k", second.host.get_uri(template))
+    states = sorted(attachment["state"] for attachment in list_attachments(first))
+    assert states == ["owner", "owner", "read_only", "shared"]
+    run_failing_command("nbdcopy", cluster.config_path, second.host.get_uri(template))
     run_monitor_command(first, 'qemu-io libvirt-pflash1-format "write -P 7 0 512"')
     first.run_virsh("destroy", NAME)
     run_command("qemu-io", "-f", "raw", "-c", "read -P 7 0 512", second.host.get_uri(flash_disk))
