@@ -6,6 +6,8 @@ are history; [docs/](../docs/) describes the present.
 ## Membership
 
 - [consensus](consensus.md): Own consensus, against etcd or a Raft library
+- [history-ids](history-ids.md): Telling histories apart after old monitor disks, a second format or a killed `force`
+- [fault-model](fault-model.md): Histories that no design can tell apart
 - [monitor-generations](monitor-generations.md): Keeping a replaced monitor's or target's machine from acting again
 - [operations](operations.md): Changing a running cluster: `min_copies`, drains, addresses, store growth
 - [overrides](overrides.md): What `force` may discard: extent stamps, staged metadata, and whom to fence

@@ -23,15 +23,16 @@ Trusting the address in the monitor's file was not enough: that file may be as o
 | A cold start lasts while a shard has no in-sync log that reaches its floor. It used to end on the blank or old disk, and the current disk then served without a comparison of its host epochs and settings | `test_cold_start_lasts_until_the_only_in_sync_disk_is_back` |
 | `force` gives the view the address of the forced process, which the monitors refused otherwise | The first two |
 
-**What remains.** The peer has been down since the monitors' backup, their files are as old as their disks, and the former machine runs while the
+**What that left.** The peer has been down since the monitors' backup, their files are as old as their disks, and the former machine runs while the
 real one is down. Every running machine then has the same bytes as after a power cut at the time of the backup that destroyed the target's disk.
 Waiting in both cases would make that ordinary failure need an operator, against the released manual ("start the peer, with an empty store").
 It would not close the kind either: with its old store, the former machine is the same as after a power cut without any damage.
-This is the documented limit that a commit is lost if every disk that has it is rolled back together. `tests/known_bugs/test_moved_targets.py` shows it.
 
-**Why no protocol can expose it.** A node can expose the old view only with something that was written to it after the backup. The monitors' disks are rolled back, the moved target is down, the hosts keep nothing across a power cut,
+**A wrong proof that no protocol can expose it.** A node can expose the old view only with something that was written to it after the backup. The monitors' disks are rolled back, the moved target is down, the hosts keep nothing across a power cut,
 and neither the peer nor the former machine could be reached between the move and the write. The only way out is to acknowledge no write after a move until one of those two has recorded it. A target is moved because its machine is dead,
 so that would forbid the replacement of the last copy's machine while its peer is down, and would still leave the same loss with an old copy of the target's disk and no move.
+
+**Last fix.** That proof assumes hosts without state. They now [record the move](../history-ids.md#the-hosts-record-of-a-move); see `test_histories.py`.
 
 **Cost.** A target that is replaced at a new address during a cold start ends it only once `config apply` runs, which the
 move needs anyway. While a shard waits for its only in-sync disk after a cold start, no other shard serves, and `config apply` and `host fence` fail.

@@ -9,9 +9,8 @@ volume served. When the disks of target-1 and monitor-2 were back, the cluster w
 
 **Fix.** Until a shard has had a primary, a target waits for its peer's store. The returning log then exposes the view, as in [K29](K29-format-and-lost-monitors.md).
 
-**What remains.** If both targets and most monitors are formatted, that is a new cluster with the former one's id, and nothing marks a former store as foreign.
-A random first shard epoch, with no resync of a log that begins with another one, would. That was not built.
+**Both targets formatted too.** That is a new cluster with the former one's id, and nothing marked a former store as foreign. The [volume id](../history-ids.md#the-volume-id) now does.
 
 **Cost.** A new cluster serves only once both targets are formatted, as the manual has always asked.
 
-**Test.** `test_mistaken_format_does_not_overwrite_an_unmounted_store`. `test_store_of_a_former_cluster_with_the_same_id_is_refused` is the expected failure.
+**Test.** `test_mistaken_format_does_not_overwrite_an_unmounted_store` and `test_store_of_a_former_cluster_with_the_same_id_is_refused`.

@@ -14,10 +14,10 @@ Some commits are then on no disk, which is outside the fault model, but the join
 - A replica that is in sync and has a cursor counts as an old copy, unless an override has followed.
 - That alone left the tester's script failing in 6 of 6 runs: the metadata shard had finished before the data shard began. An exclusion from the metadata shard therefore raises `settings_revision`, as a move does, so newer metadata shows the lost view.
 
-**Not covered.** A data shard that kept its epoch finishes its whole resync before the metadata shard does, and before any data shard with a new epoch begins. Its cursor is then gone, and nothing shows the lost view.
+**What that left.** A data shard that kept its epoch finishes its whole resync before the metadata shard does, and before any data shard with a new epoch begins. Its cursor is then gone, and nothing shows the lost view.
 A second tester (a model) showed it on the real programs in 4 of 4 runs with packet loss on the other shards' connections, and in 0 of 6 without: a disk returned up to 20,480 blocks of another.
-No fix was tried. A new epoch or a record in every shard at an exclusion might be one. `ResyncUnderOldView.ResyncedDataShardIsNotServedWithOldMetadata` is the expected failure.
+Every shard now [logs the view](../history-ids.md#the-logged-view) after an exclusion, which replaces the rise of `settings_revision`. `ResyncUnderOldView.ResyncedDataShardIsNotServedWithOldMetadata` tests it.
 
-**Cost.** One record of the metadata shard for each exclusion. A `force` under monitors from before an exclusion also makes the clients of stopped hosts stale.
+**Cost.** One record in each shard for each exclusion.
 
 **Tests.** `ResyncUnderOldView.UnfinishedCopyServesOnlyAfterAnOverride` and `ResyncSafety.ResyncedMetadataShowsThatAViewFromBeforeTheExclusionIsOld` fail without their parts of the fix.

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "cluster/heartbeat_client.h"
 #include "cluster/member.h"
+#include "cluster/move_file.h"
 
 namespace fencevol {
 namespace {
@@ -18,7 +19,8 @@ class HeartbeatHostMember final : public HostMember {
         observer_(observer),
         client_(context,
                 {HostHeartbeat{.name = context.node.name, .address = context.node.address}},
-                options) {
+                options),
+        move_file_(context, [this] { publish_state(); }) {
     client_.serve_loop(context.loop, [this](const ViewPointer& view) { handle_view(view); });
   }
 
@@ -57,6 +59,7 @@ class HeartbeatHostMember final : public HostMember {
 
  private:
   void handle_view(const ViewPointer& view) {
+    move_file_.record_view(*view);
     observer_.on_hold_state(view->is_host_held(context_.node.name));
     if (identity_) {
       const HostEntry* entry = view->find_host(identity_->host);
@@ -150,6 +153,7 @@ class HeartbeatHostMember final : public HostMember {
       heartbeat.ended_epoch = ended_epoch_;
       heartbeat.is_leaving = is_leaving_ || (!identity_ && !may_join_);
       heartbeat.has_promised_lease = has_promised_lease_;
+      heartbeat.last_move = move_file_.get_durable_move();
       content.lease = lease_;
       return true;
     });
@@ -167,6 +171,7 @@ class HeartbeatHostMember final : public HostMember {
   std::unique_ptr<Timer> leave_timer_;
   bool has_logged_wait_reason_ = false;
   HeartbeatClient client_;
+  MoveFile move_file_;
 };
 
 }  // namespace

@@ -33,14 +33,6 @@ bool View::is_host_held(std::string_view name) const {
       hosts, [name](const HostEntry& host) { return host.is_held && host.name == name; });
 }
 
-void View::raise_unawaited_settings_revision() {
-  const bool is_record_awaited = logged_settings_revision != settings_revision;
-  raise_settings_revision();
-  if (!is_record_awaited) {
-    logged_settings_revision = settings_revision;
-  }
-}
-
 OperatorSettings View::get_operator_settings() const {
   OperatorSettings settings{settings_revision, volume_size, min_copies};
   for (const HostEntry& host : hosts) {

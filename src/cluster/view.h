@@ -123,7 +123,6 @@ struct View {
   }
   OperatorSettings get_operator_settings() const;
   void raise_settings_revision() { settings_revision = raise_to_floor(settings_revision + 1); }
-  void raise_unawaited_settings_revision();  // No command has to wait for its record.
   bool is_in_any_sync_set(TargetId target) const;
   // Whether `target` is in sync for every shard of which it is a replica.
   bool is_fully_in_sync(TargetId target) const;

@@ -381,10 +381,7 @@ void Monitor::run_step() {
   record_applied_file_addresses();
   if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
     Evidence evidence = collect_current_evidence();
-    // I22: most monitors were formatted after the cluster had served. Only a cold start makes an
-    // override restore the hosts and the settings from the logs.
-    if (!get_view().has_served() && !consensus_.is_view_unconfirmed() &&
-        find_lost_view(get_view(), evidence)) {
+    if (!consensus_.is_view_unconfirmed() && is_cold_start_needed(get_view(), evidence)) {
       consensus_.revoke_view_confirmation(evidence.wall_time);
     } else if (auto decision = leadership_->run_policy(get_view(), std::move(evidence))) {
       propose_decision(std::move(*decision));
@@ -502,6 +499,10 @@ Evidence Monitor::collect_current_evidence() {
   }
   evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
   evidence.wall_time = context_.loop.get_wall_time();
+  evidence.configured_hosts = context_.cluster.hosts;
+  if (get_view().volume_id == VolumeId{}) {
+    evidence.new_volume_id = VolumeId{context_.loop.get_random() | 1};
+  }
   evidence.cold_start = consensus_.get_generations().cold_start;
   return evidence;
 }

@@ -283,7 +283,7 @@ class PrimaryOverride {
 
   Result<ForcedShards> find_outcome(const View& previous, const View& view) const {
     ForcedShards forced = list_forced_shards(previous, view);
-    if (forced.shards.empty()) {
+    if (forced.epochs.empty()) {
       return make_error(ErrorCode::stale, "the monitors have committed view {} without an override",
                         view.version);
     }
@@ -312,13 +312,29 @@ class PrimaryOverride {
   bool has_reported_refusal_ = false;
 };
 
+Task<> confirm_override(EventLoop& loop, const ClusterConfig& cluster,
+                        ConfirmOverrideRequest request) {
+  const TimePoint deadline = loop.get_time() + force_retry_timeout;
+  while (loop.get_time() < deadline) {
+    const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
+    if (leader) {
+      const Result<std::monostate> response = co_await call_monitor<std::monostate>(
+          loop, leader->leader.address, request, change_call_timeout);
+      if (response || is_refusal(response.error())) {
+        co_return;
+      }
+    }
+    co_await sleep_for(loop, retry_delay);
+  }
+}
+
 }  // namespace
 
 ForcedShards list_forced_shards(const View& previous, const View& view) {
   ForcedShards forced{.view_id = view.get_id()};
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     if (view.shards[index].override_epoch > previous.shards.at(index).override_epoch) {
-      forced.shards.push_back(ShardId{index});
+      forced.epochs[ShardId{index}] = view.shards[index].override_epoch;
     }
   }
   return forced;
@@ -436,12 +452,22 @@ Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::s
 Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
                                                  std::string target_name, ViewId* override_view_id,
                                                  OverrideCallbacks callbacks) {
-  PrimaryOverride primary_override(loop, std::move(target_name), callbacks);
+  PrimaryOverride primary_override(loop, target_name, callbacks);
   const Result<ForcedShards> forced = co_await primary_override.run_attempts(cluster);
-  if (forced && override_view_id != nullptr) {
+  if (!forced) {
+    co_return forward_error(forced);
+  }
+  if (override_view_id != nullptr) {
     *override_view_id = forced->view_id;
   }
-  co_return forced.map([](const ForcedShards& value) { return value.shards; });
+  std::vector<ShardId> shards;
+  for (const auto& [shard, epoch] : forced->epochs) {
+    callbacks.on_commit(target_name, shard);
+    shards.push_back(shard);
+  }
+  const ConfirmOverrideRequest confirmation{forced->epochs};
+  co_await confirm_override(loop, cluster, confirmation);
+  co_return shards;
 }
 
 }  // namespace fencevol

@@ -130,8 +130,13 @@ struct ForcePrimaryRequest {
 };
 
 struct ForcedShards {
-  std::vector<ShardId> shards;
+  OverrideEpochs epochs;
   ViewId view_id;  // Of a view that has the override.
+};
+
+// To the leader; see decide_override_confirmation(). Empty response, once the view is committed.
+struct ConfirmOverrideRequest {
+  OverrideEpochs epochs;
 };
 
 // Returns the shards that were forced after `previous`, up to `view`.
@@ -163,9 +168,9 @@ struct FormatPairsRequest {
   DesiredConfig desired;
 };
 
-using MonitorRequest =
-    std::variant<GetClusterStatus, GetMonitorEvents, FenceHostRequest, ForceMonitorRequest,
-                 ForcePrimaryRequest, ReconfigureRequest, GetOverrideTicket, FormatPairsRequest>;
+using MonitorRequest = std::variant<GetClusterStatus, GetMonitorEvents, FenceHostRequest,
+                                    ForceMonitorRequest, ForcePrimaryRequest, ReconfigureRequest,
+                                    GetOverrideTicket, FormatPairsRequest, ConfirmOverrideRequest>;
 using MonitorResponse = std::variant<std::monostate, ClusterStatus, std::vector<Event>, HostEpoch,
                                      ForcedShards, std::vector<std::string>, OverrideTicket>;
 
@@ -216,6 +221,8 @@ struct OverrideCallbacks {
   bool (*is_interrupted)() = [] { return false; };
   // Called when `error` first leaves an override pending, and at the first refusal after that.
   void (*on_pending)(const Error& error) = [](const Error&) {};
+  // Called for each shard of the committed override, before that can discard any record.
+  void (*on_commit)(std::string_view target_name, ShardId shard) = [](std::string_view, ShardId) {};
 };
 
 // Operator overrides of I16. They lose committed state if the disk is in fact stale. No monitor
@@ -223,7 +230,8 @@ struct OverrideCallbacks {
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name,
                            OverrideCallbacks callbacks = {});
 // Fails only if its override can never be committed, and waits without a timeout while that is
-// unknown. `override_view_id` receives ForcedShards::view_id.
+// unknown. `override_view_id` receives ForcedShards::view_id. The override stays unconfirmed if
+// the monitors fail after its commit.
 Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
                                                  std::string target_name,
                                                  ViewId* override_view_id = nullptr,

@@ -216,6 +216,19 @@ class RequestHandler {
     co_return status.map([&forced] { return MonitorResponse{std::move(forced)}; });
   }
 
+  Response handle_request(ConfirmOverrideRequest request) {
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    if (status && monitor_->get_consensus().is_view_unconfirmed()) {
+      co_return make_error(ErrorCode::busy, "a cold start has followed the override");
+    }
+    std::optional<Decision> decision =
+        status ? decide_override_confirmation(monitor_->get_view(), request.epochs) : std::nullopt;
+    if (decision) {
+      status = co_await commit_decision(std::move(*decision));
+    }
+    co_return status.map([] { return MonitorResponse{}; });
+  }
+
   Result<Decision> decide_request(const ReconfigureRequest& request) {
     if (const uint64_t revision = monitor_->get_view().operator_revision;
         revision != request.operator_revision) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "monitor/policy/move_proof.h"
 #include "monitor/policy/view_proof.h"
 
 namespace fencevol {
@@ -133,6 +134,16 @@ ShardStatus describe_shard(const View& view, const Evidence& evidence, ShardId s
 
 std::vector<std::string> list_warnings(const View& view, const Evidence& evidence) {
   std::vector<std::string> warnings;
+  for (size_t index = 0; index < view.targets.size(); ++index) {
+    if (evidence.targets[index].is_recent && evidence.targets[index].has_foreign_store) {
+      warnings.push_back(describe_foreign_store(view.targets[index].name));
+    }
+  }
+  if (view.is_move_check_pending && !evidence.joiners.empty()) {
+    if (std::optional<std::string> reason = find_move_check_wait_reason(view, evidence)) {
+      warnings.push_back(std::move(*reason));
+    }
+  }
   for (const Heartbeat* joiner : evidence.joiners) {
     const HostHeartbeat& host = *joiner->find_host();
     const auto entry = std::ranges::find(view.hosts, host.name, &HostEntry::name);

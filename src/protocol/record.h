@@ -92,7 +92,7 @@ struct StartEpoch {
   RecordedView view;
 };
 
-// I22: precedes every record that the primary appends after it has learned of an exclusion from any
+// I22: precedes every write that the primary appends after it has learned of an exclusion from any
 // shard, or of a target's move.
 struct AdoptView {
   RecordedView view;

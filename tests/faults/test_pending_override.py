@@ -4,16 +4,25 @@ import contextlib
 import signal
 import time
 
+import pytest
+
 from harness import DEFAULT_TIMEOUT, wait_until
 from test_disk_commands import start_cli
 from test_force import exclude_target
+from test_old_disks import NEW_PATTERN, OLD_PATTERN, save_pattern, verify_pattern
+from test_unproven_views import wait_for_reports
+
+DISK_NAME = "disk"
 
 
 def start_with_outdated_target(cluster):
     """Leaves only target-1 running, which is not in sync. Returns the followers."""
     cluster.start_cluster(host_count=1)
     current_target, old_target = cluster.targets
+    cluster.run_cli("disk", "create", DISK_NAME, "--size", "1M")
+    save_pattern(cluster.hosts[0], DISK_NAME, OLD_PATTERN)
     exclude_target(cluster, old_target)
+    save_pattern(cluster.hosts[0], DISK_NAME, NEW_PATTERN)
     current_target.kill_process()
     old_target.start_process()
     cluster.wait_for_state(current_target, "down")
@@ -75,6 +84,27 @@ def test_interrupted_force_reports_the_outcome_of_its_proposal(unstarted_cluster
         exit_status = process.wait(DEFAULT_TIMEOUT)
     assert exit_status >= 0
     assert (exit_status == 0) == bool(unstarted_cluster.list_events("override"))
+
+
+@pytest.mark.parametrize("target_index, pattern", [(0, NEW_PATTERN), (1, OLD_PATTERN)])
+def test_override_of_a_killed_force_discards_nothing(unstarted_cluster, target_index, pattern):
+    """K456."""
+    cluster = unstarted_cluster
+    with start_pending_force(cluster) as (process, paused_monitors):
+        # The command prints this once its request has reached the leader.
+        assert "waiting until the monitors commit" in process.stderr.readline()
+        process.kill()
+    # Every majority now includes the former leader, which has the proposal.
+    paused_monitors[0].resume_process()
+    wait_until(lambda: cluster.list_events("override"), "the override is committed")
+    paused_monitors[1].resume_process()
+    cluster.targets[0].start_process()
+    wait_for_reports(cluster, cluster.targets)
+    assert "has not confirmed its override" in cluster.run_failing_cli("wait", "--timeout", "3s")
+
+    cluster.run_cli("force", cluster.targets[target_index].name, "--accept-data-loss")
+    cluster.wait_for_health("redundant")
+    verify_pattern(cluster, DISK_NAME, pattern)
 
 
 def test_failed_force_has_no_later_effect(unstarted_cluster):

@@ -24,8 +24,8 @@ std::atomic<bool> is_interrupted = false;
 
 void handle_termination_signal(int /*signal_number*/) {
   constexpr std::string_view note =
-      "fencevol: waiting for the outcome; if this command is killed, the override can still take "
-      "effect\n";
+      "fencevol: waiting for the outcome; if this command is killed, the volume may wait for "
+      "another `force`\n";
   is_interrupted = true;
   std::ignore = ::write(STDERR_FILENO, note.data(), note.size());
 }
@@ -36,6 +36,12 @@ void print_pending_note(const Error& error) {
              "and the other target is then overwritten if it runs");
 }
 
+// I23: an override that this process has not reported discards nothing.
+void print_forced_shard(std::string_view target_name, ShardId shard) {
+  fmt::print("{} is the primary and the only in-sync target of shard {}\n", target_name, shard);
+  std::fflush(stdout);
+}
+
 // I23: a request that is already sent would outlive the process.
 OverrideCallbacks defer_termination_signals() {
   std::signal(SIGPIPE, SIG_IGN);  // The same signal may end the reader of the notes.
@@ -44,7 +50,7 @@ OverrideCallbacks defer_termination_signals() {
       std::signal(signal_number, SIG_IGN);
     }
   }
-  return {[] { return is_interrupted.load(); }, print_pending_note};
+  return {[] { return is_interrupted.load(); }, print_pending_note, print_forced_shard};
 }
 
 // No fence completes while a shard has no primary or too few copies, or while it waits for a block.
@@ -71,6 +77,7 @@ bool is_outcome_final(const ClusterStatus& status, const std::vector<ShardId>& f
 Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
                      ViewId override_view_id, uint64_t previous_volume_epoch) {
   const TimePoint deadline = context.loop.get_time() + outcome_timeout;
+  bool is_unconfirmed = false;
   while (context.loop.get_time() < deadline) {
     const Result<ClusterStatus> status =
         co_await fetch_cluster_status(context.loop, context.cluster);
@@ -81,6 +88,7 @@ Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
                  status->shards.front().waiting_reason);
       co_return;
     }
+    is_unconfirmed = has_override && !status->view.unconfirmed_overrides.empty();
     if (!has_override || !is_outcome_final(*status, forced_shards)) {
       if (is_interrupted) {
         print_note("the override is in effect; `fencevol events` will show its outcome");
@@ -101,8 +109,9 @@ Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
     }
     co_return;
   }
-  print_note(fmt::format("the outcome is not final after {} s; `fencevol events` will show it",
-                         outcome_timeout / 1s));
+  print_note(fmt::format("the outcome is not final after {} s; {}", outcome_timeout / 1s,
+                         is_unconfirmed ? "the override is unconfirmed, so repeat the command"
+                                        : "`fencevol events` will show it"));
 }
 
 Task<Status> force_target(AdminContext context, std::string name) {
@@ -115,9 +124,6 @@ Task<Status> force_target(AdminContext context, std::string name) {
                                              defer_termination_signals());
   if (!shards) {
     co_return forward_error(shards);
-  }
-  for (const ShardId shard : *shards) {
-    fmt::print("{} is the primary and the only in-sync target of shard {}\n", name, shard);
   }
   co_await print_outcome(context, *shards, view_id, status->view.volume_epoch);
   co_return {};

@@ -133,7 +133,9 @@ Result<ClusterConfig> CommandLine::load_cluster_config() const {
 }
 
 void add_data_loss_flag(CLI::App& command, bool& accepts_data_loss) {
-  command.add_flag("--accept-data-loss", accepts_data_loss, "Allow a lower min_copies");
+  command.add_flag(
+      "--accept-data-loss", accepts_data_loss,
+      "Allow a lower min_copies, and end the waits for the hosts' records of moved targets");
 }
 
 }  // namespace fencevol

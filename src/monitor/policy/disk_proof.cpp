@@ -31,7 +31,7 @@ std::optional<std::string> find_shard_wait_reason(const View& view, const Eviden
                                                   TargetId target, const ShardReport& report) {
   const KnownCommit commit = find_newest_commit(view, evidence, report.shard);
   const ShardEntry& entry = view.get_shard(report.shard);
-  if (report.last_position < commit.position) {
+  if (!report.last_position.reaches(commit.position)) {
     // That process has made the commit itself, after its last heartbeat.
     if (commit.position.epoch == entry.epoch && entry.primary == target &&
         entry.primary_incarnation == evidence.get_target(target).get_incarnation()) {
@@ -53,7 +53,7 @@ std::optional<std::string> find_shard_wait_reason(const View& view, const Eviden
                          view.get_target(peer).name);
     }
     if (!peer_report->has_store || peer_report->is_old_copy ||
-        peer_report->last_position < commit.position) {
+        !peer_report->last_position.reaches(commit.position)) {
       // A peer that lacks only what the target has committed alone has lost nothing.
       const bool has_lost_records = !peer_report->has_store || peer_report->is_old_copy ||
                                     evidence.floors.get_floor(report.shard) < commit.position;

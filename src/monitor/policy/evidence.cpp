@@ -69,7 +69,7 @@ const HostShardReport* HostEvidence::find_report(ShardId shard) const {
 
 std::span<const ShardReport> TargetEvidence::get_reports() const {
   const TargetHeartbeat* target = find_heartbeat();
-  return target != nullptr ? target->shards : std::span<const ShardReport>{};
+  return target != nullptr && !has_foreign_store ? target->shards : std::span<const ShardReport>{};
 }
 
 const ShardReport* TargetEvidence::find_report(ShardId shard) const {
@@ -119,6 +119,11 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
     const Incarnation incarnation = registry.get_incarnation(TargetId{index});
     evidence.targets.push_back(
         {describe_member(incarnation, evaluator.evaluate_target(index, incarnation))});
+    TargetEvidence& target = evidence.targets.back();
+    target.has_foreign_store =
+        std::ranges::any_of(target.get_reports(), [&view](const ShardReport& report) {
+          return report.has_records() && view.is_foreign_volume(report.logged_view.volume_id);
+        });
   }
   for (const auto& [incarnation, record] : registry.get_records()) {
     if (registry.is_recent(record, now)) {
@@ -126,6 +131,9 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
           std::max(evidence.member_cold_start, record.heartbeat.confirmed_cold_start);
     }
     const HostHeartbeat* host = record.heartbeat.find_host();
+    if (host != nullptr && registry.is_recent(record, now)) {
+      evidence.running_hosts.push_back(host);
+    }
     // A host that could get no lease would only make the others wait for it.
     if (host != nullptr && !host->identity && !host->is_leaving &&
         !is_unanswered(record.heartbeat) && registry.is_recent(record, now)) {

@@ -53,6 +53,8 @@ struct TargetEvidence : MemberEvidence {
   // and the view or a file that may be newer has another one. Its logs can show that the view is
   // old, but not that it is current.
   bool has_unknown_address = false;
+  // Its store belongs to another volume. Its logs are no evidence, so get_reports() is empty.
+  bool has_foreign_store = false;
 };
 
 // Its pointers are valid until the registry changes.
@@ -77,8 +79,11 @@ struct Evidence {
   Floors floors;                          // The highest of the monitors that are heard.
   // They are a majority that has accepted the view, so the floors of its ended epochs are final.
   bool are_floors_final = false;
-  Generation cold_start;         // Generations::cold_start of this monitor.
-  Generation member_cold_start;  // The latest in the view of any running member.
+  Generation cold_start;                            // Generations::cold_start of this monitor.
+  Generation member_cold_start;                     // The latest in the view of any running member.
+  std::vector<const HostHeartbeat*> running_hosts;  // With or without an epoch.
+  std::span<const NodeConfig> configured_hosts;     // In this monitor's file.
+  VolumeId new_volume_id{};                         // A random one, for a view that has none.
 };
 
 // `observations` are the recent ones, this monitor's included. A monitor without one counts as

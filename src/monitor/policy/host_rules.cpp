@@ -32,7 +32,9 @@ class HostRules {
     for (uint32_t index = 0; index < view_.hosts.size(); ++index) {
       apply_to_host(index);
     }
-    add_new_hosts();
+    if (!view_.is_move_check_pending) {
+      add_new_hosts();
+    }
   }
 
  private:
@@ -95,7 +97,7 @@ class HostRules {
         break;
       case HostState::fenced:
       case HostState::stopped:
-        if (successor != nullptr && !entry.is_held) {
+        if (successor != nullptr && !entry.is_held && !view_.is_move_check_pending) {
           start_epoch(index, *successor);
           round_.timers.join_times[index] = evidence_.now;
         } else if (entry.state == HostState::stopped && entry.is_removed) {

@@ -76,7 +76,9 @@ std::optional<std::string> find_rollback_reason(PolicyRound& round) {
   });
   const Duration duration = round.timers.verification.update(is_verifying, round.evidence.now);
   std::optional<std::string> reason = find_diverged_host(view, round.evidence);
-  if (!reason && !view.unverified_shards.empty()) {
+  if (!reason && std::ranges::any_of(view.unverified_shards, [&view](ShardId shard) {
+        return !view.is_override_unconfirmed(shard);
+      })) {
     reason = find_verification_obstacle(view);
   }
   if (!reason && duration >= 2 * round.settings.fence_timeout) {

@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "monitor/policy/disk_proof.h"
+#include "monitor/policy/move_proof.h"
 #include "monitor/policy/override_rules.h"
 #include "monitor/policy/reconfiguration.h"
 #include "monitor/policy/view_proof.h"
@@ -54,17 +55,28 @@ void confirm_logged_settings(PolicyRound& round) {
   }
 }
 
-// I22: an exclusion keeps the shard's epoch. Without this record, a view from before it would
-// accept a joiner that has the new metadata, but has yet to begin the resync of a data shard.
-void record_metadata_exclusion(PolicyRound& round) {
-  if (!round.draft.has_changes()) {
-    return;
+// The monitors are formatted separately, so the view that starts the first primary draws the id.
+void assign_volume_id(PolicyRound& round) {
+  if (round.view.volume_id == VolumeId{} && round.draft.has_changes() &&
+      round.draft.edit_view().has_served()) {
+    round.draft.edit_view().volume_id = round.evidence.new_volume_id;
+    round.draft.edit_view().accepts_logs_without_volume_id = round.view.has_served();
   }
-  View& next = round.draft.edit_view();
-  if (next.get_shard(metadata_shard).in_sync.size() <
-      round.view.get_shard(metadata_shard).in_sync.size()) {
-    next.raise_unawaited_settings_revision();
-  }
+}
+
+// For monitors that were formatted again, or whose disks are from before the upgrade.
+void restore_volume_id(const Evidence& evidence, const TargetEvidence& forced_target, View& view) {
+  view.volume_id = evidence.new_volume_id;
+  view.accepts_logs_without_volume_id = true;
+  const auto adopt_logged_id = [&view](const TargetEvidence& target) {
+    for (const ShardReport& report : target.get_reports()) {
+      if (report.logged_view.volume_id != VolumeId{}) {
+        view.volume_id = report.logged_view.volume_id;
+      }
+    }
+  };
+  std::ranges::for_each(evidence.targets, adopt_logged_id);
+  adopt_logged_id(forced_target);
 }
 
 bool has_proven_copy(const ShardEntry& entry, const Evidence& evidence, ShardId shard) {
@@ -184,6 +196,8 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   if (evidence.is_cold_start(view)) {
     if (!find_shard_without_copy(view, evidence)) {
       confirm_view(evidence, round.draft);
+      round.draft.edit_view().is_move_check_pending =
+          find_move_check_wait_reason(view, evidence).has_value();
       register_target_machines(round);
     }
     return round.draft.take_decision();
@@ -196,13 +210,16 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   }
   register_target_machines(round);
   apply_store_rules(round);
+  apply_move_rules(round);
   apply_host_rules(round);
   confirm_exclusions(round);
   confirm_logged_settings(round);
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
-    apply_shard_rules(round, ShardId{index});
+    if (!view.is_override_unconfirmed(ShardId{index})) {
+      apply_shard_rules(round, ShardId{index});
+    }
   }
-  record_metadata_exclusion(round);
+  assign_volume_id(round);
   save_known_commits(round);
   raise_committed_floors(round);
   return round.draft.take_decision();
@@ -221,6 +238,9 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
   }
   if (!std::ranges::all_of(candidate.get_reports(), &ShardReport::has_store)) {
     return make_error(ErrorCode::invalid_argument, "{} has no usable store", name);
+  }
+  if (candidate.has_foreign_store) {
+    return make_error(ErrorCode::invalid_argument, "{}", describe_foreign_store(name));
   }
   const std::optional<TargetId> diverged = find_diverged_target(view, evidence);
   if (diverged && std::ranges::all_of(evidence.targets, &TargetEvidence::is_recent)) {
@@ -262,11 +282,18 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
       address != view.get_target(target).address) {
     move_target(draft, target, address);
   }
+  skip_move_proof(draft);
+  if (view.volume_id == VolumeId{}) {
+    restore_volume_id(evidence, candidate, draft.edit_view());
+  }
   for (const ShardId shard : shards) {
     const ShardReport* report = candidate.find_report(shard);
     increment_counter<"membership.primary_forced">();
     if (!view.is_unverified(shard)) {
       draft.edit_view().unverified_shards.push_back(shard);  // I23
+    }
+    if (!view.is_override_unconfirmed(shard)) {
+      draft.edit_view().unconfirmed_overrides.push_back(shard);
     }
     ShardEntry& entry = draft.edit_shard(shard);
     draft.add_event("override", name,
@@ -286,9 +313,22 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
     entry.primary_incarnation = candidate.get_incarnation();
     entry.in_sync = {target};
     entry.unconfirmed_exclusions.clear();
-    entry.committed_floor = std::min(entry.committed_floor, report->last_position);
+    if (!report->last_position.reaches(entry.committed_floor)) {
+      entry.committed_floor = report->last_position;
+    }
   }
   return *draft.take_decision();
+}
+
+std::optional<Decision> decide_override_confirmation(const View& view,
+                                                     const OverrideEpochs& epochs) {
+  ViewDraft draft(view);
+  for (const auto& [shard, epoch] : epochs) {
+    if (view.is_override_unconfirmed(shard) && view.get_shard(shard).override_epoch == epoch) {
+      std::erase(draft.edit_view().unconfirmed_overrides, shard);
+    }
+  }
+  return draft.take_decision();
 }
 
 std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard) {
@@ -299,6 +339,12 @@ std::string describe_shard_wait(const View& view, const Evidence& evidence, Shar
   const std::string& name = view.get_target(entry.primary).name;
   const TargetEvidence& primary = evidence.get_target(entry.primary);
   const ShardReport* report = primary.find_report(shard);
+  if (view.is_override_unconfirmed(shard)) {
+    return fmt::format(
+        "`force {}` has not confirmed its override, so both logs are unchanged; if that command "
+        "has ended, force the target whose data is to be kept",
+        name);
+  }
   if (!primary.is_recent) {
     return fmt::format("primary {} is down, and {}", name,
                        entry.in_sync.size() == 1 ? "no other target is in sync"

@@ -2,6 +2,7 @@
 // I/O and reads no clock. No rule depends on PolicyTimers for safety.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -94,8 +95,15 @@ void record_outages(const View& view, const Evidence& evidence, const Settings& 
                     PolicyTimers& timers);
 
 // The operator override of I12 and I16: makes `target` the only in-sync replica of each shard that
-// has no serving primary.
+// has no serving primary. They start only after decide_override_confirmation().
 Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence, TargetId target);
+
+using OverrideEpochs = std::map<ShardId, ShardEpoch>;
+
+// I23: the command has reported the override that started `epochs`, which may now discard records.
+// Returns nothing if it is already confirmed, or a later override has replaced it.
+std::optional<Decision> decide_override_confirmation(const View& view,
+                                                     const OverrideEpochs& epochs);
 
 // Returns why `shard`, which is not serving, waits.
 std::string describe_shard_wait(const View& view, const Evidence& evidence, ShardId shard);

@@ -110,7 +110,19 @@ class Reconfiguration {
           target.is_recent && target.find_heartbeat()->address != address) {
         return make_running_error(entry.name, entry.address);
       }
+      // I22: it may repeat a lost move. The cold start has not compared that store with the view,
+      // so a resync would overwrite it.
+      if (view_.is_move_check_pending && !evidence.targets[index].is_recent &&
+          !accepts_data_loss_) {
+        return make_error(ErrorCode::busy,
+                          "{}: address: after a cold start, a move needs half of the hosts to have "
+                          "run, or --accept-data-loss",
+                          entry.name);
+      }
       move_target(draft_, TargetId{index}, address);
+    }
+    if (accepts_data_loss_) {
+      skip_move_proof(draft_);
     }
     return {};
   }
@@ -252,9 +264,17 @@ void move_target(ViewDraft& draft, TargetId target, const std::string& address) 
   TargetEntry& entry = view.targets.at(to_integer(target));
   record_change(draft, entry.name, entry.address, address);
   entry.address = address;
-  // I22: the record shows that a view which names the former machine is old. No command waits for
-  // it, because the moved target may be the only one that can write it.
-  view.raise_unawaited_settings_revision();
+  // `last_move` can be of an abandoned history with higher ids.
+  view.last_move = std::max(view.get_id(), {view.last_move.cold_start, view.last_move.version + 1});
+  view.is_move_check_pending = false;
+  if (std::ranges::count(view.unrecorded_moves, target) == 0) {
+    view.unrecorded_moves.push_back(target);
+  }
+}
+
+void skip_move_proof(ViewDraft& draft) {
+  draft.edit_view().is_move_check_pending = false;
+  draft.edit_view().unrecorded_moves.clear();
 }
 
 Result<Decision> decide_reconfiguration(const View& view, const Evidence& evidence,

@@ -20,6 +20,8 @@ struct DesiredConfig {
 };
 
 void move_target(ViewDraft& draft, TargetId target, const std::string& address);
+// For an operator's override of the waits of move_proof.h.
+void skip_move_proof(ViewDraft& draft);
 
 // Both increment View::operator_revision, also if nothing else changes.
 

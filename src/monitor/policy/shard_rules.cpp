@@ -262,7 +262,8 @@ class ShardRules {
       const ShardReport* report = evidence_.find_recent_report(target, shard);
       if (entry.is_replica(target) && !entry.is_in_sync(target) &&
           (entry.is_confirmed_excluded(target) || report == nullptr ||
-           report->last_position < find_newest_commit(round_.view, evidence_, shard).position)) {
+           !report->last_position.reaches(
+               find_newest_commit(round_.view, evidence_, shard).position))) {
         return false;
       }
     }

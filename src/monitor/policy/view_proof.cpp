@@ -5,16 +5,28 @@
 #include "base/counters.h"
 #include "base/units.h"
 #include "monitor/policy/host_hold.h"
+#include "monitor/policy/move_proof.h"
 
 namespace fencevol {
 namespace {
+
+// Whether the log has an epoch that no predecessor of `view` has issued. A cold start exceeds each
+// of its predecessors by override_generation_step, so a closer one is of another history.
+bool has_unknown_epoch(const View& view, const ShardReport& report) {
+  const ShardEntry& entry = view.get_shard(report.shard);
+  const ShardEpoch epoch = std::max(report.last_position.epoch, report.committed_position.epoch);
+  const Generation cold_start = report.logged_view.id.cold_start;
+  return epoch > entry.epoch ||
+         (epoch >= entry.override_epoch && cold_start != view.confirmed_cold_start &&
+          cold_start.number + override_generation_step > view.confirmed_cold_start.number);
+}
 
 // Returns what `report` shows of a view that the monitors have lost.
 std::optional<std::string> describe_lost_view(const View& view, const Evidence& evidence,
                                               TargetId target, const ShardReport& report) {
   const ShardEntry& entry = view.get_shard(report.shard);
   const ShardEpoch epoch = std::max(report.last_position, report.committed_position).epoch;
-  if (epoch > entry.epoch &&
+  if (has_unknown_epoch(view, report) &&
       (evidence.is_cold_start(view) || !entry.is_confirmed_excluded(target))) {
     return fmt::format("epoch {} of shard {}, and they have {}", epoch, report.shard, entry.epoch);
   }
@@ -28,8 +40,11 @@ std::optional<std::string> describe_lost_view(const View& view, const Evidence& 
                        host->get_newest_epoch(), host->host);
   }
   if (report.logged_settings && report.logged_settings->revision > view.settings_revision) {
-    return "a record of an exclusion, or of a `config apply` or `host` command, that their view "
-           "does not show";
+    return "a record of a `config apply` or `host` command that their view does not show";
+  }
+  if (report.logged_view.id > view.get_id()) {
+    return fmt::format("a record of view {}, and they have {}", report.logged_view.id.version,
+                       view.version);
   }
   return std::nullopt;
 }
@@ -151,13 +166,36 @@ std::optional<std::string> find_lost_view(const View& view, const Evidence& evid
                          view.shards[shard].epoch);
     }
   }
+  if (const std::optional<std::string> host_name = find_witness_of_lost_move(view, evidence)) {
+    return fmt::format(
+        "{} has recorded a target's move that their view does not show. Put their current disks "
+        "back, or run only the moved target, at its new address, and force it",
+        *host_name);
+  }
   return std::nullopt;
+}
+
+// A view that has never served is that of monitors which were formatted again.
+bool is_cold_start_needed(const View& view, const Evidence& evidence) {
+  return (view.has_served() ? find_witness_of_lost_move(view, evidence)
+                            : find_lost_view(view, evidence))
+      .has_value();
+}
+
+std::string describe_foreign_store(std::string_view target_name) {
+  return fmt::format(
+      "the store of {} belongs to another volume with the same cluster_id, and is left unchanged; "
+      "restart it with its own store or a blank one",
+      target_name);
 }
 
 // I22
 std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence) {
   const std::optional<TargetId> target =
       evidence.is_cold_start(view) ? find_unheard_target(view, evidence) : std::nullopt;
+  if (target && evidence.get_target(*target).has_foreign_store) {
+    return describe_foreign_store(view.get_target(*target).name);
+  }
   std::string absence =
       target ? fmt::format(
                    "{0} may hold newer data than they know of; waiting for {0} to compare logs",
@@ -200,12 +238,13 @@ std::optional<TargetId> find_diverged_target(const View& view, const Evidence& e
     std::ranges::copy_if(entry.replicas, std::back_inserter(lacking), [&](TargetId replica) {
       const ShardReport* report = evidence.get_target(replica).find_report(shard);
       return report != nullptr && !report->omits_logged_hosts &&
-             std::ranges::count(report->epoch_starts, floor.epoch, &LogPosition::epoch) == 0;
+             std::ranges::none_of(report->epoch_starts, [floor](const LogPosition& start) {
+               return start.epoch == floor.epoch && start.epoch_id == floor.epoch_id;
+             });
     });
     // If both logs lack that epoch, there is no choice between two histories.
     if (floor.lsn != 0 && lacking.size() == 1 &&
-        evidence.get_target(lacking.front()).find_report(shard)->last_position.epoch >
-            entry.epoch) {
+        has_unknown_epoch(view, *evidence.get_target(lacking.front()).find_report(shard))) {
       return lacking.front();
     }
   }

@@ -14,11 +14,19 @@ namespace fencevol {
 // force.
 std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence);
 
+// Whether a confirmed view has turned out to be old before any host could use it. Only a cold start
+// admits a target at any address, and makes an override restore the hosts and the settings.
+bool is_cold_start_needed(const View& view, const Evidence& evidence);
+
+// Tells the operator what to do about TargetEvidence::has_foreign_store.
+std::string describe_foreign_store(std::string_view target_name);
+
 // Returns why `view` may be outdated. The policy then changes nothing, and no shard serves.
 std::optional<std::string> find_view_wait_reason(const View& view, const Evidence& evidence);
 
-// Returns a target whose log has later epochs than `view`, but lacks an epoch that `view` shows
-// committed. Only the wall clock has ordered those two histories, and it may have been set back.
+// Returns a target whose log has a view that `view` does not follow, and lacks an epoch that `view`
+// shows committed. Only the wall clock has ordered those two histories, and it may have been set
+// back.
 std::optional<TargetId> find_diverged_target(const View& view, const Evidence& evidence);
 
 // Returns a shard of which no running in-sync target reaches the floor. The cold start then

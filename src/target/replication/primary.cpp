@@ -9,6 +9,17 @@ namespace {
 
 constexpr int slow_commit_timeout_count = 3;
 
+bool has_exclusion_or_move(const View& previous, const View& view) {
+  for (size_t index = 0; index < view.shards.size(); ++index) {
+    if (!std::ranges::all_of(previous.shards[index].in_sync, [&](TargetId target) {
+          return view.shards[index].is_in_sync(target);
+        })) {
+      return true;
+    }
+  }
+  return view.last_move != previous.last_move;
+}
+
 }  // namespace
 
 Primary::Primary(ReplicaCore& core, BlockRepairer& repairer, FailBackSchedule& fail_back,
@@ -195,6 +206,7 @@ void Primary::update_floor_client() {
 
 void Primary::on_view() {
   update_floor_client();
+  log_view_if_due();
   find_fully_synced_targets();
   if (const uint64_t revision = core_.get_entry().revision; revision != revision_) {
     revision_ = revision;
@@ -262,6 +274,15 @@ void Primary::update_state() {
   }
 }
 
+// I22: an exclusion or a move can keep the shard epoch. A view from before it would accept a store
+// on which only some shards have advanced, so every shard records it, and a resync copies that.
+void Primary::log_view_if_due() {
+  if (service_ && !is_paused_ &&
+      has_exclusion_or_move(*std::exchange(compared_view_, core_.view), *core_.view)) {
+    append({}, AdoptView{core_.view->make_record()}, {});
+  }
+}
+
 // I22: the record exposes monitors whose disks lack the change.
 void Primary::log_operator_settings() {
   if (core_.shard == metadata_shard && !is_paused_ &&
@@ -276,6 +297,7 @@ void Primary::start_service() {
       fmt::format("primary from {}; in-sync targets: {}", format_position(get_store_commit()),
                   core_.get_entry().in_sync.size()));
   service_ = create_service_(*this, core_.member.get_lease(), core_.view);
+  log_view_if_due();
 }
 
 // Only a primary reads for the hosts, so a disk that is slow in its reads alone can stay in sync.
@@ -353,6 +375,7 @@ void Primary::update_pause() {
   const bool is_paused = hand_over_ || core_.is_stopping;
   if (service_ && is_paused != is_paused_) {
     is_paused_ = is_paused;
+    log_view_if_due();
     service_->set_paused(is_paused);
   }
 }
@@ -420,6 +443,10 @@ void Primary::fill_report(ShardReport& report) const {
         report.waiting_reason += "; " + reason;
       }
     }
+  } else if (core_.view->is_awaiting_move_record(core_.shard)) {
+    report.waiting_reason =
+        "writes wait until its peer or most hosts have recorded its move; start them, or run "
+        "`fencevol config apply --accept-data-loss`";
   } else if (!fencing_report_.waiting_reason.empty()) {
     report.waiting_reason = fencing_report_.waiting_reason;
   } else if (fully_synced_targets_.empty()) {

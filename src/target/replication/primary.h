@@ -75,6 +75,7 @@ class Primary final : public PrimaryLog {
   void acknowledge_commit();
   void update_floor_client();
   void start_service();
+  void log_view_if_due();
   void log_operator_settings();
   void find_fully_synced_targets();
   bool is_fully_synced(TargetId target) const;
@@ -105,6 +106,7 @@ class Primary final : public PrimaryLog {
   const ShardEpoch epoch_;
   uint64_t revision_;
   Lsn start_lsn_ = 0;
+  ViewPointer compared_view_ = core_.view;  // At the last log_view_if_due() that could append.
   // The store commits on one target regardless of min_copies, because a resync copies only
   // committed data. The service, and so the hosts, follow this position instead.
   LogPosition acknowledged_position_;

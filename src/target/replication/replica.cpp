@@ -66,6 +66,13 @@ void Replica::adopt_view(ViewPointer view) {
   if (core_.view && view->get_id() <= core_.view->get_id()) {
     return;
   }
+  // A replica without a view takes no role, and refuses its peer.
+  const ShardState& state = core_.store.get_appended_state();
+  const bool is_foreign = state.position.lsn != 0 && view->is_foreign_volume(state.view.volume_id);
+  core_.conditions.foreign.set_membership(core_.shard, is_foreign);
+  if (is_foreign) {
+    return;
+  }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
   const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
   if (previous_view && previous_view->get_preferred_primary(core_.shard) !=
@@ -108,7 +115,8 @@ void Replica::update_role() {
   const ShardEntry& entry = core_.get_entry();
   const bool is_named = entry.primary == core_.get_self() &&
                         entry.primary_incarnation == core_.member.get_incarnation();
-  if (is_named && !primary_ && !core_.is_truncating) {
+  if (is_named && !primary_ && !core_.is_truncating &&
+      !core_.view->is_override_unconfirmed(core_.shard)) {
     // The monitors name only a proven target, unless they checked its position or were overridden.
     core_.proof.mark_proven();
     primary_ = std::make_unique<Primary>(core_, repairer_, fail_back_, create_service_);
@@ -198,6 +206,9 @@ Status Replica::on_hello(PeerConnectionId id, Sender& sender) {
       position.epoch > epoch) {
     return make_error(ErrorCode::stale, "the log ends at {}, after shard epoch {}",
                       format_position(position), epoch);
+  }
+  if (!core_.is_self_in_sync() && !core_.conditions.foreign.is_empty()) {
+    return make_error(ErrorCode::unavailable, "the store may belong to another volume");
   }
   if (core_.is_truncating) {
     return make_error(ErrorCode::busy, "the log is being truncated");
@@ -324,6 +335,8 @@ void Replica::fill_backup_report(ShardReport& report) {
     } else if (core_.should_exclude_slow_peer(session_->get_primary_disk_speed())) {
       report.change = core_.make_exclusion(primary, ExclusionReason::peer_stalled);
     }
+  } else if (core_.view->is_override_unconfirmed(core_.shard)) {
+    report.waiting_reason = "waiting for `force` to confirm its override";
   } else {
     report.waiting_reason = "truncating the log";
   }
@@ -357,6 +370,9 @@ void Replica::publish_report() {
   }
   report.is_old_copy = core_.proof.get_state() == DiskState::stale;
   report.logged_view = state.view;
+  if (core_.store.get_durable_lsn() < state.position.lsn) {
+    report.logged_view.id = core_.store.get_committed_state().view.id;  // The tail's may be lost.
+  }
   report.settings_revision = core_.store.get_committed_state().settings.revision;
   report.omits_logged_hosts = !core_.member.is_view_unconfirmed();
   if (!report.omits_logged_hosts) {

@@ -76,7 +76,7 @@ bool ReplicaCore::should_decline_hand_over() const {
 DiskState ReplicaCore::get_disk_state() const {
   const ShardState& state = store.get_appended_state();
   // I15: only an override or an old view makes an unfinished copy in sync.
-  if (is_self_in_sync() && (state.position < get_entry().committed_floor ||
+  if (is_self_in_sync() && (!state.position.reaches(get_entry().committed_floor) ||
                             (state.resync_cursor &&
                              state.resync_cursor->position.epoch >= get_entry().override_epoch))) {
     return DiskState::stale;

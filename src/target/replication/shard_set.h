@@ -33,6 +33,7 @@ class ShardSet {
 struct ShardConditions {
   explicit ShardConditions(size_t shard_count)
       : stale(shard_count, true),
+        foreign(shard_count, true),
         lagging(shard_count, false),
         unprepared(shard_count, true),
         live_block_counts(shard_count),
@@ -53,6 +54,8 @@ struct ShardConditions {
   // put back. No other shard may then continue alone on the old disk, or neither would be complete.
   // It contains every shard until that shard's replica says otherwise.
   ShardSet stale;
+  // Every shard but those whose log is known to be empty or of the view's volume.
+  ShardSet foreign;
   // The sources of resyncs that take turns (backlog_limiter.h).
   ShardSet lagging;
   // Every shard but those whose joiner is known to hold no unstamped data of a reused extent

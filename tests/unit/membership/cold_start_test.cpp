@@ -281,6 +281,7 @@ TEST_P(ColdStartTest, HostDoesNotRestartAnEpochThatALostViewHasEnded) {
   start_nodes({"target-0", "target-1"});
   simulator.run_for(3s);
   get_process("host-0").resume_process();
+  get_process("host-1").resume_process();  // A join needs the reports of half of the hosts.
   ASSERT_TRUE(wait_until([this] { return get_host("host-0").has_lease(); }));
   EXPECT_GT(get_host("host-0").identity->epoch, identity.epoch);
 }

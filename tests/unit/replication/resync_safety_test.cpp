@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "idle_cluster.h"
-#include "known_bugs/known_bug.h"
 
 namespace fencevol {
 namespace {
@@ -322,7 +321,6 @@ TEST_P(ResyncUnderOldView, ResyncedDataShardIsNotServedWithOldMetadata) {
     OracleService* service = cluster_.get_oracle(shard).service;
     return service == nullptr ? 0 : service->get_log().get_committed_position().lsn;
   };
-  const Lsn metadata_lsn = get_lsn(0);
   const Lsn data_lsn = get_lsn(data_shard);
   get_link().bytes_per_second = mebibyte;
   cluster_.start_target(0);
@@ -330,22 +328,63 @@ TEST_P(ResyncUnderOldView, ResyncedDataShardIsNotServedWithOldMetadata) {
   cluster_.run_for(100ms);  // The copy of the metadata takes 4 s.
   cluster_.get_oracle(0).allow_data_loss();
   restart_from_snapshots(0);
-  const auto is_inconsistent = [&] {
-    return get_lsn(0) != 0 && get_lsn(0) < metadata_lsn && get_lsn(data_shard) >= data_lsn;
-  };
-  expect_bug("K576", cluster_.wait_until(is_inconsistent, 30s),
-             "new data is served with older metadata, without an override");
+  const auto is_serving = [&] { return get_lsn(0) != 0 || get_lsn(data_shard) != 0; };
+  ASSERT_FALSE(cluster_.wait_until(is_serving, 30s));
+  cluster_.force_primary(0);
+  EXPECT_TRUE(cluster_.wait_until(is_serving)) << cluster_.describe_state();
 }
 
 INSTANTIATE_TEST_SUITE_P(BlankSource, ResyncUnderOldView, testing::Bool());
 
 TEST_F(ResyncSafety, ResyncedMetadataShowsThatAViewFromBeforeTheExclusionIsOld) {
-  const uint64_t old_revision = cluster_.get_view().settings_revision;
+  const ViewId old_id = cluster_.get_view().get_id();
   cluster_.kill_target(1);
   ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.get_entry(0).in_sync.size() == 1; }));
   cluster_.start_target(1);
   cluster_.verify_replicas();
-  EXPECT_GT(cluster_.collect_statistics(1)[0].report.settings_revision, old_revision);
+  for (const ReplicaStatistics& shard : cluster_.collect_statistics(1)) {
+    EXPECT_GT(shard.report.logged_view.id, old_id);
+  }
+}
+
+// K87: two restores from one backup of the monitors issue the same epoch.
+TEST_F(ResyncSafety, LogOfAnotherHistoryWithTheSameEpochIsCopiedInFull) {
+  constexpr ShardEpoch repeated_epoch{uint64_t{1} << 52};
+  Simulator& simulator = cluster_.get_simulator();
+  const std::vector<NodeConfig>& monitors = simulator.get_cluster_config().monitors;
+  write_blocks(cluster_, 0, blocks_per_extent);
+  std::vector<DiskSnapshot> backups;
+  backups.reserve(monitors.size());
+  for (const NodeConfig& monitor : monitors) {
+    backups.push_back(simulator.get_machine(monitor.name).get_disk().take_snapshot());
+  }
+  for (const size_t target : {0, 1}) {
+    cluster_.get_machine(0).cut_power();
+    cluster_.get_machine(1).cut_power();
+    for (size_t monitor = 0; monitor < monitors.size(); ++monitor) {
+      SimulatedMachine& machine = simulator.get_machine(monitors[monitor].name);
+      machine.cut_power();
+      machine.get_disk().restore_snapshot(backups[monitor]);
+      cluster_.start_monitor(monitor);
+    }
+    for (const size_t shard : {size_t{0}, data_shard}) {
+      cluster_.get_oracle(shard).allow_data_loss();
+      cluster_.get_oracle(shard).allow_epoch_reuse(repeated_epoch);
+    }
+    cluster_.start_target(target);
+    cluster_.run_for(10s);
+    cluster_.force_primary(target, repeated_epoch);
+    ASSERT_TRUE(
+        cluster_.wait_until([&] { return cluster_.get_oracle(data_shard).service != nullptr; }));
+    write_blocks(cluster_, 0, 8);
+  }
+  cluster_.start_target(0);
+  ASSERT_TRUE(
+      cluster_.wait_until([&] { return cluster_.get_view().is_fully_in_sync(TargetId{0}); }));
+  cluster_.run_for(5s);
+  cluster_.kill_target(1);
+  cluster_.run_for(5s);
+  cluster_.verify_blocks();
 }
 
 TEST_F(ResyncSafety, JoinerIsProposedOnlyOnceItReachesTheRequestedFloor) {

@@ -19,7 +19,7 @@ Bytes ShardOracle::make_block(uint64_t value) {
 }
 
 void ShardOracle::record_append(LogPosition position, Changes changes) {
-  EXPECT_TRUE(appended_.emplace(position, std::move(changes)).second)
+  EXPECT_TRUE(appended_.emplace(position.get_record_position(), std::move(changes)).second)
       << "position " << format_position(position) << " was assigned twice";
 }
 
@@ -44,7 +44,7 @@ void ShardOracle::record_commit(const ShardState& state, Lsn lsn) {
   while (get_committed_lsn() < lsn) {
     const LogPosition position = get_position_at(state, get_committed_lsn() + 1);
     committed_.push_back(position);
-    for (const auto& [block, value] : appended_[position]) {
+    for (const auto& [block, value] : appended_[position.get_record_position()]) {
       versions_[block][position.lsn] = value;
     }
   }

@@ -29,6 +29,10 @@ class ShardOracle {
   static Bytes make_block(uint64_t value);
 
   uint64_t take_value() { return ++last_value_; }
+  // Allows another primary to assign the positions of `epoch` and of later ones.
+  void allow_epoch_reuse(ShardEpoch epoch) {
+    appended_.erase(appended_.lower_bound({epoch, 0}), appended_.end());
+  }
   void record_append(LogPosition position, Changes changes);
   // Fails the test unless `state`, up to `lsn`, extends or repeats the committed history.
   void record_commit(const ShardState& state, Lsn lsn);
@@ -49,7 +53,7 @@ class ShardOracle {
   void truncate_history(Lsn lsn);
 
   uint64_t last_value_ = 0;
-  std::map<LogPosition, Changes> appended_;
+  std::map<RecordPosition, Changes> appended_;
   std::vector<LogPosition> committed_;
   std::map<BlockIndex, std::map<Lsn, uint64_t>> versions_;
   bool is_loss_allowed_ = false;

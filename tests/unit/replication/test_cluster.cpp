@@ -93,11 +93,15 @@ Monitor& TestCluster::wait_for_idle_leader() {
   return **std::ranges::find_if(monitors_, can_propose);
 }
 
-void TestCluster::force_primary(size_t target) {
+void TestCluster::force_primary(size_t target, std::optional<ShardEpoch> epoch) {
   Monitor& leader = wait_for_idle_leader();
   Result<Decision> decision = decide_forced_primary(
       leader.get_view(), leader.collect_current_evidence(), static_cast<TargetId>(target));
   ASSERT_TRUE(decision) << decision.error().message;
+  for (const ShardId shard : std::exchange(decision->view.unconfirmed_overrides, {})) {
+    ShardEntry& entry = decision->view.shards[to_integer(shard)];
+    entry.epoch = entry.override_epoch = epoch.value_or(entry.epoch);
+  }
   leader.propose_decision(std::move(*decision));
 }
 

@@ -42,7 +42,8 @@ class TestCluster {
   void set_writing(bool is_writing);
   Monitor& wait_for_idle_leader();
   void reboot_monitors();
-  void force_primary(size_t target);
+  // `epoch` replaces the epoch that the monitors choose for the forced shards.
+  void force_primary(size_t target, std::optional<ShardEpoch> epoch = {});
   // Returns the file offsets of the intact copies of the block's committed version.
   std::vector<uint64_t> find_block_copies(size_t target, size_t shard, BlockIndex block);
   // Flips a bit in the page at `offset` of the store. A second call restores it.
