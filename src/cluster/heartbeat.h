@@ -87,6 +87,7 @@ struct HeartbeatAcknowledgement {
   // The pairs that the monitor's process knows; zero while it cannot know all of them. A pair
   // serves only after a majority of the monitors count it.
   uint32_t pair_count = 1;
+  std::vector<PairIndex> pairs_awaiting_hosts;  // See ReportedPairs.
 };
 
 struct HeartbeatRejection {

@@ -257,6 +257,9 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
       reported_pairs_.confirmation_time = TimePoint{*time};
     }
   }
+  if (acknowledgement.accepted_version) {
+    reported_pairs_.pairs_awaiting_hosts = acknowledgement.pairs_awaiting_hosts;
+  }
   if (!is_view_fresh_ && acknowledgement.accepted_version) {
     initial_floors_.merge_floors(acknowledgement.floors);
     accepted_versions_.set_answer(monitor, *acknowledgement.accepted_version,

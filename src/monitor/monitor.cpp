@@ -224,8 +224,13 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   if (const HostHeartbeat* host = heartbeat.find_host(); host != nullptr && host->identity) {
     acknowledgement.epoch = host->identity->epoch;
   }
-  if (pair_count_ != nullptr) {
-    acknowledgement.pair_count = *pair_count_;
+  if (process_state_ != nullptr) {
+    acknowledgement.pair_count = process_state_->pair_count;
+    for (uint32_t index = 0; index < max_pair_count; ++index) {
+      if (process_state_->is_awaiting_hosts[index]) {
+        acknowledgement.pairs_awaiting_hosts.push_back(PairIndex{index});
+      }
+    }
   }
   const View& accepted = get_accepted_view();
   member_views_.record_heartbeat(heartbeat);
@@ -453,6 +458,10 @@ void Monitor::publish_committed_view() {
     leadership_->record_committed_events();
   }
   server_.publish_view(view);
+  if (process_state_ != nullptr) {
+    process_state_->is_awaiting_hosts.at(to_integer(context_.cluster.pair)) =
+        view && (view->is_move_check_pending || !view->unrecorded_moves.empty());
+  }
   is_policy_due_ = true;
 }
 

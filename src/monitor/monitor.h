@@ -2,6 +2,7 @@
 // and nothing on that loop waits for the disk.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <set>
@@ -19,6 +20,12 @@
 
 namespace fencevol {
 
+// What the monitors of one process share; see HeartbeatAcknowledgement.
+struct MonitorProcessState {
+  std::atomic<uint32_t> pair_count = 0;
+  std::array<std::atomic<bool>, max_pair_count> is_awaiting_hosts{};  // Indexed by PairIndex.
+};
+
 class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Observer {
  public:
   // Writes the state of a new cluster (I3).
@@ -26,8 +33,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // Loads the state and starts to listen. A later disk failure ends the process.
   static Task<Result<std::unique_ptr<Monitor>>> start(NodeContext context);
 
-  // Every acknowledgement carries the current value of `pair_count`, which outlives this object.
-  void set_pair_count_source(const std::atomic<uint32_t>& pair_count) { pair_count_ = &pair_count; }
+  // Every acknowledgement carries the current values of `state`, which outlives this object.
+  void set_process_state(MonitorProcessState& state) { process_state_ = &state; }
   // `on_step` is called after the views may have changed, and before an accepted one is durable.
   void set_step_handler(Callback<> on_step) { on_step_ = std::move(on_step); }
 
@@ -125,7 +132,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   bool has_had_confirmed_view_ = false;
   MonitorLocator locator_;
   AddressAnnouncer announcer_;
-  const std::atomic<uint32_t>* pair_count_ = nullptr;
+  MonitorProcessState* process_state_ = nullptr;
   Callback<> on_step_ = [] {};
   bool is_policy_due_ = false;
   uint64_t tick_count_ = 0;

@@ -67,7 +67,7 @@ class MonitorNode final : public Node {
       co_return forward_error(monitor);
     }
     instance.monitor = std::move(*monitor);
-    instance.monitor->set_pair_count_source(pair_count_);
+    instance.monitor->set_process_state(process_state_);
     const bool is_first_pair = context.cluster.pair == PairIndex{};
     if (is_first_pair) {
       instance.monitor->set_step_handler([this] { track_pairs(); });
@@ -96,7 +96,7 @@ class MonitorNode final : public Node {
       append_missing_targets(cluster_, committed->added_targets);
     }
     const uint32_t known_count = get_pair_count(cluster_);
-    pair_count_ = consensus.is_current() ? std::max(known_count, accepted_count) : 0;
+    process_state_.pair_count = consensus.is_current() ? std::max(known_count, accepted_count) : 0;
     while (!is_formatting_ && instances_.size() < std::min(known_count, accepted_count)) {
       EventLoop& loop = context_.runtime.create_loop(fmt::format("pair-{}", instances_.size()));
       loop.post([this, &instance = add_instance(loop)] { start_instance(instance); });
@@ -133,7 +133,7 @@ class MonitorNode final : public Node {
 
   const NodeContext context_;
   ClusterConfig cluster_;  // With the targets that were added after the file was read.
-  std::atomic<uint32_t> pair_count_ = 0;  // See HeartbeatAcknowledgement::pair_count.
+  MonitorProcessState process_state_;
   bool is_formatting_ = false;
   std::vector<std::unique_ptr<Instance>> instances_;  // Indexed by PairIndex.
 };

@@ -17,7 +17,7 @@ View make_first_view(const ClusterConfig& pair_config, const View& first_pair_vi
     if (host.is_held) {
       view.hosts.push_back(
           {.name = host.name, .state = HostState::fenced, .epoch = HostEpoch{1}, .is_held = true});
-      view.raise_unawaited_settings_revision();
+      view.logged_settings_revision = ++view.settings_revision;  // No command awaits the record.
     }
   }
   return view;

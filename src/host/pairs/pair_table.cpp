@@ -108,6 +108,13 @@ void PairTable::run_maintenance() {
   }
   get_home_pair().join_pair();
   for (const auto& pair : pairs_) {
+    if (HostMember* member = pair->get_member()) {
+      for (const PairIndex index : member->get_reported_pairs().pairs_awaiting_hosts) {
+        if (to_integer(index) < pairs_.size()) {
+          get_pair(index).join_pair();
+        }
+      }
+    }
     pair->leave_if_idle(idle_timeout);
   }
   divide_host_budget(context_.node.settings.host, server_->get_limits(), pairs_);
