@@ -47,12 +47,12 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
 
 }  // namespace
 
-Task<> open_torn_old_copy(FaultContext& context, TargetId target) {
+Task<bool> open_torn_old_copy(FaultContext& context, TargetId target) {
   SimulatedCluster& cluster = context.cluster;
   const Result<ClusterStatus> status = co_await cluster.fetch_status();
   if (!status || status->targets.at(to_integer(target)).store.problem.find("its disk is stale") ==
                      std::string::npos) {
-    co_return;
+    co_return false;
   }
   const NodeConfig& node = cluster.get_config().targets.at(to_integer(target));
   context.record_fault("operator_salvage", node.name);
@@ -60,6 +60,7 @@ Task<> open_torn_old_copy(FaultContext& context, TargetId target) {
                            60s)) {
     co_await cluster.sleep(3s);
   }
+  co_return true;
 }
 
 bool may_force_peer(const ClusterStatus& status, TargetId stale) {
@@ -113,7 +114,9 @@ Task<Status> recover_with_overrides(FaultContext& context, Duration timeout) {
     co_return status;
   }
   const auto stale = static_cast<TargetId>(stale_node->index);
-  co_await open_torn_old_copy(context, stale);
+  if (co_await open_torn_old_copy(context, stale)) {
+    status = co_await context.cluster.wait_until_healthy(timeout);
+  }
   const std::array targets{get_peer(stale), stale};
   for (size_t index = 0; index < targets.size() && !status; ++index) {
     if (!co_await try_force_target(context, targets.at(index), stale)) {

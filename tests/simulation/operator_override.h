@@ -9,8 +9,8 @@
 namespace fencevol {
 
 // The first step of `fencevol force`, if `target` waits with an old copy that was made during a
-// write.
-Task<> open_torn_old_copy(FaultContext& context, TargetId target);
+// write. Returns whether it was needed.
+Task<bool> open_torn_old_copy(FaultContext& context, TargetId target);
 
 // Returns whether every shard that does not serve has a waiting reason, and `stale` as its only
 // in-sync target.
