@@ -199,7 +199,7 @@ class TargetOverride {
         return true;
       }
     }
-    return false;
+    return !status.view.unconfirmed_overrides.empty();
   }
 
   FaultContext& context_;

@@ -260,5 +260,21 @@ TEST_F(PairRouting, WritesAndOpensThatWaitForADeadPairDoNotSlowAnother) {
   EXPECT_LT(simulator.get_time() - start_time, 200ms);
 }
 
+TEST_F(PairRouting, IdleHostsReportTheirMovesAfterAColdStart) {
+  simulator.run_for(70s);
+  ASSERT_EQ(count_memberships(1, HostState::active), 1U);
+  for (ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
+    monitor->machine.cut_power();
+    cluster.start_node(*monitor);
+  }
+  simulator.run_for(10s);
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    const View& view = cluster.get_pair(pair).get_observer().get_view();
+    EXPECT_NE(view.confirmed_cold_start, Generation{});
+    ASSERT_FALSE(view.is_move_check_pending);
+    EXPECT_EQ(save_blocks(open_client(0, pair)), Outcome::success);
+  }
+}
+
 }  // namespace
 }  // namespace fencevol
