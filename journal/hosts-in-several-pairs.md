@@ -60,3 +60,14 @@ because halving a cache of 4 GiB at once would free 500,000 blocks on the data t
 dirty blocks or request buffers. If both counted against the total, the other pairs would have only their
 guaranteed 1/64, which is 256 KiB of NBD buffers. So one pair gets at most three quarters of the dirty limit,
 and a dead pair's NBD buffers do not count.
+
+## Cost
+
+One host, with all nodes on four cores of a busy machine and the stores in memory. The first two columns alternated.
+
+| | 0.2.0, three runs | One pair, three runs | Four pairs, one run |
+|---|---|---|---|
+| Host CPU per cached 4 KiB request (fio, depth 16), µs | 7.8, 6.9, 7.2 | 7.3, 7.1, 7.2 | 6.7 |
+| Median open, ms | 1.0, 0.8, 1.3 | 1.0, 1.0, 1.5 | 2.5 |
+| Median `disk create` of one disk, ms | 30, 28, 32 | 27, 38, 37 | 59 |
+| `disk create` of 2,000 disks, ms | 514, 543, 751 | 650, 711, 738 | 1,244 |
