@@ -26,6 +26,8 @@ are history; [docs/](../docs/) describes the present.
 - [shared-log](shared-log.md): One log write for all threads of a target
 - [target-cache](target-cache.md): A block cache on the targets
 - [store-faults](store-faults.md): Foreign devices, lost stores and bad blocks
+- [store-zeros](store-zeros.md): No stored sector is zero, and a secret checksum key
+- [store-last-copy](store-last-copy.md): When a store may be formatted or closed
 - [space-limits](space-limits.md): Keeping every shard within one store
 - [durable-quotas](durable-quotas.md): Quotas in the replicated log
 

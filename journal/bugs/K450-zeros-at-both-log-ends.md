@@ -1,6 +1,6 @@
 # K450: Zeros at the end of a log lose saved writes silently if the peer's log is no longer
 
-Found by a tester, a model. It is partly fixed. The README said of this remainder of [K77](K77-log-cut-at-start.md) that the volume waits for `force`.
+Found by a tester, a model. The last section closes it. The README said of this remainder of [K77](K77-log-cut-at-start.md) that the volume waits for `force`.
 
 **How it showed.** All machines lost power 1 s after ten FUA writes. One target then read their blocks as zeros for 10 s, and the other did the same or had a copy from before those writes.
 The ten blocks read as older data, `status` said `redundant`, and `check` passed. With a power cut 3 s or 12 s after the writes, nothing was lost.
@@ -57,3 +57,8 @@ But the change alters every simulated trace, and the 1,000 seeds and the fault s
 One of those failures was a race of `cut_power_after_saved_writes`: the peer's old copy had a longer log than the other store, probably from a write between the two reads. It now copies the stores while they are idle. No second model has checked that.
 
 A second model checked the removal of that race: it changes only the set-up of the test, and no assertion.
+
+## Closed in 0.3.0
+
+The impossibility above assumed that a disk may have had zeros before. The log now has none, and no unproven peer justifies a cut; see [store-zeros](../store-zeros.md).
+`test_saved_writes_survive_zeros_at_the_end_of_the_log` replaces the expected failure.

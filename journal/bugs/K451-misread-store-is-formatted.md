@@ -1,6 +1,6 @@
 # K451: A misread at a target's start got its intact store formatted
 
-Found by a core tester, a model. It is partly fixed.
+Found by a core tester, a model. The last section closes it.
 
 **How it showed.** For 2 s at a target's start, each read had another flipped bit. The target formatted its store, and with it the last good copy of a block that was corrupt on the peer.
 
@@ -37,3 +37,8 @@ The same verification was built for blank disks too, and undone. With a new disk
 would also start one read of all data later, and would copy nothing from a failing disk until the operator acts. That endangers all data to protect one block.
 
 `test_store_that_reads_as_zeros_keeps_the_last_good_copy` is the expected failure.
+
+## Closed in 0.3.0
+
+The view records the device, so zeros on it need the verification, and a new device does not; see [store-last-copy](../store-last-copy.md).
+`test_store_that_reads_as_zeros_keeps_the_last_good_copy` replaces the expected failure.

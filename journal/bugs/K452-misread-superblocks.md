@@ -1,6 +1,6 @@
 # K452: One misread of the superblocks marked a store as lost
 
-Found by a core tester, a model. It is partly fixed.
+Found by a core tester, a model. The last section closes it.
 
 **How it showed.** One read of the superblocks returned zeros on the only in-sync target. No write was saved until its restart. No data was lost.
 
@@ -14,3 +14,8 @@ Found by a core tester, a model. It is partly fixed.
 a new recovery shows that, and a running target cannot do one; that was not tried. `test_writes_resume_after_a_longer_misread_of_the_superblocks` in `tests/known_bugs` shows it.
 
 **Test.** `StoreFault.OneMisreadOfTheSuperblocksDoesNotStopTheOnlyCopy` in `replication_test` fails without the fix.
+
+## Closed in 0.3.0
+
+If the superblocks read intact again, the target writes its end markers, checkpoint streams and roots anew, as a scrub does, and the store counts again. Data blocks have checksums.
+`test_writes_resume_after_a_longer_misread_of_the_superblocks` replaces the expected failure.

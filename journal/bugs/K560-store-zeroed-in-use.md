@@ -11,3 +11,5 @@ After the store was zeroed again, as that error says, the pair became redundant.
 A format would destroy the other program's data. A read of the superblocks before each write of the log would only shorten the interval.
 
 **Test.** `StoreReplacement.NeedsNoOperatorAfterAStoreInUseIsZeroed` is the expected failure.
+
+The device identity of 0.3.0 does not close it: another program's data on the registered device must not be formatted either.

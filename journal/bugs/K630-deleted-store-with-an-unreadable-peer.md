@@ -17,3 +17,8 @@ the unreadable store as lost was rejected without a trial: a transient report wo
 
 **Tests.** `test_deleted_store_is_kept_while_the_peer_is_unreadable` fails without the fix.
 `test_deleted_store_survives_sigterm_while_the_peer_is_unreadable` is an expected failure.
+
+## Closed in 0.3.0
+
+The view records readability, and a target with a deleted store refuses SIGTERM while it is in sync; see [store-last-copy](../store-last-copy.md).
+`test_deleted_store_survives_sigterm_while_the_peer_is_unreadable` replaces the expected failure.

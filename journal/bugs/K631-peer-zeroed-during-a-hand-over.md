@@ -10,3 +10,8 @@ of the peer's superblocks. By reading, the same holds for a disk that becomes un
 after the exit would still lose the data.
 
 **Test.** `test_deleted_store_is_kept_if_the_peer_is_zeroed_during_the_hand_over` is an expected failure.
+
+## Closed in 0.3.0
+
+A second hard link keeps the store after the exit, until its replacement is in sync; see [store-last-copy](../store-last-copy.md).
+`test_deleted_store_is_kept_if_the_peer_is_zeroed_after_the_hand_over` replaces the expected failure.

@@ -52,3 +52,8 @@ That holds only if the peer is blank or known to be old. Otherwise the loss is s
 
 **Review of the simulator's change (model-labelled): kept.** The operator's first step is the cost of the fix, and no check of data changed. The recovery phase still fails if that step alone ends the wait.
 But `restore_old_sole_copy` also put the current disk back for a closed store beside an in-sync peer, which could hide a wait like [K502](K502-wait-for-a-torn-old-copy.md)'s. It does so only for the sole in-sync copy again.
+
+## Closed in 0.3.0
+
+The log has no sector of zeros, so zeros are a read error; see [store-zeros](../store-zeros.md).
+`test_last_commit_returns_after_reads_of_zeros_with_a_blank_peer` replaces the expected failure.

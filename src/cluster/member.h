@@ -101,6 +101,8 @@ class TargetMember {
   virtual bool is_view_unconfirmed() const = 0;
   // A change of `role`, `change` or `fencing` is sent at once, the rest with the next heartbeat.
   virtual void set_shard_report(ShardReport report) = 0;
+  // The shards whose last report has the role `backup` or `primary`.
+  virtual size_t count_current_shards() = 0;
   // StoreState::unavailable withdraws the shard reports.
   virtual void set_store_report(StoreReport report) = 0;
 };

@@ -138,6 +138,12 @@ enum class StoreState : uint8_t {
 
 struct StoreReport {
   bool is_unusable() const { return !problem.empty() && state != StoreState::lost; }
+  StoreCondition get_condition() const {
+    if (state != StoreState::lost) {
+      return is_readable ? StoreCondition::present : StoreCondition::unreadable;
+    }
+    return is_readable && !is_overwritten ? StoreCondition::lost : StoreCondition::lost_and_damaged;
+  }
 
   StoreState state{};
   std::string problem;      // For `status`. Empty if the store is open, or is being opened.
@@ -146,6 +152,9 @@ struct StoreReport {
   uint64_t recent_read_error_count = 0;
   bool is_overwritten = false;  // A lost store that also lacks data: truncated or overwritten.
   bool is_readable = true;      // See Store::is_readable().
+  // Of an open store.
+  StoreRegistration registration;
+  uint64_t proposed_checksum_key = 0;  // For a view that has none: the store's, or a random one.
 };
 
 struct HostShardReport {

@@ -82,6 +82,18 @@ class HeartbeatTargetMember final : public TargetMember {
     });
   }
 
+  size_t count_current_shards() override {
+    size_t count = 0;
+    client_.edit_content([&count](HeartbeatClient::Content& content) {
+      count = std::ranges::count_if(
+          std::get<TargetHeartbeat>(content.member).shards, [](const ShardReport& report) {
+            return report.role == ReplicaRole::backup || report.role == ReplicaRole::primary;
+          });
+      return false;
+    });
+    return count;
+  }
+
   void set_store_report(StoreReport report) override {
     client_.edit_content([&report](HeartbeatClient::Content& content) {
       auto& heartbeat = std::get<TargetHeartbeat>(content.member);

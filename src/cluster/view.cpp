@@ -7,7 +7,7 @@
 namespace fencevol {
 
 bool View::has_min_copies(ShardId shard) const {
-  const auto has_store = [this](TargetId target) { return !get_target(target).is_store_lost; };
+  const auto has_store = [this](TargetId target) { return !get_target(target).is_store_lost(); };
   return std::ranges::count_if(get_shard(shard).in_sync, has_store) >= min_copies &&
          !is_awaiting_move_record(shard);
 }
@@ -57,7 +57,20 @@ bool View::is_fully_in_sync(TargetId target) const {
 bool View::is_leaving(TargetId target) const {
   const TargetEntry& entry = get_target(target);
   return entry.is_drained ||
-         (entry.is_store_lost && !std::ranges::all_of(targets, &TargetEntry::is_store_lost));
+         (entry.is_store_lost() && std::ranges::any_of(targets, [&](const TargetEntry& peer) {
+            return peer.store_condition < entry.store_condition;
+          }));
+}
+
+bool View::may_close_lost_store(TargetId target) const {
+  const auto keeps_equal_store = [&](TargetId peer) {
+    return peer < target && !get_target(peer).is_drained &&
+           get_target(peer).store_condition == StoreCondition::lost &&
+           get_target(target).store_condition == StoreCondition::lost;
+  };
+  return std::ranges::all_of(shards, [&](const ShardEntry& entry) {
+    return !entry.is_in_sync(target) || std::ranges::any_of(entry.in_sync, keeps_equal_store);
+  });
 }
 
 TargetId View::get_preferred_primary(ShardId shard) const {

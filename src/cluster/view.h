@@ -39,8 +39,29 @@ struct HostEntry {
   bool operator==(const HostEntry&) const = default;
 };
 
+// Ascending by how little of the data the store can supply.
+enum class StoreCondition : uint8_t {
+  present,
+  lost,              // See StoreState::lost.
+  unreadable,        // See Store::is_readable().
+  lost_and_damaged,  // Truncated, overwritten, or both lost and unreadable.
+};
+
+// The store that a target last had open.
+struct StoreRegistration {
+  bool operator==(const StoreRegistration&) const = default;
+
+  StoreId store_id{};
+  uint64_t device_id = 0;  // See FileAttributes.
+};
+
 // The monitors accept a target or a monitor only from the address in its entry.
 struct TargetEntry {
+  bool is_store_lost() const {
+    return store_condition == StoreCondition::lost ||
+           store_condition == StoreCondition::lost_and_damaged;
+  }
+
   std::string name;
   std::string address;
   bool is_drained = false;  // It hands its shards over, and then leaves every in-sync set.
@@ -48,9 +69,10 @@ struct TargetEntry {
   // every earlier proof of a disk: a marker cannot know what another machine has acknowledged.
   BootId boot_id{};
   uint64_t generation = 0;
-  bool is_store_lost = false;  // See StoreState::lost.
+  StoreCondition store_condition{};
   // Where its store was last open. A missing store is not replaced while that is not mounted.
   std::string store_mount_point;
+  StoreRegistration store_registration;
 };
 
 struct MonitorEntry {
@@ -126,8 +148,11 @@ struct View {
   bool is_in_any_sync_set(TargetId target) const;
   // Whether `target` is in sync for every shard of which it is a replica.
   bool is_fully_in_sync(TargetId target) const;
-  // Whether `target` is drained, or has lost its store while another target has not.
+  // Whether `target` is drained, or has lost its store while another target has a better one.
   bool is_leaving(TargetId target) const;
+  // I3: whether `target` may close its deleted store. Its peer excludes it only after a
+  // verification. Of two equally lost stores, the second must make room for a new one.
+  bool may_close_lost_store(TargetId target) const;
   // Returns the first replica that is not leaving.
   TargetId get_preferred_primary(ShardId shard) const;
   // Whether `target` is leaving and the primary of no shard, so that it is kept out of sync.
@@ -177,6 +202,7 @@ struct View {
   WireVersion wire_level = min_wire_version;  // Every node decodes it; see base/wire_version.h.
   // In pair 0: the targets of the other pairs, as of the last `config apply`. It never shrinks.
   std::vector<NodeAddress> added_targets;
+  uint64_t checksum_key = 0;  // See BlockChecksum. Zero until a target has opened its store.
 };
 
 struct HostIdentity {

@@ -14,6 +14,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "runtime/argument_reader.h"
+#include "runtime/file/file_names.h"
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/mount_points.h"
 #include "runtime/file/system_files.h"
@@ -139,6 +140,15 @@ class UringRuntime final : public SystemRuntime {
     return create_zeroed_file(path, size);
   }
   Status remove_file(const std::string& path) override { return remove_file_durably(path); }
+  Status rename_file(const std::string& path, const std::string& new_path) override {
+    return rename_file_durably(path, new_path);
+  }
+  Status link_file(const std::string& path, const std::string& new_path) override {
+    return link_file_durably(path, new_path);
+  }
+  Result<FileAttributes> inspect_file(const std::string& path) const override {
+    return read_file_attributes(path);
+  }
   Status check_file_location(const std::string& path,
                              const std::string& mount_point) const override {
     return check_location_is_attached(path, mount_point);

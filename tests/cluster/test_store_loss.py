@@ -104,15 +104,19 @@ def test_truncated_store_destroys_nothing_on_its_peer(unstarted_cluster):
     run_qemu_io(host, disk, "read -P 1 0 2M")
 
 
-def test_only_current_copy_is_kept_until_the_peer_has_it(cluster):
+@pytest.mark.parametrize("has_link", [False, True])
+def test_only_current_copy_is_kept_until_the_peer_has_it(cluster, has_link):
     target, peer = cluster.targets
     stop_second_target(cluster)
     disk = create_written_disk(cluster)
+    link = get_store_path(target).with_suffix(".link")
+    if not has_link:
+        link.unlink()
     get_store_path(target).unlink()
     assert_stop_is_refused(target)
     command = ["cluster", "stop", "--dir", cluster.directory, target.name]
     assert "refuses to stop" in run_failing_command(FENCEVOL, *command)
-    wait_for_reason(cluster, target, f"/proc/{target.get_pid()}/fd/")
+    wait_for_reason(cluster, target, str(link) if has_link else f"/proc/{target.get_pid()}/fd/")
     peer.start_process()
     wait_for_exit(target)
     target.start_process()

@@ -129,7 +129,7 @@ void add_role_metrics(MetricSet& metrics, const ClusterStatus& status) {
                     list_cluster_warnings(status).size());
   add_cluster_nodes(metrics, status);
   const auto has_store = [&](TargetId target) {
-    return !status.view.get_target(target).is_store_lost;
+    return status.view.get_target(target).store_condition == StoreCondition::present;
   };
   for (size_t shard = 0; shard < status.shards.size(); ++shard) {
     const Labels labels{{"shard", std::to_string(shard)}};

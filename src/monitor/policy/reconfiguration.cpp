@@ -205,7 +205,7 @@ Status check_may_drain(const View& view, const Evidence& evidence, TargetId targ
   const std::string& name = view.get_target(target).name;
   for (uint32_t index = 0; index < view.targets.size(); ++index) {
     const TargetEntry& other = view.targets[index];
-    if (other.is_store_lost && other.name != name) {
+    if (other.is_store_lost() && other.name != name) {
       return make_error(ErrorCode::busy, "the store of {} is lost", other.name);
     }
     const StoreReport* store = evidence.get_target(TargetId{index}).find_store_report();

@@ -84,24 +84,12 @@ class ShardRules {
                : nullptr;
   }
 
-  // A peer with a lost store exits after its last exclusion, which destroys a deleted store. It
-  // stays in sync while that store is the only readable copy.
-  bool may_exclude_leaving_peer(TargetId requester, TargetId peer) const {
-    const StoreReport* store = evidence_.get_target(requester).find_store_report();
-    const StoreReport* peer_store = evidence_.get_target(peer).find_store_report();
-    const bool is_only_readable_copy = store != nullptr && !store->is_readable &&
-                                       peer_store != nullptr && peer_store->is_readable &&
-                                       !peer_store->is_overwritten;
-    return round_.view.is_out_of_service(peer) &&
-           (!is_only_readable_copy || peer_store->state != StoreState::lost);
-  }
-
   const ShardChange* find_exclusion_request(TargetId target) const {
     const ShardChange* request = find_request(target);
     return request != nullptr && request->kind == ShardChangeKind::exclude_peer &&
                    request->peer != target && entry_.is_replica(request->peer) &&
                    (request->reason != ExclusionReason::peer_drained ||
-                    may_exclude_leaving_peer(target, request->peer))
+                    round_.view.is_out_of_service(request->peer))
                ? request
                : nullptr;
   }

@@ -92,7 +92,7 @@ void TargetHealth::start_backoff(TargetId target) {
 
 std::tuple<bool, bool, bool, bool, bool> TargetHealth::rank_health(TargetId target) const {
   return {round_.evidence.get_target(target).has_lease(),
-          !round_.view.get_target(target).is_store_lost, !is_disk_stalling(target),
+          !round_.view.get_target(target).is_store_lost(), !is_disk_stalling(target),
           !is_silent_to_hosts(target), !is_in_backoff(target)};
 }
 

@@ -141,7 +141,7 @@ TargetEntry convert_entry(const format_2::TargetEntry& old) {
 
 TargetEntry convert_entry(const format_4::TargetEntry& old) {
   TargetEntry target = convert_entry(old.base);
-  target.is_store_lost = old.is_store_lost;
+  target.store_condition = old.is_store_lost ? StoreCondition::lost : StoreCondition::present;
   target.store_mount_point = old.store_mount_point;
   return target;
 }

@@ -123,14 +123,27 @@ Task<Status> StateFile::format(ConsensusState state) {
   co_return co_await save(std::move(state));
 }
 
+Status StateFile::open_or_create() {
+  const Status status = open();
+  if (status || status.error().code != ErrorCode::not_found) {
+    return status;
+  }
+  return context_.runtime.create_file(get_path(), slot_count * slot_size).and_then([this] {
+    return open();
+  });
+}
+
+Result<std::string> StateFile::rename_foreign_file() {
+  const std::string path =
+      fmt::format("{}.foreign.{:016x}", get_path(), context_.loop.get_random());
+  return context_.runtime.rename_file(get_path(), path)
+      .and_then([this] { return open_or_create(); })
+      .map([&] { return path; });
+}
+
 // I3: a missing or empty file is a lost disk, never the state of a new cluster.
 Task<Result<LoadedState>> StateFile::load() {
-  Status status = open();
-  if (!status && status.error().code == ErrorCode::not_found) {
-    status = context_.runtime.create_file(get_path(), slot_count * slot_size).and_then([this] {
-      return open();
-    });
-  }
+  Status status = open_or_create();
   if (!status) {
     co_return forward_error(status);
   }
@@ -177,10 +190,19 @@ Task<Result<LoadedState>> StateFile::read_contents(Contents& contents) {
   }
   if (!contents.state) {
     increment_counter<"membership.monitor_disk_empty">();
-    co_return LoadedState{{.condition = DiskCondition::lost}, "its disk is empty", contents.floors};
+    co_return LoadedState{{.condition = DiskCondition::lost}, loss_description_, contents.floors};
   }
-  if (contents.state->cluster_id == context_.cluster.cluster_id &&
-      contents.state->monitor_count != context_.cluster.monitors.size()) {
+  if (contents.state->cluster_id != context_.cluster.cluster_id ||
+      contents.state->monitor_name != context_.node.name) {
+    increment_counter<"membership.monitor_disk_foreign">();
+    co_return rename_foreign_file().map([&](const std::string& path) {
+      loss_description_ =
+          fmt::format("its disk belongs to {} of cluster {:x}, whose state is kept as {}",
+                      contents.state->monitor_name, to_integer(contents.state->cluster_id), path);
+      return LoadedState{{.condition = DiskCondition::lost}, loss_description_, contents.floors};
+    });
+  }
+  if (contents.state->monitor_count != context_.cluster.monitors.size()) {
     co_return make_error(ErrorCode::invalid_argument,
                          "{} was formatted for {} monitors; the configuration has {}", get_path(),
                          contents.state->monitor_count, context_.cluster.monitors.size());
@@ -191,12 +213,6 @@ Task<Result<LoadedState>> StateFile::read_contents(Contents& contents) {
 }
 
 LoadedState StateFile::evaluate_state(StoredState slot) {
-  if (slot.cluster_id != context_.cluster.cluster_id || slot.monitor_name != context_.node.name) {
-    increment_counter<"membership.monitor_disk_foreign">();
-    return {{.condition = DiskCondition::lost},
-            fmt::format("its disk belongs to {} of cluster {:x}", slot.monitor_name,
-                        to_integer(slot.cluster_id))};
-  }
   const auto make_state = [&slot](DiskCondition condition) {
     return ConsensusState{condition,          std::move(slot.generations),
                           slot.term,          slot.vote,

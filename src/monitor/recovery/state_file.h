@@ -63,6 +63,9 @@ class StateFile {
 
   std::string get_path() const;
   Status open();
+  Status open_or_create();
+  // Keeps the file under the returned path, and opens an empty one.
+  Result<std::string> rename_foreign_file();
   Task<Result<std::optional<Slot>>> read_slot(uint64_t offset, size_t max_size);
   Task<Result<AlignedBuffer>> read_bytes(uint64_t offset, size_t size);
   Task<Status> write_slot(Slot slot, size_t max_size);
@@ -76,6 +79,7 @@ class StateFile {
   const NodeContext context_;
   std::unique_ptr<VolatileRegion> marker_;
   std::unique_ptr<File> file_;
+  std::string loss_description_ = "its disk is empty";  // While the file has no state.
   uint32_t first_slot_index_ = 0;  // Of a save. The other slot has the newest state.
   uint64_t sequence_ = 0;
   uint64_t floor_sequence_ = 0;

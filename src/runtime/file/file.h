@@ -55,6 +55,15 @@ struct DeviceSignature {
   uint64_t offset = 0;
 };
 
+struct FileAttributes {
+  std::string real_path;  // Without symbolic links.
+  bool is_device = false;
+  bool is_empty = false;
+  uint32_t link_count = 0;
+  // Identifies the file or block device, whatever it holds, also after a reboot. Zero if unknown.
+  uint64_t device_id = 0;
+};
+
 // Operations run concurrently and complete in any order, always from the event loop, and transfer
 // all bytes or fail. A buffer stays valid until its completion. Destruction waits for operations
 // in flight and drops their callbacks without calling them, so a callback may own its buffer.

@@ -103,6 +103,11 @@ class Runtime {
   virtual Status create_file(const std::string& path, uint64_t size) = 0;
   // Durably removes the name of a file, if it exists.
   virtual Status remove_file(const std::string& path) = 0;
+  // Durably renames a file within its directory, replacing `new_path`.
+  virtual Status rename_file(const std::string& path, const std::string& new_path) = 0;
+  // Durably adds the hard link `new_path`, which does not exist, to a regular file.
+  virtual Status link_file(const std::string& path, const std::string& new_path) = 0;
+  virtual Result<FileAttributes> inspect_file(const std::string& path) const = 0;
   // Fails if `path`, which does not exist, may yet appear: it is a dangling link, a device, or
   // below `mount_point` while that is not mounted.
   virtual Status check_file_location(const std::string& /*path*/,

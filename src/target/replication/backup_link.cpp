@@ -104,6 +104,10 @@ std::optional<ShardChange> BackupLink::get_change() const {
     return core_.make_exclusion(peer_, *reason);
   }
   if (core_.view->is_out_of_service(peer_)) {
+    if (is_peer_closing_intact_store() &&
+        !(exit_verification_ && exit_verification_->is_complete)) {
+      return std::nullopt;
+    }
     return core_.make_exclusion(peer_, ExclusionReason::peer_drained);
   }
   if (!is_in_sync(core_.get_entry(), peer_) &&
@@ -118,6 +122,9 @@ std::optional<ShardChange> BackupLink::get_change() const {
 
 std::string BackupLink::describe_wait() const {
   const std::string& name = core_.get_target_name(peer_);
+  if (exit_verification_ && !exit_verification_->is_complete) {
+    return fmt::format("verifying its own copy before {} closes its lost store", name);
+  }
   if (format_verification_ && !format_verification_->is_complete) {
     std::string reason =
         fmt::format("verifying its own copy before the damaged store of {} is formatted", name);
@@ -251,14 +258,37 @@ void BackupLink::update_format_verification(const ReplicaStatus& status) {
     format_verification_.reset();
   }
   if (status.has_damaged_store && shipping_.is_log_committed && !format_verification_) {
-    format_verification_ = std::make_unique<FormatVerification>();
+    format_verification_ = std::make_unique<CopyVerification>();
     format_verification_->tasks.spawn(verify_before_format(*format_verification_));
   }
 }
 
-Task<> BackupLink::verify_before_format(FormatVerification& verification) {
+Task<> BackupLink::verify_before_format(CopyVerification& verification) {
   co_await verify_all_blocks(core_, verification.unverified_blocks);
   verification.is_complete = true;
+}
+
+bool BackupLink::is_peer_closing_intact_store() const {
+  return is_in_sync(core_.get_entry(), peer_) && core_.view->is_out_of_service(peer_) &&
+         core_.view->get_target(peer_).store_condition == StoreCondition::lost;
+}
+
+// I3: the peer exits after its last exclusion. Until then it can supply blocks that are corrupt
+// here.
+void BackupLink::update_exit_verification() {
+  if (!is_peer_closing_intact_store()) {
+    exit_verification_.reset();
+  } else if (!exit_verification_) {
+    exit_verification_ = std::make_unique<CopyVerification>();
+    exit_verification_->tasks.spawn(verify_before_exit(*exit_verification_));
+  }
+}
+
+Task<> BackupLink::verify_before_exit(CopyVerification& verification) {
+  co_await verify_common_blocks(core_, repairer_, get_committed_lsn(),
+                                verification.unverified_blocks);
+  verification.is_complete = true;
+  core_.schedule_update();
 }
 
 void BackupLink::on_status(const ReplicaStatus& status) {
@@ -529,6 +559,7 @@ void BackupLink::end_backoff_if_a_replica_joined() {
 }
 
 void BackupLink::on_tick() {
+  update_exit_verification();
   end_backoff_if_a_replica_joined();
   const TimePoint now = core_.get_time();
   if (!is_required_ && core_.view->is_out_of_service(peer_)) {

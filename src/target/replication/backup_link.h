@@ -69,12 +69,15 @@ class BackupLink {
   enum class State : uint8_t { disconnected, greeting, copying, streaming };
   enum class Verification : uint8_t { none, running, complete };
   // Of this copy, before one process of the peer formats its damaged store.
-  struct FormatVerification {
+  struct CopyVerification {
     bool is_complete = false;
     UnverifiedBlocks unverified_blocks;
     TaskScope tasks;
   };
 
+  bool is_peer_closing_intact_store() const;
+  void update_exit_verification();
+  Task<> verify_before_exit(CopyVerification& verification);
   void end_backoff_if_a_replica_joined();
   void open_connection();
   void close_connection(const Error& error);
@@ -83,7 +86,7 @@ class BackupLink {
   void on_reply(const PeerReply& reply);
   void on_status(const ReplicaStatus& status);
   void update_format_verification(const ReplicaStatus& status);
-  Task<> verify_before_format(FormatVerification& verification);
+  Task<> verify_before_format(CopyVerification& verification);
   void on_acknowledgement(const Acknowledgement& acknowledgement);
   bool can_resume(const ReplicaStatus& status) const;
   void begin_resync(const ReplicaStatus& status);
@@ -141,7 +144,8 @@ class BackupLink {
   uint64_t resync_retry_count_ = 0;                 // Since the last resync with progress.
   Verification verification_ = Verification::none;  // Of this copy, before it replaces the peer's.
   UnverifiedBlocks unverified_blocks_;
-  std::unique_ptr<FormatVerification> format_verification_;
+  std::unique_ptr<CopyVerification> format_verification_;
+  std::unique_ptr<CopyVerification> exit_verification_;
   TaskScope tasks_;
 };
 

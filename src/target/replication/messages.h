@@ -36,8 +36,6 @@ struct PeerHello {
 // Answered by ReplicaStatus.
 struct PeerProbe {
   Sender sender;
-  // The receiver needs and adopts no view, so only the position and a stale disk are meaningful.
-  bool is_position_query = false;
 };
 
 // Answered by FetchedBlocks.
@@ -183,6 +181,7 @@ struct ReplicaDigest {
   std::optional<uint64_t> block_digest;  // See ShardStore::get_digest().
   uint64_t state_checksum = 0;
   bool is_converted = true;  // See ShardStore::is_converted().
+  uint64_t checksum_key = 0;
   bool operator==(const ReplicaDigest& other) const {
     return position == other.position && block_digest == other.block_digest &&
            state_checksum == other.state_checksum;

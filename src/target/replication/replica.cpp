@@ -146,8 +146,7 @@ void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
   if (auto* hello = std::get_if<PeerHello>(&request)) {
     status = on_hello(id, hello->sender);
   } else if (auto* probe = std::get_if<PeerProbe>(&request)) {
-    status = probe->is_position_query ? on_position_query(id, probe->sender)
-                                      : on_probe(id, probe->sender);
+    status = on_probe(id, probe->sender);
   } else if (const auto* fetch = std::get_if<FetchBlocks>(&request)) {
     status = send_blocks(id, *fetch);
   } else {
@@ -230,13 +229,6 @@ Status Replica::on_probe(PeerConnectionId id, Sender& sender) {
   }
   server_.send_reply(id, core_.make_status());
   return {};
-}
-
-// During a cold start this target gets no view until the sender has opened its store.
-Status Replica::on_position_query(PeerConnectionId id, const Sender& sender) {
-  return validate_sender(sender, core_.context.cluster.cluster_id, core_.shard).map([&] {
-    server_.send_reply(id, core_.make_status());
-  });
 }
 
 Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request) {

@@ -53,7 +53,6 @@ class Replica {
   void on_request(PeerConnectionId id, PeerRequest& request);
   Status on_hello(PeerConnectionId id, Sender& sender);
   Status on_probe(PeerConnectionId id, Sender& sender);
-  Status on_position_query(PeerConnectionId id, const Sender& sender);
   Status adopt_sender_view(Sender& sender);
   Status send_blocks(PeerConnectionId id, const FetchBlocks& request);
   void end_session();

@@ -25,7 +25,8 @@ ReplicaDigest ReplicaCore::compute_digest() const {
           .block_digest = store.get_digest(),
           .state_checksum =
               compute_keyed_checksum(encode(state), to_integer(context.cluster.cluster_id)),
-          .is_converted = store.is_converted()};
+          .is_converted = store.is_converted(),
+          .checksum_key = store.get_checksum_key()};
 }
 
 void ReplicaCore::append_record(const RecordHeader& header, ByteView data) {
@@ -64,7 +65,7 @@ bool ReplicaCore::should_exclude_slow_peer(const DiskSpeed& peer_speed) const {
 bool ReplicaCore::should_keep_slow_peer_out(const DiskSpeed& peer_speed) const {
   return peer_speed.was_slow && !disk_speed.get_speed().was_slow && view->min_copies == 1 &&
          view->is_fully_in_sync(get_self()) && !view->get_target(get_self()).is_drained &&
-         !view->get_target(get_self()).is_store_lost;
+         !view->get_target(get_self()).is_store_lost();
 }
 
 bool ReplicaCore::should_decline_hand_over() const {

@@ -111,7 +111,7 @@ uint32_t StoreParameters::get_group_count() const {
 }
 
 Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode,
-                          uint64_t peer_data_capacity) {
+                          uint64_t peer_data_capacity, uint64_t checksum_key) {
   const std::string& path = context.node.store_path;
   auto file = StoreFile::open(context);
   const bool is_new = !file && file.error().code == ErrorCode::not_found;
@@ -149,7 +149,7 @@ Task<Status> format_store(NodeContext context, StoreParameters parameters, Forma
     }
   }
   const StoreNonce nonce{std::max<uint64_t>(context.loop.get_random(), 1)};
-  const StoreIdentity identity{.store_id = derive_store_id(nonce)};
+  const StoreIdentity identity{derive_store_id(nonce), checksum_key};
   co_return co_await write_empty_store(**file, {std::move(parameters), nonce, *layout, identity});
 }
 

@@ -46,6 +46,7 @@ struct GroupContext {
         layout(shared.superblock.layout),
         nonce(shared.superblock.nonce),
         checksums(shared.superblock.parameters.cluster_id),
+        initial_checksum_key(shared.superblock.identity.checksum_key),
         has_old_format(shared.superblock.identity.store_id == StoreId{}),
         group(group),
         pool(shared.pool),
@@ -93,8 +94,9 @@ struct GroupContext {
   EventLoop& loop;
   const StoreLayout layout;
   const StoreNonce nonce;
-  const BlockChecksum checksums;
-  const bool has_old_format;  // The store had version 1, 2 or 3 when it was opened.
+  BlockChecksum checksums;
+  const uint64_t initial_checksum_key;  // Of the superblock, when the store was opened.
+  const bool has_old_format;            // The store had version 1, 2 or 3 when it was opened.
   const uint32_t group;
   SegmentPool& pool;
   QuotaTable& quotas;

@@ -224,7 +224,7 @@ bool GroupShard::verify_block(const BlockReference& reference, ByteView data) {
   if (checksum == reference.stored.checksum) {
     return true;
   }
-  if (compute_crc32c(data) != reference.stored.checksum) {
+  if (!context_.checksums.is_intact(data, reference.stored.checksum)) {
     return false;
   }
   contents_.convert_checksum(reference, checksum);
@@ -282,7 +282,7 @@ BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
 bool GroupShard::has_keyed_checksum_of(BlockIndex block, ByteView data) const {
   const auto stored = contents_.get_index().find_block(block);
   return stored && stored->location != no_location &&
-         stored->checksum == context_.checksums.compute_checksum(data);
+         context_.checksums.matches_any_key(data, stored->checksum);
 }
 
 bool GroupShard::has_crc_from_before(BlockIndex block, ByteView data, Lsn lsn) const {
@@ -303,8 +303,9 @@ bool GroupShard::repair_block(BlockIndex block, ByteView data) {
     return true;
   }
   // A record of an earlier format version can be about to replace the block with the same CRC32C.
-  if (const uint32_t crc = compute_crc32c(data); !contents_.has_tail_block(block, crc)) {
-    log_.append_entry(get_shard(), VersionRepairEntry{block, crc}, data);
+  if (!contents_.has_tail_block(block, compute_crc32c(data))) {
+    log_.append_entry(get_shard(),
+                      ChecksumRepairEntry{block, context_.checksums.list_checksums(data)}, data);
   }
   return true;
 }

@@ -54,6 +54,7 @@ class GroupShard final : public ShardStore {
   }
   void rewrite_structures(Callback<> done) override;
   std::optional<uint64_t> get_digest() const override;
+  uint64_t get_checksum_key() const override { return context_.checksums.get_keys().back(); }
   bool is_converted() const override { return !contents_.get_flags().first_unconverted_extent; }
   void retry_conversion() override { contents_.get_conversion().is_retry_requested = true; }
 

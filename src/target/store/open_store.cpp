@@ -86,6 +86,10 @@ class GroupedStore final : public Store {
 
   StoreIdentity get_identity() const override { return superblock_.identity; }
 
+  Task<Status> set_checksum_key(uint64_t key) override {
+    return run_exclusively(change_checksum_key(key));
+  }
+
   Status check_presence() override {
     Status status = integrity_.and_then([this] { return file_->get_file().check_identity(); });
     // Later writes can restore the size of a truncated file, but not its data.
@@ -95,6 +99,9 @@ class GroupedStore final : public Store {
     } else if (shared_.is_overwritten) {
       integrity_ = make_error(ErrorCode::corruption, "{} was truncated", file_->get_path());
       return integrity_;
+    } else if (are_superblocks_lost_) {
+      return make_error(ErrorCode::corruption, "the superblocks of {} were overwritten",
+                        file_->get_path());
     }
     return status;
   }
@@ -118,6 +125,22 @@ class GroupedStore final : public Store {
     is_updating_superblocks_ = false;
     superblocks_updated_.notify_all();
     co_return status;
+  }
+
+  // The superblock has the key before any batch, and each checkpoint before the next change.
+  Task<Status> change_checksum_key(uint64_t key) {
+    if (co_await are_superblocks_foreign()) {
+      co_return make_error(ErrorCode::corruption, "{} may have another owner", file_->get_path());
+    }
+    Superblock changed = superblock_;
+    changed.identity.checksum_key = key;
+    if (Status status = co_await repair_superblock(*file_, changed); !status) {
+      co_return status;
+    }
+    superblock_ = changed;
+    co_return co_await run_on_groups([this, key](uint32_t group, Callback<Status> done) {
+      groups_[group]->set_checksum_key(key, std::move(done));
+    });
   }
 
   Task<Status> rewrite_damaged_superblocks() {
@@ -154,14 +177,16 @@ class GroupedStore final : public Store {
   Task<> watch_superblocks() {
     while (integrity_) {
       co_await sleep_for(context_.loop, superblock_check_interval);
-      if (!co_await are_superblocks_foreign()) {
-        continue;
-      }
-      // The error is permanent, so one misread must not cause it.
-      co_await sleep_for(context_.loop, superblock_reread_delay);
       if (co_await are_superblocks_foreign()) {
-        integrity_ = make_error(ErrorCode::corruption, "the superblocks of {} were overwritten",
-                                file_->get_path());
+        // A lost store leaves the pair, so one misread must not cause that.
+        co_await sleep_for(context_.loop, superblock_reread_delay);
+        are_superblocks_lost_ |= co_await are_superblocks_foreign();
+      } else if (are_superblocks_lost_ && co_await are_superblocks_intact(*file_, superblock_)) {
+        // They were misread, or another program has restored them, but perhaps not the rest.
+        are_superblocks_lost_ =
+            !co_await run_on_groups([this](uint32_t group, Callback<Status> done) {
+              groups_[group]->rewrite_structures(std::move(done));
+            });
       }
     }
   }
@@ -231,6 +256,7 @@ class GroupedStore final : public Store {
   NodeContext context_;
   std::unique_ptr<StoreFile> file_;
   bool is_readable_ = true;
+  bool are_superblocks_lost_ = false;
   Status integrity_;
   Superblock superblock_;
   bool is_updating_superblocks_ = false;
@@ -279,12 +305,11 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
   }
   FENCEVOL_CHECK(group_loops.size() == superblock->layout.group_count, "loops={} groups={}",
                  group_loops.size(), superblock->layout.group_count);
-  if (const Status status = (*file)->get_file().reserve_space(0); !status) {
+  if (const Status status = (*file)->get_file().check_alignment(); !status) {
     co_return forward_error(status);
   }
-  // Only a format can refuse: an existing store may hold the only copy.
-  if (const Status status = (*file)->get_file().check_alignment(); !status) {
-    log_warning("{}", status.error().message);
+  if (const Status status = (*file)->get_file().reserve_space(0); !status) {
+    co_return forward_error(status);
   }
   auto prewriter_file = StoreFile::open(context);
   if (!prewriter_file) {

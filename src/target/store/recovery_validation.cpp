@@ -49,6 +49,7 @@ bool is_valid_entry(const LogEntry& entry) {
           [=](const RecordHeader& header) { return is_valid_record(header, count); },
           [=](const InstallEntry& install) { return count == install.mapped.count_blocks(); },
           [=](const RepairEntry&) { return count == 1; },
+          [=](const ChecksumRepairEntry&) { return count == 1; },
           [=](const VersionRepairEntry&) { return count == 1; },
           [=](const auto&) { return count == 0; }},
       entry.body);

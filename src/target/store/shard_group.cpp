@@ -62,6 +62,14 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
     co_return context_.file->get_unreadable_block_count() > 0 ? context_.file->make_read_error()
                                                               : forward_error(root);
   }
+  for (const ShardContents& contents : contents_) {
+    for (const uint64_t key : contents.get_checksum_keys().keys) {
+      context_.checksums.set_current_key(key);
+    }
+  }
+  // A restored superblock has no key.
+  apply_checksum_key(context_.initial_checksum_key != 0 ? context_.initial_checksum_key
+                                                        : context_.checksums.get_keys().back());
   // What the checkpoint refers to is needed until the next one, even if the log supersedes it.
   close_referenced_segments();
   checkpoints_.resume_stream(*root);
@@ -126,13 +134,42 @@ Task<Status> ShardGroup::run_start() {
     tasks_.spawn(start_log_of_full_store());
   }
   compactor_.start();
+  start_conversions();
+  co_return Status{};
+}
+
+void ShardGroup::set_checksum_key(uint64_t key, Callback<Status> done) {
+  tasks_.spawn(change_checksum_key(key), std::move(done));
+}
+
+void ShardGroup::apply_checksum_key(uint64_t key) {
+  const bool is_change = context_.checksums.set_current_key(key);
   for (ShardContents& contents : contents_) {
-    if (contents.get_flags().first_unconverted_extent) {
+    contents.set_checksum_keys({context_.checksums.get_keys()});
+    if (is_change) {
+      contents.restart_conversion();
+    }
+  }
+}
+
+Task<Status> ShardGroup::change_checksum_key(uint64_t key) {
+  apply_checksum_key(key);
+  start_conversions();
+  co_await checkpoints_.write_checkpoint();
+  co_return Status{};
+}
+
+void ShardGroup::start_conversions() {
+  for (ShardContents& contents : contents_) {
+    if (contents.get_flags().first_unconverted_extent && !contents.get_conversion().is_running) {
       tasks_.spawn(convert_checksums(context_.loop, find_shard(contents.get_shard()), contents,
                                      checkpoints_));
     }
   }
-  co_return Status{};
+}
+
+void ShardGroup::rewrite_structures(Callback<Status> done) {
+  shards_.front().rewrite_structures([done = std::move(done)]() mutable { done({}); });
 }
 
 Task<> ShardGroup::start_log_of_full_store() {

@@ -22,12 +22,18 @@ class ShardGroup final : private LogWriterHandler {
 
   ShardStore& get_shard(ShardId shard) { return find_shard(shard); }
   // Thread-safe.
+  // See Store::set_checksum_key() and ShardStore::rewrite_structures().
+  void set_checksum_key(uint64_t key, Callback<Status> done);
+  void rewrite_structures(Callback<Status> done);
   void add_statistics(StoreStatistics& total) const;
 
  private:
   Task<Status> run_recovery(LogSegments log_segments, StoreRecoveryOptions options);
   Task<Status> run_start();
   Task<> start_log_of_full_store();
+  void apply_checksum_key(uint64_t key);
+  Task<Status> change_checksum_key(uint64_t key);
+  void start_conversions();
   void close_referenced_segments();
   Status claim_segments(const CheckpointRoot& root);
   GroupShard& find_shard(ShardId shard);

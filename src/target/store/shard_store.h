@@ -112,8 +112,10 @@ class ShardStore {
   // corrupt. It must not call the store.
   virtual void set_damage_handler(Callback<BlockIndex> on_damage) = 0;
   // An order-independent hash of the index and checksum of every committed block. Empty until
-  // the conversion of the checksums of an earlier format version has tried every block.
+  // the conversion of the checksums to the current key has tried every block.
   virtual std::optional<uint64_t> get_digest() const = 0;
+  // Digests are comparable only if their keys are equal.
+  virtual uint64_t get_checksum_key() const = 0;
   // If false, a replica with the same data can have another digest.
   virtual bool is_converted() const = 0;
   // Reads, in the background, the blocks whose conversion has failed.

@@ -69,8 +69,10 @@ class Store {
   // The following functions are for the loop that opened the store.
 
   virtual StoreIdentity get_identity() const = 0;
+  // Uses the nonzero `key` for new checksums, and converts the others in the background.
+  virtual Task<Status> set_checksum_key(uint64_t key) = 0;
   // Fails like File::check_identity(), and with ErrorCode::corruption if another program has
-  // overwritten the superblocks. That code is permanent.
+  // overwritten the superblocks. That ends if they read intact again; a truncation is permanent.
   virtual Status check_presence() = 0;
   // False if the last periodic read of the superblocks has failed for every copy.
   virtual bool is_readable() const = 0;
@@ -112,7 +114,7 @@ inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larg
 // Creates the file with context.node.settings.target.store_size bytes if the path does not exist.
 // Its layout has at least `peer_data_capacity` if that is possible with its size.
 Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode,
-                          uint64_t peer_data_capacity = 0);
+                          uint64_t peer_data_capacity = 0, uint64_t checksum_key = 0);
 
 // Makes a store that is not open use `size` bytes, and returns the size that it then uses. Calls
 // `extend_file` first if the file is smaller. Without `size`, the store uses as much of its file or

@@ -56,6 +56,9 @@ class SimulatedDisk {
   // The following functions are for the other classes of the simulator.
 
   Status create_file(const std::string& path, uint64_t size);
+  void rename_file(const std::string& path, const std::string& new_path) {
+    files_[new_path] = std::move(files_.extract(path).mapped());
+  }
   void remove_file(const std::string& path) { files_.erase(path); }
   Result<std::unique_ptr<File>> open_file(SimulatedLoop& loop, const std::string& path);
   // Each write of `process` that is in flight is dropped, or becomes an unsynced write.

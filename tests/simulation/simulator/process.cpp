@@ -40,6 +40,25 @@ Status SimulatedProcess::create_file(const std::string& path, uint64_t size) {
   return machine_.get_disk().create_file(path, size);
 }
 
+Status SimulatedProcess::rename_file(const std::string& path, const std::string& new_path) {
+  if (!is_alive_) {
+    return make_error(ErrorCode::unavailable, "process {} has ended", name_);
+  }
+  return inspect_file(path).map(
+      [&](const FileAttributes&) { machine_.get_disk().rename_file(path, new_path); });
+}
+
+Status SimulatedProcess::link_file(const std::string& path, const std::string& /*new_path*/) {
+  return make_error(ErrorCode::invalid_argument, "{} is not a regular file", path);
+}
+
+Result<FileAttributes> SimulatedProcess::inspect_file(const std::string& path) const {
+  if (std::ranges::count(machine_.get_disk().list_files(), path) == 0) {
+    return make_error(ErrorCode::not_found, "{} does not exist", path);
+  }
+  return FileAttributes{.real_path = path, .is_device = true, .link_count = 1};
+}
+
 Status SimulatedProcess::remove_file(const std::string& path) {
   if (!is_alive_) {
     return make_error(ErrorCode::unavailable, "process {} has ended", name_);

@@ -22,6 +22,10 @@ class SimulatedProcess final : public Runtime {
   SimulatedLoop& create_loop(const std::string& thread_name) override;
   Status create_file(const std::string& path, uint64_t size) override;
   Status remove_file(const std::string& path) override;
+  Status rename_file(const std::string& path, const std::string& new_path) override;
+  // A simulated file is like a block device of unknown identity, and so has no hard links.
+  Status link_file(const std::string& path, const std::string& new_path) override;
+  Result<FileAttributes> inspect_file(const std::string& path) const override;
   Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                               size_t size) override;
   bool is_process_alive(const ProcessIdentity& process) const override;

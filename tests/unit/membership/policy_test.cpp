@@ -579,7 +579,7 @@ TEST_F(PolicyTest, HandOverIsRefusedWhileAHostHasNoLease) {
 
 TEST_F(PolicyTest, HandOverOfALostStoreDoesNotWaitForAFenceThatNeedsIt) {
   view.min_copies = 2;
-  view.targets[to_integer(primary)].is_store_lost = true;
+  view.targets[to_integer(primary)].store_condition = StoreCondition::lost;
   view.hosts[1].state = HostState::fencing;
   request_change(primary, ShardChangeKind::hand_over);
   ASSERT_TRUE(run_policy());

@@ -127,10 +127,15 @@ TEST_P(LogEndFault, DamagedLogIsReplacedAlsoIfBothHeadersOfASegmentAreDamaged) {
   ASSERT_GT(last_headers.size(), 6U);
   std::set<uint64_t> offsets(last_headers.begin(), last_headers.end() - 3);
   const std::vector<uint64_t> headers = select_headers(0, file.list_nonzero_pages());
-  const auto segment_header = std::ranges::find_if(headers, [&](uint64_t offset) {
+  const auto is_segment_header = [&](uint64_t offset) {
     Bytes pages(2 * block_size);
     file.read_bytes(offset, pages);
     return std::equal(pages.begin(), pages.begin() + batch_header_size, pages.begin() + block_size);
+  };
+  // The intact last batches must remain reachable, also if they are in a new segment.
+  std::erase_if(offsets, [&](uint64_t offset) { return is_segment_header(offset); });
+  const auto segment_header = std::ranges::find_if(headers, [&](uint64_t offset) {
+    return is_segment_header(offset) && std::ranges::count(last_headers, offset) == 0;
   });
   ASSERT_NE(segment_header, headers.end());
   offsets.insert({*segment_header, *segment_header + block_size});

@@ -51,6 +51,25 @@ class StoreVersion1 : public testing::Test, public StoreHarness {
   }
 };
 
+TEST_F(StoreVersion1, ConversionSurvivesAPowerCutAtAnyStep) {
+  ASSERT_NO_FATAL_FAILURE(load_fixture("ordinary.store"));
+  are_positions_exact = false;
+  const DiskSnapshot old_disk = get_disk().take_snapshot();
+  for (uint64_t last_step = 0, converted_count = 0; converted_count < 10; ++last_step) {
+    SCOPED_TRACE(last_step);
+    kill_process();
+    get_disk().restore_snapshot(old_disk);
+    begin_open();
+    uint64_t step = 0;
+    ASSERT_TRUE(simulator.run_until([&] { return ++step > last_step; }, 1h));
+    converted_count += is_open_finished() && get_shard(2).is_converted() ? 1 : 0;
+    cut_power();
+    ASSERT_TRUE(open());
+    get_shard(1).commit(get_shard(1).get_durable_lsn());
+    ASSERT_NO_FATAL_FAILURE(expect_blocks(1, 94));
+  }
+}
+
 TEST_F(StoreVersion1, OpensWithItsStatesAndItsUncommittedTail) {
   ASSERT_NO_FATAL_FAILURE(load_fixture("ordinary.store"));
   for (int restart = 0; restart < 3; ++restart) {

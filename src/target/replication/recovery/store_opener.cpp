@@ -15,6 +15,9 @@ constexpr int retry_delay_factor = 10;
 constexpr Duration min_retry_time = 5s;
 constexpr Duration probe_timeout = 1s;
 constexpr Duration hello_poll_interval = 5ms;
+constexpr std::string_view damage_remedy =
+    "it is replaced once another target serves every shard and has verified its own blocks. If an "
+    "in-sync one waits for it after a reboot, or this error keeps changing, move this store aside";
 
 // Each attempt claims the device exclusively, which would disturb the owner of another device.
 bool is_fatal(ErrorCode code) {
@@ -40,6 +43,7 @@ StoreParameters make_store_parameters(const ClusterConfig& cluster, TargetId tar
 StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
     : context_(context),
       member_(member),
+      link_(context),
       retry_timer_(context.loop.create_timer([this] { is_attempt_due_.notify_all(); })) {
   member_.subscribe_without_store(context_.loop, [this](ViewPointer view) {
     if (!std::exchange(view_, std::move(view))) {
@@ -58,6 +62,7 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
   while (true) {
     const TimePoint start_time = context_.loop.get_time();
     is_attempt_requested_ = false;
+    link_.retire_last_link();
     const bool accepts_data_loss = !salvage_requests_.empty();
     OpenResult store = co_await open_existing_store(accepts_data_loss);
     bool is_final = store || is_fatal(store.error().code);
@@ -70,6 +75,11 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
       }
       if (is_format_due && is_replaceable()) {
         store = co_await replace_store(store.error());
+        if (!store && store.error().code == ErrorCode::no_space &&
+            !link_.list_deleted_stores().empty() &&
+            !std::exchange(lacks_space_beside_deleted_stores_, true)) {
+          continue;
+        }
         // Once the format has succeeded, the store is an existing one.
         is_final =
             store || (fault_ == Fault::unavailable ? is_fatal(store.error().code)
@@ -227,10 +237,7 @@ Status StoreOpener::check_may_create_file() const {
 
 void StoreOpener::report_failure(const Error& cause) {
   if (cause.code == ErrorCode::corruption) {
-    report_fault(Fault::damaged, cause.message,
-                 "it is replaced once another target serves every shard and has verified its own "
-                 "blocks. If an in-sync one waits for it after a reboot, or this error keeps "
-                 "changing, move this store aside");
+    report_fault(Fault::damaged, cause.message, damage_remedy);
   } else if (cause.code == ErrorCode::unavailable) {
     report_fault(Fault::unavailable, cause.message,
                  "check store_path, and erase the store if another target serves every shard");
@@ -242,12 +249,37 @@ void StoreOpener::report_failure(const Error& cause) {
                  "put its current disk back, or force this target first");
   } else if (cause.code != ErrorCode::not_found) {
     report_fault(Fault::unavailable, cause.message, "correct that, and the target opens it");
-  } else if (const Status status = check_may_create_file();
-             !status && !context_.loop.open_file(context_.node.store_path)) {
+  } else {
+    report_missing_store(cause);
+  }
+}
+
+// I3: a device that returns only zeros is new only if it is known to be another one.
+bool StoreOpener::is_registered_device() const {
+  const StoreRegistration& registered =
+      view_->get_target(member_.get_target_id()).store_registration;
+  const Result<FileAttributes> file = context_.runtime.inspect_file(context_.node.store_path);
+  return registered.store_id != StoreId{} && file && !file->is_empty &&
+         (file->device_id == registered.device_id || file->device_id == 0 ||
+          registered.device_id == 0);
+}
+
+void StoreOpener::report_missing_store(const Error& cause) {
+  const bool has_file = context_.loop.open_file(context_.node.store_path).has_value();
+  if (const Status status = check_may_create_file(); !status && !has_file) {
     report_fault(
         Fault::unavailable, status.error().message,
         "attach or mount it, and the target opens it. Only if it is lost for good, provide "
         "a blank device or an empty file instead");
+  } else if (!view_) {
+    report_fault(Fault::unavailable, cause.message, "it waits for the monitors' view");
+  } else if (is_registered_device()) {
+    report_fault(Fault::damaged, cause.message + ", but it is the device that held the store",
+                 damage_remedy);
+  } else if (lacks_space_beside_deleted_stores_) {
+    report_fault(Fault::damaged,
+                 cause.message + ", and a new store needs the space of the deleted one",
+                 damage_remedy);
   } else {
     report_fault(Fault::blank, cause.message,
                  "stop the target and restore it, or else an empty one is created once another "
@@ -259,7 +291,10 @@ void StoreOpener::report_fault(Fault fault, const std::string& cause, std::strin
   if (std::exchange(fault_, fault) != fault) {
     absent_replicas_.clear();
   }
-  const std::string problem = fmt::format("no usable store ({}); {}", cause, remedy);
+  std::string problem = fmt::format("no usable store ({}); {}", cause, remedy);
+  for (const std::string& path : link_.list_deleted_stores()) {
+    problem += fmt::format(". A deleted store is kept as {}; rename it to restore it", path);
+  }
   if (std::exchange(problem_, problem) != problem) {
     problem_time_ = context_.loop.get_time();
     log_warning("{}", problem);
@@ -312,10 +347,13 @@ Task<StoreOpener::OpenResult> StoreOpener::replace_store(Error cause) {
   for (const auto& replica : absent_replicas_) {
     peer_data_capacity = std::max(peer_data_capacity, replica->get_peer_capacity());
   }
+  if (lacks_space_beside_deleted_stores_) {
+    link_.remove_deleted_stores();
+  }
   const Status status = co_await format_store(
       context_, make_own_parameters(),
       fault_ == Fault::damaged ? FormatMode::reinitialize : FormatMode::preserve_data,
-      peer_data_capacity);
+      peer_data_capacity, view_->checksum_key);
   if (!status) {
     co_return forward_error(status);
   }

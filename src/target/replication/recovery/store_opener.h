@@ -3,6 +3,7 @@
 #pragma once
 
 #include "target/replication/recovery/absent_replica.h"
+#include "target/replication/recovery/store_link.h"
 #include "target/store/store.h"
 
 namespace fencevol {
@@ -42,6 +43,8 @@ class StoreOpener {
   bool is_served_by_peer(ShardId shard) const;
   Task<OpenResult> replace_store(Error cause);
   Status check_may_create_file() const;
+  bool is_registered_device() const;
+  void report_missing_store(const Error& cause);
   void report_failure(const Error& cause);
   void report_fault(Fault fault, const std::string& cause, std::string_view remedy);
   Status start_absent_replicas();
@@ -51,6 +54,8 @@ class StoreOpener {
 
   NodeContext context_;
   TargetMember& member_;
+  StoreLink link_;
+  bool lacks_space_beside_deleted_stores_ = false;
   ViewPointer view_;  // Null until the monitors answer.
   Condition has_view_;
   StoreParameters parameters_;

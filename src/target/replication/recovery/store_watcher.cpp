@@ -24,16 +24,34 @@ StoreWatcher::StoreWatcher(const NodeContext& context, TargetMember& member, Sto
     : context_(context),
       member_(member),
       store_(store),
+      link_(context),
       report_{.state = StoreState::open, .mount_point = store.get_mount_point()},
       unreadable_block_count_(store.get_statistics().unreadable_block_count),
       timer_(context.loop.create_timer([this] { on_timer(); })) {
+  const StoreIdentity identity = store.get_identity();
+  const Result<FileAttributes> file = context.runtime.inspect_file(context.node.store_path);
+  report_.registration = {identity.store_id, file ? file->device_id : 0};
+  report_.proposed_checksum_key =
+      identity.checksum_key != 0 ? identity.checksum_key : context.loop.get_random();
+  link_.create_link();
   member_.set_store_report(report_);
-  member_.subscribe(context_.loop, [this](ViewPointer view) { view_ = std::move(view); });
+  member_.subscribe(context_.loop, [this](ViewPointer view) {
+    view_ = std::move(view);
+    adopt_checksum_key();
+  });
   timer_->start(context_.node.settings.heartbeat_interval);
 }
 
 Status StoreWatcher::check_store() {
-  Status status = add_error_context("its store is lost", store_.check_presence());
+  Status status = store_.check_presence();
+  if (!status && status.error().code == ErrorCode::unavailable) {
+    if (const std::optional<std::string> link = link_.find_last_link()) {
+      status = make_error(ErrorCode::not_found,
+                          "{} was deleted or replaced, and its data exists only as {}",
+                          context_.node.store_path, *link);
+    }
+  }
+  status = add_error_context("its store is lost", status);
   const StoreState state = status ? StoreState::open : StoreState::lost;
   report_.problem = status ? "" : status.error().message + describe_remedy(status.error());
   report_.is_overwritten = !status && status.error().code == ErrorCode::corruption;
@@ -50,20 +68,24 @@ Status StoreWatcher::check_may_stop() {
   if (status || status.error().code != ErrorCode::not_found) {
     return {};
   }
-  const TargetId self = member_.get_target_id();
-  // Of two targets that have both lost their stores, the second can restart to get a new one. The
-  // view that has both losses also drains the first if its store is overwritten.
-  const auto keeps_data = [&](TargetId target) {
-    const TargetEntry& peer = view_->get_target(target);
-    return target != self && (!peer.is_store_lost || (target < self && !peer.is_drained &&
-                                                      view_->get_target(self).is_store_lost));
-  };
-  if (view_ && std::ranges::all_of(view_->shards, [&](const ShardEntry& entry) {
-        return !entry.is_in_sync(self) || std::ranges::any_of(entry.in_sync, keeps_data);
-      })) {
+  if (view_ && view_->may_close_lost_store(member_.get_target_id())) {
     return {};
   }
-  return add_error_context("it has the only current copy of a shard", status);
+  return add_error_context("it may have the only intact copy of a shard", status);
+}
+
+// After a failure the next heartbeat tries again.
+void StoreWatcher::adopt_checksum_key() {
+  if (view_ && view_->checksum_key != 0 &&
+      view_->checksum_key != store_.get_identity().checksum_key &&
+      !std::exchange(is_adopting_key_, true)) {
+    tasks_.spawn(store_.set_checksum_key(view_->checksum_key), [this](const Status& status) {
+      is_adopting_key_ = false;
+      if (!status) {
+        log_warning("cannot change the checksum key: {}", status.error().message);
+      }
+    });
+  }
 }
 
 void StoreWatcher::update_read_error_count() {
@@ -83,9 +105,16 @@ void StoreWatcher::update_read_error_count() {
 void StoreWatcher::on_timer() {
   timer_->start(context_.node.settings.heartbeat_interval);
   update_read_error_count();
+  adopt_checksum_key();
   const Status status = check_store();
+  if (status && !has_been_current_ && view_ &&
+      member_.count_current_shards() == view_->shards.size()) {
+    has_been_current_ = true;
+    link_.remove_deleted_stores();
+  }
   if (!status && view_ && !view_->is_in_any_sync_set(member_.get_target_id())) {
     increment_counter<"replication.exit_after_store_loss">();
+    link_.remove_link();
     context_.runtime.exit_with_error(status.error());
   }
 }

@@ -24,7 +24,8 @@ void compare_with_backups(ReplicaCore& core, std::span<const std::unique_ptr<Bac
     link->request_digest([=, name = core.get_target_name(link->get_peer())](
                              const Result<ReplicaDigest>& digest) {
       ReplicaComparison& result = comparison->result;
-      if (digest && (!digest->block_digest || !expected.block_digest)) {
+      if (digest && (!digest->block_digest || !expected.block_digest ||
+                     digest->checksum_key != expected.checksum_key)) {
         if (result.outcome == ComparisonOutcome::equal) {
           result.outcome = ComparisonOutcome::converting;
           result.detail =

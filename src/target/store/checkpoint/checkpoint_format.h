@@ -72,7 +72,7 @@ struct ShardSummary {
 // Follows each ShardSummary, from format version 3 on.
 struct ShardFlags {
   LogEnd log_end{};
-  // The blocks from this extent on may have a CRC32C, as format versions 1 and 2 wrote it.
+  // The blocks from this extent on may have a checksum with an earlier key, or a CRC32C.
   std::optional<ExtentIndex> first_unconverted_extent = 0;
 };
 
@@ -81,11 +81,17 @@ struct CrcBound {
   Lsn lsn = 0;
 };
 
+// Follows each ShardFlags, from format version 4 on. See BlockChecksum::get_keys().
+struct ChecksumKeys {
+  std::vector<uint64_t> keys;
+};
+
 struct CheckpointOperation {
   ShardId shard{};
   std::variant<MapBlock, UnmapBlocks, MoveBlock, CommitRecord, ClearShard, ExtentSnapshot,
                ShardStateVersion1, ShardSummary, ShardStateVersion2, DropStagedBlocks,
-               ShardStateVersion3, ShardFlags, ReplaceCopy, DropHistory, CrcBound, ShardState>
+               ShardStateVersion3, ShardFlags, ReplaceCopy, DropHistory, CrcBound, ShardState,
+               ChecksumKeys>
       body;
 };
 

@@ -229,6 +229,7 @@ void CheckpointWriter::begin_checkpoint() {
   for (const ShardContents& shard : contents_) {
     size_t size = append_operation({shard.get_shard(), shard.make_summary()});
     size += append_operation({shard.get_shard(), shard.get_flags()});
+    size += append_operation({shard.get_shard(), shard.get_checksum_keys()});
     if (const std::optional<CrcBound>& bound = shard.get_crc_bound()) {
       size += append_operation({shard.get_shard(), *bound});
     }

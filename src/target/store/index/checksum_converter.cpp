@@ -36,7 +36,7 @@ BlockMask find_moved_blocks(const ShardContents& contents, const BlockSet& block
   return moved;
 }
 
-// Returns the blocks that may keep a CRC32C, because they are unreadable or corrupt.
+// Returns the blocks that may keep an old checksum, because they are unreadable or corrupt.
 Task<BlockMask> convert_blocks(EventLoop& loop, ShardStore& shard, ShardContents& contents,
                                BlockSet remaining, int attempt_count) {
   struct Failures {
@@ -72,7 +72,7 @@ Task<BlockMask> convert_blocks(EventLoop& loop, ShardStore& shard, ShardContents
 Task<> convert_failed_blocks(EventLoop& loop, ShardStore& shard, ShardContents& contents,
                              std::vector<BlockSet> failed) {
   std::vector<StoredBlock> old_copies;
-  while (!failed.empty()) {
+  while (!failed.empty() && !contents.get_conversion().is_restart_requested) {
     contents.set_first_unconverted_extent(failed.front().extent);
     co_await sleep_for(loop, poll_interval);
     std::vector<StoredBlock> copies = list_copies(contents, failed.front());
@@ -90,11 +90,9 @@ Task<> convert_failed_blocks(EventLoop& loop, ShardStore& shard, ShardContents& 
   contents.set_first_unconverted_extent(std::nullopt);
 }
 
-}  // namespace
-
-Task<> convert_checksums(EventLoop& loop, ShardStore& shard, ShardContents& contents,
-                         CheckpointWriter& checkpoints) {
-  // The recovered tail can have CRC32Cs too, and they enter the index with its commit.
+Task<> convert_all_blocks(EventLoop& loop, ShardStore& shard, ShardContents& contents) {
+  // Pending entries and the tail can have old checksums too, which enter the index later.
+  co_await await_callback([&](auto done) { shard.wait_until_durable(std::move(done)); });
   for (const Lsn last_lsn = contents.get_last_lsn();
        !contents.get_tail().empty() && contents.get_committed_state().position.lsn < last_lsn;) {
     co_await sleep_for(loop, poll_interval);
@@ -113,8 +111,21 @@ Task<> convert_checksums(EventLoop& loop, ShardStore& shard, ShardContents& cont
     contents.set_first_unconverted_extent(failed.empty() ? start : failed.front().extent);
     co_await sleep_for(loop, 1us);
   }
-  contents.get_conversion().is_scan_complete = true;
+  contents.get_conversion().is_scan_complete = !contents.get_conversion().is_restart_requested;
   co_await convert_failed_blocks(loop, shard, contents, std::move(failed));
+}
+
+}  // namespace
+
+Task<> convert_checksums(EventLoop& loop, ShardStore& shard, ShardContents& contents,
+                         CheckpointWriter& checkpoints) {
+  ConversionState& conversion = contents.get_conversion();
+  conversion.is_running = true;
+  conversion.is_restart_requested = true;
+  while (std::exchange(conversion.is_restart_requested, false)) {
+    co_await convert_all_blocks(loop, shard, contents);
+  }
+  conversion.is_running = false;
   checkpoints.request_checkpoint();
 }
 

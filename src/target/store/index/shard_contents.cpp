@@ -44,9 +44,12 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
       [&](const ClearEntry& /*entry*/) { perform_operation(ClearShard{}); },
       [&](const DropHistoryEntry& /*entry*/) { perform_operation(DropHistory{}); },
       [&](const VersionRepairEntry& entry) {
+        apply_entry(ChecksumRepairEntry{entry.block, {blocks.front().checksum, entry.crc}}, blocks);
+      },
+      [&](const ChecksumRepairEntry& entry) {
         const std::optional<StoredBlock> stored = index_.find_block(entry.block);
         if (stored && stored->location != no_location &&
-            (stored->checksum == blocks.front().checksum || stored->checksum == entry.crc)) {
+            std::ranges::count(entry.checksums, stored->checksum) != 0) {
           perform_operation(ReplaceCopy{entry.block, blocks.front()});
         }
       },
@@ -167,6 +170,9 @@ void ShardContents::publish_staged_blocks(const StagedPublication& publication) 
     perform_operation(mapping);
   }
   apply_entry(publication.state, {});
+  if (flags_.first_unconverted_extent) {
+    restart_conversion();  // It may have passed these extents, but not the staged ones.
+  }
 }
 
 bool ShardContents::is_live(const BlockReference& reference) const {
@@ -297,6 +303,7 @@ void ShardContents::apply_operation(const CheckpointOperation& operation) {
       [&](const ShardStateVersion2& state) { state_ = state.convert_to_state(); },
       [&](const ShardStateVersion3& state) { state_ = state.convert_to_state(); },
       [&](const ShardFlags& flags) { flags_ = flags; },
+      [&](const ChecksumKeys& keys) { checksum_keys_ = keys; },
       [&](const CrcBound& bound) { crc_bound_ = bound; },
       [&](const ShardSummary& summary) {
         change_floor_ = summary.change_floor;

@@ -20,7 +20,9 @@ struct BlockReference {
 
 // The state of convert_checksums() that a restart discards.
 struct ConversionState {
-  bool is_scan_complete = false;  // Only blocks whose read has failed can have a CRC32C.
+  bool is_scan_complete = false;  // Only blocks whose read has failed can have an old checksum.
+  bool is_running = false;
+  bool is_restart_requested = false;
   bool is_retry_requested = false;
 };
 
@@ -64,9 +66,19 @@ class ShardContents {
 
   // Does nothing unless the index still has `reference`.
   void convert_checksum(const BlockReference& reference, uint32_t checksum);
+  // Has no effect while a restart of the conversion is requested.
   void set_first_unconverted_extent(std::optional<ExtentIndex> extent) {
-    flags_.first_unconverted_extent = extent;
+    if (!conversion_.is_restart_requested) {
+      flags_.first_unconverted_extent = extent;
+    }
   }
+  void restart_conversion() {
+    flags_.first_unconverted_extent = 0;
+    conversion_.is_scan_complete = false;
+    conversion_.is_restart_requested = conversion_.is_running;
+  }
+  const ChecksumKeys& get_checksum_keys() const { return checksum_keys_; }
+  void set_checksum_keys(ChecksumKeys keys) { checksum_keys_ = std::move(keys); }
   ConversionState& get_conversion() { return conversion_; }
   const std::optional<CrcBound>& get_crc_bound() const { return crc_bound_; }
   // Called after recovery. Does nothing if an earlier start has recorded the bound.
@@ -110,6 +122,7 @@ class ShardContents {
   ShardState state_;
   ShardFlags flags_;
   ConversionState conversion_;
+  ChecksumKeys checksum_keys_;
   std::optional<CrcBound> crc_bound_;
   std::deque<TailRecord> tail_;
   uint64_t tail_block_count_ = 0;

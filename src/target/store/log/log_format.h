@@ -48,11 +48,17 @@ struct VersionRepairEntry {
   uint32_t crc = 0;  // The CRC32C of the new copy.
 };
 
+// Replaces VersionRepairEntry from format version 4 on.
+struct ChecksumRepairEntry {
+  BlockIndex block = 0;
+  std::vector<uint32_t> checksums;  // BlockChecksum::list_checksums() of the new copy.
+};
+
 using LogEntryBody =
     std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1, ClearEntry,
                  RepairEntry, ShardStateVersion2, StagedPublicationVersion2, ShardStateVersion3,
                  StagedPublicationVersion3, VersionRepairEntry, DropHistoryEntry, ShardState,
-                 StagedPublication>;
+                 StagedPublication, ChecksumRepairEntry>;
 
 struct LogEntry {
   ShardId shard{};

@@ -1,0 +1,68 @@
+#include "runtime/file/file_names.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/posix.h"
+
+namespace fencevol {
+namespace {
+
+// Device numbers change at a reboot. Each driver has at most a few of these attributes.
+std::string describe_block_device(uint32_t major_number, uint32_t minor_number) {
+  const std::string directory = fmt::format("/sys/dev/block/{}:{}/", major_number, minor_number);
+  const Result<std::string> partition_start = read_text_file(directory + "start");
+  const std::string disk_directory = directory + (partition_start ? "../" : "");
+  std::string description;
+  for (const char* name :
+       {"wwid", "device/wwid", "serial", "dm/uuid", "md/uuid", "loop/backing_file"}) {
+    description += read_text_file(disk_directory + name).value_or("");
+  }
+  return description.empty() ? "" : description + partition_start.value_or("");
+}
+
+}  // namespace
+
+Result<FileAttributes> read_file_attributes(const std::string& path) {
+  struct statx file {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &file) != 0) {
+    return make_system_error("cannot inspect", path);
+  }
+  std::error_code error;
+  const std::string real_path = std::filesystem::canonical(path, error);
+  if (error) {
+    return make_system_error("cannot resolve", path, error.value());
+  }
+  const bool is_device = S_ISBLK(file.stx_mode);
+  const std::string description =
+      is_device
+          ? describe_block_device(file.stx_rdev_major, file.stx_rdev_minor)
+          : fmt::format("{} {} {}", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+  return FileAttributes{.real_path = real_path,
+                        .is_device = is_device,
+                        .is_empty = !is_device && file.stx_size == 0,
+                        .link_count = file.stx_nlink,
+                        .device_id = description.empty() ? 0 : compute_crc64(encode(description))};
+}
+
+Status link_file_durably(const std::string& path, const std::string& new_path) {
+  if (::link(path.c_str(), new_path.c_str()) != 0) {
+    return make_system_error("cannot create the hard link", new_path);
+  }
+  return sync_directory(get_parent_directory(new_path));
+}
+
+Status rename_file_durably(const std::string& path, const std::string& new_path) {
+  if (std::rename(path.c_str(), new_path.c_str()) != 0) {
+    return make_system_error("cannot rename", path);
+  }
+  return sync_directory(get_parent_directory(new_path));
+}
+
+}  // namespace fencevol
