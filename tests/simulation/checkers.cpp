@@ -257,7 +257,8 @@ std::optional<Violation> check_stale_clients(const History& history) {
          operation.start_time > failure_time)) {
       return report_operation(history, "P7", "a stale client succeeded", index);
     }
-    if (operation.outcome == Outcome::failure && !may_have_read_error(history, operation)) {
+    if (operation.outcome == Outcome::failure && !may_have_read_error(history, operation) &&
+        !may_have_timed_out(history, operation)) {
       failure_time = std::min(failure_time, operation.end_time);
     }
   }

@@ -55,11 +55,11 @@ MUTATIONS = (
         WRONG_DATA,
     ),
     Mutation(
-        "I6-takeover-without-probe",
-        "src/host/disk/access/writer_gate.cpp",
-        "co_await table.announce_change(gate_->disk_id_);",
-        "",
-        ("single-writer",),
+        "I6-takeover-from-connected-writer",
+        "src/host/disk/access/client_admission.cpp",
+        "if (!*has_writer) {",
+        "if (!*has_writer || barrier_revision == 0) {",
+        ("error",),
     ),
     Mutation(
         "I6-takeover-with-changed-reads",

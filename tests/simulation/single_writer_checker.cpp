@@ -95,6 +95,15 @@ bool may_overwrite_read(const History& history, size_t write_index, const Client
   return false;
 }
 
+// Returns whether a write has succeeded on a connection that `client` still has at `time`.
+bool is_connected_writer(const History& history, const ClientRecord& client, Duration time) {
+  return std::ranges::any_of(history.operations, [&](const OperationRecord& operation) {
+    return &history.get_client(operation) == &client && modifies_disk(operation) &&
+           operation.outcome == Outcome::success && operation.end_time < time &&
+           history.connections[operation.connection].close_time >= time;
+  });
+}
+
 }  // namespace
 
 std::vector<Duration> compute_takeover_times(const History& history) {
@@ -122,18 +131,39 @@ std::vector<Duration> compute_takeover_times(const History& history) {
 }
 
 bool may_be_superseded(const History& history, const ClientRecord& client, Duration time) {
-  const auto is_own_write = [&](const OperationRecord& operation) {
-    return &history.get_client(operation) == &client && modifies_disk(operation) &&
-           operation.start_time <= time;
-  };
-  return history.disks[client.disk].policy_request_time <= time &&
-         std::ranges::any_of(history.operations, is_own_write) &&
-         std::ranges::any_of(history.operations, [&](const OperationRecord& operation) {
-           const ClientRecord& other = history.get_client(operation);
-           return other.disk == client.disk && &other != &client && modifies_disk(operation) &&
-                  operation.start_time <= time &&
-                  history.connections[operation.connection].answer_time >= client.start_time;
-         });
+  const auto first_write = std::ranges::find_if(history.operations, [&](const auto& operation) {
+    return &history.get_client(operation) == &client && modifies_disk(operation);
+  });
+  if (history.disks[client.disk].policy_request_time > time ||
+      first_write == history.operations.end() || first_write->start_time > time ||
+      is_connected_writer(history, client, time)) {
+    return false;
+  }
+  return std::ranges::any_of(history.operations, [&](const OperationRecord& operation) {
+    const ClientRecord& other = history.get_client(operation);
+    const ConnectionRecord& connection = history.connections[operation.connection];
+    const EpochRecord& epoch = history.get_epoch(operation);
+    const bool has_ended =
+        (connection.is_closed_by_client && connection.close_time < client.start_time) ||
+        (epoch.is_fenced && !epoch.is_stop_requested && epoch.end_time < first_write->start_time);
+    return other.disk == client.disk && &other != &client && modifies_disk(operation) &&
+           operation.start_time <= time &&
+           (connection.answer_time >= client.start_time || !has_ended);
+  });
+}
+
+bool may_have_timed_out(const History& history, const OperationRecord& write) {
+  constexpr Duration min_wait_time = 29s;  // 30 s on a fast clock.
+  const ClientRecord& client = history.get_client(write);
+  return modifies_disk(write) && write.end_time < history.get_epoch(write).fencing_time &&
+         std::ranges::any_of(history.operations,
+                             [&](const OperationRecord& first) {
+                               return first.connection == write.connection &&
+                                      modifies_disk(first) &&
+                                      first.start_time + min_wait_time <= write.end_time &&
+                                      first.end_time >= write.start_time;
+                             }) &&
+         may_be_superseded(history, client, write.end_time);
 }
 
 bool may_have_outdated_reads(const History& history, const ClientRecord& client, Duration time) {
@@ -161,7 +191,7 @@ bool may_have_outdated_reads(const History& history, const ClientRecord& client,
     }
   }
   return history.disks[client.disk].policy_request_time <= time && has_own_write &&
-         first_read_time != never &&
+         first_read_time != never && !is_connected_writer(history, client, time) &&
          (last_other_write_time >= first_read_time || has_late_overwrite);
 }
 

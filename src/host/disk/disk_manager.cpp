@@ -455,7 +455,8 @@ class DiskManagerImpl final : public DiskManager {
   OpenDiskTable open_disks_{store_.get_context().loop, volume_, io_};
   ClientSummaryStore summaries_{store_};
   AttachmentClaims attachment_claims_{volume_, summaries_};
-  WriterTable writers_{store_.get_context().loop, volume_, catalog_, io_, attachment_claims_};
+  WriterTable writers_{store_.get_context().loop, volume_,   catalog_, io_,
+                       attachment_claims_,        summaries_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
                          foreign_data_, summaries_, maintenance_,  writers_};

@@ -78,6 +78,7 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
         }
       })) {
   if (disk != nullptr) {
+    disk->set_wait_cancellation([this] { return is_stopped_ || !submission_waiters_.empty(); });
     disk->set_submission_barrier(
         [this](bool is_same_disk, Callback<> done) { run_barrier(is_same_disk, std::move(done)); });
   }
@@ -529,7 +530,11 @@ void Transmission::finish_request_if_complete(RequestIterator request) {
   } else if (modifies_disk(request->command)) {
     ++acknowledged_count_;
   }
-  if (request->needs_reply) {
+  // A clean stop has cancelled its wait, so the client is to repeat it after the reconnect.
+  const bool is_withdrawn = request->error &&
+                            request->error->code == ErrorCode::connection_closed && is_stopped_ &&
+                            !has_received_disconnect_;
+  if (request->needs_reply && !is_withdrawn) {
     has_queued_modification_reply_ |= modifies_disk(request->command);
     if (has_sent_header) {
       // A simple reply cannot report an error after its header; the protocol demands a disconnect.

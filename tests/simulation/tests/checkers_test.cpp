@@ -208,8 +208,8 @@ TEST_F(Checkers, ErrorNeedsACause) {
   EXPECT_EQ(find_broken_promise(), "none");
 }
 
-// Host 0 fails a write at 3 s because it is being fenced, and its epoch bump is at 8 s. The client
-// of host 1 reads those cells in between, and its first write is refused.
+// Host 0 fails a write at its epoch bump, at 8 s. The client of host 1 reads those cells before,
+// and its first write is refused.
 class RefusedTakeover : public Checkers {
  protected:
   RefusedTakeover() {
@@ -218,14 +218,13 @@ class RefusedTakeover : public Checkers {
     history.connections[1].connect_time = history.connections[1].answer_time = 1s;
     fence_first_host(8);
     history.epochs[0].fencing_time = 2s;
-    add_request(OperationKind::write, 0, 1, 3, Outcome::failure);
+    add_request(OperationKind::write, 0, 1, 8, Outcome::failure);
     add_read(1, 5, 6, zero_value);
-    add_request(OperationKind::write, 1, 7, 9, Outcome::failure);
+    add_request(OperationKind::write, 1, 9, 10, Outcome::failure);
     EXPECT_EQ(find_broken_promise(), "none");
   }
 
   OperationRecord& get_failed_write() { return history.operations[0]; }
-  OperationRecord& get_read() { return history.operations[1]; }
 };
 
 TEST_F(RefusedTakeover, NeedsAReadBeforeTheEpochBump) {
@@ -239,20 +238,28 @@ TEST_F(RefusedTakeover, NeedsAReadBeforeTheNextOpen) {
   EXPECT_EQ(find_broken_promise(), "error");
 }
 
-TEST_F(RefusedTakeover, NeedsAReadOfTheWrittenCells) {
-  get_failed_write().cells = {2, 4};
+TEST_F(RefusedTakeover, NeedsAReadBeforeTheWriteHasFailed) {
+  get_failed_write().end_time = 3s;
   EXPECT_EQ(find_broken_promise(), "error");
 }
 
-TEST_F(RefusedTakeover, NeedsAReadThatDidNotReturnTheWrite) {
-  get_read().values = {0, 0};
-  EXPECT_EQ(find_broken_promise(), "error");
+TEST_F(Checkers, WriteTakesNoEffectAfterItsError) {
+  fence_first_host(8);
+  history.epochs[0].fencing_time = 2s;
+  const CellValue value = add_request(OperationKind::write, 0, 1, 8, Outcome::failure);
+  add_read(1, 4, 5, zero_value);
+  add_read(1, 9, 10, value);
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.operations[value].end_time = 3s;
+  EXPECT_NE(find_broken_promise(), "none");
 }
 
-TEST_F(RefusedTakeover, IsNotCausedByAWriteOfAStaleClient) {
-  get_failed_write().kind = OperationKind::read;
-  add_request(OperationKind::write, 0, 4, 4, Outcome::failure);
-  std::ranges::sort(history.operations, {}, &OperationRecord::start_time);
+TEST_F(Checkers, NewerClientDisplacesNoConnectedWriter) {
+  history.disks[0].policy_request_time = history.disks[0].policy_start_time = 0s;
+  add_request(OperationKind::write, 0, 1, 2);
+  add_request(OperationKind::write, 1, 3, 4, Outcome::unanswered);
+  EXPECT_EQ(find_broken_promise(), "none");
+  add_request(OperationKind::write, 0, 5, 6, Outcome::failure);
   EXPECT_EQ(find_broken_promise(), "error");
 }
 
@@ -346,7 +353,6 @@ class ShrunkDisk : public Checkers {
     EXPECT_EQ(find_broken_promise(), "none");
   }
 
-  OperationRecord& get_read() { return history.operations[1]; }
   TruncationRecord& get_shrink() { return history.disks[0].truncations[0]; }
 
   const CellValue old_value = add_request(OperationKind::write, 0, 1, 2);

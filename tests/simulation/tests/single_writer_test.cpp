@@ -16,6 +16,14 @@ class SingleWriterScenario : public Scenario {
     return run_request(client, OperationKind::write, CellRange::make_blocks(block));
   }
 
+  PendingRequest start_waiting_write(Client& client, uint64_t block) {
+    PendingRequest request =
+        send_request(client, OperationKind::write, CellRange::make_blocks(block));
+    simulator.run_task(cluster.sleep(1s));
+    EXPECT_FALSE(request->has_value());
+    return request;
+  }
+
   // Reads more blocks than a ReadSet has entries, so that the last ones need the read barrier.
   void read_past_barrier(Client& client, uint64_t last_block) {
     for (uint64_t block = last_block - ReadSet{}.entries.size(); block <= last_block; ++block) {
@@ -79,10 +87,10 @@ TEST_F(SingleWriterScenario, MigrationMovesTheWriterAndCommitsItsUnflushedWrites
   EXPECT_EQ(read_block(destination, 0), first);
   const CellValue unflushed = write_blocks(source, 1000);
 
-  write_blocks(destination, 2);
-  EXPECT_EQ(try_write(source, 3), Outcome::failure);
-  EXPECT_EQ(run_request(source, OperationKind::read, CellRange::make_blocks(0)), Outcome::failure);
-  EXPECT_EQ(simulator.run_task(source.open_disk()), Outcome::failure);
+  const PendingRequest takeover = start_waiting_write(destination, 2);
+  EXPECT_EQ(read_block(source, 2), zero_value);
+  source.get_process().kill_process();
+  EXPECT_EQ(wait_for_answer(takeover), Outcome::success);
 
   allow_fence(0);
   get_host(0).process->kill_process();
@@ -133,8 +141,8 @@ TEST_P(TakeoverScenario, DestinationMayReadMuchAfterTheSourcesLastWrite) {
   read_past_barrier(destination, 100);
   read_past_barrier(open_client(2), 100);
   EXPECT_EQ(run_request(source, OperationKind::flush), Outcome::success);
+  source.get_process().kill_process();
   write_blocks(destination, 100);
-  EXPECT_EQ(try_write(source, 100), Outcome::failure);
 }
 
 // The write starts at each step of the barrier's creation. A running write must either be visible
@@ -155,7 +163,9 @@ TEST_P(TakeoverScenario, ReadBarrierCoversRunningWrites) {
     const CellValue value = write_blocks(writer, block);
     ASSERT_EQ(wait_for_answer(read), Outcome::success);
     const bool is_read_current = history.operations[read_index].values[0] == value;
+    writer.get_process().kill_process();
     EXPECT_TRUE(is_read_current || try_write(duplicate, 9) == Outcome::failure);
+    duplicate.get_process().kill_process();
   }
 }
 
@@ -182,8 +192,10 @@ TEST_P(TakeoverScenario, OverwriteDuringTheTakeoverExcludesIt) {
     const PendingRequest takeover =
         send_request(duplicate, OperationKind::write, CellRange::make_blocks(9));
     simulator.run_task(cluster.sleep(delay));
-    const Outcome overwrite = try_write(writer, 5);
-    EXPECT_TRUE(overwrite == Outcome::failure || wait_for_answer(takeover) == Outcome::failure);
+    write_blocks(writer, 5);
+    writer.get_process().kill_process();
+    EXPECT_EQ(wait_for_answer(takeover), Outcome::failure);
+    duplicate.get_process().kill_process();
   }
 }
 
@@ -199,12 +211,12 @@ TEST_P(TakeoverScenario, OlderReaderContinuesUntilItWrites) {
 TEST_P(TakeoverScenario, TakeoverWaitsForARunningWrite) {
   Client& older = open_client(0);
   Client& newer = open_client(GetParam());
-  const PendingRequest running = start_stalled_write(older);
+  start_stalled_write(older);
   const CellValue value = get_last_value();
+  older.get_process().kill_process();
   const PendingRequest takeover =
       send_request(newer, OperationKind::write, CellRange::make_blocks(0));
   expect_wait_for_stalled_write(takeover);
-  EXPECT_EQ(wait_for_answer(running), Outcome::failure);
   EXPECT_EQ(read_block(newer, stalled_block), value);
 }
 
@@ -220,19 +232,59 @@ TEST_P(TakeoverScenario, ReadBarrierWaitsForARunningWrite) {
   EXPECT_EQ(wait_for_answer(running), Outcome::success);
 }
 
-TEST_F(SingleWriterScenario, NewestOfConcurrentFirstWritersWins) {
+TEST_F(SingleWriterScenario, ExactlyOneOfConcurrentFirstWritersWins) {
   const std::array clients{&open_client(0), &open_client(1), &open_client(2)};
   std::vector<PendingRequest> requests;
   requests.reserve(clients.size());
   for (Client* client : clients) {
     requests.push_back(send_request(*client, OperationKind::write, CellRange::make_blocks(0)));
   }
-  for (const PendingRequest& request : requests) {
-    EXPECT_NE(wait_for_answer(request), Outcome::unanswered);
+  size_t success_count = 0;
+  for (size_t index = 0; index < clients.size(); ++index) {
+    const Outcome outcome = wait_for_answer(requests[index]);
+    EXPECT_NE(outcome, Outcome::unanswered);
+    EXPECT_EQ(try_write(*clients[index], 0), outcome);
+    success_count += outcome == Outcome::success ? 1 : 0;
   }
-  EXPECT_EQ(try_write(*clients[0], 0), Outcome::failure);
-  EXPECT_EQ(try_write(*clients[1], 0), Outcome::failure);
-  save_blocks(*clients[2], 0);
+  EXPECT_EQ(success_count, 1U);
+}
+
+TEST_P(TakeoverScenario, WaitingWriteFailsWhenTheWriterWritesAgain) {
+  Client& writer = open_client(0);
+  write_blocks(writer, 0);
+  Client& newer = open_client(GetParam());
+  const PendingRequest request = start_waiting_write(newer, 1);
+  write_blocks(writer, 0);
+  simulator.run_task(cluster.sleep(100ms));
+  EXPECT_EQ(*request, Outcome::failure);
+  writer.get_process().kill_process();
+  EXPECT_EQ(try_write(newer, 1), Outcome::failure);
+}
+
+TEST_P(TakeoverScenario, WaitingWritesTimeOutTogetherAndCanBeRepeated) {
+  Client& writer = open_client(0);
+  write_blocks(writer, 0);
+  Client& newer = open_client(GetParam());
+  const std::array requests{start_waiting_write(newer, 1), start_waiting_write(newer, 2)};
+  simulator.run_task(cluster.sleep(29s));
+  EXPECT_EQ(*requests[0], Outcome::failure);
+  EXPECT_EQ(*requests[1], Outcome::failure);
+  EXPECT_EQ(read_block(writer, 1), zero_value);
+  writer.get_process().kill_process();
+  save_blocks(newer, 1);
+}
+
+TEST_F(SingleWriterScenario, CleanStopLeavesAWaitingWriteUnanswered) {
+  Client& writer = open_client(0);
+  write_blocks(writer, 0);
+  Client& newer = open_client(1);
+  const PendingRequest request = start_waiting_write(newer, 1);
+  stop_host(1);
+  EXPECT_EQ(wait_for_answer(request), Outcome::unanswered);
+  writer.get_process().kill_process();
+  start_host(1);
+  ASSERT_EQ(simulator.run_task(newer.open_disk()), Outcome::success);
+  save_blocks(newer, 1);
 }
 
 TEST_F(SingleWriterScenario, WriterKeepsItsOrderAcrossACleanRestart) {
@@ -243,15 +295,27 @@ TEST_F(SingleWriterScenario, WriterKeepsItsOrderAcrossACleanRestart) {
   start_host(0);
   ASSERT_EQ(simulator.run_task(source.open_disk()), Outcome::success);
   write_blocks(source, 0);
+  source.get_process().kill_process();
   write_blocks(destination, 0);
-  EXPECT_EQ(try_write(source, 0), Outcome::failure);
+}
+
+TEST_F(SingleWriterScenario, WriterOfAStoppedHostCountsAsConnected) {
+  Client& writer = open_client(0);
+  write_blocks(writer, 0);
+  Client& newer = open_client(1);
+  stop_host(0);
+  const PendingRequest request = start_waiting_write(newer, 0);
+  start_host(0);
+  ASSERT_EQ(simulator.run_task(writer.open_disk()), Outcome::success);
+  save_blocks(writer, 0);
+  EXPECT_EQ(wait_for_answer(request), Outcome::failure);
 }
 
 TEST_F(SingleWriterScenario, TakeoverWhileTheHostIsStoppedRefusesTheReconnect) {
   Client& source = open_client(0);
   write_blocks(source, 0);
-  Client& destination = open_client(1);
   stop_host(0);
+  Client& destination = open_client(1);
   write_blocks(destination, 0);
   start_host(0);
   EXPECT_EQ(simulator.run_task(source.open_disk()), Outcome::failure);

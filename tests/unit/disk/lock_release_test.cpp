@@ -59,8 +59,8 @@ TEST(LockReleaseOfStaleClient, FailsAndFreesTheRange) {
   RangeLockId id{};
   ASSERT_TRUE(cluster.run_operation<bool>(
       [&](auto done) { id = older.acquire_lock(whole_disk, true, done); }));
-  ASSERT_TRUE(cluster.write_bytes(older, 0, Bytes(1, 1)));
   ASSERT_TRUE(cluster.write_bytes(newer, 0, Bytes(1, 2)));
+  ASSERT_FALSE(cluster.write_bytes(older, 0, Bytes(1, 1)));
   const Status status =
       cluster.run_operation<Status>([&](auto done) { older.release_lock(id, done); });
   EXPECT_EQ(get_error_code(status), ErrorCode::stale);

@@ -83,6 +83,10 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
     run_modification(io_.write_to_end(write_state_, info_, data), std::move(done));
     return;
   }
+  if (permit_.may_rewrite_flash(data.size())) {
+    run_task(write_unless_equal(offset, data), std::move(done));
+    return;
+  }
   PinnedExtent extent = permit_.may_write() ? try_pin_range(offset, data.size()) : PinnedExtent{};
   if (extent.pin && !extent.address) {
     extent.pin.unpin();
@@ -108,6 +112,23 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
                   }
                   finish_request(request, std::move(status));
                 });
+}
+
+// The client relies on equal content as on a read, so the comparison is repeated with a tracked
+// one.
+Task<Status> ClientHandle::write_unless_equal(uint64_t offset, ByteView data) {
+  ModificationTracker& modifications = reference_->get_modifications();
+  const uint64_t generation = modifications.start_modification();
+  Bytes content(data.size());
+  Status status = co_await io_.read(info_.id, offset, content);
+  if (status && std::ranges::equal(content, data)) {
+    status = co_await permit_.read_tracked(offset, content);
+  }
+  if (!status || !std::ranges::equal(content, data)) {
+    status = co_await run_with_permit(io_.write(write_state_, offset, data));
+  }
+  modifications.finish_modification(generation);
+  co_return status;
 }
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {

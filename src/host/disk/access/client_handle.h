@@ -42,6 +42,9 @@ class ClientHandle final : public DiskHandle {
   void verify_stored_range(uint64_t offset, uint64_t length, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
   void prepare_full_overwrite() override { permit_.prepare_full_overwrite(); }
+  void set_wait_cancellation(Function<bool()> is_cancelled) override {
+    permit_.set_wait_cancellation(std::move(is_cancelled));
+  }
   void set_submission_barrier(SubmissionBarrier barrier) override {
     reference_->set_submission_barrier(std::move(barrier));
   }
@@ -94,6 +97,7 @@ class ClientHandle final : public DiskHandle {
   template <class Value>
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
   Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
+  Task<Status> write_unless_equal(uint64_t offset, ByteView data);
   Task<Status> flush_and_validate();
   Task<Status> release_after_modifications(RangeLockId id);
   void wait_for_protected_writes(Callback<> done);

@@ -76,6 +76,9 @@ class ClientSummaryStore {
   Task<Result<std::vector<ReservingHost>>> list_reserving_hosts(uint64_t disk_id);
   // Returns an empty block if the host's clients are revoked. It is valid only for `disk_id`.
   Task<Result<ReservedDiskBlock>> read_valid_reservations(HostId host, uint64_t disk_id);
+  // One host's part of list_reserving_hosts().
+  Task<Status> append_if_reserving(HostId host, uint64_t disk_id,
+                                   std::vector<ReservingHost>& hosts);
 
  private:
   // Calls `update` with the exclusively pinned value of `block`. Completes at commit.
@@ -87,8 +90,6 @@ class ClientSummaryStore {
   Task<Result<ReservedDiskBlock>> read_reserved_disks(HostId host, uint64_t disk_id);
   // Also true if the disk's header cannot be read.
   Task<bool> may_have_opened_disk(HostId host, uint64_t disk_id);
-  Task<Status> append_if_reserving(HostId host, uint64_t disk_id,
-                                   std::vector<ReservingHost>& hosts);
   bool was_stopped_at_upgrade(HostId host) const;
   ShardEpoch get_override_epoch() const;
   bool may_be_rolled_back(const ClientSummaryBlock& block) const;

@@ -14,7 +14,7 @@ struct ClientTraits {
   bool is_booted_vm() const { return is_vm && !may_be_migration; }
 
   bool is_vm = false;            // It relies on the disk's content even before it writes.
-  bool may_be_migration = true;  // If false, it never takes the disk from a connected client.
+  bool may_be_migration = true;  // If false, it waits for no writer, and displaces no VM.
   bool needs_snapshot = false;   // Its reads fail once they cannot all be of one instant.
   bool is_copy = false;          // It needs a snapshot from its first read on.
   // It may be a QEMU that receives a migration, which discards what it reads before the guest runs.

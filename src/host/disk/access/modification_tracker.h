@@ -36,6 +36,8 @@ class ModificationTracker {
     }
   }
 
+  bool has_waiters() const { return !awaited_.empty(); }
+
  private:
   struct Generation {
     uint64_t running_count = 0;

@@ -9,13 +9,19 @@ bool WriterPermit::is_tracking_reads() const {
          gate_->record_.policy == DiskPolicy::single_writer;
 }
 
+// The known tools have rules of their own, and so has `disk export`, which is no NBD client.
+bool WriterPermit::is_reading_attached_disk() const {
+  return gate_->attachments_.is_attached && state_ != &own_state_ &&
+         (traits_.may_be_migration || traits_.is_intermediary);
+}
+
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
 Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
   // QEMU reads the guest's first sector before the guest runs, wherever the format stores it.
   if (output.size() == ReadSet::sector_size && std::exchange(is_geometry_probe_expected_, false)) {
     co_return co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
   }
-  if (traits_.is_copy) {
+  if (traits_.is_copy || is_reading_attached_disk()) {
     if (Status status = co_await ensure_read_barrier(); !status) {
       co_return status;
     }
@@ -83,7 +89,7 @@ Task<Status> WriterPermit::commit_read_barrier() {
     state_->reads.barrier_revision = record->revision;
   }
   // The barrier is the instant of the snapshot, so the earlier reads must still be current.
-  if (traits_.needs_snapshot) {
+  if (traits_.needs_snapshot || is_reading_attached_disk()) {
     co_return co_await validate_reads();
   }
   co_return {};

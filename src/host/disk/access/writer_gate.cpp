@@ -257,24 +257,17 @@ Task<Status> WriterPermit::run_counted_takeover(Task<Status> takeover) {
 
 // The probe is sent even if the header already names this client, because the connection that
 // committed that record may still be waiting for its own probe. The first validation keeps the
-// earlier writer running if the takeover is refused; the second one decides, because that writer
-// has stopped.
-Task<Status> WriterPermit::take_over_disk() {
-  const AttachmentRecord attachments = gate_->attachments_;
-  if (Status status = co_await gate_->table_.attachment_claims_.check_no_owner_or_reader(
-          gate_->disk_id_, attachments);
-      !status) {
-    co_return make_error(ErrorCode::unauthenticated, "{}", status.error().message);
-  }
-  if (Status status = co_await check_claims(); !status) {
-    co_return status;
-  }
+// older clients valid if the takeover is refused; the second one covers the reads since then.
+Task<Status> WriterPermit::take_over_disk(uint64_t idle_revision, AttachmentRecord attachments) {
   if (Status status = co_await validate_reads(); !status) {
     co_return status;
   }
-  add_claim(ClaimKind::writer);  // Before the earlier writer releases its claim.
+  add_claim(ClaimKind::writer);  // Before the record, so that its readers find the claim.
   WriterTable& table = gate_->table_;
-  const uint64_t barrier_revision = is_tracking_reads() ? state_->reads.barrier_revision : 0;
+  const uint64_t barrier_revision = is_tracking_reads() && state_->reads.barrier_revision != 0
+                                        ? std::min(state_->reads.barrier_revision,
+                                                   idle_revision != 0 ? idle_revision : UINT64_MAX)
+                                        : idle_revision;
   const Result<DiskHeader> header = co_await table.catalog_.record_writer(
       gate_->disk_id_, *state_, barrier_revision, attachments);
   if (!header) {
@@ -285,7 +278,10 @@ Task<Status> WriterPermit::take_over_disk() {
   if (record.open_number != state_->open_number || record.grant_revision != record.revision ||
       record.has_displaced_source(*state_) ||
       record.has_passed_barrier(state_->open_number, barrier_revision)) {
-    co_return {};  // The next attempt refuses the write.
+    if (!is_recorded_writer()) {
+      claims_[static_cast<size_t>(ClaimKind::writer)].reset();
+    }
+    co_return {};  // The next attempt refuses the write, or waits.
   }
   increment_counter<"disk.writer_takeover">();
   co_await table.announce_change(gate_->disk_id_);
@@ -307,10 +303,13 @@ void WriterPermit::finish_write() {
 Task<Status> WriterPermit::run_header_update(Task<Status> update) {
   if (is_updating_header_) {
     co_await header_updated_.wait();
-    co_return {};
+    // Otherwise each request would wait for a timeout of its own.
+    const bool has_timed_out = !update_status_ && update_status_.error().code == ErrorCode::timeout;
+    co_return has_timed_out ? update_status_ : Status{};
   }
   is_updating_header_ = true;
   Status status = co_await update;
+  update_status_ = status;
   is_updating_header_ = false;
   header_updated_.notify_all();
   co_return status;
@@ -322,7 +321,7 @@ bool WriterPermit::has_lost_snapshot() const {
     return record.get_foreign_revision(state_->open_number) > state_->open_revision;
   }
   return record.has_displaced_source(*state_) ||
-         (traits_.needs_snapshot &&
+         ((traits_.needs_snapshot || is_reading_attached_disk()) &&
           record.has_passed_barrier(state_->open_number, state_->reads.barrier_revision));
 }
 

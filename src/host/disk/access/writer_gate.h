@@ -1,5 +1,6 @@
-// The single-writer policy (I6): a client's first write makes the older writers stale, on its own
-// host too.
+// The single-writer policy (I6). A client of a plain export name never displaces a connected
+// writer: its first write waits until that writer has disconnected or is fenced
+// (client_admission.cpp).
 //
 // The first write commits the client's open number in the disk's header, and then probes the hosts
 // that have the disk open. Each of them, and the client's own, reads the header, marks its
@@ -8,14 +9,13 @@
 // The takeover is refused if the client's earlier reads are out of date. Its first reads are
 // compared by content. For the others it commits a read barrier, which revokes every permission to
 // write, so that any later write of another client shows in the header.
-//
-// A client that cannot be a migration takes over only if no older writer or VM is connected.
 #pragma once
 
 #include <list>
 #include <map>
 
 #include "host/disk/access/client_claims.h"
+#include "host/disk/access/client_summary_store.h"
 #include "host/disk/access/open_disk_table.h"
 #include "host/disk/attachment/attachment_claims.h"
 #include "host/disk/catalog/catalog.h"
@@ -32,12 +32,13 @@ constexpr std::string_view shared_policy_hint =
 class WriterTable {
  public:
   WriterTable(EventLoop& loop, Volume& volume, Catalog& catalog, DiskIo& io,
-              AttachmentClaims& attachment_claims)
+              AttachmentClaims& attachment_claims, ClientSummaryStore& summaries)
       : loop_(loop),
         volume_(volume),
         catalog_(catalog),
         io_(io),
-        attachment_claims_(attachment_claims) {}
+        attachment_claims_(attachment_claims),
+        summaries_(summaries) {}
 
   // Requires the disk's open lock, so that the gate learns of every later change of the header.
   std::shared_ptr<WriterGate> get_gate(uint64_t disk_id);
@@ -66,6 +67,7 @@ class WriterTable {
   Catalog& catalog_;
   DiskIo& io_;
   AttachmentClaims& attachment_claims_;
+  ClientSummaryStore& summaries_;
   const uint64_t checksum_key_ = loop_.get_random() | 1;
   std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
   std::map<uint64_t, std::vector<Callback<>>> announcement_waiters_;  // By disk id.
@@ -91,6 +93,10 @@ class WriterPermit {
   void release_claims() { claims_ = {}; }
   // As DiskHandle::record_dropped_reply().
   void record_dropped_reply();
+  // As DiskHandle::set_wait_cancellation().
+  void set_wait_cancellation(Function<bool()> is_cancelled) {
+    is_wait_cancelled_ = std::move(is_cancelled);
+  }
   void close_permit() {
     is_closed_ = true;
     release_claims();
@@ -139,6 +145,11 @@ class WriterPermit {
   Task<Status> validate_source();
   // As DiskHandle::prepare_full_overwrite().
   void prepare_full_overwrite();
+  // At the end of a migration QEMU rewrites a flash device with its current content, and the source
+  // exits only afterwards. If this returns true, a write that changes nothing is a read instead.
+  bool may_rewrite_flash(size_t length) const {
+    return is_tracking_reads() && traits_.discards_early_reads && length > ReadSet::sector_size;
+  }
   // Makes the ReadSet cover a block status of the range. Call it within an operation.
   Task<Status> track_block_status(uint64_t offset, uint64_t length);
   // Makes the ReadSet cover all later reads. Call it within an operation.
@@ -151,7 +162,9 @@ class WriterPermit {
   // Runs `update` unless another one is running; then it only waits for that one.
   Task<Status> run_header_update(Task<Status> update);
   Task<Status> run_counted_takeover(Task<Status> takeover);
-  Task<Status> take_over_disk();
+  // It has no effect if `attachments` has changed, or if `idle_revision` is not 0 and another
+  // client was permitted to write after it.
+  Task<Status> take_over_disk(uint64_t idle_revision, AttachmentRecord attachments);
   Task<Status> record_shared_writer();
   // Returns whether a client that has not written needs what another one may have overwritten.
   bool has_lost_snapshot() const;
@@ -166,7 +179,14 @@ class WriterPermit {
   Task<Status> wait_for_attachment_grant();
 
   // In client_admission.cpp.
-  // Makes the client stale if its first write would displace a client that it may not displace.
+  Task<Status> request_takeover();
+  // Returns a revision of the record whose writer has disconnected or is fenced. Returns 0 if the
+  // client has become the writer through another connection.
+  Task<Result<uint64_t>> wait_for_writer_exit();
+  Task<Result<bool>> has_connected_writer();
+  bool is_recorded_writer() const;
+  tl::unexpected<Error> refuse_claimed_disk();
+  // Makes a client that cannot be a migration stale if an older writer or a VM is connected.
   Task<Status> check_claims();
   // Refuses a destination if a VM is connected that is newer than the writer.
   Task<Status> check_earlier_migration();
@@ -178,6 +198,9 @@ class WriterPermit {
 
   // In read_tracking.cpp.
   bool is_tracking_reads() const;
+  // Whether this plain client reads beside an owner, and so needs a snapshot from its first read
+  // on.
+  bool is_reading_attached_disk() const;
   bool try_record_read(uint64_t offset, ByteView content);
   Task<Status> commit_read_barrier();
   // Makes the client stale if its ReadSet is out of date.
@@ -193,6 +216,9 @@ class WriterPermit {
   WriterState* state_ = &own_state_;
   std::array<std::shared_ptr<ClientClaims::Claim>, claim_kinds.size()> claims_;
   ClientTraits traits_;
+  Function<bool()> is_wait_cancelled_ = [] { return false; };
+  // That of a writer that was not connected at this client's first open; otherwise 0.
+  uint64_t absent_writer_grant_revision_ = 0;
   bool is_new_client_ = false;  // This is the client's first connection.
   bool is_geometry_probe_expected_ = false;
   bool is_closed_ = false;
@@ -200,6 +226,7 @@ class WriterPermit {
   bool may_write_ = false;
   bool is_updating_header_ = false;  // For a takeover or a read barrier.
   Condition header_updated_;
+  Status update_status_;  // Of the last such update.
   uint64_t running_count_ = 0;
   uint64_t write_count_ = 0;
   enum class DrainState : uint8_t { not_started, flushing, finished };
