@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "client/disk_connection.h"
+#include "protocol/export_name.h"
 
 struct fencevol_disk : fencevol::client::DiskConnection {
   using DiskConnection::DiskConnection;
@@ -157,6 +158,18 @@ fencevol_status fencevol_lock(fencevol_disk* disk, uint64_t offset, uint64_t len
     *lock =
         require_pointer(disk, "disk")
             ->acquire_lock(offset, length, flags, is_try ? no_deadline : get_deadline(timeout_ms));
+  });
+}
+
+fencevol_status fencevol_get_lock_token(fencevol_disk* disk, fencevol_lock_id lock,
+                                        char token[FENCEVOL_TOKEN_SIZE]) {
+  static_assert(FENCEVOL_TOKEN_SIZE == client_token_digit_count + 1);
+  return run_call([&] {
+    require_pointer(token, "token");
+    const ClientToken value{
+        require_pointer(disk, "disk")
+            ->run_request({.command = nbd::command_get_lock_token, .offset = lock})};
+    std::copy_n(format_client_token(value).c_str(), FENCEVOL_TOKEN_SIZE, token);
   });
 }
 

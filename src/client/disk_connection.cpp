@@ -6,6 +6,8 @@
 #include <csignal>
 #include <utility>
 
+#include "protocol/export_name.h"
+
 namespace fencevol::client {
 namespace {
 
@@ -54,7 +56,8 @@ DiskConnection::DiskConnection(const std::string& socket_path, const std::string
                                TimePoint deadline)
     : socket_(socket_path, deadline),
       handshake_(run_handshake(socket_, disk_name, deadline)),
-      marker_(socket_path, disk_name, handshake_.marker_offset) {}
+      marker_(socket_path, parse_export_name(disk_name).value_or(ExportName{}).disk_name,
+              handshake_.marker_offset) {}
 
 DiskConnection::~DiskConnection() {
   if (watch_thread_.joinable()) {

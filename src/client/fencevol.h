@@ -49,6 +49,9 @@ typedef enum fencevol_lock_mode {
 #define FENCEVOL_WAIT_FOREVER (-1)
 #define FENCEVOL_NO_WAIT 0
 
+/* The size of a token, with its terminating null character. */
+#define FENCEVOL_TOKEN_SIZE 17
+
 /* Describes the last failed call of the calling thread. Valid until that thread's next call. */
 const char* fencevol_get_error_message(void);
 
@@ -72,7 +75,12 @@ fencevol_status fencevol_flush(fencevol_disk* disk);
  * waits only for the lock master's answer. */
 fencevol_status fencevol_lock(fencevol_disk* disk, uint64_t offset, uint64_t length,
                               fencevol_lock_mode mode, int64_t timeout_ms, fencevol_lock_id* lock);
-/* Commits every completed write of this host to the disk, then releases the lock. */
+/* Returns the token of a held lock. Until the lock ends, any process can open "/TOKEN/DISK" on the
+ * same host, for each disk of the lock's pair. No write through it lands after the next grant. */
+fencevol_status fencevol_get_lock_token(fencevol_disk* disk, fencevol_lock_id lock,
+                                        char token[FENCEVOL_TOKEN_SIZE]);
+/* Ends the connections of the lock's token, commits their writes and every completed write of this
+ * host to the disk, then releases the lock. */
 fencevol_status fencevol_unlock(fencevol_disk* disk, fencevol_lock_id lock);
 
 /* Returns FENCEVOL_OK only if no other client can obtain a lock of this handle within the next

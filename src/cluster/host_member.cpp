@@ -70,6 +70,13 @@ class HeartbeatHostMember final : public HostMember {
       }
       end_epoch(entry);
     }
+    if (fencing_identity_) {
+      const HostEntry* entry = view->find_host(fencing_identity_->host);
+      if (entry == nullptr || entry->epoch != fencing_identity_->epoch) {
+        fencing_identity_.reset();
+        observer_.on_fence_end();
+      }
+    }
     // A process that has withdrawn its request starts no epoch, which the monitors rely on.
     if (!is_leaving_ && may_join_) {
       follow_entry(view);
@@ -84,6 +91,7 @@ class HeartbeatHostMember final : public HostMember {
     if (!is_stopped) {
       increment_counter<"membership.host_epoch_fenced">();
       log_warning("epoch {} of this host is fenced", epoch);
+      fencing_identity_ = identity_;
       observer_.on_epoch_end();
     }
     has_promised_lease_ = lease_->is_promised(context_.loop.get_time());
@@ -161,8 +169,9 @@ class HeartbeatHostMember final : public HostMember {
 
   const NodeContext context_;
   HostMemberObserver& observer_;
-  std::optional<HostIdentity> identity_;   // Of the epoch in progress.
-  std::shared_ptr<RenewableLease> lease_;  // Set together with identity_.
+  std::optional<HostIdentity> identity_;          // Of the epoch in progress.
+  std::shared_ptr<RenewableLease> lease_;         // Set together with identity_.
+  std::optional<HostIdentity> fencing_identity_;  // Until a view shows the epoch bump.
   HostEpoch ended_epoch_{};
   bool has_promised_lease_ = false;
   bool may_join_ = true;

@@ -39,6 +39,9 @@ class HostMemberObserver {
   // The host is being fenced. Before it returns, the observer drops all state of the epoch and
   // stops completing I/O. The member then confirms that to the monitors, and rejoins.
   virtual void on_epoch_end() = 0;
+  // Follows on_epoch_end() once the host is `fenced`, so no write of that epoch takes effect any
+  // more.
+  virtual void on_fence_end() {}
   // Called for every view, before the other calls. A held host starts no epoch.
   virtual void on_hold_state(bool /*is_held*/) {}
 };

@@ -23,11 +23,13 @@ inline constexpr uint32_t application_protocol_version = 1;
 //   unlock              cookie of the lock      none                   0
 //   compare_and_write   of the bytes            expected, replacement  1 if it wrote, otherwise 0
 //   set_bit, clear_bit  of the byte             bit index, one byte    the old value
+//   get_lock_token      cookie of the lock      none                   the ClientToken
 inline constexpr uint16_t command_lock = 0x4600;
 inline constexpr uint16_t command_unlock = 0x4601;
 inline constexpr uint16_t command_compare_and_write = 0x4602;
 inline constexpr uint16_t command_set_bit = 0x4603;
 inline constexpr uint16_t command_clear_bit = 0x4604;
+inline constexpr uint16_t command_get_lock_token = 0x4605;
 
 inline constexpr uint16_t lock_flag_shared = 1 << 0;
 inline constexpr uint16_t lock_flag_try = 1 << 1;
@@ -47,7 +49,7 @@ inline constexpr uint32_t max_compare_length = 4096;
 inline constexpr uint32_t max_application_payload_size = 2 * max_compare_length;
 
 constexpr bool is_application_command(uint16_t command) {
-  return command >= command_lock && command <= command_clear_bit;
+  return command >= command_lock && command <= command_get_lock_token;
 }
 
 }  // namespace fencevol::nbd

@@ -21,6 +21,15 @@ def attach_disks(host: Node, *arguments: Argument) -> str:
     return run_on_host(host, "attach", *arguments).removesuffix("\n")
 
 
+def attach_export(host: Node, disk: str, *options: Argument) -> str:
+    """Returns the export name of a new attachment."""
+    return f"/{attach_disks(host, *options, disk)}/{disk}"
+
+
+def get_token(export: str) -> str:
+    return export.split("/")[1]
+
+
 def list_attachments(host: Node, *arguments: Argument) -> Any:
     return json.loads(run_on_host(host, "attachments", "--json", *arguments))
 

@@ -6,7 +6,8 @@ import select
 import socket
 import struct
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import nbd
@@ -148,6 +149,10 @@ class QemuClient(contextlib.AbstractContextManager["QemuClient"]):
         self.process.kill()
         self.process.communicate()
 
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
     def run_request(self, command: str) -> bool:
         """Runs a read or write command, and returns False if it ends with an I/O error."""
         assert self.process.stdin is not None
@@ -185,3 +190,17 @@ def assert_refused_after_reconnect(client: QemuClient, host: Node) -> None:
 
     wait_until(has_been_refused, "QEMU has reconnected")
     assert not client.run_request("read 0 4k")
+
+
+def start_waiting_write(host: Node, write: Callable[..., Any], *arguments: Any) -> Future[Any]:
+    """Calls `write` in a thread, and returns once it waits on `host` for a connected writer."""
+
+    def count_waits() -> int:
+        return host.read_log().count("waits for its connected writer")
+
+    wait_count, executor = count_waits(), ThreadPoolExecutor(1)
+    future = executor.submit(write, *arguments)
+    executor.shutdown(wait=False)
+    wait_until(lambda: count_waits() > wait_count or future.done(), "the write waits")
+    assert not future.done()
+    return future

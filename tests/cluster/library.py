@@ -20,6 +20,7 @@ ARGUMENT_TYPES: dict[str, list[type]] = {
     "write": [c_void_p, c_uint64, c_char_p, c_size_t],
     "flush": [c_void_p],
     "lock": [c_void_p, c_uint64, c_uint64, c_int, c_int64, POINTER(c_uint64)],
+    "get_lock_token": [c_void_p, c_uint64, c_char_p],
     "unlock": [c_void_p, c_uint64],
     "check_locks": [c_void_p],
     "get_loss_descriptor": [c_void_p],
@@ -98,6 +99,11 @@ class Disk:
         lock = c_uint64()
         call_library("lock", self.handle, offset, length, not is_shared, timeout_ms, byref(lock))
         return lock.value
+
+    def get_lock_token(self, lock: int) -> str:
+        token = ctypes.create_string_buffer(17)
+        call_library("get_lock_token", self.handle, lock, token)
+        return token.value.decode()
 
     def release_lock(self, lock: int) -> None:
         call_library("unlock", self.handle, lock)

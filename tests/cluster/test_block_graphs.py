@@ -4,8 +4,9 @@ import os
 
 import pytest
 
+from attachments import attach_export, get_token
 from clients import open_disk
-from harness import MIB, run_command, wait_until
+from harness import MIB, run_command
 from test_second_starts import INCOMING, Vm
 
 DEVICE = ["-machine", "pc", "-m", "32", "-device", "virtio-blk,drive=top,share-rw=on"]
@@ -27,20 +28,56 @@ def create_luks_disk(cluster, directory, payload_size):
     return disk
 
 
-def can_write_after_migration(cluster, disk, graph):
+def make_export_names(cluster, disk, has_tokens):
+    """Returns those of a migration's source and destination."""
+    if not has_tokens:
+        return disk, disk
+    export = attach_export(cluster.hosts[0], disk)
+    return export, attach_export(cluster.hosts[1], disk, "--from", get_token(export))
+
+
+def can_write_after_migration(cluster, disk, graph, has_tokens=False):
     """The source overwrites what the destination has read at its start."""
     options = ["-object", SECRET, "-blockdev", f"node-name=top,{graph}", *DEVICE]
-    with Vm(cluster.hosts[0], disk, *options) as source:
+    exports = make_export_names(cluster, disk, has_tokens)
+    with Vm(cluster.hosts[0], exports[0], *options) as source:
         assert source.run_request("write -P 1 0 64k", "top")
-        with Vm(cluster.hosts[1], disk, *options, *INCOMING) as destination:
+        with Vm(cluster.hosts[1], exports[1], *options, *INCOMING) as destination:
             assert source.run_request("write -P 2 0 1M", "top")
             assert source.migrate_to(destination, cluster.scratch_directory / disk)
+            source.kill_process()
             assert destination.run_request("read -P 2 0 1M", "top")
             return destination.run_request("write 0 4k", "top")
 
 
 def test_vm_with_a_copy_on_read_filter_migrates(shared_cluster, disk):
     assert can_write_after_migration(shared_cluster, disk, "driver=copy-on-read,file=root")
+
+
+@pytest.mark.parametrize("has_tokens", [False, True])
+@pytest.mark.parametrize("driver", ["qcow2", "copy-on-read"])
+def test_image_at_an_offset_migrates_only_with_tokens(
+    shared_cluster, disk, tmp_path, driver, has_tokens
+):
+    """K479."""
+    run_command("qemu-img", "create", "-f", "qcow2", tmp_path / "image", "32M")
+    with open_disk(shared_cluster.hosts[0], disk) as handle:
+        handle.pwrite((tmp_path / "image").read_bytes(), MIB)
+    graph = f"driver={driver},file.driver=raw,file.offset={MIB},file.file=root"
+    assert can_write_after_migration(shared_cluster, disk, graph, has_tokens) == has_tokens
+
+
+@pytest.mark.parametrize("has_tokens", [False, True])
+def test_qcow2_inside_luks_migrates_only_with_tokens(shared_cluster, tmp_path, has_tokens):
+    """K594."""
+    disk, image = create_luks_disk(shared_cluster, tmp_path, 8 * MIB), tmp_path / "image"
+    run_command("qemu-img", "create", "-f", "qcow2", image, "4M")
+    server = f"file.server.type=unix,file.server.path={shared_cluster.hosts[0].socket_path}"
+    target = f"driver=luks,key-secret=key,file.driver=nbd,file.export={disk},{server}"
+    options = ["-n", "--object", SECRET, "-f", "raw", "--target-image-opts"]
+    run_command("qemu-img", "convert", *options, image, target)
+    graph = "driver=qcow2,file.driver=luks,file.key-secret=key,file.file=root"
+    assert can_write_after_migration(shared_cluster, disk, graph, has_tokens) == has_tokens
 
 
 def test_vm_with_a_probed_luks_image_migrates(shared_cluster, tmp_path):
@@ -51,6 +88,7 @@ def test_vm_with_a_probed_luks_image_migrates(shared_cluster, tmp_path):
         with Vm(hosts[1], disk, *options, *DEVICE, *INCOMING) as destination:
             assert source.run_request("write -P 1 0 4k", "top")
             assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
+            source.kill_process()
             assert destination.run_request("write 0 4k", "top")
 
 
@@ -61,28 +99,55 @@ def test_vm_with_a_probed_luks_image_migrates(shared_cluster, tmp_path):
         (LUKS_GRAPH, 2 * MIB),
         (f"driver=raw,size={MIB},file=root", MIB),
         (f"driver=raw,offset=4096,size={MIB},file=root", MIB),
+        (f"driver=copy-on-read,file.driver=raw,file.size={MIB},file.file=root", MIB),
     ],
-    ids=["luks", "luks_in_several_requests", "size", "offset"],
+    ids=["luks", "luks_in_several_requests", "size", "offset", "filter"],
 )
-def test_flash_device_in_a_part_of_a_disk_migrates(shared_cluster, tmp_path, graph, size):
+@pytest.mark.parametrize("has_tokens", [False, True])
+def test_flash_device_in_a_part_of_a_disk_migrates_only_with_tokens(
+    shared_cluster, tmp_path, graph, size, has_tokens
+):
+    """K626."""
     cluster = shared_cluster
     is_luks = graph == LUKS_GRAPH
     disk = create_luks_disk(cluster, tmp_path, size) if is_luks else cluster.create_disk()
-    assert can_write_flash_after_migration(cluster, disk, graph)
+    assert can_write_flash_after_migration(cluster, disk, graph, has_tokens) == has_tokens
 
 
-def can_write_flash_after_migration(cluster, disk, graph):
+def test_flash_device_of_a_whole_disk_is_rewritten_without_a_wait_for_the_source(cluster):
+    """The source's requests bypass the device's memory, so the last one restores its content."""
+    hosts, disk = cluster.hosts, cluster.create_disk(size=2 * MIB)
+    options = make_flash_options(cluster, disk, "driver=raw,file=root")
+    with Vm(hosts[0], disk, *options) as source:
+        assert source.run_request("write -P 1 4k 512", "top")
+        with Vm(hosts[1], disk, *options, *INCOMING) as destination:
+            assert source.run_request("write -P 0 4k 512", "top")
+            assert source.migrate_to(destination, cluster.scratch_directory / disk)
+            assert destination.get_status() == "running"  # It has rewritten the device.
+            assert "waits for its connected writer" not in hosts[1].read_log()
+            source.kill_process()
+            assert destination.run_request("write -P 2 8k 512", "top")
+
+
+def make_flash_options(cluster, disk, graph):
     firmware = cluster.scratch_directory / f"firmware-{disk}"
     firmware.write_bytes(b"\xf4" * 65536)  # Every instruction is HLT.
-    options = [
+    return [
         "-object", SECRET, "-blockdev", f"node-name=top,{graph}",
         "-blockdev", f"driver=file,node-name=firmware,read-only=on,filename={firmware}",
         "-machine", "q35,pflash0=firmware,pflash1=top", "-m", "16",
     ]
-    with Vm(cluster.hosts[0], disk, *options) as source:
-        with Vm(cluster.hosts[1], disk, *options, *INCOMING) as destination:
+
+
+def can_write_flash_after_migration(cluster, disk, graph, has_tokens):
+    options = make_flash_options(cluster, disk, graph)
+    exports = make_export_names(cluster, disk, has_tokens)
+    with Vm(cluster.hosts[0], exports[0], *options) as source:
+        with Vm(cluster.hosts[1], exports[1], *options, *INCOMING) as destination:
             assert source.run_request("write -P 1 4k 512", "top")
             assert source.migrate_to(destination, cluster.scratch_directory / disk)
+            assert destination.get_status() == "running"  # It has rewritten the device.
+            source.kill_process()
             return destination.run_request("write -P 2 8k 512", "top")
 
 
@@ -98,6 +163,7 @@ def test_overwrite_of_an_outdated_read_fails_on_a_disk(shared_cluster, disk, var
             assert destination.run_request(f"read {'4k' if variant == 'lower_read' else '2M'} 4k")
         assert source.run_request("write -P 1 1M 4k")
         assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
+        source.kill_process()
         assert not destination.run_request("write 1M 128k")
 
 
@@ -108,8 +174,7 @@ def can_overwrite_outdated_read(cluster, disk, driver, is_host_restarted=False):
     options = ["-machine", "pc", "-m", "16", "-bios", firmware]
     with Vm(hosts[0], disk, *options) as writer, Vm(hosts[1], disk, *options, *INCOMING) as vm:
         assert writer.migrate_to(vm, cluster.scratch_directory / disk)
-        wait_until(lambda: writer.get_status() == "postmigrate", "the source has finished")
-        writer.run_monitor_command("cont", {})
+        writer.resume_after_migration()
         device = {"driver": driver, "drive": "root", "serial": "1", "share-rw": "on"}
         vm.run_monitor_command("device_add", device)
         if is_host_restarted:
@@ -117,11 +182,14 @@ def can_overwrite_outdated_read(cluster, disk, driver, is_host_restarted=False):
             hosts[1].start_process()
         assert vm.run_request("read 1M 64k")
         assert writer.run_request("write -f -P 1 1M 4k")
+        writer.kill_process()
         return vm.run_request("write 1M 64k")
 
 
-def test_overwrite_of_an_outdated_read_fails_on_a_large_nvme_disk(shared_cluster):
-    disk = shared_cluster.create_disk(size=257 * MIB)
+@pytest.mark.parametrize("size", [64 * MIB, 257 * MIB])
+def test_overwrite_of_an_outdated_read_fails_on_an_nvme_disk(shared_cluster, size):
+    """K625."""
+    disk = shared_cluster.create_disk(size=size)
     assert not can_overwrite_outdated_read(shared_cluster, disk, "nvme")
 
 

@@ -9,17 +9,17 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from clients import QemuClient, open_disk, run_qemu_io
+from attachments import attach_export, get_token, run_on_host
+from clients import QemuClient, open_disk, run_qemu_io, start_waiting_write
 from harness import MIB, run_command, wait_until
 from library import Disk, LibraryError
-from test_hidden_clients import start_daemon_vm
 from test_monitoring import fetch_metrics, get_values
 from test_second_starts import INCOMING, REFUSAL, Vm, start_refused_vm
 
 AMBIGUOUS_SOURCE = "the source of this migration is ambiguous"
 
 
-@pytest.mark.parametrize("variant", ["first_sector", "qcow2_header", "written_while_shared"])
+@pytest.mark.parametrize("variant", ["first_sector", "qcow2_header"])
 def test_outdated_read_refuses_the_takeover(shared_cluster, disk, variant):
     offset = 0 if variant == "first_sector" else 8192
     with open_disk(shared_cluster.hosts[0], disk) as handle:
@@ -27,30 +27,12 @@ def test_outdated_read_refuses_the_takeover(shared_cluster, disk, variant):
     with QemuClient(shared_cluster.hosts[0], disk, 0) as older:
         with open_disk(shared_cluster.hosts[1], disk) as newer:
             newer.pread(4, offset)
-            if variant == "written_while_shared":
-                shared_cluster.run_cli("disk", "set", disk, "--shared")
             assert older.run_request(f"write -P 1 {offset} 512")
-            if variant == "written_while_shared":
-                shared_cluster.run_cli("disk", "set", disk, "--single-writer")
             if variant == "qcow2_header":
                 newer.pread(4, 0)
             with pytest.raises(nbd.Error):
                 newer.pwrite(b"late", offset)
         assert older.run_request(f"read -P 1 {offset} 512")
-
-
-@pytest.mark.parametrize("earlier_read_count", [0, 20])
-def test_read_under_the_shared_policy_counts_after_a_change(
-    shared_cluster, shared_disk, earlier_read_count
-):
-    with QemuClient(shared_cluster.hosts[0], shared_disk, 0) as older:
-        with open_disk(shared_cluster.hosts[1], shared_disk) as newer:
-            for offset in [4096] * earlier_read_count + [8192]:
-                newer.pread(4, offset)
-            shared_cluster.run_cli("disk", "set", shared_disk, "--single-writer")
-            assert older.run_request("write -P 1 8k 512")
-            with pytest.raises(nbd.Error):
-                newer.pwrite(b"late", 8192)
 
 
 def test_reading_vm_is_stale_after_a_write_during_a_restart_of_its_host(cluster):
@@ -184,6 +166,12 @@ def write_and_detach_after_a_restart(vm, host, disk):
     run_qemu_io(host, disk, "read 0 512")  # Its open waits for the VM's close.
 
 
+def write_by_force(host, disk):
+    export = attach_export(host, disk, "--force")
+    run_qemu_io(host, export, "write -P 2 0 4k")
+    run_on_host(host, "detach", get_token(export))
+
+
 @pytest.mark.parametrize("release_time", ["before_the_use", "after_the_use", "after_a_restart"])
 def test_released_disk_can_return_to_the_vm_that_has_detached_it(cluster, release_time):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
@@ -191,7 +179,7 @@ def test_released_disk_can_return_to_the_vm_that_has_detached_it(cluster, releas
         write_and_detach_after_a_restart(vm, host, disk)
         if release_time == "before_the_use":
             release_detached_disk(cluster, disk, vm)
-        run_qemu_io(other_host, disk, "write -P 2 0 4k")
+        write_by_force(other_host, disk)
         if release_time == "after_a_restart":
             host.restart_process()
         if release_time != "before_the_use":
@@ -258,6 +246,7 @@ def test_destination_may_replace_a_flash_device_that_it_has_read(shared_cluster,
         assert destination.run_request("read 0 2M")
         assert source.run_request("write -P 1 4k 512")
         assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
+        source.kill_process()
         size = "2M" if is_whole_disk else "1M"
         assert destination.run_request(f"write -P 2 0 {size}") == is_whole_disk
     run_qemu_io(hosts[0], disk, f"read -P {2 if is_whole_disk else 1} 4k 512")
@@ -273,14 +262,17 @@ def test_destination_may_replace_a_flash_device_in_several_requests(unstarted_cl
         assert destination.run_request("read 0 64M")
         assert source.run_request("write -P 1 4k 512")
         assert source.migrate_to(destination, cluster.scratch_directory / "migration.sock")
+        source.kill_process()
         length = "64M" if offset == "0" else "32M"
         assert destination.run_request(f"write -P 2 {offset} {length}") == (offset == "0")
 
 
 def test_stale_client_is_granted_no_lock(host, disk):
     with Disk(host, disk) as older:
-        older.write_bytes(0, b"data")
         run_qemu_io(host, disk, "write 0 512")
+        # Another connection of this process, because the library ends a handle that is stale.
+        with pytest.raises(nbd.Error), open_disk(host, disk) as handle:
+            handle.pwrite(b"data", 0)
         with pytest.raises(LibraryError, match="STALE"):
             older.acquire_lock(0, 1)
 
@@ -311,8 +303,8 @@ def test_migration_keeps_the_protection_against_an_older_program(shared_cluster,
         assert older.pread(4, 4096) == b"data"
 
 
-@pytest.mark.parametrize("writer", ["source", "older_application", "newer_application"])
-def test_idle_application_is_not_taken_for_a_source(shared_cluster, disk, writer):
+@pytest.mark.parametrize("writer", ["none", "source", "older_application", "newer_application"])
+def test_destination_among_several_clients_is_stale_after_any_write(shared_cluster, disk, writer):
     hosts = shared_cluster.hosts
     with Disk(hosts[2], disk) as older, Vm(hosts[0], disk) as source:
         # This process is another client on each host.
@@ -320,32 +312,11 @@ def test_idle_application_is_not_taken_for_a_source(shared_cluster, disk, writer
             if writer == "source":
                 assert source.run_request("write -f -P 1 4k 4k")
             assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-            if writer != "source":
-                (older if writer == "older_application" else newer).write_bytes(4096, b"data")
-            assert destination.run_request("write -f -P 2 4k 4k") == (writer == "source")
-
-
-@pytest.mark.parametrize("is_application", [False, True])
-def test_host_remembers_an_application_across_its_restart(cluster, is_application):
-    """Any other program may be the source, so the write of the VM makes the destination stale."""
-    hosts, disk = cluster.hosts, cluster.create_disk()
-    with Disk(hosts[1], disk) if is_application else QemuClient(hosts[1], disk, 0):
-        hosts[1].restart_process()
-        with Vm(hosts[1], disk) as source, Vm(hosts[1], disk, *INCOMING) as destination:
-            assert source.run_request("write -f -P 1 4k 4k")
-            assert source.migrate_to(destination, cluster.scratch_directory / "migration.sock")
-            assert destination.run_request("write -f -P 2 4k 4k") == is_application
-
-
-def test_policy_change_does_not_pass_for_the_write_of_an_application(shared_cluster, disk):
-    hosts = shared_cluster.hosts
-    with Disk(hosts[2], disk), Vm(hosts[0], disk) as source:
-        with Vm(hosts[1], disk, *INCOMING) as destination:
-            assert source.run_request("write -f -P 1 4k 4k")
-            assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-            for policy in ("--shared", "--single-writer"):
-                shared_cluster.run_cli("disk", "set", disk, policy)
-            assert destination.run_request("write -f -P 2 4k 4k")
+            source.kill_process()
+            if writer.endswith("application"):
+                with older if writer == "older_application" else newer as application:
+                    application.write_bytes(4096, b"data")
+            assert destination.run_request("write -f -P 2 4k 4k") == (writer == "none")
 
 
 @pytest.mark.parametrize("has_second_written", [False, True])
@@ -359,8 +330,10 @@ def test_migration_of_a_writer_keeps_the_protection(shared_cluster, disk, has_se
                 second.pread(2 * MIB, 0)
             assert source.run_request("write -f -P 1 4k 4k")
             assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
+            source.kill_process()
             if has_second_written:
                 second.pwrite(b"data", 4096, nbd.CMD_FLAG_FUA)
+                second.shutdown()
             assert destination.run_request("write -f -P 2 4k 4k") != has_second_written
 
 
@@ -371,32 +344,26 @@ def test_migration_keeps_the_protection_against_a_vm_that_has_migrated(shared_cl
             assert predecessor.migrate_to(second, directory / f"{disk}-1.sock")
         assert source.run_request("write -f -P 1 4k 4k")
         assert AMBIGUOUS_SOURCE in start_refused_vm(hosts[2], disk, *INCOMING)
-        assert second.run_request("write -f -P 2 4k 4k")
-        assert not source.run_request("write -f -P 3 4k 4k")
+        write = start_waiting_write(hosts[1], second.run_request, "write -f -P 2 4k 4k")
+        assert source.run_request("write -f -P 3 4k 4k")
+        assert not write.result()
 
 
-@pytest.mark.parametrize("is_behind_daemon", [False, True])
-def test_migration_through_a_file_keeps_the_protection(shared_cluster, disk, is_behind_daemon):
+def test_migration_through_a_file_keeps_the_protection(shared_cluster, disk):
     """The hosts get the requests of two chained migrations, but the second VM is another guest."""
     cluster, hosts = shared_cluster, shared_cluster.hosts
     path = cluster.scratch_directory / f"{disk}.state"
 
-    def start_vm(host, name, *options):
-        if is_behind_daemon:
-            return start_daemon_vm(cluster, host, disk, name, *options)
-        return Vm(host, disk, *options)
-
     def wait_for_status(vm, status):
         wait_until(lambda: vm.get_status() == status, f"the VM is {status}")
 
-    with start_vm(hosts[0], "a") as source:
-        assert not is_behind_daemon or source.run_request("write -f -P 1 4k 4k")
-        with start_vm(hosts[1], "b", *INCOMING) as second:
+    with Vm(hosts[0], disk) as source:
+        with Vm(hosts[1], disk, *INCOMING) as second:
             with Vm(hosts[2], cluster.create_disk()) as predecessor:
                 assert predecessor.migrate_to(second, path.with_suffix(".sock"))
             source.run_monitor_command("migrate", {"uri": f"exec:cat >{path}"})
             wait_for_status(source, "postmigrate")
-            with start_vm(hosts[0], "c", *INCOMING) as destination:
+            with Vm(hosts[0], disk, *INCOMING) as destination:
                 assert second.run_request("write -f -P 2 4k 4k")
                 destination.run_monitor_command("migrate-incoming", {"uri": f"exec:cat {path}"})
                 wait_for_status(destination, "running")
@@ -414,19 +381,21 @@ def test_destination_is_refused_while_the_previous_source_is_the_writer(
         assert first.migrate_to(second, directory / f"{disk}-1.sock")
         assert AMBIGUOUS_SOURCE in start_refused_vm(hosts[0], disk, *INCOMING)
         if remedy == "exit":
-            first.process.kill()
-            first.process.wait()
+            first.kill_process()
         else:
-            assert second.run_request("write 0 4k")
+            write = start_waiting_write(hosts[1], second.run_request, "write 0 4k")
+            first.kill_process()
+            assert write.result()
         with Vm(hosts[0], disk, *INCOMING) as third:
             assert second.run_request("write -f -P 2 4k 4k")
             assert second.migrate_to(third, directory / f"{disk}-2.sock")
+            second.kill_process()
             assert third.run_request("read -P 2 4k 4k") and third.run_request("write 4k 4k")
 
 
 def test_first_write_of_the_source_may_coincide_with_the_open_of_its_destination(shared_cluster):
     hosts = shared_cluster.hosts
-    with Vm(hosts[2], shared_cluster.create_disk(), *INCOMING) as destination:
+    with Vm(hosts[2], shared_cluster.create_disk(is_shared=True), *INCOMING) as destination:
         with ThreadPoolExecutor() as executor:
             for index in range(40):
                 disk = shared_cluster.create_disk()
@@ -455,25 +424,13 @@ def test_vm_with_outdated_reads_cannot_migrate(shared_cluster, disk):
         assert writer.run_request("write -f -P 2 4k 4k")
 
 
-def test_stale_vm_does_not_block_a_hot_plug(shared_cluster, disk):
+def test_stale_vm_is_no_source_of_a_migration(shared_cluster, disk):
+    """K419: if its disk were read-only, nothing else would fail the migration."""
     hosts = shared_cluster.hosts
-    with Vm(hosts[0], disk) as stale, Vm(hosts[1], shared_cluster.create_disk(), *INCOMING) as vm:
+    with Vm(hosts[0], disk) as stale:
         run_qemu_io(hosts[1], disk, "write -P 1 4k 4k")
         assert not stale.run_request("read 4k 4k")
-        attach_disk(vm, hosts[1], disk, "base")
-        assert vm.run_request("read -P 1 4k 4k", "base")
-
-
-def test_shared_write_before_the_reads_does_not_count_after_a_change(shared_cluster, shared_disk):
-    hosts = shared_cluster.hosts
-    backup_path = shared_cluster.scratch_directory / f"{shared_disk}.img"
-    shared_cluster.run_cli("disk", "export", shared_disk, backup_path)
-    with open_disk(hosts[1], shared_disk) as reader:
-        run_qemu_io(hosts[0], shared_disk, "write -P 1 0 1M")
-        for index in range(20):
-            assert reader.pread(1, index * 4096) == b"\1"
-        shared_cluster.run_cli("disk", "set", shared_disk, "--single-writer")
-        reader.pwrite(b"data", 0)
+        assert "no source of a migration" in start_refused_vm(hosts[1], disk, *INCOMING)
 
 
 def test_reads_after_an_export_do_not_wait_for_a_paused_shared_writer(cluster):
@@ -497,6 +454,7 @@ def test_process_that_reopens_at_once_is_a_new_client(host, disk):
         assert writer.run_request("write 0 8M")  # The close must flush it.
         first_handle.close_handle()
         with Disk(host, disk) as second_handle:
+            writer.kill_process()
             second_handle.write_bytes(0, b"data")
 
 

@@ -16,8 +16,9 @@ DESTRUCTIVE_COMMANDS = {
     "delete": ["delete", "delete"],
     "shrink": ["resize", "shrink", "--size", "1M", "--shrink"],
     "rename": ["rename", "rename", "renamed"],
+    "policy": ["set", "policy", "--shared"],
 }
-HARMLESS_DISKS = ["create", "import", "export", "grow", "policy", "release"]
+HARMLESS_DISKS = ["create", "import", "export", "grow", "release"]
 # State of the clients' host: (its disks are protected, its clients continue).
 HOST_STATES = {
     "active": (True, True),
@@ -66,7 +67,6 @@ def run_harmless_commands(cluster):
     assert "exists" in cluster.run_failing_cli("disk", "import", "import", image)
     assert "exists" in cluster.run_failing_cli("disk", "create", "create", "--size", "1M")
     cluster.run_cli("disk", "resize", "grow", "--size", 2 * DISK_SIZE)
-    cluster.run_cli("disk", "set", "policy", "--shared")
     cluster.run_cli("disk", "release", "release")
     cluster.run_cli("config", "apply")
 
@@ -105,7 +105,7 @@ def test_disk_commands_against_each_host_state(cluster, state):
                 assert client.run_request(READ_REQUEST) and client.run_request(WRITE_REQUEST)
             else:
                 assert_refused_after_reconnect(client, host)
-    for disk in disks if is_protected else [*HARMLESS_DISKS, "renamed"]:
+    for disk in disks if is_protected else [*HARMLESS_DISKS, "renamed", "policy"]:
         run_qemu_io(other_host, disk, READ_REQUEST)
     cluster.run_cli("disk", "delete", *disks)
     cluster.run_cli("check")
@@ -151,14 +151,14 @@ def test_policy_change_does_not_undo_a_takeover_from_a_stopped_host(cluster):
     cluster.run_cli("disk", "set", disk, "--single-writer")
     with QemuClient(host, disk, reconnect_delay=0) as source:
         assert source.run_request("write -P 1 0 4k")
-        with QemuClient(other_host, disk, reconnect_delay=0) as destination:
-            host.stop_process()
-            assert destination.run_request("write -P 2 0 4k")
-            cluster.run_cli("disk", "set", disk, "--shared")
-            cluster.run_cli("disk", "set", disk, "--single-writer")
-            host.start_process()
-            assert_refused_after_reconnect(source, host)
-            assert destination.run_request("read -P 2 0 4k")
+        host.stop_process()
+        run_qemu_io(other_host, disk, "write -P 2 0 4k")
+        assert "is open" in cluster.run_failing_cli("disk", "set", disk, "--shared")
+        host.start_process()
+        cluster.run_cli("disk", "set", disk, "--shared")
+        cluster.run_cli("disk", "set", disk, "--single-writer")
+        assert_refused_after_reconnect(source, host)
+    run_qemu_io(other_host, disk, "read -P 2 0 4k")
 
 
 @pytest.mark.parametrize("state", ["paused", "killed", "stopped", "drained"])

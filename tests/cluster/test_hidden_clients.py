@@ -2,18 +2,19 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
 import pytest
 
+from attachments import attach_export, get_token
 from clients import (
-    QemuClient, assert_refused_after_reconnect, connect_handle, open_disk, run_qemu_io
+    QemuClient, assert_refused_after_reconnect, connect_handle, run_qemu_io
 )
 from harness import Node, run_command, wait_until
 from test_second_starts import INCOMING, Vm
@@ -22,7 +23,8 @@ from test_second_starts import INCOMING, Vm
 @contextlib.contextmanager
 def start_socat(cluster, host):
     proxy = Node(cluster.scratch_directory, "proxy")
-    proxy.directory.mkdir()
+    proxy.directory.mkdir(exist_ok=True)
+    proxy.socket_path.unlink(missing_ok=True)
     addresses = [f"UNIX-LISTEN:{proxy.socket_path},fork", f"UNIX-CONNECT:{host.socket_path}"]
     with subprocess.Popen(["socat", "-d", "-d", *addresses], stderr=subprocess.PIPE) as process:
         try:
@@ -30,129 +32,6 @@ def start_socat(cluster, host):
             yield proxy
         finally:
             process.kill()
-
-
-def test_reconnect_through_a_forking_proxy_is_refused_only_after_a_loss(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    with start_socat(cluster, host) as proxy:
-        for end_host_process in (host.stop_process, host.kill_process):
-            handle = connect_handle(proxy, disk)
-            handle.pwrite(b"data", 0)
-            end_host_process()
-            host.start_process()
-        with pytest.raises(nbd.Error):
-            connect_handle(proxy, disk)
-        with open_disk(host, disk) as handle:
-            handle.flush()
-
-
-def run_displaced_socat_client(cluster, is_displaced_before_stop, has_written=True):
-    """Returns whether the client has replaced its successor's data after a clean restart."""
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
-    with start_socat(cluster, host) as proxy:
-        handle = connect_handle(proxy, disk)
-        if has_written:
-            handle.pwrite(b"old1", 0)
-        with open_disk(other_host, disk) as successor:
-            if not is_displaced_before_stop:
-                host.stop_process()
-            successor.pwrite(b"next", 0)
-            successor.flush()
-            if is_displaced_before_stop:
-                host.stop_process()
-        host.start_process()
-        with contextlib.suppress(nbd.Error):
-            connect_handle(proxy, disk).pwrite(b"old2", 0)
-    with open_disk(other_host, disk) as reader:
-        return reader.pread(4, 0) != b"next"
-
-
-@pytest.mark.parametrize("is_displaced_before_stop", [False, True])
-def test_displaced_client_of_socat_is_stale_after_a_restart(cluster, is_displaced_before_stop):
-    assert not run_displaced_socat_client(cluster, is_displaced_before_stop)
-
-
-@pytest.mark.parametrize("is_displaced_before_stop", [False, True])
-def test_client_of_socat_that_has_not_written_stays_older(cluster, is_displaced_before_stop):
-    assert not run_displaced_socat_client(cluster, is_displaced_before_stop, has_written=False)
-
-
-def test_outdated_reads_through_socat_count_after_a_restart(cluster):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
-    with start_socat(cluster, host) as proxy, open_disk(other_host, disk) as writer:
-        handle = connect_handle(proxy, disk)
-        handle.pread(4, 0)
-        writer.pwrite(b"next", 0)
-        host.restart_process()
-        with pytest.raises(nbd.Error):
-            connect_handle(proxy, disk).pwrite(b"late", 0)
-        assert writer.pread(4, 0) == b"next"
-
-
-def test_two_clients_of_one_socat_can_only_read_after_a_restart(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    with start_socat(cluster, host) as proxy:
-        handles = [connect_handle(proxy, disk) for _ in range(2)]
-        handles[1].pwrite(b"next", 0)
-        host.restart_process()
-        handles = [connect_handle(proxy, disk) for _ in range(2)]
-        for handle in handles:
-            assert handle.pread(4, 0) == b"next"
-            with pytest.raises(nbd.Error):
-                handle.pwrite(b"late", 0)
-
-
-@pytest.mark.parametrize("has_written", [False, True])
-def test_migration_from_socat_continues_across_restarts(cluster, has_written):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
-    run_qemu_io(other_host, disk, "write 0 4k")
-    with start_socat(cluster, host) as proxy, Vm(proxy, disk) as source:
-        assert source.run_request("write 4k 4k" if has_written else "read 4k 4k")
-        with Vm(other_host, disk, *INCOMING) as destination:
-            for _ in range(2):
-                host.restart_process()
-                assert source.run_request("write -P 1 4k 4k")
-            assert source.migrate_to(destination, cluster.scratch_directory / "migration.sock")
-            assert destination.run_request("write -f -P 2 4k 4k")
-    run_qemu_io(other_host, disk, "read -P 2 4k 4k")
-
-
-def test_later_client_of_socat_takes_over_from_the_resumed_one(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    with start_socat(cluster, host) as proxy, QemuClient(proxy, disk, 100) as source:
-        assert source.run_request("write 0 4k")
-        host.restart_process()
-        assert source.run_request("write 0 4k")
-        run_qemu_io(proxy, disk, "write -P 2 0 4k")
-        assert not source.run_request("write 0 4k")
-    run_qemu_io(host, disk, "read -P 2 0 4k")
-
-
-def test_concurrent_reconnects_through_socat_are_served(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
-
-    def connect_later(index):
-        time.sleep(index * 0.0005)
-        return connect_handle(proxy, disk)
-
-    with start_socat(cluster, host) as proxy, ThreadPoolExecutor(4) as executor:
-        for _ in range(5):
-            handles = list(executor.map(connect_later, range(4)))  # The backlog of socat is 5.
-            handles[0].pwrite(b"data", 0)
-            host.restart_process()
-
-
-@pytest.mark.parametrize("successor_index", [0, 1])
-def test_reconnect_through_socat_is_refused_once_a_successor_has_started(cluster, successor_index):
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    with start_socat(cluster, host) as proxy:
-        handle = connect_handle(proxy, disk)
-        handle.pwrite(b"data", 0)
-        host.restart_process()
-        with QemuClient(cluster.hosts[successor_index], disk, 0) as successor:
-            assert successor.run_request("write 0 4k")
-            with pytest.raises(nbd.Error):
-                connect_handle(proxy, disk)
 
 
 @contextlib.contextmanager
@@ -173,6 +52,7 @@ def start_forking_proxy(cluster, host):
 def start_storage_daemon(cluster, host, disk, name):
     """Yields a Node whose socket has the export `root`."""
     daemon = Node(cluster.scratch_directory, name)
+    shutil.rmtree(daemon.directory, ignore_errors=True)
     daemon.directory.mkdir()
     pid_path = daemon.directory / "pid"
     server = f"server.type=unix,server.path={host.socket_path}"
@@ -192,7 +72,7 @@ def start_storage_daemon(cluster, host, disk, name):
 
 @contextlib.contextmanager
 def start_daemon_vm(cluster, host, disk, name, *options):
-    with start_storage_daemon(cluster, host, disk, f"{name}-{disk}") as daemon:
+    with start_storage_daemon(cluster, host, disk, name) as daemon:
         with Vm(daemon, "root", *options) as vm:
             yield vm
 
@@ -203,11 +83,13 @@ def test_flush_through_another_storage_daemon_loses_no_write(unstarted_cluster, 
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["host.dirty_timeout=1h"])
     host, disk = cluster.hosts[0], cluster.create_disk()
-    with start_storage_daemon(cluster, host, disk, "first") as daemon, Vm(daemon, "root") as vm:
+    export = attach_export(host, disk)
+    with start_storage_daemon(cluster, host, export, "first") as daemon, Vm(daemon, "root") as vm:
         assert vm.run_request("write -f -P 1 1M 4k") and vm.run_request("write -P 2 1M 4k")
         host.kill_process()
     host.start_process()
-    with start_storage_daemon(cluster, cluster.hosts[is_migration], disk, "second") as daemon:
+    export = attach_export(cluster.hosts[is_migration], disk)
+    with start_storage_daemon(cluster, cluster.hosts[is_migration], export, "second") as daemon:
         run_qemu_io(daemon, "root", "flush", "read -P 2 1M 4k")
 
 
@@ -293,32 +175,53 @@ def test_process_named_nbd_client_loses_no_write(unstarted_cluster):
     )
     program = cluster.scratch_directory / "nbd-client"
     program.symlink_to(sys.executable)
-    run_command(program, "-c", script, host.get_uri(disk), str(host.get_pid()))
+    run_command(program, "-c", script, host.get_uri(attach_export(host, disk)), host.get_pid())
     run_qemu_io(cluster.hosts[1], disk, f"read -P {ord('2')} 0 512")
 
 
-@pytest.mark.parametrize("writer", ["source", "none", "before_the_start", "after_the_migration"])
-def test_guest_behind_a_daemon_migrates_unless_a_second_instance_writes(
-    shared_cluster, disk, writer
-):
-    cluster, hosts = shared_cluster, shared_cluster.hosts
+def test_guest_behind_a_daemon_migrates_while_its_earlier_sources_exist(shared_cluster, disk):
+    """K281."""
+    cluster, options, source = shared_cluster, [], None
     with contextlib.ExitStack() as stack:
-        if writer != "source":
-            second = stack.enter_context(start_daemon_vm(cluster, hosts[0], disk, "a"))
-        source = stack.enter_context(start_daemon_vm(cluster, hosts[1], disk, "b"))
-        assert source.run_request("read 4k 4k")
-        if writer == "before_the_start":
-            assert second.run_request("write -f -P 1 4k 4k")
-        destination = stack.enter_context(start_daemon_vm(cluster, hosts[2], disk, "c", *INCOMING))
-        if writer == "source":
-            assert source.run_request("write -P 1 4k 4k")
-        is_migrated = source.migrate_to(destination, cluster.scratch_directory / f"{disk}.sock")
-        assert is_migrated == (writer != "before_the_start")
-        if writer == "after_the_migration":
-            assert second.run_request("write -f -P 1 4k 4k")
-        if is_migrated:
-            assert destination.run_request("write -f -P 2 4k 4k") == (writer in ("source", "none"))
-    run_qemu_io(hosts[0], disk, f"read -P {2 if writer in ('source', 'none') else 1} 4k 4k")
+        for index, host in enumerate(cluster.hosts):
+            export = attach_export(host, disk, *options)
+            name, options = f"{disk}-{index}", ["--from", get_token(export)]
+            vm_options = INCOMING if source else []
+            vm = stack.enter_context(start_daemon_vm(cluster, host, export, name, *vm_options))
+            if source:
+                assert source.run_request(f"write -P {index} 4k 4k")
+                assert source.migrate_to(vm, cluster.scratch_directory / f"{name}.sock")
+                assert vm.run_request(f"read -P {index} 4k 4k") and vm.run_request("write 0 4k")
+                source.resume_after_migration()
+                assert not source.run_request("write 4k 4k")
+            source = vm
+    run_qemu_io(cluster.hosts[0], disk, "read -P 2 4k 4k")
+
+
+def test_guests_of_a_storage_daemon_cannot_write_through_a_plain_name(shared_cluster, host, disk):
+    """K31, K627: the host cannot tell how many guests the daemon has, or which."""
+    run_qemu_io(host, disk, "write -P 1 0 4k")
+    with start_daemon_vm(shared_cluster, host, disk, disk) as vm:
+        assert not vm.run_request("write -f -P 2 0 4k")
+        assert vm.run_request("read -P 1 0 4k")
+
+
+def test_stale_vm_cannot_write_through_a_restarted_daemon(cluster):
+    """K627."""
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    export = attach_export(host, disk)
+    with contextlib.ExitStack() as stack:
+        with start_storage_daemon(cluster, host, export, "daemon") as daemon:
+            old_vm = stack.enter_context(Vm(daemon, "root"))
+            assert old_vm.run_request("write -f -P 1 1M 4k")
+            host.kill_process()
+        host.start_process()
+        run_qemu_io(other_host, disk, "write -f -P 2 1M 4k")
+        with pytest.raises(nbd.Error):
+            connect_handle(host, export)
+        with start_storage_daemon(cluster, host, disk, "daemon"):
+            assert not old_vm.run_request("write -f -P 3 1M 4k")
+    run_qemu_io(other_host, disk, "read -P 2 1M 4k")
 
 
 @pytest.mark.parametrize("has_successor", [False, True])
@@ -329,8 +232,9 @@ def test_flushed_client_of_socat_survives_a_stop_that_cannot_commit(
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["min_copies=2"])
     host, disk = cluster.hosts[0], cluster.create_disk()
+    export = attach_export(host, disk)
     with start_socat(cluster, host) as proxy:
-        handle = connect_handle(proxy, disk)
+        handle = connect_handle(proxy, export)
         handle.pwrite(b"data", 0)
         handle.flush()
         cluster.targets[1].kill_process()
@@ -344,11 +248,11 @@ def test_flushed_client_of_socat_survives_a_stop_that_cannot_commit(
         host.start_process()
         cluster.run_cli("wait")
         if has_successor:
-            run_qemu_io(host, disk, "write 0 4k")
+            run_qemu_io(host, attach_export(host, disk, "--force"), "write 0 4k")
             with pytest.raises(nbd.Error):
-                connect_handle(proxy, disk)
+                connect_handle(proxy, export)
         else:
-            assert connect_handle(proxy, disk).pread(4, 0) == b"data"
+            assert connect_handle(proxy, export).pread(4, 0) == b"data"
 
 
 def test_attach_through_another_host_waits_for_the_close_of_the_first(cluster):

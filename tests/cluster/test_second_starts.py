@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from clients import is_request_successful, open_disk, run_qemu_io
+from clients import is_request_successful, open_disk, run_qemu_io, start_waiting_write
 from harness import MIB, run_command, run_failing_command, wait_until
 
 INCOMING = ["-incoming", "defer"]
@@ -41,6 +41,10 @@ class Vm(contextlib.AbstractContextManager):
         self.process.kill()
         self.process.communicate()
 
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
+
     def run_monitor_command(self, name, arguments):
         """Returns what QEMU printed before its answer."""
         request = json.dumps({"execute": name, "arguments": arguments})
@@ -61,6 +65,10 @@ class Vm(contextlib.AbstractContextManager):
         arguments = {"command-line": f'qemu-io {node_name} "{command}"'}
         output = self.run_monitor_command("human-monitor-command", arguments)
         return is_request_successful(command, output)
+
+    def resume_after_migration(self):
+        wait_until(lambda: self.get_status() == "postmigrate", "the source has finished")
+        self.run_monitor_command("cont", {})
 
     def migrate_to(self, destination, socket_path):
         """Returns whether the migration has completed."""
@@ -105,16 +113,36 @@ def test_migrated_vm_is_protected_before_its_first_write(shared_cluster, host, s
         assert destination.run_request("read -P 1 0 8k") and destination.run_request("write 0 4k")
 
 
-def test_destination_takes_over_from_a_connected_source(shared_cluster, host, second_host, disk):
+def test_destination_writes_once_its_source_has_exited(shared_cluster, host, second_host, disk):
     with Vm(host, disk) as source:
         assert source.run_request("write -P 1 0 4k")
         with Vm(second_host, disk, *INCOMING) as destination:
             assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
-            assert destination.run_request("write -P 2 0 4k")
-        assert not source.run_request("read 0 4k")
-        # The stale source does not prevent the next start.
-        with Vm(host, disk) as restarted:
-            assert restarted.run_request("read -P 2 0 4k") and restarted.run_request("write 0 4k")
+            write = start_waiting_write(second_host, destination.run_request, "write -P 2 0 4k")
+            assert source.run_request("read -P 1 0 4k")
+            source.kill_process()
+            assert write.result()
+    with Vm(host, disk) as restarted:
+        assert restarted.run_request("read -P 2 0 4k") and restarted.run_request("write 0 4k")
+
+
+def test_destination_cannot_write_beside_its_resumed_source(shared_cluster, host, disk):
+    """K31."""
+    with Vm(host, disk) as source, Vm(shared_cluster.hosts[1], disk, *INCOMING) as destination:
+        assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
+        source.resume_after_migration()
+        assert source.run_request("write -f -P 1 4k 4k")
+        write = start_waiting_write(shared_cluster.hosts[1], destination.run_request, "write 4k 4k")
+        assert source.run_request("write 0 4k")
+        assert not write.result()
+    run_qemu_io(host, disk, "read -P 1 4k 4k")
+
+
+def test_restore_through_a_plain_name_is_refused(host, second_host, disk):
+    """K31: the host cannot know whether the disk was written after the VM was saved."""
+    with Vm(host, disk) as original:
+        assert original.run_request("write -f -P 2 4k 4k")
+    assert "fencevol attach" in start_refused_vm(second_host, disk, *INCOMING)
 
 
 @pytest.mark.parametrize("has_written", [False, True])
@@ -142,19 +170,17 @@ def test_vms_share_a_disk_until_one_of_them_writes(host, second_host, disk):
 
 @pytest.mark.parametrize("options", [[], INCOMING], ids=["booted", "incoming"])
 def test_vm_that_has_only_read_is_stale_after_a_takeover(host, second_host, disk, options):
-    with Vm(host, disk, *options) as vm:
+    with Vm(host, disk), Vm(host, disk, *options) as vm:
         assert vm.run_request("read -P 0 4k 4k")
         run_qemu_io(second_host, disk, "write -P 1 4k 4k")
         assert not vm.run_request("read 4k 4k")
 
 
-def test_idle_vm_is_protected_once_its_disk_is_converted(shared_cluster, host, shared_disk):
+def test_two_vms_write_a_shared_disk(shared_cluster, host, shared_disk):
     with Vm(host, shared_disk) as first:
         assert first.run_request("write 0 4k")
         with Vm(shared_cluster.hosts[1], shared_disk) as second:
             assert second.run_request("write 0 4k")
-        shared_cluster.run_cli("disk", "set", shared_disk, "--single-writer")
-        assert "is in use" in start_refused_vm(shared_cluster.hosts[1], shared_disk)
         assert first.run_request("write 0 4k")
 
 

@@ -6,9 +6,10 @@ import threading
 import nbd
 import pytest
 
-from clients import QemuClient, open_disk, run_qemu_io
+from attachments import attach_export, get_token, run_on_host
+from clients import QemuClient, open_disk, run_qemu_io, start_waiting_write
 from harness import KIB, wait_until
-from library import Disk
+from library import Disk, LibraryError
 
 BLOCK_SIZE = 4 * KIB
 
@@ -51,7 +52,8 @@ def test_migration_moves_the_writer_and_the_source_stays_stale(cluster):
         assert source.run_request("write -P 1 0 4k")
         with QemuClient(destination_host, disk, 1) as failed_destination:
             assert failed_destination.run_request("read -P 1 0 4k")
-        with QemuClient(destination_host, disk, 1) as destination:
+        export = attach_export(destination_host, disk, "--from", "plain")
+        with QemuClient(destination_host, export, 1) as destination:
             assert source.run_request("write -P 2 1M 4k")
             assert destination.run_request("write -P 3 0 4k")
             assert not source.run_request("write -P 4 0 4k")
@@ -63,6 +65,7 @@ def test_migration_moves_the_writer_and_the_source_stays_stale(cluster):
             source_host.start_process()
             assert not source.run_request("write -P 4 0 4k")
             assert destination.run_request("read -P 3 0 4k")
+    run_on_host(destination_host, "detach", get_token(export))
     run_qemu_io(source_host, disk, "write -P 5 0 4k")
 
 
@@ -74,12 +77,14 @@ def test_policy_survives_a_failover_and_a_clean_restart(cluster):
             cluster.hosts[0].restart_process()
             cluster.targets[0].kill_process()
             assert older.run_request("write -P 2 0 4k")
-            assert newer.run_request("write -P 3 0 4k")
-            assert not older.run_request("write -P 4 0 4k")
+            write = start_waiting_write(cluster.hosts[1], newer.run_request, "write -P 3 0 4k")
+            assert older.run_request("read -P 2 0 4k")
+            older.kill_process()
+            assert write.result()
             assert newer.run_request("read -P 3 0 4k")
 
 
-def test_newer_process_supersedes_an_older_one_of_its_host(cluster):
+def test_newer_process_cannot_displace_an_older_one_of_its_host(cluster):
     disk, host = create_single_writer_disk(cluster, "vm"), cluster.hosts[0]
     with QemuClient(host, disk, 100) as older:
         assert older.run_request("write -P 1 0 4k")
@@ -88,9 +93,10 @@ def test_newer_process_supersedes_an_older_one_of_its_host(cluster):
             # The order of the reconnects does not change the order of the clients.
             assert newer.run_request("read -P 0 1M 4k")
             assert older.run_request("write -P 2 0 4k")
-            assert newer.run_request("write -P 3 4k 4k")
-            assert not older.run_request("write -P 4 0 4k")
-            assert newer.run_request("read -P 2 0 4k")
+            write = start_waiting_write(host, newer.run_request, "write -P 3 4k 4k")
+            assert older.run_request("write -P 4 0 4k")
+            assert not write.result()
+            assert older.run_request("read -P 0 4k 4k")
 
 
 def test_newer_process_with_an_outdated_read_cannot_write_on_the_writers_host(shared_cluster, host):
@@ -130,7 +136,8 @@ def test_no_write_of_a_busy_writer_lands_after_the_takeover(shared_cluster):
         thread = threading.Thread(target=write_until_error, args=[older], daemon=True)
         thread.start()
         wait_until(lambda: len(completed_sequences) > 100, "the older client writes")
-        with open_disk(shared_cluster.hosts[1], disk) as newer:
+        export = attach_export(shared_cluster.hosts[1], disk, "--from", "plain")
+        with open_disk(shared_cluster.hosts[1], export) as newer:
             newer.pwrite(b"newer", 0)
             at_takeover = int.from_bytes(newer.pread(8, BLOCK_SIZE), "little")
             wait_until(lambda: not thread.is_alive(), "the older client fails")
@@ -167,26 +174,6 @@ def test_block_status_counts_as_a_read(shared_cluster):
             newer.pwrite(b"b", 0)
 
 
-def test_policy_changes_while_the_disk_is_open(shared_cluster):
-    disk = shared_cluster.create_disk(is_shared=True)
-    first, second, third = shared_cluster.hosts
-    with open_disk(first, disk) as oldest, open_disk(second, disk) as newer:
-        newer.pwrite(b"a", 0)
-        oldest.pwrite(b"b", 0)
-        shared_cluster.run_cli("disk", "set", disk, "--single-writer")
-        assert get_disk_info(shared_cluster, disk)["policy"] == "single-writer"
-        newer.pwrite(b"c", 0)
-        with pytest.raises(nbd.Error):
-            oldest.pwrite(b"d", 0)
-
-        shared_cluster.run_cli("disk", "set", disk, "--shared")
-        assert get_disk_info(shared_cluster, disk)["policy"] == "shared"
-        run_qemu_io(third, disk, "write 4k 4k")
-        newer.pwrite(b"e", 1)
-        assert newer.pread(2, 0) == b"ce"
-    assert "--single-writer" in shared_cluster.run_failing_cli("disk", "set", disk)
-
-
 def test_atomic_operation_counts_as_a_write(shared_cluster):
     disk = create_single_writer_disk(shared_cluster, "atomic")
     with open_disk(shared_cluster.hosts[0], disk) as older:
@@ -195,6 +182,28 @@ def test_atomic_operation_counts_as_a_write(shared_cluster):
         assert "--shared" in message
         older.flush()
         with Disk(shared_cluster.hosts[1], disk) as newer:
-            newer.assign_bit(0, True)
-        with pytest.raises(nbd.Error):
-            older.flush()
+            write = start_waiting_write(shared_cluster.hosts[1], newer.assign_bit, 8, True)
+            older.pwrite(b"b", 0)
+            with pytest.raises(LibraryError, match="STALE"):
+                write.result()
+        assert older.pread(2, 0) == b"b\0"
+
+
+def test_unlock_cancels_a_waiting_write(host, disk):
+    with Disk(host, disk) as holder, QemuClient(host, disk, 0) as newer:
+        lock = holder.acquire_lock(0, 1)
+        holder.write_bytes(0, b"a")
+        write = start_waiting_write(host, newer.run_request, "write 0 8M")
+        holder.release_lock(lock)
+        holder.close_handle()
+        assert not write.result()
+        assert "has cancelled it" in host.read_log()
+        assert newer.run_request("read -P 0 4k 8M") and newer.run_request("write 0 4k")
+
+
+def test_plain_reader_of_an_attached_disk_gets_one_instant_or_an_error(host, disk):
+    with open_disk(host, attach_export(host, disk)) as owner, QemuClient(host, disk, 0) as reader:
+        owner.pwrite(b"\1" * BLOCK_SIZE, 0)
+        assert reader.run_request("read -P 1 0 4k") and reader.run_request("read -P 0 4k 4k")
+        owner.pwrite(b"\2" * 2 * BLOCK_SIZE, 0)
+        assert not reader.run_request("read 4k 4k")

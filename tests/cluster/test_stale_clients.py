@@ -6,6 +6,7 @@ import signal
 import nbd
 import pytest
 
+from attachments import attach_export
 from clients import (
     QemuClient,
     assert_refused_after_reconnect,
@@ -175,7 +176,8 @@ def test_idle_qemu_is_stale_after_its_vm_restarted_elsewhere(cluster, is_single_
         restart_host_of_idle_qemu(cluster, host, disk)
         if not is_single_writer:
             host.pause_process()
-        run_qemu_io(other_host, disk, "read -P 1 0 4k", "write -P 2 0 4k")
+        export = attach_export(other_host, disk, "--force") if is_single_writer else disk
+        run_qemu_io(other_host, export, "read -P 1 0 4k", "write -P 2 0 4k")
         host.resume_process()
         assert_refused_after_reconnect(client, host)
     run_qemu_io(host, disk, "read -P 2 0 4k")

@@ -9,7 +9,6 @@ import pytest
 
 from clients import QemuClient, connect_handle, run_qemu_io
 from harness import wait_until
-from test_hidden_clients import start_socat
 
 
 def test_client_survives_a_stop_that_outlasts_shutdown_timeout(unstarted_cluster):
@@ -21,10 +20,9 @@ def test_client_survives_a_stop_that_outlasts_shutdown_timeout(unstarted_cluster
         QemuClient(host, cluster.create_disk(), 300) as client,
         QemuClient(abandoned_host, cluster.create_disk(), 300) as abandoned_client,
         QemuClient(fenced_host, cluster.create_disk(), 300) as flushed_client,
-        start_socat(cluster, fenced_host) as proxy,
     ):
-        proxied_disk, displaced_disk = cluster.create_disk(), cluster.create_disk()
-        handles = [connect_handle(proxy, disk) for disk in (proxied_disk, displaced_disk)]
+        resumed_disk, displaced_disk = cluster.create_disk(), cluster.create_disk()
+        handles = [connect_handle(fenced_host, disk) for disk in (resumed_disk, displaced_disk)]
         for handle in handles:
             handle.pwrite(b"data", 0)
             handle.flush()
@@ -66,6 +64,6 @@ def test_client_survives_a_stop_that_outlasts_shutdown_timeout(unstarted_cluster
             is_served = read.done() and read.result()
             flushed_client.process.kill()
         assert is_served
-        assert connect_handle(proxy, proxied_disk).pread(4, 0) == b"data"
+        assert connect_handle(fenced_host, resumed_disk).pread(4, 0) == b"data"
         with pytest.raises(nbd.Error):
-            connect_handle(proxy, displaced_disk)
+            connect_handle(fenced_host, displaced_disk)

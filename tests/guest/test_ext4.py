@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from attachments import attach_export
 from guest import GUEST_TIMEOUT, FileLoad, get_disk_options
 from harness import GIB, run_command, wait_until
 from image import (
@@ -82,8 +83,8 @@ def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, 
         options = [*get_disk_options(host, disk), "-incoming", "defer"]
         load.guest = guests.start_guest(initramfs, options)
         source.migrate_to(load.guest)
-        load.wait_for_progress()
         source.kill_process()
+        load.wait_for_progress()
 
     for target in cluster.targets:
         migrate_guest()
@@ -191,15 +192,10 @@ def test_guest_that_is_started_twice_loses_no_file(cluster, guests, initramfs, d
     new_guest = guests.boot_guest(initramfs, get_disk_options(second_host, disk))
     load.wait_for_progress()
 
-    # Which guest continues depends on whether the old one writes during the journal's scan.
-    status, _ = new_guest.try_command(MOUNT_COMMAND)
-    if status == 0:
-        assert_cannot_write(old_guest)
-        new_guest.run_command("umount /mnt")
-    else:
-        assert_cannot_write(new_guest)
-        old_guest.try_command("kill $(pidof file_load)")
-    assert "wrong content" not in load.wait_for_exit()[1]
+    assert new_guest.try_command(MOUNT_COMMAND)[0] != 0
+    assert_cannot_write(new_guest)
+    load.wait_for_progress()
+    load.stop_process()
     assert cluster.get_node_status(old_host)["state"] == "active"
     verify_files_after_restart(cluster, guests, initramfs, disk, load)
 
@@ -226,7 +222,8 @@ def test_second_guest_takes_over_from_a_paused_one(cluster, guests, initramfs, d
     old_guest = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk))
     load = start_load(old_guest)
     old_guest.run_monitor_command("stop")
-    new_guest = guests.boot_guest(initramfs, get_disk_options(second_host, disk))
+    export = attach_export(second_host, disk, "--force")
+    new_guest = guests.boot_guest(initramfs, get_disk_options(second_host, export))
     new_guest.run_command(MOUNT_COMMAND)
 
     old_guest.run_monitor_command("cont")

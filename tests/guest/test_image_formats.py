@@ -45,4 +45,5 @@ def test_source_writes_after_the_destination_has_started(
     )
     guests.assert_start_is_refused(initramfs, get_options(cluster.hosts[destination_index]))
     source.migrate_to(destination)
+    source.kill_process()
     destination.run_command(DESTINATION_COMMAND)

@@ -1,8 +1,7 @@
 """K425: after a restart, a host cannot tell that a VM has detached its disk."""
 
-from clients import run_qemu_io
 from known_bug import expect_bug, report_bug_if
-from test_client_state import attach_disk, write_and_detach_after_a_restart
+from test_client_state import attach_disk, write_and_detach_after_a_restart, write_by_force
 from test_second_starts import Vm
 
 
@@ -13,7 +12,7 @@ def test_disk_returns_to_a_vm_without_a_release(unstarted_cluster):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
     with Vm(host, disk) as vm:
         write_and_detach_after_a_restart(vm, host, disk)
-        run_qemu_io(other_host, disk, "write 0 4k")
+        write_by_force(other_host, disk)
         try:
             attach_disk(vm, host, disk)
         except AssertionError as error:

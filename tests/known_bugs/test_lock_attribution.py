@@ -1,14 +1,11 @@
 """A host cannot tell which requests of other connections a lock protects."""
 
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from clients import COMMAND_WRITE, RawClient
 from known_bug import expect_bug, report_bug_if
 from library import Disk
-from test_exited_holders import make_lock_command
-from test_lock_supervision import UNSHARE_COMMAND, kill_guard_and_supervisor
 from test_lost_locks import run_orphan_across_restart
 
 
@@ -43,22 +40,3 @@ def test_orphan_of_a_former_holder_does_not_write_after_the_next_grant(unstarted
         unstarted_cluster, is_orphan_at_open=True, is_same_disk=False
     )
     report_bug_if(is_replaced, "the orphan's write has landed")
-
-
-@expect_bug("K513", is_deterministic=True)
-def test_namespace_init_ends_if_the_guard_is_killed_too(unstarted_cluster):
-    """The survivor can open no disk, but its other effects follow the next grant."""
-    cluster = unstarted_cluster
-    cluster.start_cluster()
-    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
-    command = make_lock_command(host, disk, 0)
-    command += [*UNSHARE_COMMAND, "sh", "-c", "echo; read line; echo late"]
-    with (
-        Disk(host, disk) as next_holder,
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder,
-    ):
-        assert holder.stdout.readline()
-        kill_guard_and_supervisor(holder.pid)
-        next_holder.acquire_lock(0, 1, timeout_ms=30000)
-        output = holder.communicate(timeout=30)[0]
-    report_bug_if(output == b"late\n", "the namespace's pid 1 has run after the next grant")

@@ -81,7 +81,7 @@ Duration History::compute_latest_effect_time(const OperationRecord& write) const
   if (write.outcome == Outcome::success || write.outcome == Outcome::no_space) {
     return write.end_time;
   }
-  Duration time = get_epoch(write).end_time;
+  Duration time = std::min(write.end_time, get_epoch(write).end_time);
   for (const ConnectionRecord& later : connections) {
     if (later.connect_time > connections[write.connection].close_time &&
         later.outcome == Outcome::success && clients[later.client].disk == get_client(write).disk) {

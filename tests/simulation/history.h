@@ -137,7 +137,7 @@ struct History {
   bool must_be_deleted(size_t disk) const;
   // Returns whether the name of `disk` cannot belong to another disk now.
   bool is_identified_by_name(size_t disk) const;
-  // P3 and I7 bound a write that failed or has no answer: by the epoch bump and by the next open.
+  // No write takes effect after its answer, the epoch bump (P3) or the next open (I7).
   Duration compute_latest_effect_time(const OperationRecord& write) const;
 
   std::string describe_operation(size_t index) const;

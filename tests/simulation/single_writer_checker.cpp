@@ -63,38 +63,6 @@ std::optional<size_t> find_outdating_write(const History& history, const Operati
   return std::nullopt;
 }
 
-// A host that learns of its fence fails its running writes at once. One that a target has ordered
-// before the fence record can still commit.
-bool may_commit_after_failure(const History& history, const OperationRecord& write) {
-  return write.outcome == Outcome::failure &&
-         history.get_epoch(write).fencing_time <= write.end_time &&
-         std::ranges::none_of(history.operations, [&](const OperationRecord& earlier) {
-           return earlier.connection == write.connection && earlier.outcome == Outcome::failure &&
-                  earlier.end_time < write.start_time;
-         });
-}
-
-// Returns whether `reader` has sent, by `time`, a read of a cell that the write at `write_index`
-// may have changed afterwards.
-bool may_overwrite_read(const History& history, size_t write_index, const ClientRecord& reader,
-                        Duration time) {
-  const OperationRecord& write = history.operations[write_index];
-  const Duration latest_start_time = std::min(time, history.compute_latest_effect_time(write));
-  for (const OperationRecord& read : history.operations) {
-    if (read.kind != OperationKind::read || &history.get_client(read) != &reader ||
-        read.start_time > latest_start_time) {
-      continue;
-    }
-    for (CellIndex cell = read.cells.begin; cell < read.cells.end; ++cell) {
-      if (write.cells.contains(cell) &&
-          (read.values.empty() || read.values[cell - read.cells.begin] != write_index)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 // Returns whether a write has succeeded on a connection that `client` still has at `time`.
 bool is_connected_writer(const History& history, const ClientRecord& client, Duration time) {
   return std::ranges::any_of(history.operations, [&](const OperationRecord& operation) {
@@ -170,9 +138,7 @@ bool may_have_outdated_reads(const History& history, const ClientRecord& client,
   Duration first_read_time = never;
   Duration last_other_write_time{};
   bool has_own_write = false;
-  bool has_late_overwrite = false;
-  for (size_t index = 0; index < history.operations.size(); ++index) {
-    const OperationRecord& operation = history.operations[index];
+  for (const OperationRecord& operation : history.operations) {
     const ClientRecord& other = history.get_client(operation);
     if (other.disk != client.disk || operation.start_time > time) {
       continue;
@@ -184,15 +150,12 @@ bool may_have_outdated_reads(const History& history, const ClientRecord& client,
       }
     } else if (modifies_disk(operation)) {
       last_other_write_time =
-          std::max(last_other_write_time,
-                   std::min(operation.end_time, history.compute_latest_effect_time(operation)));
-      has_late_overwrite = has_late_overwrite || (may_commit_after_failure(history, operation) &&
-                                                  may_overwrite_read(history, index, client, time));
+          std::max(last_other_write_time, history.compute_latest_effect_time(operation));
     }
   }
   return history.disks[client.disk].policy_request_time <= time && has_own_write &&
          first_read_time != never && !is_connected_writer(history, client, time) &&
-         (last_other_write_time >= first_read_time || has_late_overwrite);
+         last_other_write_time >= first_read_time;
 }
 
 std::optional<Violation> check_single_writer(const History& history) {

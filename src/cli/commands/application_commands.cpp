@@ -5,6 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <filesystem>
 #include <future>
 
 #include "base/config_loader.h"
@@ -12,6 +15,7 @@
 #include "cli/output.h"
 #include "client/fencevol.h"
 #include "protocol/application_wire.h"
+#include "protocol/export_name.h"
 
 namespace fencevol {
 namespace {
@@ -19,6 +23,8 @@ namespace {
 constexpr int64_t default_open_timeout_ms = 120'000;
 // Outlasts a failover and the fencing of a host, with the default settings.
 constexpr Duration try_timeout = 10s;
+constexpr const char* token_variable = "FENCEVOL_TOKEN";
+constexpr const char* socket_variable = "FENCEVOL_SOCKET";
 
 struct DiskCloser {
   void operator()(fencevol_disk* disk) const { fencevol_close(disk); }
@@ -45,11 +51,38 @@ Status convert_atomic_status(fencevol_status status) {
   return result;
 }
 
+// NOLINTBEGIN(concurrency-mt-unsafe): no other thread uses the environment.
+
+// Adds the token of an enclosing `fencevol lock`, unless that lock is known to be on another host.
+std::string make_export_name(const DiskLocation& location) {
+  const char* token = std::getenv(token_variable);
+  const char* socket_path = std::getenv(socket_variable);
+  std::error_code error;
+  const bool uses_token =
+      token != nullptr && (socket_path == nullptr ||
+                           std::filesystem::equivalent(socket_path, location.socket_path, error));
+  return format_export_name({uses_token ? token : "", location.disk_name});
+}
+
+Status export_lock_token(const DiskLocation& location, fencevol_disk* disk, fencevol_lock_id lock) {
+  std::array<char, FENCEVOL_TOKEN_SIZE> token{};
+  if (Status status = convert_status(fencevol_get_lock_token(disk, lock, token.data())); !status) {
+    return status;
+  }
+  if (setenv(token_variable, token.data(), 1) != 0 ||
+      setenv(socket_variable, std::filesystem::absolute(location.socket_path).c_str(), 1) != 0) {
+    return make_system_error("cannot set", token_variable);
+  }
+  return {};
+}
+
+// NOLINTEND(concurrency-mt-unsafe)
+
 Result<DiskPointer> open_disk(const DiskLocation& location,
                               int64_t timeout_ms = default_open_timeout_ms) {
   fencevol_disk* disk = nullptr;
-  return convert_status(fencevol_open(location.socket_path.c_str(), location.disk_name.c_str(),
-                                      timeout_ms, &disk))
+  return convert_status(fencevol_open(location.socket_path.c_str(),
+                                      make_export_name(location).c_str(), timeout_ms, &disk))
       .map([&] { return DiskPointer(disk); });
 }
 
@@ -121,6 +154,10 @@ Result<int> run_under_lock(const DiskLocation& disk, const LockOptions& options)
     }
     print_note(fmt::format("cannot lock {}: {}", disk.disk_name, lock.error().message));
     return lock_conflict_exit_status;
+  }
+  if (const Status status = export_lock_token(disk, lock->disk.get(), lock->id); !status) {
+    print_note(fmt::format("{}; the command was not started", status.error().message));
+    return lock_lost_exit_status;
   }
   const Result<std::optional<int>> exit_status =
       command.run_command(options.command, fencevol_get_loss_descriptor(lock->disk.get()));

@@ -75,6 +75,8 @@ Result<ApplicationCommand> parse_application_command(const RequestHeader& header
       return parse_lock(header, payload, disk_size);
     case command_unlock:
       return validate_payload_size(header, 0).map([&] { return UnlockCommand{header.offset}; });
+    case command_get_lock_token:
+      return validate_payload_size(header, 0).map([&] { return TokenCommand{header.offset}; });
     case command_compare_and_write:
       return parse_compare_and_write(header.offset, payload, disk_size);
     default:

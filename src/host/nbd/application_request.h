@@ -15,12 +15,16 @@ struct UnlockCommand {
   uint64_t lock_cookie = 0;
 };
 
+struct TokenCommand {
+  uint64_t lock_cookie = 0;
+};
+
 struct AtomicCommand {
   uint64_t offset = 0;
   AtomicOperation operation;
 };
 
-using ApplicationCommand = std::variant<LockCommand, UnlockCommand, AtomicCommand>;
+using ApplicationCommand = std::variant<LockCommand, UnlockCommand, TokenCommand, AtomicCommand>;
 
 // Requires is_application_command(header.command).
 Result<ApplicationCommand> parse_application_command(const RequestHeader& header, ByteView payload,

@@ -16,10 +16,12 @@ constexpr Duration exit_check_interval = 1s;
 }  // namespace
 
 ApplicationSession::ApplicationSession(EventLoop& loop, ConnectionControl& control,
-                                       ClientSocket& socket, TrafficRecorder& recorder,
-                                       const Limits& limits, DiskHandle* disk)
+                                       ClientSocket& socket, LockTokenTable& lock_tokens,
+                                       TrafficRecorder& recorder, const Limits& limits,
+                                       DiskHandle* disk)
     : control_(control),
       socket_(socket),
+      lock_tokens_(lock_tokens),
       recorder_(recorder),
       limits_(limits),
       disk_(disk),
@@ -40,9 +42,13 @@ void ApplicationSession::start_request(const RequestHeader& header, ByteView pay
                                  [&](const UnlockCommand& unlock) {
                                    return start_unlock(cookie, unlock.lock_cookie);
                                  },
+                                 [&](const TokenCommand& request) {
+                                   return send_lock_token(cookie, request.lock_cookie);
+                                 },
                                  [&](AtomicCommand& atomic) {
-                                   start_atomic(cookie, std::move(atomic), payload.size());
-                                   return Status{};
+                                   return control_.check_lock_pair().map([&] {
+                                     start_atomic(cookie, std::move(atomic), payload.size());
+                                   });
                                  }},
                       parsed);
   });
@@ -56,6 +62,7 @@ bool ApplicationSession::has_running_atomic() const {
 }
 
 void ApplicationSession::stop_requests() {
+  is_stopped_ = true;
   promise_timer_->cancel();
   std::erase_if(locks_, [this](const auto& entry) {
     const bool is_waiting = entry.second.state == LockState::waiting;
@@ -70,10 +77,16 @@ void ApplicationSession::stop_requests() {
 void ApplicationSession::fail_requests() {
   disk_ = nullptr;
   promise_timer_->cancel();
-  while (!operations_.empty()) {
-    finish_operation(operations_.begin()->first, make_stale_error());
+  releases_.cancel_all();
+  for (const auto& [number, operation] : std::map(operations_)) {
+    if (!operation.is_atomic || is_stopped_) {
+      finish_operation(number, make_stale_error());
+    }
   }
   for (const auto& [cookie, lock] : std::exchange(locks_, {})) {
+    if (lock.token) {
+      lock_tokens_.revoke_token(*lock.token);
+    }
     if (lock.state == LockState::waiting) {
       send_result(cookie, make_stale_error());
     }
@@ -81,6 +94,20 @@ void ApplicationSession::fail_requests() {
   if (std::exchange(held_count_, 0) > 0) {
     increment_counter<"nbd.lock_lost_by_fencing">();
     control_.start_close();
+  }
+}
+
+void ApplicationSession::finish_fence() {
+  while (disk_ == nullptr && !operations_.empty()) {
+    finish_operation(operations_.begin()->first, make_stale_error());
+  }
+}
+
+Task<> ApplicationSession::drain_lock_tokens() {
+  for (const auto& [cookie, lock] : locks_) {
+    if (lock.token) {
+      co_await lock_tokens_.drain_token(*lock.token);
+    }
   }
 }
 
@@ -134,11 +161,32 @@ Status ApplicationSession::start_unlock(uint64_t cookie, uint64_t lock_cookie) {
     return {};
   }
   lock.state = LockState::releasing;
-  disk_->release_lock(lock.id, [this, number, lock_cookie](const Status& status) {
+  releases_.spawn(release_lock(lock), [this, number, lock_cookie](const Status& status) {
     locks_.erase(lock_cookie);
     --held_count_;
     finish_operation(number, status.map([] { return uint64_t{0}; }));
   });
+  return {};
+}
+
+Task<Status> ApplicationSession::release_lock(Lock lock) {
+  if (lock.token) {
+    co_await lock_tokens_.drain_token(*lock.token);
+  }
+  co_return co_await await_callback<Status>(
+      [&](auto done) { disk_->release_lock(lock.id, std::move(done)); });
+}
+
+Status ApplicationSession::send_lock_token(uint64_t cookie, uint64_t lock_cookie) {
+  const auto found = locks_.find(lock_cookie);
+  if (found == locks_.end() || found->second.state != LockState::held) {
+    return make_error(ErrorCode::invalid_argument, "the connection holds no lock {}", lock_cookie);
+  }
+  std::optional<ClientToken>& token = found->second.token;
+  if (!token) {
+    token = control_.create_lock_token();
+  }
+  send_result(cookie, static_cast<uint64_t>(*token));
   return {};
 }
 
@@ -162,7 +210,10 @@ uint64_t ApplicationSession::start_operation(uint64_t cookie, size_t payload_siz
 void ApplicationSession::finish_operation(uint64_t number, const Result<uint64_t>& result) {
   const PendingOperation operation = operations_.extract(number).mapped();
   socket_.release_memory(operation.charged_memory);
-  send_result(operation.cookie, result);
+  // After a stop, the fence may not have ended.
+  if (disk_ != nullptr || !operation.is_atomic || !is_stopped_) {
+    send_result(operation.cookie, result);
+  }
   control_.schedule_progress();
 }
 

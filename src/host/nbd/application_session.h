@@ -9,7 +9,7 @@
 #include "host/disk/access/traffic.h"
 #include "host/nbd/application_request.h"
 #include "host/nbd/client_socket.h"
-#include "host/nbd/connection_control.h"
+#include "host/nbd/lock_tokens.h"
 
 namespace fencevol::nbd {
 
@@ -17,7 +17,8 @@ class ApplicationSession {
  public:
   // `disk` is null if the epoch has already ended.
   ApplicationSession(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-                     TrafficRecorder& recorder, const Limits& limits, DiskHandle* disk);
+                     LockTokenTable& lock_tokens, TrafficRecorder& recorder, const Limits& limits,
+                     DiskHandle* disk);
 
   // If it is false, the connection makes progress when that may have changed.
   bool can_start_request(size_t payload_size);
@@ -31,6 +32,10 @@ class ApplicationSession {
   void stop_requests();
   // For the end of the epoch. Closes the connection if it holds a lock, which tells the client.
   void fail_requests();
+  // As Transmission::finish_fence(), for the atomic operations.
+  void finish_fence();
+  // Call it when is_idle(), before DiskHandle::close() releases the locks.
+  Task<> drain_lock_tokens();
 
   // The end of the last promise for the locks that are still held; the past if there are none.
   TimePoint get_promise_end() const { return held_count_ > 0 ? promise_end_ : TimePoint{}; }
@@ -41,6 +46,7 @@ class ApplicationSession {
   struct Lock {
     RangeLockId id{};
     LockState state = LockState::waiting;
+    std::optional<ClientToken> token;  // Created when the client asks for it.
   };
 
   struct PendingOperation {
@@ -52,6 +58,8 @@ class ApplicationSession {
   Status start_lock(uint64_t cookie, const LockCommand& command);
   void finish_lock(uint64_t cookie, bool is_granted);
   Status start_unlock(uint64_t cookie, uint64_t lock_cookie);
+  Task<Status> release_lock(Lock lock);
+  Status send_lock_token(uint64_t cookie, uint64_t lock_cookie);
   void start_atomic(uint64_t cookie, AtomicCommand command, size_t payload_size);
   uint64_t start_operation(uint64_t cookie, size_t payload_size, bool is_atomic);
   void finish_operation(uint64_t number, const Result<uint64_t>& result);
@@ -63,6 +71,7 @@ class ApplicationSession {
 
   ConnectionControl& control_;
   ClientSocket& socket_;
+  LockTokenTable& lock_tokens_;
   TrafficRecorder& recorder_;
   const Limits& limits_;
   DiskHandle* disk_;
@@ -76,6 +85,8 @@ class ApplicationSession {
   TimePoint extra_promise_time_;   // When a client that reads nothing gets its last promise.
   TimePoint next_exit_check_time_;
   std::unique_ptr<Timer> promise_timer_;
+  bool is_stopped_ = false;
+  TaskScope releases_;
 };
 
 }  // namespace fencevol::nbd

@@ -100,7 +100,8 @@ Result<ClientToken> AttachmentService::find_token(const std::string& client) con
   if (found == tokens_.end()) {
     return make_error(ErrorCode::not_found,
                       "{} has no token or alias '{}'. A token has {} hexadecimal digits, and is "
-                      "valid only on the host of its `fencevol attach`, until `fencevol detach`",
+                      "valid only on the host of its `fencevol attach`, until `fencevol detach`. "
+                      "The token of a lock ends with that lock",
                       context_.node.name, make_printable(client), client_token_digit_count);
   }
   return found->first;

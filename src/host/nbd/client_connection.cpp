@@ -36,6 +36,13 @@ ClientConnection::ClientConnection(ServerState& server, std::unique_ptr<Stream> 
   timeout_timer_->start(server_.limits.handshake_timeout);
 }
 
+ClientConnection::~ClientConnection() {
+  use_lock_token(std::nullopt);
+  if (lock_connection_entry_) {
+    server_.lock_connections.erase(*lock_connection_entry_);
+  }
+}
+
 void ClientConnection::create_session() {
   session_.reset();
   recorder_.emplace(server_.loop, pair_->get_traffic());
@@ -61,6 +68,13 @@ void ClientConnection::on_epoch_end() {
   }
   session_->drop_handle();
   schedule_progress();
+}
+
+void ClientConnection::on_fence_end() {
+  if (transmission_) {
+    transmission_->finish_fence();
+    schedule_progress();
+  }
 }
 
 void ClientConnection::shut_down() {
@@ -168,6 +182,47 @@ Status ClientConnection::check_lost_locks(const std::string& disk_name) {
       });
 }
 
+void ClientConnection::on_lock_request() {
+  server_.forget_former_holder(*client_);
+  if (!lock_connection_entry_) {
+    lock_connection_entry_ = server_.lock_connections.emplace(*client_, this);
+  }
+}
+
+const PairServer* ClientConnection::use_lock_token(std::optional<ClientToken> token) {
+  if (lock_token_) {
+    server_.lock_tokens.remove_user(*lock_token_, *this);
+  }
+  const PairServer* pair = token ? server_.lock_tokens.add_user(*token, *this) : nullptr;
+  lock_token_ = pair != nullptr ? token : std::nullopt;
+  return pair;
+}
+
+void ClientConnection::on_lock_token_revoked() {
+  has_timed_out_ |= !socket_.is_peer_closed();  // The promise of a nested lock is kept.
+  abort_connection();
+  if (!transmission_) {
+    use_lock_token(std::nullopt);  // The release does not wait for a handshake.
+  }
+}
+
+// The host's epoch in this pair can outlive the lock, so a write could land after the next grant.
+Status ClientConnection::check_lock_pair() {
+  const auto holds_foreign_lock = [this](const ProcessIdentity& process) {
+    const auto [begin, end] = server_.lock_connections.equal_range(process);
+    return std::any_of(begin, end, [this](const auto& entry) {
+      return entry.second->pair_ != pair_ && entry.second->transmission_->holds_locks();
+    });
+  };
+  if (holds_foreign_lock(*client_) || std::ranges::any_of(holders_at_open_, holds_foreign_lock)) {
+    return make_error(ErrorCode::unauthenticated,
+                      "process {} runs under a lock in another pair, which cannot protect disk "
+                      "'{}'; lock a disk of pair {} instead",
+                      client_pid_, session_->get_handle()->get_info().name, pair_->get_index());
+  }
+  return {};
+}
+
 uint64_t ClientConnection::get_marker_offset() const {
   return client_pid_ == 0 ? 0 : compute_marker_offset(server_.socket_path, session_->get_client());
 }
@@ -204,8 +259,8 @@ void ClientConnection::enter_transmission_if_negotiated() {
     return;
   }
   transmission_.emplace(server_.loop, static_cast<ConnectionControl&>(*this), socket_,
-                        server_.pools, *recorder_, server_.limits, *handshake_->get_result(),
-                        session_->get_handle());
+                        server_.pools, server_.lock_tokens, *recorder_, server_.limits,
+                        *handshake_->get_result(), session_->get_handle());
   // The guard of a killed `fencevol lock` closes the socket. Else close_if_client_exited() does.
   if (DiskHandle* disk = session_->get_handle()) {
     disk->set_exit_predicate([this] {
@@ -302,6 +357,9 @@ void ClientConnection::continue_close() {
 Task<> ClientConnection::close_disk() {
   co_await wait_for_promise_end();
   co_await wait_for_exiting_holders();
+  if (transmission_) {
+    co_await transmission_->drain_lock_tokens();
+  }
   const uint64_t disk_id = session_->get_handle()->get_info().id;
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
   if (transmission_ && !is_clean_stop && !transmission_->has_received_disconnect()) {

@@ -16,6 +16,8 @@
 
 namespace fencevol::nbd {
 
+class ClientConnection;
+
 using LockHolders = std::set<ProcessIdentity>;
 
 // The state that all connections of one server share, whatever their pair.
@@ -26,6 +28,9 @@ struct ServerState {
   EventLoop& loop = context.loop;
   PairRouter router{loop};
   AttachmentService attachments{context, router};
+  LockTokenTable lock_tokens{loop};
+  // The connections that have requested a lock.
+  std::multimap<ProcessIdentity, const ClientConnection*> lock_connections;
   RequestPools pools;
   std::string socket_path;
   // As ConnectionControl::check_lost_locks(). Returns the holders of read_holder_markers().
@@ -46,6 +51,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   // `on_finished` is the last call, from the event loop. It destroys the connection.
   ClientConnection(ServerState& server, std::unique_ptr<Stream> stream,
                    const Result<ProcessIdentity>& client, Callback<> on_finished);
+  ~ClientConnection() override;
 
   void resume_handshake() { schedule_progress(); }
   bool is_waiting_for_pair() const {
@@ -55,6 +61,8 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   const PairServer& get_pair() const { return *pair_; }
   // Called after Volume::close(). An open disk stays attached, and fails every request (I6).
   void on_epoch_end();
+  // As Transmission::finish_fence().
+  void on_fence_end();
   // Closes the connection in such a way that the client can reconnect to the next host process.
   void shut_down();
   // Adds the client to `holders` if the connection holds a lock.
@@ -84,7 +92,11 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void close_if_client_exited() override;
   void close_if_client_killed() override;
   Status check_lost_locks(const std::string& disk_name) override;
-  void on_lock_request() override { server_.forget_former_holder(session_->get_client()); }
+  void on_lock_request() override;
+  ClientToken create_lock_token() override { return server_.lock_tokens.create_token(*pair_); }
+  const PairServer* use_lock_token(std::optional<ClientToken> token) override;
+  void on_lock_token_revoked() override;
+  Status check_lock_pair() override;
   uint64_t get_marker_offset() const override;
   void log_client_error(const Error& error) override;
 
@@ -108,8 +120,10 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   PairServer* pair_;              // That of `session_`. Pair 0 until an option names a disk.
   PairReference pair_reference_;  // Null until then.
   const Result<ProcessIdentity> client_;
-  const uint32_t client_pid_;    // Zero if it is unknown.
-  LockHolders holders_at_open_;  // The client may be orphaned later.
+  const uint32_t client_pid_;              // Zero if it is unknown.
+  LockHolders holders_at_open_;            // The client may be orphaned later.
+  std::optional<ClientToken> lock_token_;  // That of the export name.
+  std::optional<decltype(ServerState::lock_connections)::iterator> lock_connection_entry_;
   Callback<> on_finished_;
   State state_ = State::serving;
   bool has_reported_reconnect_ = false;

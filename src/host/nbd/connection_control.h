@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "protocol/export_name.h"
 
 namespace fencevol::nbd {
 
@@ -25,6 +26,14 @@ class ConnectionControl {
   virtual Status check_lost_locks(const std::string& /*disk_name*/) { return {}; }
   // Called before the client's request for a lock starts.
   virtual void on_lock_request() {}
+  // For a lock that the connection holds.
+  virtual ClientToken create_lock_token() = 0;
+  // Makes the connection end with the lock of `token`, instead of that of an earlier call. Returns
+  // the lock's pair, or null if no lock has that token.
+  virtual const PairServer* use_lock_token(std::optional<ClientToken> token) = 0;
+  virtual void on_lock_token_revoked() = 0;
+  // Fails if the client or an ancestor holds a lock in another pair than that of the open disk.
+  virtual Status check_lock_pair() = 0;
   // As compute_marker_offset(), for the client.
   virtual uint64_t get_marker_offset() const { return 0; }
   // Logs, at a limited rate, an error that was caused by the client or returned to it.

@@ -225,8 +225,16 @@ Task<Result<PairReference>> Handshake::route_export(std::string text) {
                          "the export name '{}' is malformed; expected DISK or /TOKEN/DISK", text);
   }
   option_->disk_name = name->disk_name;
-  if (name->client.empty()) {
-    co_return co_await router_.find_pair(name->disk_name);
+  const PairServer* lock_pair = control_.use_lock_token(parse_client_token(name->client));
+  if (name->client.empty() || lock_pair != nullptr) {
+    Result<PairReference> pair = co_await router_.find_pair(name->disk_name);
+    if (pair && lock_pair != nullptr && pair->get() != lock_pair) {
+      co_return make_error(
+          ErrorCode::unauthenticated,
+          "the lock of token {} is in pair {}, and cannot protect disk '{}' in pair {}",
+          name->client, lock_pair->get_index(), name->disk_name, (*pair)->get_index());
+    }
+    co_return pair;
   }
   const Result<AttachmentRoute> route = co_await attachments_.route_export(*name);
   co_return route.map([this](const AttachmentRoute& found) {

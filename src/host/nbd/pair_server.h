@@ -25,6 +25,7 @@ class PairObserver {
   virtual void on_pair_change(PairServer& pair) = 0;
   // Destroys every DiskHandle of `pair`.
   virtual void on_pair_epoch_end(PairServer& pair) = 0;
+  virtual void on_pair_fence_end(PairServer& pair) = 0;
   // PairServer::is_idle() may have become true.
   virtual void on_pair_idle() = 0;
 
@@ -49,6 +50,8 @@ class PairServer {
   // Call it after Volume::close(), or while !is_in_use(). Destroys every DiskHandle; their clients
   // become stale (I6).
   void on_epoch_end();
+  // As HostMemberObserver::on_fence_end().
+  void on_fence_end() { observer_.on_pair_fence_end(*this); }
   // While `refusal` is set, requests fail with it instead of waiting for an epoch.
   void set_refusal(std::optional<Error> refusal);
   // While the metadata shard is unreachable, no search starts, and so no open that follows one.

@@ -71,6 +71,14 @@ void Server::on_pair_epoch_end(PairServer& pair) {
   }
 }
 
+void Server::on_pair_fence_end(PairServer& pair) {
+  for (const auto& [id, connection] : connections_) {
+    if (&connection->get_pair() == &pair) {
+      connection->on_fence_end();
+    }
+  }
+}
+
 void Server::shut_down(Callback<> done) {
   listener_.reset();
   on_shutdown_finished_ = std::move(done);

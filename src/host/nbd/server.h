@@ -43,6 +43,7 @@ class Server final : private PairObserver {
 
   void on_pair_change(PairServer& pair) override;
   void on_pair_epoch_end(PairServer& pair) override;
+  void on_pair_fence_end(PairServer& pair) override;
   void on_pair_idle() override { finish_shutdown_if_idle(); }
 
   void accept_connection(std::unique_ptr<Stream> stream);

@@ -61,7 +61,8 @@ bool may_start_full_overwrite(const RequestHeader& header, uint64_t disk_size) {
 }  // namespace
 
 Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-                           RequestPools& pools, TrafficRecorder& recorder, const Limits& limits,
+                           RequestPools& pools, LockTokenTable& lock_tokens,
+                           TrafficRecorder& recorder, const Limits& limits,
                            NegotiatedFeatures features, DiskHandle* disk)
     : control_(control),
       socket_(socket),
@@ -83,8 +84,8 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
         [this](bool is_same_disk, Callback<> done) { run_barrier(is_same_disk, std::move(done)); });
   }
   if (features.has_application_commands) {
-    applications_ =
-        std::make_unique<ApplicationSession>(loop, control, socket, recorder, limits, disk);
+    applications_ = std::make_unique<ApplicationSession>(loop, control, socket, lock_tokens,
+                                                         recorder, limits, disk);
   }
 }
 
@@ -108,6 +109,15 @@ void Transmission::stop_requests() {
   if (applications_) {
     applications_->stop_requests();
   }
+  if (disk_ == nullptr) {
+    finish_fence();
+  }
+}
+
+Task<> Transmission::drain_lock_tokens() {
+  if (applications_) {
+    co_await applications_->drain_lock_tokens();
+  }
 }
 
 void Transmission::abort_requests() {
@@ -130,6 +140,9 @@ void Transmission::abort_requests() {
 
 void Transmission::fail_requests() {
   disk_ = nullptr;
+  for (Request& request : requests_) {
+    request.awaits_fence = modifies_disk(request.command);
+  }
   submission_waiters_.clear();
   modification_waiters_.clear();
   submission_timer_->cancel();
@@ -142,6 +155,19 @@ void Transmission::fail_requests() {
       increment_counter<"nbd.operation_failed_by_fencing">();
       finish_operation(operation, make_stale_error());
     }
+  }
+}
+
+// A connection that stops first leaves them unanswered.
+void Transmission::finish_fence() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    if (const auto request = next++; request->awaits_fence) {
+      request->awaits_fence = is_stopped_;
+      finish_request_if_complete(request);
+    }
+  }
+  if (applications_) {
+    applications_->finish_fence();
   }
 }
 
@@ -205,6 +231,9 @@ bool Transmission::start_request(ByteView& input) {
   if (disk_ == nullptr) {
     request->error = make_stale_error().value();
   } else if (Status status = validate_request(header, features_); !status) {
+    request->error = std::move(status.error());
+  } else if (status = modifies_disk(request->command) ? control_.check_lock_pair() : Status{};
+             !status) {
     request->error = std::move(status.error());
   } else if (may_start_full_overwrite(header, features_.disk_size)) {
     disk_->prepare_full_overwrite();
@@ -514,7 +543,8 @@ void Transmission::finish_operation(OperationIterator operation, Status status) 
 }
 
 void Transmission::finish_request_if_complete(RequestIterator request) {
-  if (request->length > 0 || request->operation_count > 0) {
+  if (request->length > 0 || request->operation_count > 0 ||
+      (request->awaits_fence && !is_stopped_)) {
     return;
   }
   if (request->needs_flush && !request->error) {
@@ -534,7 +564,7 @@ void Transmission::finish_request_if_complete(RequestIterator request) {
   const bool is_withdrawn = request->error &&
                             request->error->code == ErrorCode::connection_closed && is_stopped_ &&
                             !has_received_disconnect_;
-  if (request->needs_reply && !is_withdrawn) {
+  if (request->needs_reply && !is_withdrawn && !request->awaits_fence) {
     has_queued_modification_reply_ |= modifies_disk(request->command);
     if (has_sent_header) {
       // A simple reply cannot report an error after its header; the protocol demands a disconnect.

@@ -27,6 +27,7 @@ struct Request {
   uint32_t operation_count = 0;  // Unfinished operations.
   bool needs_flush = false;      // A flush follows the other operations.
   bool needs_reply = true;
+  bool awaits_fence = false;  // See Transmission::finish_fence().
   std::optional<Error> error;
   uint32_t total_length = 0;
   TimePoint start_time;
@@ -58,8 +59,8 @@ class Transmission {
  public:
   // `disk` is null if the epoch has already ended.
   Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
-               RequestPools& pools, TrafficRecorder& recorder, const Limits& limits,
-               NegotiatedFeatures features, DiskHandle* disk);
+               RequestPools& pools, LockTokenTable& lock_tokens, TrafficRecorder& recorder,
+               const Limits& limits, NegotiatedFeatures features, DiskHandle* disk);
 
   // Continues the current request, handles the start of `data` and returns its length.
   size_t consume_input(ByteView data);
@@ -71,6 +72,7 @@ class Transmission {
   }
   // See ApplicationSession.
   bool holds_locks() const { return applications_ && applications_->holds_locks(); }
+  Task<> drain_lock_tokens();
   TimePoint get_promise_end() const {
     return applications_ ? applications_->get_promise_end() : TimePoint{};
   }
@@ -81,6 +83,9 @@ class Transmission {
   void abort_requests();
   // For the end of the epoch, after Volume::close(): fails all unfinished and future requests (I6).
   void fail_requests();
+  // Sends the errors of the modifications among them. A target can apply one until the host is
+  // `fenced`, so an earlier error would let it take effect after its failure.
+  void finish_fence();
   // The peer is a proxy, which discards its unread replies when a send to a closed socket fails.
   void mark_relayed() { is_relayed_ = true; }
   // Whether a modification has started whose reply has not left the output queue, or may be among

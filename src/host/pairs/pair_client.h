@@ -54,6 +54,7 @@ class PairClient final : private HostMemberObserver {
                       ViewPointer view) override;
   void on_view(ViewPointer view) override;
   void on_epoch_end() override;
+  void on_fence_end() override { server_.on_fence_end(); }
   void on_hold_state(bool is_held) override;
 
   void destroy_epoch();

@@ -353,6 +353,7 @@ class ShrunkDisk : public Checkers {
     EXPECT_EQ(find_broken_promise(), "none");
   }
 
+  OperationRecord& get_read() { return history.operations[1]; }
   TruncationRecord& get_shrink() { return history.disks[0].truncations[0]; }
 
   const CellValue old_value = add_request(OperationKind::write, 0, 1, 2);

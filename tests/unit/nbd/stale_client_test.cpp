@@ -47,7 +47,14 @@ TEST_F(StaleClientTest, FencingFailsUnfinishedAndLaterRequests) {
   end_epoch();
   start_epoch();
   client.send_bytes(Bytes(2 * mebibyte - 10));
-  for (const uint64_t cookie : cookies) {
+  for (const uint64_t cookie : std::span(cookies).first(2)) {
+    EXPECT_EQ(client.receive_reply(cookie).error, error_io);
+  }
+  // Until the fence ends, a target could still apply the writes.
+  simulator.run_for(1s);
+  EXPECT_FALSE(client.has_input());
+  get_pair().on_fence_end();
+  for (const uint64_t cookie : std::span(cookies).subspan(2)) {
     EXPECT_EQ(client.receive_reply(cookie).error, error_io);
   }
   EXPECT_EQ(client.run_flush().error, error_io);

@@ -228,8 +228,11 @@ Task<Status> WriterPermit::wait_for_permission() {
       may_write_ = true;
       break;
     }
-    Task<Status> update =
-        is_shared ? record_shared_writer() : run_counted_takeover(take_over_disk());
+    Task<Status> update = is_shared ? record_shared_writer() : request_takeover();
+    if (!is_shared && is_recorded_writer()) {
+      update =
+          run_counted_takeover(std::move(update));  // It waits for no writer, and so no barrier.
+    }
     if (Status status = co_await run_header_update(std::move(update)); !status) {
       co_return status;
     }
