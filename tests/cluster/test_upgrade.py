@@ -54,6 +54,17 @@ def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release
     verify_disks(cluster.hosts[1])
 
 
+def test_cluster_of_release_0_2_0_becomes_pair_0(unstarted_cluster):
+    cluster = unstarted_cluster
+    install_fixture(cluster, "0.2.0")
+    cluster.reopen_cluster("--pairs", 2)
+    run_qemu_io(cluster.hosts[0], cluster.create_disk(), "write -P 4 0 1M", "read -P 4 0 1M")
+    disks = json.loads(cluster.run_cli("disk", "list", "--json"))
+    assert {disk["name"]: disk["pair"] for disk in disks} == {"first": 0, "second": 0, "disk-0": 1}
+    verify_disks(cluster.hosts[0])
+    cluster.run_cli("check")
+
+
 def test_torn_last_batches_of_commit_3321fdc_need_no_operator(unstarted_cluster):
     cluster = unstarted_cluster
     install_fixture(cluster, "3321fdc-overwritten")
