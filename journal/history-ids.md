@@ -23,7 +23,7 @@ only the simulator checks them together with the rest of the protocol. Options t
 | **The primary draws it, and only `StartEpoch` stores it** | Chosen. `ShardState` gives it to every position that leaves a log: markers, floors, reports and replies. Stored records keep their bytes, and old epochs have the id zero |
 
 Positions with one epoch and two ids are unordered, so `a >= floor` is false for them without any change of the caller. The tests of the form `a < floor` had to become
-`!a.reaches(floor)`. The first build missed that the floor client composed its position from an epoch and an LSN; over 40 replication tests failed, none with wrong data in the output that was read.
+`!a.reaches(floor)`. The first build missed that the floor client composed its position from an epoch and an LSN, and over 40 replication tests failed.
 
 Requiring that a log *contains* the floor would be stricter, and is wrong: the floor of a withdrawn arbitration is a position that no surviving log has.
 
@@ -77,6 +77,13 @@ Some message of the command is always the last that the override needs ([K456](b
 |---|---|
 | Always require a second command before a resync overwrites commits | The killed command's override would still serve old data, and every ordinary override would leave one copy until the operator returns |
 | **The command prints the committed override, and then confirms it. Nothing serves before that** | Chosen. Only a killed command needs a second one, which may force either target |
+
+## Special cases that stay
+
+- The comparisons of host epochs and settings in a cold start. Logs of earlier releases have no view, and `force` needs both to restore the hosts and settings.
+- The three rules that withdraw an unconfirmed exclusion. The plan was one rule: end the epoch, finalize the floor, and take the longest log that reaches it. But the floor of two copies lags.
+  If the primary's disk is known to be old and its peer has rebooted, the peer's may be old too and still reach that floor. Today that waits for `force`
+  (`LateExclusion.OldCopyThatIsKnownToBeStaleWaitsUntilThePeerIsForced`); the single rule would serve. It was not built.
 
 ## Cost
 

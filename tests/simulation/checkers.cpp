@@ -78,6 +78,8 @@ bool may_be_stale(const History& history, const ClientRecord& client, Duration t
     }
     // The host has finished every earlier epoch before it starts this one.
     is_stale = is_stale && epoch.start_time >= client.start_time;
+    // `host fence` revokes the clients of earlier epochs one view before it starts the fencing.
+    is_stale = is_stale || (epoch.revocation_time <= time && client.start_time < epoch.start_time);
     is_stale = is_stale || epoch.fencing_time <= time ||
                (epoch.end_time <= time && (epoch.is_fenced || epoch.revocation_time <= time ||
                                            is_opened_elsewhere(history, client, time)));
