@@ -22,7 +22,7 @@ from clients import (
     open_disk,
     run_qemu_io,
 )
-from harness import FENCEVOL, MIB, wait_until
+from harness import FENCEVOL, MIB, run_command, wait_until
 from test_pairs import get_targets
 
 OPTION_LIST = 3
@@ -222,3 +222,21 @@ def test_attachment_migrates_beside_a_dead_pair(cluster, dead_pair):
     run_on_host(source, "detach", old_token)
     destination.restart_process()
     run_qemu_io(destination, f"/{token}/{disk}", "read -P 5 0 4k", "write -f 0 4k")
+
+
+@pytest.mark.parametrize("prefix", ["", "/$FENCEVOL_TOKEN/"], ids=["plain", "token"])
+def test_command_under_a_lock_writes_only_to_the_pair_of_the_lock(cluster, prefix):
+    host = cluster.hosts[0]
+    lock_command = [FENCEVOL, "lock", "--socket", host.socket_path]
+    for pair in range(2):
+        cluster.run_cli("disk", "create", f"lock-{pair}", "--size=1M", "--shared", "--pair", pair)
+    script = f'qemu-io -f raw -c "write -P 7 0 4k" "nbd+unix:///{prefix}$1?socket=$0"'
+    write_command = ["sh", "-c", script, host.socket_path]
+    run_command(*lock_command, "lock-1", "--", *write_command, "vm-1")
+    for nested_command in ([], [*lock_command, "lock-0", "--"]):
+        command = [*lock_command, "lock-1", "--", *nested_command, *write_command, "vm-0"]
+        result = run_command(*command, check=False)
+        assert result.returncode != 0
+        assert "not permitted" in result.stdout or "cannot protect" in result.stderr, result
+    run_qemu_io(host, "vm-0", "read -P 0 0 4k")
+    run_qemu_io(host, "vm-1", "read -P 7 0 4k")
