@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/attachment_wire.h"
 
 namespace fencevol {
 namespace {
@@ -20,12 +21,19 @@ Outcome convert_error(uint32_t error) {
 void NbdClient::open_export(const std::string& socket_path, std::string export_name,
                             bool use_structured_replies, Callback<NbdReply> done) {
   FENCEVOL_CHECK(state_ == State::closed);
+  attachment_request_.clear();
   export_name_ = std::move(export_name);
   use_structured_replies_ = use_structured_replies;
   requests_[handshake_cookie] = {.done = std::move(done)};
   state_ = State::greeting;
   stream_ = loop_.connect_local(socket_path);
   stream_->set_handler(*this);
+}
+
+void NbdClient::send_attachment_request(const std::string& socket_path, Bytes request,
+                                        Callback<NbdReply> done) {
+  open_export(socket_path, "", /*use_structured_replies=*/false, std::move(done));
+  attachment_request_ = std::move(request);
 }
 
 void NbdClient::send_request(nbd::RequestHeader header, ByteView payload, Callback<NbdReply> done) {
@@ -82,6 +90,13 @@ size_t NbdClient::parse_greeting(ByteView data) {
   }
   FENCEVOL_CHECK(nbd::load_structure<nbd::Greeting>(data).magic == nbd::greeting_magic);
   send_bytes(nbd::get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle}));
+  state_ = State::options;
+  if (const auto length = static_cast<uint32_t>(attachment_request_.size()); length != 0) {
+    send_bytes(nbd::get_wire_bytes(
+        nbd::OptionHeader{.option = nbd::option_attachments, .length = length}));
+    send_bytes(attachment_request_);
+    return sizeof(nbd::Greeting);
+  }
   if (use_structured_replies_) {
     send_bytes(nbd::get_wire_bytes(nbd::OptionHeader{.option = nbd::option_structured_reply}));
   }
@@ -91,7 +106,6 @@ size_t NbdClient::parse_greeting(ByteView data) {
   send_bytes(nbd::get_wire_bytes(nbd::Big32(name_length)));
   send_bytes(Bytes(export_name_.begin(), export_name_.end()));
   send_bytes(nbd::get_wire_bytes(nbd::Big16(0)));
-  state_ = State::options;
   return sizeof(nbd::Greeting);
 }
 
@@ -108,6 +122,13 @@ size_t NbdClient::parse_option_reply(ByteView data) {
   if (header.type == nbd::reply_info) {
     if (nbd::load_structure<nbd::Big16>(payload) == nbd::info_export) {
       export_size_ = nbd::load_structure<nbd::ExportInfo>(payload).size;
+    }
+  } else if (header.option == nbd::option_attachments) {
+    NbdReply& reply = get_request(handshake_cookie).reply;
+    reply.data.insert(reply.data.end(), payload.begin(), payload.end());
+    if (header.type != nbd::reply_attachments) {
+      reply.outcome = header.type == nbd::reply_ack ? Outcome::success : Outcome::failure;
+      complete_request(handshake_cookie);
     }
   } else if (header.option == nbd::option_go) {
     open_message_.assign(payload.begin(), payload.end());

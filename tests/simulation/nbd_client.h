@@ -22,6 +22,9 @@ class NbdClient final : private StreamHandler {
 
   void open_export(const std::string& socket_path, std::string export_name,
                    bool use_structured_replies, Callback<NbdReply> done);
+  // Instead of open_export(). The reply's data is an encoded AttachmentReply.
+  void send_attachment_request(const std::string& socket_path, Bytes request,
+                               Callback<NbdReply> done);
   // Requires is_open(). Assigns the cookie.
   void send_request(nbd::RequestHeader header, ByteView payload, Callback<NbdReply> done);
   // Closes the socket without a word. Outstanding requests complete as unanswered.
@@ -61,6 +64,7 @@ class NbdClient final : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   State state_ = State::closed;
   std::string export_name_;
+  Bytes attachment_request_;
   uint64_t export_size_ = 0;
   std::string open_message_;  // The payload of the last reply to NBD_OPT_GO.
   bool use_structured_replies_ = false;

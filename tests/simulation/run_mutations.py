@@ -188,6 +188,20 @@ MUTATIONS = (
         "locks.push_back(request); }",
         ("applications",),
     ),
+    Mutation(
+        "P7-handover-from-a-stale-owner",
+        "src/host/disk/attachment/disk_attachment.cpp",
+        "if (*liveness == Liveness::live) {",
+        "if (liveness) {",
+        ("attachment",),
+    ),
+    Mutation(
+        "P7-restore-after-another-owner",
+        "src/host/disk/attachment/attach_rules.cpp",
+        "plan.predecessor != record.owner.token &&",
+        "!record.owner.is_set() &&",
+        ("attachment",),
+    ),
 )
 
 

@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "simulation/application_workload.h"
+#include "simulation/attachment_workload.h"
 #include "simulation/final_checks.h"
 #include "simulation/operator_override.h"
 
@@ -54,8 +55,8 @@ RunPlan draw_plan(uint64_t seed, const RunOptions& options) {
       node.settings = settings;
     }
   }
-  // The applications' checks assume that no request fails for lack of space, and that no
-  // committed data is discarded.
+  // The checks of the applications and the VM assume that no request fails for lack of space, and
+  // that no committed data is discarded.
   plan.has_applications = (random.draw_chance(0.5) || options.has_applications) &&
                           !plan.fills_store && !plan.is_volume_small &&
                           plan.profile != FaultProfile::overrides;
@@ -111,11 +112,13 @@ class SeedRun {
     run_phase("disk creation", workload_.start_clients());
     if (has_applications_) {
       run_phase("application start", applications_.start_applications());
+      run_phase("VM start", vm_.start_vm());
     }
     run_phase("faults", run_faults(profile, fault_duration), fault_duration + phase_timeout);
     run_phase("recovery", recover_cluster());
     if (has_applications_) {
       run_phase("application completion", applications_.stop_applications());
+      run_phase("VM completion", vm_.stop_vm());
     }
     run_phase("client completion", workload_.stop_clients(recovery_timeout));
     run_phase("read-back", read_back_disks(cluster_, cluster_.get_config().hosts.size() - 1));
@@ -214,6 +217,7 @@ class SeedRun {
   Workload workload_;
   const bool has_applications_;
   ApplicationWorkload applications_{cluster_, workload_};
+  AttachmentWorkload vm_{cluster_, workload_};
   FaultContext faults_{cluster_, workload_};
   TaskScope phase_scope_;
 };

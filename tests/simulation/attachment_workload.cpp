@@ -1,0 +1,316 @@
+#include "simulation/attachment_workload.h"
+
+#include "base/codec.h"
+#include "base/counters.h"
+#include "base/log.h"
+#include "protocol/geometry.h"
+
+namespace fencevol {
+namespace {
+
+constexpr Duration progress_timeout = 60s;
+constexpr Duration max_poll_interval = 50ms;
+constexpr int max_reconnect_count = 10;
+constexpr Duration reconnect_interval = 300ms;
+// Its content is not checked. The counter is at offset 0.
+constexpr uint64_t scratch_offset = extent_size;
+
+}  // namespace
+
+AttachmentWorkload::Connections::Connections(EventLoop& loop) {
+  while (clients.size() <= disk_count) {
+    clients.emplace_back(loop, [] {});
+  }
+}
+
+Task<Status> AttachmentWorkload::start_vm() {
+  while (disk_names_.size() < disk_count) {
+    const size_t index = co_await cluster_.create_disk(0, 2 * extent_size, progress_timeout,
+                                                       DiskPolicy::single_writer);
+    DiskRecord& disk = cluster_.get_history().disks[index];
+    disk.has_cells = false;
+    if (!disk.is_created()) {
+      co_return make_error(ErrorCode::unavailable, "cannot create the VM's disks");
+    }
+    disk_names_.push_back(disk.name);
+  }
+  tasks_.spawn(run_vm());
+  co_return {};
+}
+
+Task<Status> AttachmentWorkload::stop_vm() {
+  is_stopping_ = true;
+  while (!tasks_.is_empty()) {
+    workload_.start_burst(0);
+    co_await cluster_.sleep(max_poll_interval);
+  }
+  // A fence that the last fault has caused may still be running.
+  const Duration deadline = cluster_.get_time() + progress_timeout;
+  while (cluster_.get_time() < deadline) {
+    retire_instance();
+    co_await start_instance(AttachMode::force);
+    bool is_finished = instance_.has_value();
+    if (is_finished) {
+      is_finished = co_await check_disks();
+    }
+    if (is_finished) {
+      is_finished = co_await detach_instance(*instance_);
+    }
+    if (is_finished) {
+      co_return {};
+    }
+    co_await cluster_.sleep(reconnect_interval);
+  }
+  co_return make_error(ErrorCode::timeout, "the VM's disks cannot be attached, read and detached");
+}
+
+Task<> AttachmentWorkload::run_vm() {
+  while (!is_stopping_) {
+    co_await workload_.wait_for_turn(cluster_.get_controller_loop());
+    const size_t action = random_.draw_index(10);
+    if (!instance_ || action == 0) {
+      co_await start_instance(random_.draw_one_of({AttachMode::start, AttachMode::force}));
+      continue;
+    }
+    Task<bool> task = action == 1 ? restore_vm() : (action < 5 ? migrate_vm() : use_disks());
+    if (const bool is_usable = co_await task; !is_usable) {
+      retire_instance();
+    }
+  }
+}
+
+Task<> AttachmentWorkload::start_instance(AttachMode mode) {
+  std::optional<Instance> instance = co_await attach_instance(mode);
+  if (!instance) {
+    co_return;
+  }
+  increment_counter<"workload.vm_started">();
+  for (size_t disk = 0; disk < disk_count; ++disk) {
+    instance->values[disk] = {flushed_values_[disk], last_value_};
+  }
+  retire_instance();
+  instance_ = std::move(instance);
+  co_await check_former_instances();
+}
+
+Task<bool> AttachmentWorkload::use_disks() {
+  if (const bool is_usable = co_await check_disks(); !is_usable) {
+    co_return false;
+  }
+  const size_t disk = random_.draw_index(disk_count);
+  ValueRange& values = instance_->values[disk];
+  values.max = ++last_value_;
+  NbdReply reply = co_await send_request(*instance_, disk, nbd::command_write);
+  if (reply.outcome == Outcome::success) {
+    values.min = values.max;
+  }
+  if (reply.outcome == Outcome::success && random_.draw_chance(0.3)) {
+    reply = co_await send_request(*instance_, disk, nbd::command_flush);
+    if (reply.outcome == Outcome::success) {
+      flushed_values_[disk] = values.min;
+    }
+  }
+  co_return true;  // After an error, the next read must fail or be right.
+}
+
+Task<bool> AttachmentWorkload::check_disks() {
+  for (size_t disk = 0; disk < disk_count; ++disk) {
+    const NbdReply reply = co_await send_request(*instance_, disk, nbd::command_read);
+    if (reply.outcome != Outcome::success) {
+      co_return false;
+    }
+    const uint64_t value = decode<uint64_t>(reply.data).value();
+    ValueRange& values = instance_->values[disk];
+    if (value < values.min || value > values.max) {
+      cluster_.report_violation(
+          {"attachment", fmt::format("token {} reads {} from {}; expected {} to {}",
+                                     format_client_token(instance_->token), value,
+                                     disk_names_[disk], values.min, values.max)});
+    }
+    values = {value, value};
+  }
+  co_return true;
+}
+
+Task<bool> AttachmentWorkload::migrate_vm() {
+  std::optional<Instance> destination =
+      co_await attach_instance(AttachMode::from_token, instance_->token);
+  if (!destination) {
+    co_return true;
+  }
+  const bool is_usable = co_await use_disks();
+  co_await workload_.wait_for_turn(cluster_.get_controller_loop());
+  if (!is_usable || random_.draw_chance(0.2)) {
+    increment_counter<"workload.migration_aborted">();
+    co_await detach_instance(*destination);
+    co_return is_usable;
+  }
+  destination->values = instance_->values;
+  if (random_.draw_chance(0.3)) {
+    co_await detach_instance(*instance_);
+  }
+  retire_instance();
+  instance_ = std::move(destination);
+  if (random_.draw_chance(0.5)) {
+    const HandoverRequest request{format_client_token(instance_->token)};
+    if (const AttachmentReply reply = co_await send_command(*instance_, request); !reply) {
+      co_return false;
+    }
+  } else {
+    for (size_t disk = 0; disk < disk_count; ++disk) {
+      const NbdReply reply =
+          co_await send_request(*instance_, disk, nbd::command_write, scratch_offset);
+      if (reply.outcome != Outcome::success) {
+        co_return false;
+      }
+    }
+  }
+  increment_counter<"workload.vm_migrated">();
+  co_await check_former_instances();
+  co_return co_await check_disks();
+}
+
+// Sometimes another instance runs first. The restore must then be refused if that one has written.
+Task<bool> AttachmentWorkload::restore_vm() {
+  const Instance saved = *instance_;
+  co_await detach_instance(saved);
+  retire_instance();
+  if (random_.draw_chance(0.3)) {
+    co_await start_instance(AttachMode::start);
+  }
+  if (instance_) {
+    co_await use_disks();
+    co_await detach_instance(*instance_);
+    retire_instance();
+  }
+  instance_ = co_await attach_instance(AttachMode::after, saved.token);
+  if (!instance_) {
+    co_return false;
+  }
+  increment_counter<"workload.vm_restored">();
+  instance_->values = saved.values;
+  co_await check_former_instances();
+  co_return co_await check_disks();
+}
+
+void AttachmentWorkload::retire_instance() {
+  if (instance_) {
+    former_instances_.push_back(*std::exchange(instance_, std::nullopt));
+  }
+}
+
+Task<> AttachmentWorkload::check_former_instances() {
+  for (const Instance& former : std::exchange(former_instances_, {})) {
+    const size_t disk = random_.draw_index(disk_count);
+    const uint16_t command =
+        random_.draw_one_of({nbd::command_read, nbd::command_write, nbd::command_flush});
+    ++last_value_;
+    const NbdReply reply = co_await send_request(former, disk, command);
+    if (reply.outcome == Outcome::success) {
+      cluster_.report_violation(
+          {"attachment",
+           fmt::format("command {} of the displaced token {} has succeeded on {}", command,
+                       format_client_token(former.token), disk_names_[disk])});
+    }
+    co_await detach_instance(former);
+  }
+}
+
+Task<std::optional<AttachmentWorkload::Instance>> AttachmentWorkload::attach_instance(
+    AttachMode mode, ClientToken predecessor) {
+  const size_t host = workload_.draw_host();
+  SimulatedMachine& machine = cluster_.get_node(Role::host, host).machine;
+  if (!machine.has_power()) {
+    co_await cluster_.sleep(max_poll_interval);
+    co_return std::nullopt;
+  }
+  SimulatedProcess& process = machine.start_process("vm");
+  Instance instance{&process, &process.create_object<Connections>(process.get_main_loop()),
+                    cluster_.get_config().hosts[host].nbd_socket};
+  const AttachRequest request{disk_names_, mode, predecessor};
+  const AttachmentReply reply = co_await send_command(instance, request);
+  if (!reply) {
+    process.kill_process();
+    co_return std::nullopt;
+  }
+  instance.token = reply->at(0).token;
+  log_info("token {} on host-{}: mode {}, predecessor {}", format_client_token(instance.token),
+           host, to_integer(mode), format_client_token(predecessor));
+  co_return instance;
+}
+
+Task<bool> AttachmentWorkload::detach_instance(Instance instance) {
+  const DetachRequest request{format_client_token(instance.token)};
+  const AttachmentReply reply = co_await send_command(instance, request);
+  instance.process->kill_process();
+  co_return reply.has_value();
+}
+
+Task<AttachmentReply> AttachmentWorkload::send_command(Instance instance,
+                                                       AttachmentRequest request) {
+  Task<NbdReply> task = run_in_process(
+      instance, disk_count,
+      [path = instance.socket_path, data = encode(request)](NbdClient& client, auto done) {
+        client.close_socket();
+        client.send_attachment_request(path, data, std::move(done));
+      });
+  const NbdReply reply = co_await task;
+  if (reply.outcome != Outcome::success) {
+    co_return make_error(ErrorCode::connection_closed, "the command has no reply");
+  }
+  co_return decode<AttachmentReply>(reply.data).value();
+}
+
+Task<NbdReply> AttachmentWorkload::send_request(Instance instance, size_t disk, uint16_t command,
+                                                uint64_t offset) {
+  const auto connect =
+      [path = instance.socket_path,
+       name = format_export_name({format_client_token(instance.token), disk_names_[disk]})](
+          NbdClient& client, auto done) {
+        if (client.is_open()) {
+          done(NbdReply{Outcome::success});
+        } else {
+          client.close_socket();
+          client.open_export(path, name, /*use_structured_replies=*/true, std::move(done));
+        }
+      };
+  NbdReply reply = co_await run_in_process(instance, disk, connect);
+  for (int count = 0; reply.outcome == Outcome::unanswered && count < max_reconnect_count &&
+                      instance.process->is_alive();
+       ++count) {
+    co_await cluster_.sleep(reconnect_interval);
+    reply = co_await run_in_process(instance, disk, connect);
+  }
+  if (reply.outcome != Outcome::success) {
+    co_return reply;
+  }
+  const uint32_t length = command == nbd::command_flush ? 0 : sizeof(uint64_t);
+  const nbd::RequestHeader header{.command = command, .offset = offset, .length = length};
+  const Bytes payload = command == nbd::command_write ? encode(last_value_) : Bytes{};
+  const auto send = [header, payload](NbdClient& client, auto done) {
+    if (client.is_open()) {
+      client.send_request(header, payload, std::move(done));
+    } else {
+      done(NbdReply{});
+    }
+  };
+  co_return co_await run_in_process(instance, disk, send);
+}
+
+Task<NbdReply> AttachmentWorkload::run_in_process(Instance instance, size_t client,
+                                                  Callback<NbdClient&, Callback<NbdReply>> start) {
+  const auto result = std::make_shared<std::optional<NbdReply>>();
+  if (instance.process->is_alive()) {
+    instance.process->get_main_loop().post(
+        [&nbd = instance.connections->clients[client], result, start = std::move(start)]() mutable {
+          start(nbd, [result](NbdReply reply) { *result = std::move(reply); });
+        });
+  }
+  for (Duration interval = 100us; !*result && instance.process->is_alive();
+       interval = std::min(2 * interval, max_poll_interval)) {
+    co_await cluster_.sleep(interval);
+  }
+  co_return result->value_or(NbdReply{});
+}
+
+}  // namespace fencevol
