@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "host/disk/access/traffic.h"
+#include "protocol/attachment_wire.h"
 #include "protocol/channels.h"
 #include "protocol/rpc.h"
 #include "runtime/event_log.h"
@@ -99,6 +100,8 @@ struct HostStatistics {
   HostReadiness readiness;
   HostReport report;  // Empty while there is no epoch.
   TrafficTable traffic;
+  // Empty unless the request names a pair.
+  std::vector<std::pair<ClientToken, AttachmentStatus>> attachments;
 };
 
 // Answered at once, in every state.

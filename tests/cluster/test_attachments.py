@@ -1,5 +1,6 @@
 """The attachment commands and exports on a healthy cluster."""
 
+import json
 import re
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -256,6 +257,12 @@ def test_alias_replaces_the_token(shared_cluster, host, disk):
 
 def test_attached_disk_grows_but_is_not_removed(shared_cluster, host, disk):
     token = attach_disks(host, disk)
+    assert f"{token} on host-0: owner" in shared_cluster.run_cli("disk", "info", disk)
+    info = json.loads(shared_cluster.run_cli("disk", "info", "--json", disk))
+    assert info["open_hosts"] == ["host-0"]
+    assert info["attachments"] == [
+        {"host": "host-0", "token": token, "state": "owner", "connected": False}
+    ]
     assert "is open" in shared_cluster.run_failing_cli("disk", "delete", disk)
     shared_cluster.run_cli("disk", "resize", disk, "--size", "128M")
     with open_disk(host, f"/{token}/{disk}") as handle:

@@ -267,6 +267,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
                 {"policy", policy},
                 {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
                 {"open_hosts", users.hosts},
+                {"attachments", users.attachments},
                 {"suspended_hosts", disk->suspended_hosts},
                 {"unreachable_hosts", users.unreachable_hosts}});
     co_return {};
@@ -281,6 +282,11 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
       {"policy", policy},
       {"pair", std::to_string(to_integer(*pair))},
       {"open on", users.hosts.empty() ? "-" : fmt::to_string(fmt::join(users.hosts, ", "))}};
+  for (const Json& attachment : users.attachments) {
+    table.push_back(
+        {"attachment", fmt::format("{} on {}: {}", attachment.value("token", ""),
+                                   attachment.value("host", ""), attachment.value("state", ""))});
+  }
   if (!disk->suspended_hosts.empty()) {
     table.push_back({"suspended on", fmt::to_string(fmt::join(disk->suspended_hosts, ", "))});
   }
@@ -301,7 +307,19 @@ Task<DiskUsers> find_disk_users(AdminContext context, std::string name) {
   for (size_t index = 0; index < hosts.size(); ++index) {
     if (!hosts[index]) {
       users.unreachable_hosts.push_back(context.cluster.hosts[index].name);
-    } else if (std::ranges::any_of(hosts[index]->traffic.disks, has_name)) {
+      continue;
+    }
+    bool is_open = std::ranges::any_of(hosts[index]->traffic.disks, has_name);
+    for (const auto& [token, attachment] : hosts[index]->attachments) {
+      if (attachment.disk_name == name) {
+        is_open = is_open || attachment.state != AttachmentState::stale;
+        users.attachments.push_back({{"host", context.cluster.hosts[index].name},
+                                     {"token", format_client_token(token)},
+                                     {"state", get_attachment_state_name(attachment.state)},
+                                     {"connected", attachment.is_connected}});
+      }
+    }
+    if (is_open) {
       users.hosts.push_back(context.cluster.hosts[index].name);
     }
   }

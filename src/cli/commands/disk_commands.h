@@ -31,6 +31,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
 struct DiskUsers {
   std::vector<std::string> hosts;  // They have the disk open.
   std::vector<std::string> unreachable_hosts;
+  Json attachments = Json::array();
 };
 
 Task<DiskUsers> find_disk_users(AdminContext context, std::string name);

@@ -68,6 +68,14 @@ AttachmentStatus AttachmentTable::get_status(const AttachmentKey& key) const {
           position.stale_reason};
 }
 
+std::vector<std::pair<ClientToken, AttachmentStatus>> AttachmentTable::list_attachments() const {
+  std::vector<std::pair<ClientToken, AttachmentStatus>> attachments;
+  for (const auto& [key, record] : records_) {
+    attachments.emplace_back(key.token, get_status(key));
+  }
+  return attachments;
+}
+
 tl::unexpected<Error> AttachmentTable::make_missing_entry_error(const AttachmentKey& key) const {
   const AttachmentStatus status = get_status(key);
   return status.state == AttachmentState::stale

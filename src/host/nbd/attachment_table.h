@@ -47,6 +47,7 @@ class AttachmentTable {
   void remove_handle(const AttachmentKey& key, const DiskHandle& handle, bool is_broken);
 
   AttachmentStatus get_status(const AttachmentKey& key) const;
+  std::vector<std::pair<ClientToken, AttachmentStatus>> list_attachments() const;
 
   // Suspends each attachment once its connection is closed.
   void shut_down();

@@ -188,6 +188,7 @@ HostStatistics PairTable::get_statistics(std::optional<PairIndex> pair) const {
   }
   if (pair) {
     statistics.traffic = first.get_server().get_traffic();
+    statistics.attachments = first.get_server().get_attachments().list_attachments();
     return statistics;
   }
   for (const auto& client : pairs_) {

@@ -18,6 +18,8 @@ class AttachmentClaims {
       : volume_(volume), summaries_(summaries) {}
 
   Task<> acquire_claim(AdvisoryLockGuard& claim, ClientToken token, AttachmentPosition position);
+  // While `lock` is held, read barriers wait for this host's running write grants.
+  Task<> delay_read_barriers(AdvisoryLockGuard& lock, uint64_t disk_id);
   Task<Result<Liveness>> get_liveness(uint64_t disk_id, AttachmentHolder holder);
   // `state` is `read_only` or `shared`; no header names those attachments.
   Task<bool> has_token_claim(uint64_t disk_id, AttachmentState state, ClientToken token);

@@ -109,6 +109,8 @@ Task<Status> DiskAttachment::hand_over_disk() {
       co_return status;
     }
   }
+  // I1: without the lease, the cached header may be out of date.
+  co_await await_callback([this](auto done) { context_.volume.wait_for_lease(std::move(done)); });
   co_return check_staleness();
 }
 
@@ -127,6 +129,10 @@ Task<Status> DiskAttachment::request_write_grant() {
     co_return {};
   }
   is_granting_ = true;
+  if (granted_revision_ && !barrier_delay_) {
+    // A barrier has revoked the grant, and a stream of them must not starve the owner.
+    co_await context_.claims.delay_read_barriers(barrier_delay_.emplace(), info_.id);
+  }
   Status status = co_await grant_writes();
   is_granting_ = false;
   grant_finished_.notify_all();
@@ -318,6 +324,7 @@ Task<Status> DiskAttachment::flush_writes() {
 
 Task<> DiskAttachment::close_attachment() {
   co_await await_callback([this](auto done) { own_handle_->close(std::move(done)); });
+  barrier_delay_.reset();
   claim_.release();
 }
 

@@ -288,10 +288,11 @@ Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, Cata
     co_await open_disks_.probe_disk(entry.id);
     if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(entry.id),
                                     LockMode::exclusive, false)) {
-      co_return make_error(ErrorCode::busy,
-                           "disk '{}' is open; `fencevol disk info` lists its hosts. If no client "
-                           "is connected, run `fencevol disk release`",
-                           entry.name);
+      co_return make_error(
+          ErrorCode::busy,
+          "disk '{}' is open; `fencevol disk info` lists its hosts and attachments. If it has no "
+          "attachment and no client is connected, run `fencevol disk release`",
+          entry.name);
     }
     const auto hosts = co_await summaries_.list_reserving_hosts(entry.id);
     if (!hosts || hosts->empty()) {

@@ -1,0 +1,203 @@
+"""Attachments across restarts, crashes and fences, also behind a proxy or a block server."""
+
+import contextlib
+import shutil
+
+import nbd
+import pytest
+
+from attachments import (
+    attach_disks, get_states, list_attachments, open_refused_export, run_on_host, run_refused
+)
+from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from harness import wait_until
+from store_files import stop_second_target
+from test_hidden_clients import start_socat, start_storage_daemon
+from test_second_starts import INCOMING, Vm
+
+
+@pytest.fixture
+def cluster(unstarted_cluster):
+    unstarted_cluster.start_cluster(settings=["host.dirty_timeout=1h"])
+    return unstarted_cluster
+
+
+@pytest.fixture(params=["direct", "socat"])
+def server(request, cluster):
+    """What the clients of host-0 connect to."""
+    host = cluster.hosts[0]
+    is_direct = request.param == "direct"
+    with contextlib.nullcontext(host) if is_direct else start_socat(cluster, host) as node:
+        yield node
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_client_survives_a_clean_restart_but_not_a_crash(cluster, server, is_shared):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=is_shared)
+    attach_disks(host, "--alias", "vm", disk)
+    with QemuClient(server, f"/vm/{disk}", 100) as client:
+        for pattern in (1, 2):
+            assert client.run_request(f"write -P {pattern} 0 4k")
+            host.restart_process()
+            assert client.run_request(f"read -P {pattern} 0 4k")
+    host.kill_process()
+    token = attach_disks(other_host, disk)
+    host.start_process()
+    assert "fenced or has crashed" in open_refused_export(server, f"/vm/{disk}")
+    assert "the alias 'vm' is in use" in run_refused(host, "attach", "--alias", "vm", disk)
+    run_on_host(host, "detach", "vm")
+    run_qemu_io(other_host, f"/{token}/{disk}", "read -P 2 0 4k", "write 0 4k")
+
+
+def test_stopped_host_keeps_its_attachments_until_it_is_fenced(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    token = attach_disks(host, disk)
+    host.stop_process()
+    assert f"token {token} on host-0" in run_refused(other_host, "attach", disk)
+    assert "host-0 has stopped" in cluster.run_failing_cli("disk", "delete", disk)
+    with open_disk(other_host, disk) as plain, pytest.raises(nbd.Error):
+        plain.pwrite(b"data", 0)
+    cluster.run_cli("host", "fence", host.name)
+    assert "not detached it cleanly" in run_refused(other_host, "attach", "--after", token, disk)
+    attach_disks(other_host, disk)
+
+
+@pytest.mark.parametrize("mode", ["force", "migration", "reader"])
+def test_attachment_that_is_displaced_during_a_stop_does_not_resume(cluster, server, mode):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    old = attach_disks(host, *(["--read-only"] if mode == "reader" else []), disk)
+    handle = connect_handle(server, f"/{old}/{disk}")
+    if mode != "reader":
+        handle.pwrite(b"\1" * 4096, 0)
+    host.stop_process()
+    options = {"force": ["--force"], "migration": ["--from", old], "reader": []}[mode]
+    new = attach_disks(other_host, *options, disk)
+    run_qemu_io(other_host, f"/{new}/{disk}", f"read -P {mode != 'reader':d} 0 4k", "write 0 4k")
+    run_on_host(other_host, "detach", new)
+    host.start_process()
+    assert "is stale" in open_refused_export(server, f"/{old}/{disk}")
+    assert "live owner" in run_refused(other_host, "attach", "--from", old, disk)
+
+
+@pytest.mark.parametrize("trigger", ["handover", "write", "flush", "detach"])
+def test_successor_is_stale_after_its_owner_has_lost_a_write(cluster, trigger):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    old = attach_disks(host, disk)
+    new = attach_disks(other_host, "--from", old, disk)
+    source = connect_handle(host, f"/{old}/{disk}")
+    destination = connect_handle(other_host, f"/{new}/{disk}")
+    source.pwrite(b"lost", 0)
+    host.kill_process()
+    if trigger == "detach":
+        host.start_process()
+        run_on_host(host, "detach", old)
+    elif trigger != "handover":
+        with pytest.raises(nbd.Error):
+            destination.flush() if trigger == "flush" else destination.pwrite(b"next", 4096)
+    assert "may have lost writes" in run_refused(other_host, "handover", new)
+
+
+def test_handover_survives_a_failover_and_the_crash_of_the_source(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    old = attach_disks(host, disk)
+    new = attach_disks(other_host, "--from", old, disk)
+    source = connect_handle(host, f"/{old}/{disk}")
+    source.pwrite(b"\1" * 4096, 0)
+    cluster.targets[0].kill_process()
+    assert "in use" in run_refused(other_host, "attach", disk)
+    run_on_host(other_host, "handover", new)
+    host.kill_process()
+    run_qemu_io(other_host, f"/{new}/{disk}", "read -P 1 0 4k", "write 0 4k")
+
+
+def test_paused_host_is_fenced_for_a_new_attachment(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    old = attach_disks(host, disk)
+    handle = connect_handle(host, f"/{old}/{disk}")
+    handle.pwrite(b"lost", 0)
+    host.pause_process()
+    new = attach_disks(other_host, disk)
+    run_qemu_io(other_host, f"/{new}/{disk}", "write -P 2 0 4k")
+    host.resume_process()
+    with pytest.raises(nbd.Error):
+        handle.pwrite(b"late", 0)
+    assert get_states(host, old) == {disk: "stale"}
+    run_qemu_io(other_host, f"/{new}/{disk}", "read -P 2 0 4k")
+
+
+@pytest.mark.parametrize("damage", ["old_copy", "no_registry", "no_tokens"])
+def test_lost_write_is_not_hidden_by_damaged_runtime_files(cluster, damage):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    directory, export = cluster.get_runtime_directory(host), f"/{attach_disks(host, disk)}/{disk}"
+    host.stop_process()
+    suspended_registry = (directory / "clients").read_bytes()
+    host.start_process()
+    handle = connect_handle(host, export)
+    handle.pwrite(b"lost", 0)
+    host.kill_process()
+    if damage == "old_copy":
+        (directory / "clients").write_bytes(suspended_registry)
+    else:
+        (directory / ("clients" if damage == "no_registry" else "tokens")).unlink()
+    host.start_process()
+    expected = "has no token" if damage == "no_tokens" else "is stale"
+    assert expected in open_refused_export(host, export)
+    attach_disks(host, disk)
+
+
+def test_attach_that_times_out_undoes_itself(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    for target in cluster.targets:
+        target.pause_process()
+    assert "timeout" in run_refused(host, "attach", "--timeout", "300ms", "--alias", "vm", disk)
+    for target in cluster.targets:
+        target.resume_process()
+
+    def is_alias_free():
+        return cluster.try_cli("attachments", "--host", host.name, "vm").returncode != 0
+
+    wait_until(is_alias_free, "the attach is undone")
+    assert list_attachments(host) == []
+    attach_disks(host, "--alias", "vm", disk)
+
+
+def test_disk_returns_to_a_token_after_its_detach(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    token = attach_disks(host, disk)
+    host.restart_process()
+    with open_disk(host, f"/{token}/{disk}") as handle:
+        handle.pwrite(b"data", 0)
+    run_on_host(host, "detach", token, disk)
+    run_qemu_io(other_host, disk, "write -P 2 0 4k")
+    attach_disks(host, "--token", token, disk)
+    with open_disk(host, f"/{token}/{disk}") as handle:
+        handle.pwrite(b"\3", 1)
+        assert handle.pread(2, 0) == b"\2\3"
+
+
+@pytest.mark.parametrize("options", [[], ["--read-only"]])
+def test_attachment_reads_below_min_copies(unstarted_cluster, options):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=["min_copies=2"])
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 1M")
+    handle = connect_handle(host, f"/{attach_disks(host, *options, disk)}/{disk}")
+    stop_second_target(cluster)
+    for index in range(64):
+        assert handle.pread(4096, index * 8192) == b"\1" * 4096
+
+
+def test_vm_migrates_twice_between_storage_daemons_that_keep_running(cluster):
+    disk, tokens, vms = cluster.create_disk(), [], []
+    with contextlib.ExitStack() as stack:
+        for index, host in enumerate([*cluster.hosts, cluster.hosts[0]]):
+            tokens.append(attach_disks(host, *(["--from", tokens[-1]] if tokens else []), disk))
+            daemon = start_storage_daemon(cluster, host, f"/{tokens[-1]}/{disk}", f"daemon-{index}")
+            vm = Vm(stack.enter_context(daemon), "root", *(INCOMING if vms else []))
+            stack.enter_context(vm)
+            if vms:
+                assert vms[-1].migrate_to(vm, cluster.scratch_directory / f"{index}.sock")
+            assert vm.run_request(f"read -P {index} 4k 4k")
+            assert vm.run_request(f"write -P {index + 1} 4k 4k")
+            assert not any(former.run_request("read 4k 4k") for former in vms)
+            vms.append(vm)
