@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Times the attachment commands, and the I/O pause of handovers, on a new local cluster.
 
-A pause lasts from the reply to the source's last write, which is not flushed, until the reply to the
-destination's first write. Of concurrent handovers, the slowest counts.
+A pause lasts from the reply to the source's last write, which is not flushed, until the reply to
+the destination's first write. Of concurrent handovers, the slowest counts.
 """
 
 import argparse
@@ -92,7 +92,8 @@ def main() -> None:
             for _ in range(options.repeat_count):
                 migration.migrate_disks()
             for label, values in migration.durations.items():
-                print(f"{disk_count:4} disks, {label:<16} median {statistics.median(values):7.1f} ms,"
+                print(f"{disk_count:4} disks, {label:<16}"
+                      f" median {statistics.median(values):7.1f} ms,"
                       f" p90 {statistics.quantiles(values, n=10)[-1]:7.1f} ms,"
                       f" maximum {max(values):7.1f} ms", flush=True)
     finally:

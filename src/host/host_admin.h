@@ -100,7 +100,6 @@ struct HostStatistics {
   HostReadiness readiness;
   HostReport report;  // Empty while there is no epoch.
   TrafficTable traffic;
-  // Empty unless the request names a pair.
   std::vector<std::pair<ClientToken, AttachmentStatus>> attachments;
 };
 

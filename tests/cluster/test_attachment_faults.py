@@ -1,7 +1,6 @@
 """Attachments across restarts, crashes and fences, also behind a proxy or a block server."""
 
 import contextlib
-import shutil
 
 import nbd
 import pytest
@@ -188,16 +187,18 @@ def test_attachment_reads_below_min_copies(unstarted_cluster, options):
 
 
 def test_vm_migrates_twice_between_storage_daemons_that_keep_running(cluster):
-    disk, tokens, vms = cluster.create_disk(), [], []
+    disk, tokens, daemons, vms = cluster.create_disk(), [], [], []
     with contextlib.ExitStack() as stack:
         for index, host in enumerate([*cluster.hosts, cluster.hosts[0]]):
             tokens.append(attach_disks(host, *(["--from", tokens[-1]] if tokens else []), disk))
             daemon = start_storage_daemon(cluster, host, f"/{tokens[-1]}/{disk}", f"daemon-{index}")
-            vm = Vm(stack.enter_context(daemon), "root", *(INCOMING if vms else []))
-            stack.enter_context(vm)
+            daemons.append(stack.enter_context(daemon))
+            vm = stack.enter_context(Vm(daemons[-1], "root", *(INCOMING if vms else [])))
             if vms:
                 assert vms[-1].migrate_to(vm, cluster.scratch_directory / f"{index}.sock")
             assert vm.run_request(f"read -P {index} 4k 4k")
             assert vm.run_request(f"write -P {index + 1} 4k 4k")
-            assert not any(former.run_request("read 4k 4k") for former in vms)
+            for former_daemon in daemons[:-1]:
+                with open_disk(former_daemon, "root") as handle, pytest.raises(nbd.Error):
+                    handle.pwrite(b"late", 4096)
             vms.append(vm)

@@ -193,6 +193,8 @@ HostStatistics PairTable::get_statistics(std::optional<PairIndex> pair) const {
   }
   for (const auto& client : pairs_) {
     merge_traffic(statistics.traffic, client->get_server().get_traffic(), client->get_index());
+    std::ranges::move(client->get_server().get_attachments().list_attachments(),
+                      std::back_inserter(statistics.attachments));
     if (client.get() != &first && client->get_volume() != nullptr) {
       const HostReport report = client->get_volume()->get_report();
       statistics.report.lock_count += report.lock_count;
