@@ -36,6 +36,7 @@ are history; [docs/](../docs/) describes the present.
 - [lock-masters](lock-masters.md): Where lock masters run, and what a lock record is
 - [hot-blocks](hot-blocks.md): Hold time and direct mode for contended blocks
 - [repeated-resets](repeated-resets.md): A lock holder that keeps reconnecting
+- [attachments](attachments.md): Tokens as the identity of a VM, and the handover of a disk
 - [application-locks](application-locks.md): Application locks, and how a client learns of their loss
 
 ## Disks and clients
