@@ -24,19 +24,33 @@ which zeros no torn write leaves, and a fourth let an unproven peer justify the 
 
 A start in a full store used to write its first batch without a marker that names its segment, so zeros there could hide it. That batch now waits for a marker and a checkpoint.
 
+## What it costs in time
+
+Three runs each, on an overloaded machine. The first four rows are CPU time for each 4 KiB block of a cached 1 MiB buffer.
+
+| Operation | Result |
+|---|---|
+| Encode random data | 9 to 11 ns |
+| Decode random data | 11 to 14 ns |
+| Encode zeros, and restore the buffer | 343 to 377 ns |
+| The block's XXH3, for comparison | 157 to 169 ns |
+| `cluster up` with two stores of 8 GiB | 0.9, 2.6 and 2.3 s, alternating with 0.7, 1.4 and 2.4 s for 0.2.0 |
+
+A comparison of the targets' CPU time for each write timed out for both versions, and gave no figure. The bandwidth that the filling takes was not measured.
+
 ## What it costs in availability
 
 One bad block before a torn batch (K209), and lasting zeros at the end of one log, used to be dropped if the peer's log reached every known position.
 That peer can be an old copy with some of the hidden records. After a reboot of both targets these cases now wait for the operator.
 
-A torn log of format 3 has real zeros, so it opens only with exact positions, a serving peer or `force`. Keeping the old rules for one start would have kept 110 lines.
+A torn log of format 3 has real zeros, so it opens only with exact positions, a serving peer or `force`. Keeping the old rules for one start would have kept all their code.
 
 One case is still dropped as torn: an end marker that is unreadable or has flipped bits, while zeros hide both headers of the segment that it named.
 Unused segments look the same, and one bad marker must not stop a start (K146).
 
 ## The checksum key
 
-The key was `cluster_id`, which metrics show. A test finds two blocks with one checksum in under a second.
+The key was `cluster_id`, which metrics show. A test finds two blocks with one checksum within seconds.
 
 | Option | Result |
 |---|---|

@@ -124,7 +124,7 @@ Task<Status> StateFile::format(ConsensusState state) {
 }
 
 Status StateFile::open_or_create() {
-  const Status status = open();
+  Status status = open();
   if (status || status.error().code != ErrorCode::not_found) {
     return status;
   }
@@ -134,8 +134,7 @@ Status StateFile::open_or_create() {
 }
 
 Result<std::string> StateFile::rename_foreign_file() {
-  const std::string path =
-      fmt::format("{}.foreign.{:016x}", get_path(), context_.loop.get_random());
+  std::string path = fmt::format("{}.foreign.{:016x}", get_path(), context_.loop.get_random());
   return context_.runtime.rename_file(get_path(), path)
       .and_then([this] { return open_or_create(); })
       .map([&] { return path; });
