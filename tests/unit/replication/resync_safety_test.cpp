@@ -376,11 +376,14 @@ TEST_F(ResyncSafety, LogOfAnotherHistoryWithTheSameEpochIsCopiedInFull) {
     cluster_.force_primary(target, repeated_epoch);
     ASSERT_TRUE(
         cluster_.wait_until([&] { return cluster_.get_oracle(data_shard).service != nullptr; }));
-    write_blocks(cluster_, 0, 8);
+    write_blocks(cluster_, target * blocks_per_extent, 8);
   }
+  write_blocks(cluster_, 2 * blocks_per_extent, blocks_per_extent);  // This log is now the longer.
+  const uint64_t full_copy_count = get_counter("replication.resync_base_unusable");
   cluster_.start_target(0);
   ASSERT_TRUE(
       cluster_.wait_until([&] { return cluster_.get_view().is_fully_in_sync(TargetId{0}); }));
+  EXPECT_EQ(get_counter("replication.resync_base_unusable"), full_copy_count + 2);
   cluster_.run_for(5s);
   cluster_.kill_target(1);
   cluster_.run_for(5s);
