@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include "simulation/operator_override.h"
+
 namespace fencevol {
 namespace {
 
@@ -102,7 +104,14 @@ Task<> inject_sequential_faults(FaultContext& context, Duration deadline) {
   while (needs_more_faults(context, deadline)) {
     co_await context.sleep_until_burst(context.random.draw_duration(1s, 2s));
     co_await start_fault(context, faults);
-    if (const Status status = co_await cluster.wait_until_healthy(60s); !status) {
+    Status status = co_await cluster.wait_until_healthy(60s);
+    // K502: an old copy that was made during a write opens only by the operator's order.
+    if (const ClusterNode* stale = context.stale_nodes[Role::target]; !status && stale != nullptr) {
+      if (co_await open_torn_old_copy(context, static_cast<TargetId>(stale->index))) {
+        status = co_await cluster.wait_until_healthy(60s);
+      }
+    }
+    if (!status) {
       cluster.report_violation({"liveness", status.error().message});
     }
   }
