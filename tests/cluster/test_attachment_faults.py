@@ -1,6 +1,7 @@
 """Attachments across restarts, crashes and fences, also behind a proxy or a block server."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -202,3 +203,20 @@ def test_vm_migrates_twice_between_storage_daemons_that_keep_running(cluster):
                 with open_disk(former_daemon, "root") as handle, pytest.raises(nbd.Error):
                     handle.pwrite(b"late", 4096)
             vms.append(vm)
+
+
+def test_owner_writes_while_plain_clients_keep_reading(cluster):
+    """Each reader's block status commits a read barrier, which revokes the owner's grant."""
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+
+    def read_block_status():
+        with open_disk(other_host, disk) as reader, contextlib.suppress(nbd.Error):
+            reader.block_status(8192, 0, lambda *_: 0)
+
+    with open_disk(host, f"/{attach_disks(host, disk)}/{disk}") as owner:
+        with ThreadPoolExecutor(4) as pool:
+            readers = [pool.submit(read_block_status) for _ in range(40)]
+            for index, reader in enumerate(readers):
+                owner.pwrite(bytes([index]), index)
+                reader.result()
+        assert owner.pread(40, 0) == bytes(range(40))

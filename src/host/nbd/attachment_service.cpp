@@ -232,7 +232,16 @@ Task<AttachmentReply> AttachmentService::run_request(DetachRequest request,
 }
 
 Task<AttachmentReply> AttachmentService::run_request(ListTokensRequest request,
-                                                     Predicate /*is_cancelled*/) {
+                                                     Predicate is_cancelled) {
+  // A new process has yet to read the registries of the pairs that it does not know.
+  if (std::ranges::any_of(tokens_, [this](const auto& entry) {
+        return get_token_status(entry.first).attachments.size() < entry.second.disk_pairs.size();
+      })) {
+    const Status status = co_await run_until_cancelled(router_.wait_for_pair_count(), is_cancelled);
+    if (!status) {
+      co_return forward_error(status);
+    }
+  }
   if (!request.client.empty()) {
     co_return find_token(request.client).map([this](ClientToken token) {
       return std::vector{get_token_status(token)};
