@@ -44,3 +44,8 @@ cores, stores on disk; median, 90th percentile and maximum in ms:
 | Load average of the machine's 32 cores | 1 disk | 38 disks |
 |---|---|---|
 | 19 | 3.9, 11.0, 13.6 | 12.9, 18.9, 28.7 |
+| 190 | 5.2, 10.5, 26.2 | 17.6, 25.7, 27.9 |
+| 200 | 6.2, 11.4, 16.2 | 18.3, 133.0, 291.4 |
+
+The medians meet the limits, and the tails do not. No run had an idle machine, so the share of CPU and disk
+contention in those tails is unknown.

@@ -10,7 +10,7 @@ from attachments import (
     attach_disks, get_states, list_attachments, open_refused_export, run_on_host, run_refused
 )
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
-from harness import wait_until
+from harness import run_command, wait_until
 from store_files import stop_second_target
 from test_hidden_clients import start_socat, start_storage_daemon
 from test_second_starts import INCOMING, Vm
@@ -210,8 +210,8 @@ def test_owner_writes_while_plain_clients_keep_reading(cluster):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
 
     def read_block_status():
-        with open_disk(other_host, disk) as reader, contextlib.suppress(nbd.Error):
-            reader.block_status(8192, 0, lambda *_: 0)
+        # It fails if the owner writes after the barrier.
+        run_command("nbdinfo", "--map", other_host.get_uri(disk), check=False)
 
     with open_disk(host, f"/{attach_disks(host, disk)}/{disk}") as owner:
         with ThreadPoolExecutor(4) as pool:
