@@ -50,6 +50,7 @@ are history; [docs/](../docs/) describes the present.
 - [client-guards](client-guards.md): A lost client registry, the disks of a stopped host, and commands against node states
 - [single-writer](single-writer.md): The single-writer policy, and takeovers after outdated reads
 - [second-starts](second-starts.md): Single-writer by default, and telling a second start from a migration
+- [plain-export-names](plain-export-names.md): Refusals in place of guesses, the wait for a connected writer, and lock tokens
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves
 - [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients
 - [host-memory](host-memory.md): A host's memory beyond its cache

@@ -1,6 +1,6 @@
 # K281: A destination takes the VM's previous source for its own
 
-**Partly fixed.**
+
 
 - **Found by** the third hosts tester, a model. It is a regression from the fix of K217, which lost saved data and therefore stays.
 - **Symptom.** A VM migrates from A to B. C starts while A still exists, and B first writes after that. B migrates to C, and every request of the guest to that disk fails.
@@ -17,3 +17,7 @@
 - **Tests.** `test_migration_through_a_file_keeps_the_protection` has that first run.
   `test_destination_is_refused_while_the_previous_source_is_the_writer` in `tests/cluster/test_client_state.py`. `test_migration_keeps_the_protection_against_a_vm_that_has_migrated`
   now expects the refusal. `tests/known_bugs/test_chained_migrations.py` has expected failures for the rest.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed.** `attach --from` names the source (`tests/cluster/test_hidden_clients.py`). Through a plain name, a destination among several clients is still stale after any write, which is now a documented limit.

@@ -21,3 +21,7 @@
   One QEMU process can no longer have one disk through two hosts, and its first open of a disk tries to read one file for each other host.
   The fault tests' clients fork, so they now run under a name that keeps their writes in the cache.
 - **Tests.** `tests/cluster/test_hidden_clients.py`. `tests/known_bugs/test_unrecognized_clients.py` is an expected failure.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed for tokens and known proxies** (`tests/cluster/test_relayed_clients.py`). Through a plain name, an unknown program that changes its process or host still looks new.

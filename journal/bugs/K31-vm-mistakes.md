@@ -20,3 +20,7 @@ of each change between flushed and unflushed, and any `fsync` of the guest would
 
 A fix needs the launcher to pass the disk's writer revision of the time of the capture, which is a new feature.
 `tests/known_bugs/test_vm_mistakes.py` has an expected failure for each case.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed for tokens.** Through plain names, a restore, a storage daemon and a destination beside its resumed source are refused (`tests/cluster/test_second_starts.py`). A resumed source that writes and exits first stays open.

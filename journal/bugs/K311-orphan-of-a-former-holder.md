@@ -1,6 +1,6 @@
 # K311: A former holder's orphaned descendant writes after the next grant
 
-**Partly fixed.**
+
 
 - **Found by** the tester of the lock fixes, a model, as a lead.
 - **Symptom.** A holder wrote through a grandchild whose parent had exited. After a clean restart it reconnected, and replaced the next holder's data.
@@ -17,3 +17,7 @@
 - **Tests.** `test_descendant_that_loses_its_parent_after_its_open_does_not_reconnect` and the tests of orphans in `tests/cluster/test_lost_locks.py`, and an expected failure in `tests/known_bugs/test_lock_attribution.py`.
 
 A tester (a model) showed orphans without the tag that still write the disk of the lock: one that takes a lock of its own, which replaces the tag, one that descends from a child from before the lock, and any under a finite hard `RLIMIT_LOCKS`. No fix was tried for these.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed for lock tokens** (`tests/cluster/test_lock_tokens.py`). The open case remains for plain names.

@@ -1,6 +1,6 @@
 # K443: A displaced VM behind socat took its disk back after a clean restart
 
-**Partly fixed.**
+
 
 - **Found by** the clients tester, a model.
 - **Symptom.** A VM behind `socat ... fork` was stale, because its successor had written on another host. After a clean restart of its own host it overwrote saved data, and made the successor stale.
@@ -13,3 +13,7 @@
 - **Third fix.** With the saved cookies of [K493](K493-repeated-writes-through-a-proxy.md), QEMU 7.2 gets its own position at its first request, and another client that has inherited that position loses it.
 - **What remains.** If another client connects through the same socat before an old one without such cookies, the old one counts as new. The host sees the same connections as for a resume that is followed by a migration, which must work.
 - **Tests.** The tests of socat in `tests/cluster/test_hidden_clients.py`, `test_client_of_socat_that_reconnects_after_its_successor_stays_older`, and an expected failure in `tests/known_bugs/test_displaced_proxy_clients.py`.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed.** A known proxy cannot write through a plain export name, and a token identifies its client exactly. Tests: `tests/cluster/test_relayed_clients.py`.

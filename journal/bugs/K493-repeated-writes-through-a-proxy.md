@@ -1,6 +1,6 @@
 # K493: QEMU repeated an applied write whose reply a proxy had lost
 
-**Partly fixed.**
+
 
 - **Found by** a fixer, a model, as the limit of [K475](K475-unrelayed-replies.md).
 - **Symptom.** QEMU wrote a shared disk through socat. Another host read that data, overwrote it and flushed. socat's child was then killed, or lost its link, with the reply unrelayed.
@@ -39,3 +39,7 @@ After a killed client, the new one sent the same write.
 
 **Review of the changes to the expected failures of K443, K493, K516 and K518 (model-labelled): as strict.** Each fixed case has become an ordinary test, and the expected failures show what remains: a client without an address, or,
 for K518, a range that another client has overwritten. All five showed their bugs in 13 of 13 runs under load. The two tests of a killed proxy in `test_unrelayed_replies.py` now also use `start_qemu`, with the same assertions.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed.** A known proxy cannot write through a plain export name, and a token identifies its client exactly. Tests: `tests/cluster/test_relayed_clients.py`.

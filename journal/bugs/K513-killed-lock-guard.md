@@ -1,6 +1,6 @@
 # K513: Pid 1 of a PID namespace survives if the lock's guard is killed too
 
-**Partly fixed.**
+
 
 - **Found by** the developer of [K510](K510-pid-namespace-survives-lock.md), a model, as the remainder of that fix.
 - **Symptom.** After SIGKILL to `lock-guard` and then to `fencevol lock`, the init of the namespace replaces the next holder's data. Other commands still die.
@@ -13,3 +13,7 @@
   With no process left, only the kernel could kill it: only the process itself can set `PR_SET_PDEATHSIG`, a PID namespace or cgroup around the command needs privileges,
   and `PTRACE_O_EXITKILL` would break debuggers and set-user-id programs. None of these was built.
 - **Tests.** The two tests `test_namespace_*_after_its_guard_is_killed` in `tests/cluster/test_lock_supervision.py`, and an expected failure in `tests/known_bugs/test_lock_attribution.py`.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed for the volume.** The lock's token ends with the lock, and a known proxy cannot write through a plain name (`tests/cluster/test_lock_tokens.py`). No storage system fences the namespace's other effects.

@@ -13,3 +13,7 @@ Clients with equal pointers behind a known proxy also still look like one QEMU t
 
 **Tests.** `test_direct_connections_of_a_forked_process_may_use_equal_cookies`, `test_equal_write_after_a_reconnect_succeeds_if_it_changes_nothing` and `RepeatDetectorTest.DelayedFirstRequestDoesNotMakeAConnectionTheNewest` fail without the fixes.
 `test_new_write_is_not_taken_for_the_repeat_of_an_answered_one` is the expected failure.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed.** The detector is deleted. On a shared disk, an attachment that has written becomes stale when its connection breaks, because NBD cannot identify a repeat. Tests: `tests/cluster/test_relayed_clients.py`, `tests/cluster/test_unrelayed_replies.py`.

@@ -1,6 +1,6 @@
 # K616: A write under the shared policy outdated a read under single-writer unnoticed
 
-**Partly fixed.**
+
 
 - **Found by** a tester, a model. The fix of [K528](K528-policy-round-trip-refuses-a-writer.md) had introduced it; without the stop it is older.
 - **Symptom.** An earlier writer read a single-writer disk. While its host was stopped, the disk became shared, the block was overwritten, and the disk became single-writer again. Its write replaced that saved data.
@@ -10,3 +10,7 @@
 - **What remains.** Reads that a client makes as the disk's writer are covered only from the last change to single-writer. Before the fix of K528, a stop during a second pair of changes refused such a client, whether or not it had read.
   Pinning those reads too was not built: an idle VM whose last request was a read would fail after any other client's write under the shared policy.
 - **Test.** The last three cases of `test_later_revisions_do_not_hide_an_outdated_read`. `tests/known_bugs/test_reads_of_the_writer.py` is the expected failure.
+
+## Since [plain export names](../plain-export-names.md) were restricted
+
+**Closed.** The policy of an open disk cannot change (`tests/cluster/test_policy_changes.py`).
