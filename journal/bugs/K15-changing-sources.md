@@ -12,11 +12,12 @@
     the next store to a mapping changes it. On tmpfs no store does, so the import fails if the file is or was open for writing; a read lease and inotify tell. For a device it
     compares the kernel's counts of written and discarded sectors, and for a loop device also the change time of its file.
   - That file was not watched for a loop device with an offset or a size limit, or for a partition of one, because its other ranges may be in use. Such an import succeeded with an image of no instant. It is now watched too.
-- **Limit.** No fix is possible for a device that is written behind this kernel, as by another machine. Take a source that holds the torn image all
-  the time, and one that changes and changes back in step with the reads: every read and every counter gives the same result, and the first must be imported. Further reads only
-  make it less likely. A loop device's file is not watched if the import cannot open it; on tmpfs a store to its mapping is missed.
-  On tmpfs, a user other than the owner or root is not told of a writer that stays. `tests/known_bugs/test_foreign_writers.py` is an expected failure.
-- **Cost.** An import reads its source twice, and fails after a `chmod` or rename of it, for an idle writer on tmpfs, or after a write to any range of a loop device's file. An export fails after any write, also one of unchanged data. A shared disk's first write after an export or a `disk set` costs one commit
+  - A source that is written behind this kernel, as by another machine, cannot be checked. Take one that holds the torn image all
+    the time, and one that changes and changes back in step with the reads: every read and every counter gives the same result. So the import now refuses
+    every source whose writes it cannot detect, unless `--immutable` states that it has no writer. File systems are on an allowlist, because a list of
+    network file systems would let an unknown one pass. No device but a loop device is accepted: sysfs does not show whether a virtio, SCSI or NVMe disk is attached elsewhere too.
+    A loop device's file is identified by device and inode, because its path can name another file.
+- **Cost.** An import of a block device or from NFS needs `--immutable`. An import reads its source twice, and fails after a `chmod` or rename of it, for an idle writer on tmpfs, or after a write to any range of a loop device's file. An export fails after any write, also one of unchanged data. A shared disk's first write after an export or a `disk set` costs one commit
   on each host. No stored format changes.
 - **Tests.** `test_import_notices_a_change_without_a_new_modification_time` and `test_export_notices_a_change_that_is_undone` in `tests/cluster/test_transfer_faults.py`;
   `tests/cluster/test_undone_changes.py`.

@@ -184,7 +184,7 @@ def test_block_device_is_written_in_full_and_imported(shared_cluster, host, disk
     expected = bytes(MIB) + b"\7" * (4 * KIB) + bytes(6 * MIB - 4 * KIB) + b"\xff" * MIB
     assert_same_bytes(loop_device.read_bytes(), expected)
 
-    shared_cluster.run_cli("disk", "import", "from a device", loop_device)
+    shared_cluster.run_cli("disk", "import", "from a device", loop_device, "--immutable")
     assert get_disk_info(shared_cluster, "from a device")["allocated_size"] == 2 * MIB
     with open_disk(host, "from a device") as handle:
         assert_same_bytes(handle.pread(8 * MIB, 0), expected)

@@ -50,7 +50,7 @@ def test_import_notices_a_change_without_a_new_modification_time(cluster, tmp_pa
         mapping = stack.enter_context(mmap.mmap(stack.enter_context(path.open("r+b")).fileno(), 0))
         times = path.stat()
         source = stack.enter_context(attach_loop_device(path)) if is_device else path
-        arguments = ["disk", "import", "--raw", "vm", source]
+        arguments = ["disk", "import", "--raw", "--immutable", "vm", source]
         with stop_at_system_call(cluster, source, "pread64:when=2", *arguments):
             mapping[0] = mapping[-1] = 2
             os.utime(path, ns=(times.st_atime_ns, times.st_mtime_ns))

@@ -11,17 +11,19 @@ from pathlib import Path
 
 import pytest
 
+from clients import open_disk
 from harness import MIB, run_command, wait_until
 from loop_device import attach_loop_device
 from test_transfer_faults import make_traced_command
 
 
-def import_with_undone_change(cluster, source, write_byte):
+def import_with_undone_change(cluster, source, write_byte, *flags):
     """Returns the errors of an import whose passes each see an old first and a new last byte."""
     log_path = cluster.scratch_directory / "strace.log"
     log_path.touch()
     options = ["-P", source, "--trace=pread64", "--inject=pread64:signal=SIGSTOP", "-o", log_path]
     command = [*make_traced_command(cluster, *options), "disk", "import", "--raw", "vm", source]
+    command += flags
 
     def count_stops():
         """Only the first thread reads the source, so the log starts with its id."""
@@ -79,7 +81,7 @@ def attach_file_range(path, offset, is_partition):
             run_command("delpart", device, 1, check=False)
 
 
-def import_device_with_written_file(cluster, is_file_deleted, file_offset=0, is_partition=False):
+def import_device_with_written_file(cluster, file_offset=0, is_partition=False):
     """Returns the errors of an import of a loop device, whose file has a change that is undone."""
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         path = Path(directory) / "image"
@@ -95,18 +97,16 @@ def import_device_with_written_file(cluster, is_file_deleted, file_offset=0, is_
 
                 # Only the first store to each page changes the modification time.
                 mapping[file_offset] = mapping[-1 - file_offset] = 1
-                if is_file_deleted:
-                    path.unlink()
                 return import_with_undone_change(cluster, device, write_byte)
 
 
 def test_import_notices_a_change_of_the_file_of_a_loop_device(cluster):
-    assert "changed" in import_device_with_written_file(cluster, is_file_deleted=False)
+    assert "changed" in import_device_with_written_file(cluster)
 
 
 @pytest.mark.parametrize("is_partition", [False, True])
 def test_import_notices_a_change_of_a_file_whose_range_is_the_source(cluster, is_partition):
-    assert "changed" in import_device_with_written_file(cluster, False, MIB, is_partition)
+    assert "changed" in import_device_with_written_file(cluster, MIB, is_partition)
 
 
 @pytest.mark.parametrize("is_device", [False, True])
@@ -126,4 +126,24 @@ def test_import_notices_a_writer_that_comes_and_goes(cluster, is_device):
                 assert mapping[offset] != value
                 mapping[offset] = value
 
-        assert "changed" in import_with_undone_change(cluster, source, write_byte)
+        flags = ["--immutable"] if is_device else []
+        assert "changed" in import_with_undone_change(cluster, source, write_byte, *flags)
+
+
+@pytest.mark.parametrize("backing", ["deleted", "replaced", "in_memory"])
+def test_import_refuses_a_device_whose_writes_it_cannot_detect(cluster, backing):
+    """The writer of a loop device's deleted file stands for another machine."""
+    parent = "/dev/shm" if backing == "in_memory" else "/var/tmp"
+    with tempfile.TemporaryDirectory(dir=parent) as directory:
+        path = Path(directory) / "image"
+        path.write_bytes(b"\1" * MIB)
+        with attach_loop_device(path) as device:
+            if backing != "in_memory":
+                path.unlink()
+            if backing == "replaced":
+                path.with_name("image (deleted)").touch()  # The path that sysfs shows.
+            assert "--immutable" in cluster.run_failing_cli("disk", "import", "vm", device)
+            assert cluster.run_cli("disk", "list", "--json").strip() == "[]"
+            cluster.run_cli("disk", "import", "vm", device, "--immutable")
+    with open_disk(cluster.hosts[0], "vm") as handle:
+        assert handle.pread(MIB, 0) == b"\1" * MIB

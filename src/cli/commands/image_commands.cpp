@@ -415,6 +415,15 @@ Result<SourceImage> open_raw_image(const ImageOptions& options) {
   if (image->get_size() == 0) {
     return make_error(ErrorCode::invalid_argument, "{} is empty", options.path);
   }
+  if (!options.is_immutable && !image->detects_all_writes()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "a write to {} during the import could go undetected, because it is a block "
+        "device, a file of a network, FUSE or unknown file system, or another user's "
+        "file in memory; take a snapshot or stop its writers on all machines, and add "
+        "--immutable",
+        options.path);
+  }
   if (options.is_raw) {
     return image;
   }

@@ -11,6 +11,7 @@ struct ImageOptions {
   std::string host_name;  // If it is empty, the first ready host.
   bool is_quiet = false;
   bool is_raw = false;          // Import: ignore the signature of another format.
+  bool is_immutable = false;    // Import: the operator states that nothing writes the source.
   bool may_overwrite = false;   // Export.
   bool allows_changes = false;  // Export: omit the second pass, which detects concurrent writes.
   bool salvages = false;        // Export: write zeros in place of unreadable blocks.

@@ -30,6 +30,7 @@ class SourceImage {
   Status drop_device_cache() const;
   // Fails if a WriteDetector has seen a write since open_image().
   Status check_unchanged() const;
+  bool detects_all_writes() const { return write_detector_.detects_all_writes(file_); }
 
  private:
   std::string path_;

@@ -4,15 +4,20 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
+#include <linux/loop.h>
 #include <linux/magic.h>
 #include <poll.h>
 #include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
+#include <optional>
+#include <span>
 #include <thread>
 
 #include "base/time.h"
@@ -31,20 +36,31 @@ std::string get_device_directory(const struct stat& attributes) {
   return fmt::format("/sys/dev/block/{}:{}", major(attributes.st_rdev), minor(attributes.st_rdev));
 }
 
-bool is_memory_file(const FileDescriptor& file) {
+// ZFS and ntfs3 have no constant in <linux/magic.h>.
+constexpr uint32_t zfs_magic = 0x2fc12fc1;
+constexpr uint32_t ntfs3_magic = 0x7366746e;
+constexpr auto memory_file_systems =
+    std::to_array<uint32_t>({TMPFS_MAGIC, RAMFS_MAGIC, HUGETLBFS_MAGIC});
+// Only this kernel writes their files, and it updates the change time at each write.
+constexpr auto local_file_systems = std::to_array<uint32_t>(
+    {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, zfs_magic, ntfs3_magic,
+     MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, SQUASHFS_MAGIC, ISOFS_SUPER_MAGIC,
+     UDF_SUPER_MAGIC, EROFS_SUPER_MAGIC_V1});
+
+bool is_regular_file_on(const FileDescriptor& file, std::span<const uint32_t> file_system_types) {
   struct stat attributes {};
   struct statfs file_system {};
   return ::fstat(file.get(), &attributes) == 0 && S_ISREG(attributes.st_mode) &&
          ::fstatfs(file.get(), &file_system) == 0 &&
-         (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC ||
-          file_system.f_type == HUGETLBFS_MAGIC);
+         std::ranges::count(file_system_types, static_cast<uint32_t>(file_system.f_type)) != 0;
 }
 
 // The kernel refuses a read lease while the file is open for writing. It tells only the file's
-// owner and root. The signal for a broken lease is one that is ignored by default.
-bool has_writer(const FileDescriptor& file) {
+// owner and root, so the result is empty for other users. The signal for a broken lease is one that
+// is ignored by default.
+std::optional<bool> has_writer(const FileDescriptor& file) {
   if (::fcntl(file.get(), F_SETSIG, SIGURG) != 0 || ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) {
-    return errno == EAGAIN;
+    return errno == EAGAIN ? std::optional(true) : std::nullopt;
   }
   ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
   return false;
@@ -72,13 +88,22 @@ std::string find_backing_path(const FileDescriptor& file) {
   return std::string(absl::StripSuffix(text.value_or(""), "\n"));
 }
 
+// The path of a backing file can name another file after a mount, or in another mount namespace.
+bool is_backing_file(const FileDescriptor& file, const FileDescriptor& loop_device) {
+  struct stat attributes {};
+  loop_info64 loop{};
+  return ::fstat(file.get(), &attributes) == 0 &&
+         ::ioctl(loop_device.get(), LOOP_GET_STATUS64, &loop) == 0 &&
+         loop.lo_device == attributes.st_dev && loop.lo_inode == attributes.st_ino;
+}
+
 }  // namespace
 
 // A store to a mapping changes the file's times only if the page is clean.
 Result<WriteDetector> WriteDetector::start_detector(const FileDescriptor& file,
                                                     const std::string& path) {
   WriteDetector detector;
-  if (is_memory_file(file)) {
+  if (is_regular_file_on(file, memory_file_systems)) {
     detector.close_events_ = FileDescriptor(::inotify_init1(IN_CLOEXEC));
     if (!detector.close_events_ ||
         ::inotify_add_watch(detector.close_events_.get(), path.c_str(), IN_CLOSE_WRITE) < 0) {
@@ -87,7 +112,8 @@ Result<WriteDetector> WriteDetector::start_detector(const FileDescriptor& file,
   }
   // The file may be deleted, inaccessible, or in another mount namespace.
   detector.backing_path_ = find_backing_path(file);
-  if (auto backing_file = open_descriptor(detector.backing_path_, O_RDONLY | O_NONBLOCK)) {
+  if (auto backing_file = open_descriptor(detector.backing_path_, O_RDONLY | O_NONBLOCK);
+      backing_file && is_backing_file(*backing_file, file)) {
     detector.backing_file_ = std::move(*backing_file);
   }
   return detector.read_all_counters(file, path)
@@ -101,6 +127,12 @@ Result<WriteDetector> WriteDetector::start_detector(const FileDescriptor& file,
       .map([&] { return std::move(detector); });
 }
 
+bool WriteDetector::detects_all_writes(const FileDescriptor& file) const {
+  return close_events_
+             ? has_writer(file).has_value()
+             : is_regular_file_on(backing_file_ ? backing_file_ : file, local_file_systems);
+}
+
 Status WriteDetector::check_unchanged(const FileDescriptor& file, const std::string& path) const {
   const auto counters = read_all_counters(file, path);
   if (!counters) {
@@ -110,7 +142,7 @@ Status WriteDetector::check_unchanged(const FileDescriptor& file, const std::str
     return make_error(ErrorCode::busy, "the file changed during the import; stop its writer first");
   }
   pollfd events{close_events_.get(), POLLIN};
-  if (close_events_ && (has_writer(file) || ::poll(&events, 1, 0) != 0)) {
+  if (close_events_ && (has_writer(file) == true || ::poll(&events, 1, 0) != 0)) {
     return make_error(ErrorCode::busy,
                       "the file is in memory and was open for writing, so it may have changed "
                       "during the import; stop its writer first");

@@ -12,6 +12,9 @@ class WriteDetector {
  public:
   static Result<WriteDetector> start_detector(const FileDescriptor& file, const std::string& path);
 
+  // False if a write to `file`, the argument of start_detector(), can leave no trace in this
+  // kernel.
+  bool detects_all_writes(const FileDescriptor& file) const;
   // Takes the arguments of start_detector(). Fails with ErrorCode::busy after a write.
   Status check_unchanged(const FileDescriptor& file, const std::string& path) const;
 

@@ -115,6 +115,9 @@ class DiskGroup final : public CommandGroup {
                       "Write zeros in place of unreadable ranges, and list them");
     importer.add_flag("--raw", image_options_.is_raw,
                       "Copy the bytes even if FILE has another format, such as qcow2");
+    importer.add_flag(
+        "--immutable", image_options_.is_immutable,
+        "No machine writes FILE; required for a block device or a network file system");
     exporter.add_flag("--overwrite", image_options_.may_overwrite,
                       "Replace an existing file, or write to a block device");
     exporter.add_flag("--allow-changes", image_options_.allows_changes,
