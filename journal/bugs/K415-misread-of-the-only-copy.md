@@ -18,6 +18,9 @@ Seven tests of such damage gained that step.
 
 **Both targets (K436).** A second tester showed the same loss with both in-sync targets misreading. The store now remembers a checksum of a block's wrong bytes, and the block is
 unavailable while they change from read to read. If both disks return the same wrong bytes in each attempt, no read can tell that from damage, and the block counts as corrupt.
+No number of reads settles that, so a replay no longer writes damage marks by itself: it repeats until the block is readable or `check --repair` gives it up. That order covers only the next attempt
+of a fence that already waits, so it needs no expiry. The cost is that real damage on both targets holds that fence, and whatever waits for the host's locks, until the operator acts.
+Making every double mismatch unavailable was not built: a host would then not start without the superblock, which it can derive. `tests/cluster/test_equal_misreads.py` has both outcomes.
 
 **With `min_copies = 2` (K441).** That tester also found that such a wait for a metadata block had no end, as it had none after an I/O error: the repair needed the second copy that waited for it.
 The command now first lets the resync copy those blocks as lost, and `status` names the wait (`test_repair_ends_the_wait_for_damaged_metadata_with_two_required_copies`).

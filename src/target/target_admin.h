@@ -95,6 +95,13 @@ struct DeclareBlocksLostRequest {
   std::vector<BlockIndex> blocks;
 };
 
+// To the primary of the metadata shard: the blocks for which a fence waits count as lost if its
+// next replay finds them corrupt on every target. Fails while a fence waits for an unavailable
+// block.
+struct AbandonCorruptBlocksRequest {
+  using Response = DeclareBlocksLostResponse;
+};
+
 struct EndAbandonmentResponse {};
 // Revokes every DeclareBlocksLostRequest.
 struct EndAbandonmentRequest {
@@ -113,7 +120,7 @@ using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
                  LockReportRequest, CheckJournalRequest, SalvageStoreRequest,
                  FindDamagedBlocksRequest, DeclareBlocksLostRequest, AbandonResyncBlocksRequest,
-                 EndAbandonmentRequest>;
+                 EndAbandonmentRequest, AbandonCorruptBlocksRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,

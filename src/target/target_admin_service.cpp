@@ -52,10 +52,17 @@ Answer answer_request(ReplicaSet& replicas, FindDamagedBlocksRequest /*request*/
   co_return co_await find_damaged_blocks(storage, std::move(*blocks));
 }
 
+DeclareBlocksLostResponse make_fence_response(bool is_fence_waiting) {
+  return {is_fence_waiting};
+}
+
 Answer answer_request(ReplicaSet& replicas, DeclareBlocksLostRequest request) {
   const Result<bool> result = co_await replicas.abandon_metadata_blocks(std::move(request.blocks));
-  co_return result.map(
-      [](bool is_fence_waiting) { return DeclareBlocksLostResponse{is_fence_waiting}; });
+  co_return result.map(make_fence_response);
+}
+
+Answer answer_request(ReplicaSet& replicas, AbandonCorruptBlocksRequest /*request*/) {
+  co_return (co_await replicas.abandon_corrupt_blocks()).map(make_fence_response);
 }
 
 Answer answer_request(ReplicaSet& replicas, EndAbandonmentRequest /*request*/) {

@@ -336,17 +336,17 @@ def test_lost_journal_block_fails_only_ranges_that_it_may_have_mapped(cluster, r
     for target in cluster.targets if restarts_targets else []:
         target.restart_process()
         cluster.wait_for_state(target, "in_sync")
+    cluster.run_failing_cli("host", "fence", "host-1", "--timeout", "3s")
+    assert repair_metadata(cluster) == [
+        ("victim", MIB, DATA_OFFSET - MIB),
+        ("victim", DATA_OFFSET + MIB, MAP_SPAN - DATA_OFFSET - MIB),
+    ]
     cluster.run_cli("host", "fence", "host-1")
     cluster.hosts[1].start_process()
     wait_until(lambda: cluster.list_events("corruption"), "the damage is reported")
     verify_other_disks(cluster)
 
     with open_disk(cluster.hosts[0], "victim") as handle:
-        assert_read_fails(handle, 3 * MIB)
-        assert repair_metadata(cluster) == [
-            ("victim", MIB, DATA_OFFSET - MIB),
-            ("victim", DATA_OFFSET + MIB, MAP_SPAN - DATA_OFFSET - MIB),
-        ]
         assert_read_fails(handle, 3 * MIB)
         assert handle.pread(4 * KIB, 0) == b"\5" * 4 * KIB
         assert handle.pread(4 * KIB, DATA_OFFSET) == b"\1" * 4 * KIB

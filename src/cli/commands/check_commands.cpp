@@ -187,15 +187,20 @@ Task<Result<Json>> check_pair(AdminContext context, CheckOptions options, Durati
   if (!status->has_quorum) {
     co_return make_error(ErrorCode::unavailable, "the monitors have no quorum");
   }
-  // The hosts' part of the check would wait for such a fence.
-  if (const Status fences = check_no_fence_waits(*status); !fences && !options.allows_degraded) {
-    co_return forward_error(fences);
-  }
   std::vector<std::string> problems;
   RepairReport repair;
   // With min_copies = 2 the repair commits nothing before the resync ends.
   if (options.repairs && options.allows_degraded && status->view.min_copies > 1) {
     co_await abandon_resync_blocks(context, timeout, repair);
+  }
+  // The hosts' part would wait for such a fence. No host has a copy of a block that a fenced host
+  // has locked, so giving it up can precede the rewrite from the caches.
+  Status fences = check_no_fence_waits(*status);
+  if (!fences && options.repairs) {
+    fences = co_await end_fence_waits(context, status->view, options, timeout);
+  }
+  if (!fences) {
+    co_return forward_error(fences);
   }
   if (options.repairs) {
     const Status repaired =

@@ -78,10 +78,10 @@ Task<Status> rewrite_cached_blocks(AdminContext context, const View& view, Durat
   co_return co_await send_cache_requests(context, view, *blocks, timeout, report);
 }
 
-// Returns when no fence waits for an unavailable block.
-Task<Status> declare_blocks_lost(AdminContext context, const View& view,
-                                 std::vector<BlockIndex> blocks, Duration timeout) {
-  const DeclareBlocksLostRequest request{std::move(blocks)};
+// Repeats `request` until no fence waits for a block.
+template <class Request>
+Task<Status> declare_blocks_lost(AdminContext context, const View& view, Request request,
+                                 Duration timeout) {
   const TimePoint deadline = context.loop.get_time() + timeout;
   while (context.loop.get_time() < deadline) {
     const auto response = co_await call_metadata_primary(context, view, request, timeout);
@@ -94,10 +94,11 @@ Task<Status> declare_blocks_lost(AdminContext context, const View& view,
 }
 
 // A repair can itself cause the fence of a dead host. Each request also renews the order.
-Task<> keep_ending_fence_waits(AdminContext context, const View& view, Duration timeout) {
+Task<> keep_ending_fence_waits(AdminContext context, const View& view, const CheckOptions& options,
+                               Duration timeout) {
   while (true) {
+    static_cast<void>(co_await end_fence_waits(context, view, options, timeout));
     co_await sleep_for(context.loop, idle_poll_interval);
-    static_cast<void>(co_await declare_blocks_lost(context, view, {}, timeout));
   }
 }
 
@@ -131,7 +132,8 @@ Task<Status> abandon_unavailable_blocks(AdminContext context, const View& view, 
   if (!blocks) {
     co_return forward_error(blocks);
   }
-  co_return co_await declare_blocks_lost(context, view, list_unavailable_blocks(*blocks), timeout);
+  const DeclareBlocksLostRequest request{list_unavailable_blocks(*blocks)};
+  co_return co_await declare_blocks_lost(context, view, request, timeout);
 }
 
 Task<Status> attempt_repair(AdminContext context, const View& view, const CheckOptions& options,
@@ -180,13 +182,7 @@ Task<Status> run_repair_attempts(AdminContext context, const View& view,
                                  const CheckOptions& options, Duration timeout,
                                  RepairReport& report) {
   TaskScope background;
-  if (options.allows_degraded) {
-    // No host has a copy of a block that a fenced host has locked, so this can come first.
-    if (const Status status = co_await declare_blocks_lost(context, view, {}, timeout); !status) {
-      co_return status;
-    }
-    background.spawn(keep_ending_fence_waits(context, view, timeout));
-  }
+  background.spawn(keep_ending_fence_waits(context, view, options, timeout));
   for (int attempt = 1;; ++attempt) {
     const Status status = co_await attempt_repair(context, view, options, timeout, report);
     if (attempt == max_repair_attempt_count ||
@@ -201,6 +197,13 @@ Task<Status> run_repair_attempts(AdminContext context, const View& view,
 }
 
 }  // namespace
+
+Task<Status> end_fence_waits(AdminContext context, const View& view, const CheckOptions& options,
+                             Duration timeout) {
+  return options.allows_degraded
+             ? declare_blocks_lost(context, view, DeclareBlocksLostRequest{}, timeout)
+             : declare_blocks_lost(context, view, AbandonCorruptBlocksRequest{}, timeout);
+}
 
 Status check_no_fence_waits(const ClusterStatus& status) {
   for (const TargetStatus& target : status.targets) {

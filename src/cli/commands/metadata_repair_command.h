@@ -27,7 +27,11 @@ Task<Result<typename Request::Response>> call_metadata_primary(AdminContext cont
   }
 }
 
-// Fails, with the remedy, while the replay of a fence waits for an unavailable block.
+// Gives up the blocks for which fences wait, and returns when none waits. Fails, with the remedy,
+// for an unavailable block without CheckOptions::allows_degraded.
+Task<Status> end_fence_waits(AdminContext context, const View& view, const CheckOptions& options,
+                             Duration timeout);
+// Fails, with the remedy, while the replay of a fence waits for a block.
 Status check_no_fence_waits(const ClusterStatus& status);
 
 // Omits the journals of hosts that are not active: they are obsolete, and rewritten at a start.

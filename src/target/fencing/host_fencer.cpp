@@ -29,6 +29,8 @@ class CollectingStorage final : public ReplayStorage {
     if (!result && abandons_unavailable_blocks_) {
       result.error().code = ErrorCode::corruption;
     }
+    // A read of several blocks is repeated for each of them, with its mirror.
+    has_missing_block_ |= !result && blocks.mask.count_blocks() == 1;
     co_return result;
   }
 
@@ -37,15 +39,19 @@ class CollectingStorage final : public ReplayStorage {
   }
 
   const std::map<BlockIndex, Bytes>& get_writes() const { return writes_; }
+  bool has_missing_block() const { return has_missing_block_; }
 
  private:
   PrimaryLog& log_;
   bool abandons_unavailable_blocks_;
+  bool has_missing_block_ = false;
   std::map<BlockIndex, Bytes> writes_;
 };
 
-Status check_marks_are_final(const std::map<BlockIndex, Bytes>& marks,
-                             const ReplaySummary& summary) {
+// Fails with ErrorCode::corruption if the marks lack only the operator's order. Both targets can
+// return the same wrong bytes for an intact block, for any length of time.
+Status check_marks_are_final(const std::map<BlockIndex, Bytes>& marks, const ReplaySummary& summary,
+                             bool needs_order) {
   if (summary.is_journal_unavailable && !marks.empty()) {
     return make_error(ErrorCode::unavailable, "a block of its journal cannot be read");
   }
@@ -53,6 +59,10 @@ Status check_marks_are_final(const std::map<BlockIndex, Bytes>& marks,
     if (get_block_state(data) == BlockState::unavailable) {
       return make_error(ErrorCode::unavailable, "metadata block {} cannot be read", block);
     }
+  }
+  if (needs_order && !marks.empty()) {
+    return make_error(ErrorCode::corruption,
+                      "a block that its journal's replay needs is corrupt on every target");
   }
   return {};
 }
@@ -105,6 +115,20 @@ bool HostFencer::abandon_unavailable_blocks() {
     fence.abandons_unavailable_blocks = !fence.waiting_reason.empty();
   }
   return !get_waiting_reason().empty();
+}
+
+Result<bool> HostFencer::abandon_corrupt_blocks() {
+  bool is_waiting = false;
+  for (auto& [host, fence] : fences_) {
+    if (fence.is_complete || fence.waiting_reason.empty()) {
+      continue;
+    }
+    if (!fence.waits_for_corrupt_blocks) {
+      return make_error(ErrorCode::busy, "{}", fence.waiting_reason);
+    }
+    is_waiting = fence.abandons_corrupt_blocks = true;
+  }
+  return is_waiting;
 }
 
 void HostFencer::end_abandonment() {
@@ -206,11 +230,16 @@ Task<> HostFencer::replay_host_journal(HostIdentity host, std::string host_name)
       break;
     }
     increment_counter<"shard.replay_waited">();
+    Fence& fence = fences_.at(host.host);
+    fence.waits_for_corrupt_blocks = marked_count.error().code == ErrorCode::corruption;
     const std::string reason = fmt::format(
-        "the fence of {} waits, because {}; start the other target, or give the block up with "
-        "`fencevol check --repair --allow-degraded`",
-        host_name, marked_count.error().message);
-    if (std::exchange(fences_.at(host.host).waiting_reason, reason).empty()) {
+        "the fence of {} waits, because {}; {}", host_name, marked_count.error().message,
+        fence.waits_for_corrupt_blocks
+            ? "repair the disks if they misread, or give the block up with `fencevol check "
+              "--repair`"
+            : "start the other target, or give the block up with `fencevol check --repair "
+              "--allow-degraded`");
+    if (std::exchange(fence.waiting_reason, reason).empty()) {
       context_.events.record_event("replay_waiting", host_name, reason);
     }
     co_await sleep_for(context_.loop, replay_retry_interval);
@@ -233,7 +262,10 @@ Task<> HostFencer::replay_host_journal(HostIdentity host, std::string host_name)
 Task<Result<size_t>> HostFencer::attempt_replay(HostIdentity host, ReplaySummary& total) {
   std::set<BlockIndex>& written_blocks = concurrent_writes_[host.host] = {};
   co_await commit_log();
-  CollectingStorage storage(log_, fences_.at(host.host).abandons_unavailable_blocks);
+  Fence& fence = fences_.at(host.host);
+  const bool has_order =
+      std::exchange(fence.abandons_corrupt_blocks, false) || fence.abandons_unavailable_blocks;
+  CollectingStorage storage(log_, fence.abandons_unavailable_blocks);
   const Result<ReplaySummary> result = co_await replay_journal(storage, host);
   if (!result) {
     log_error("cannot replay the journal of host {}: {}", host.host, result.error().message);
@@ -263,7 +295,8 @@ Task<Result<size_t>> HostFencer::attempt_replay(HostIdentity host, ReplaySummary
     return written_blocks.contains(block.first) || !may_hold_lock_(host.host, block.first);
   });
   concurrent_writes_.erase(host.host);
-  if (const Status status = check_marks_are_final(*marks, summary); !status) {
+  const bool needs_order = storage.has_missing_block() && !has_order;
+  if (const Status status = check_marks_are_final(*marks, summary, needs_order); !status) {
     co_return forward_error(status);
   }
   append_writes(*marks);

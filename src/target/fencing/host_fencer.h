@@ -25,11 +25,14 @@ class HostFencer {
   // The view shows that the epoch has ended.
   void forget_host(HostId host);
   std::vector<HostIdentity> list_fenced_hosts() const;
-  // Empty unless a replay waits for a block that is unavailable.
+  // Empty unless a replay waits for a block that is unavailable or corrupt.
   std::string get_waiting_reason() const;
   // On an operator's order: each replay that waits takes its unavailable blocks as lost. Returns
   // whether one still waits.
   bool abandon_unavailable_blocks();
+  // The same for blocks that are corrupt on every target, and only for the next attempt of each
+  // replay. Fails with the waiting reason of a replay that waits for an unavailable block.
+  Result<bool> abandon_corrupt_blocks();
   // Applies to the attempts of a replay that start afterwards.
   void end_abandonment();
   // Unmaps those of `blocks` that are in the ring of a host without an epoch, which no host
@@ -48,6 +51,8 @@ class HostFencer {
     HostEpoch epoch{};
     bool is_complete = false;
     std::string waiting_reason;
+    bool waits_for_corrupt_blocks = false;  // And for no unavailable one.
+    bool abandons_corrupt_blocks = false;
     bool abandons_unavailable_blocks = false;
     TaskScope task;
   };

@@ -85,6 +85,8 @@ class ShardService {
   virtual ShardLockReport finish_lock_sample() = 0;
   // As DeclareBlocksLostRequest. Returns whether a fence still waits.
   virtual bool abandon_unavailable_blocks(std::span<const BlockIndex> blocks) = 0;
+  // As AbandonCorruptBlocksRequest. Returns whether a fence still waits.
+  virtual Result<bool> abandon_corrupt_blocks() = 0;
   // As EndAbandonmentRequest.
   virtual void end_abandonment() = 0;
 };

@@ -233,6 +233,11 @@ Task<Result<bool>> ReplicaSet::abandon_metadata_blocks(std::vector<BlockIndex> b
   });
 }
 
+Task<Result<bool>> ReplicaSet::abandon_corrupt_blocks() {
+  return call_metadata_service<bool>(
+      [](ShardService& service) { return service.abandon_corrupt_blocks(); });
+}
+
 Task<Status> ReplicaSet::end_abandonment() {
   return call_metadata_service<void>([](ShardService& service) {
     service.end_abandonment();

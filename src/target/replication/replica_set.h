@@ -42,6 +42,7 @@ class ReplicaSet {
   Task<Result<std::vector<std::vector<BlockSet>>>> abandon_resync_blocks();
   // See ShardService::abandon_unavailable_blocks().
   Task<Result<bool>> abandon_metadata_blocks(std::vector<BlockIndex> blocks);
+  Task<Result<bool>> abandon_corrupt_blocks();
   Task<Status> end_abandonment();
   // Empty until the store is open.
   std::optional<StoreStatistics> get_store_statistics() const;

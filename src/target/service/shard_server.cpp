@@ -117,6 +117,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return fencer_.abandon_unavailable_blocks();
   }
 
+  Result<bool> abandon_corrupt_blocks() override { return fencer_.abandon_corrupt_blocks(); }
+
   void end_abandonment() override {
     cached_io_.end_abandonment();
     fencer_.end_abandonment();

@@ -23,6 +23,31 @@ TEST_F(AbandonedBlockTest, AFenceThatWaitsCompletes) {
   EXPECT_EQ(repair_and_check(), (Ranges{{0, map_block_span}}));
 }
 
+TEST_F(AbandonedBlockTest, AFenceWaitsForACorruptBlockUntilItIsReadable) {
+  EXPECT_TRUE(write_extents(open_disk(1, "victim"), 10, 14, 7));
+  flush_disk(*hosts[1]->handles.back());
+  logs[0]->unreadable_blocks.insert(get_map_block(victim_id, 0));
+  logs[0]->unreadable_blocks.insert(get_mirror_block(get_map_block(victim_id, 0)));
+  EXPECT_EQ(logs[0]->service->abandon_corrupt_blocks(), false);  // It covers no later fence.
+  start_fence(1);
+  simulator.run_for(60s);
+  EXPECT_FALSE(is_fence_reported(1));
+  logs[0]->unreadable_blocks.clear();
+  finish_fence(1);
+  EXPECT_EQ(read_value(open_disk(2, "victim"), uint64_t{10} * extent_size), 7);
+}
+
+TEST_F(AbandonedBlockTest, TheOrderForCorruptBlocksCoversNoUnavailableOne) {
+  EXPECT_TRUE(write_extents(open_disk(1, "victim"), 10, 14, 7));
+  flush_disk(*hosts[1]->handles.back());
+  make_block_unavailable(get_map_block(victim_id, 0));
+  start_fence(1);
+  simulator.run_for(2s);
+  EXPECT_FALSE(logs[0]->service->abandon_corrupt_blocks().has_value());
+  simulator.run_for(2s);
+  EXPECT_FALSE(is_fence_reported(1));
+}
+
 TEST_F(AbandonedBlockTest, TheOrderEndsOnceTheBlockIsReadable) {
   const std::vector<BlockIndex> blocks{get_map_block(victim_id, 0)};
   logs[0]->service->abandon_unavailable_blocks(blocks);

@@ -71,7 +71,10 @@ bool DiskCluster::is_fence_reported(size_t host) const {
 }
 
 void DiskCluster::finish_fence(size_t host) {
-  ASSERT_TRUE(simulator.run_until([&] { return is_fence_reported(host); }));
+  ASSERT_TRUE(simulator.run_until([&] {
+    static_cast<void>(logs[0]->service->abandon_corrupt_blocks());
+    return is_fence_reported(host);
+  }));
   HostEntry& entry = view.hosts[host];
   entry.state = HostState::fenced;
   entry.epoch = get_next(entry.epoch);

@@ -40,7 +40,8 @@ class DiskCluster {
 
   void start_host(size_t host);
   void crash_host(size_t host);
-  // Crashes the host, and completes its fencing with the journal replay.
+  // Crashes the host, and completes its fencing with the journal replay. Like `check --repair`,
+  // it gives up the corrupt blocks that the replay waits for.
   void fence_host(size_t host);
   // The two halves of fence_host().
   void start_fence(size_t host);

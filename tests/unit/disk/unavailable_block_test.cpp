@@ -142,9 +142,16 @@ TEST_F(UnavailableBlockTest, AFenceWaitsForAJournalBlockOnlyIfABlockMayLackItsCh
   expect_nothing_is_lost();
 }
 
-TEST_F(UnavailableBlockTest, AReplayMarksASkippedBlockThatBecomesReadable) {
+TEST_F(UnavailableBlockTest, AReplayIsRepeatedForASkippedBlockThatBecomesReadable) {
   save_first_writes();
   lose_block_briefly(get_victim_map(), 2);  // The replay reads its extent, and then the block.
+  fence_host(1);
+  EXPECT_EQ(read_last_first_write(), journalled_value);
+}
+
+TEST_F(UnavailableBlockTest, AReplayMarksASkippedBlockThatBecomesReadable) {
+  save_first_writes();
+  lose_block_briefly(get_victim_map(), 4);  // The second attempt has the operator's order.
   fence_host(1);
   EXPECT_EQ(read_last_first_write(), std::nullopt);
 }

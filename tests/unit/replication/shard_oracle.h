@@ -84,6 +84,7 @@ class OracleService final : public ShardService {
   void start_lock_sample() override {}
   ShardLockReport finish_lock_sample() override { return {}; }
   bool abandon_unavailable_blocks(std::span<const BlockIndex> /*blocks*/) override { return false; }
+  Result<bool> abandon_corrupt_blocks() override { return false; }
   void end_abandonment() override {}
 
  private:
