@@ -131,6 +131,9 @@ struct RecordHeader {
   RecordBody body;
 };
 
+// The stored checksums of the committed blocks of one extent, by offset. A lost block has none.
+using BlockChecksums = std::map<uint8_t, uint32_t>;
+
 struct SlotState {
   uint64_t sequence = 0;
   uint64_t result = 0;

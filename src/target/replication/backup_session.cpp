@@ -12,10 +12,6 @@ namespace {
 constexpr int scans_per_list = 16;
 // A new connection takes several round trips.
 constexpr int probe_timeout_count = 4;
-// The total time for which the read of a stamp block is repeated: after an I/O error or wrong bytes
-// that change, and after the same wrong bytes, which are rarely a misread.
-constexpr Duration unreadable_stamp_timeout = 30s;
-constexpr Duration corrupt_stamp_timeout = 2s;
 
 bool is_well_formed(const AppendRecord& record) {
   const auto has_valid_slot = [](const AppliedRequest& request) {
@@ -242,9 +238,6 @@ void BackupSession::save_cursor(const ResyncCursor& cursor) {
     core_.staged_copy->cursor = cursor;
     return;
   }
-  if (!deferred_stamps_.is_empty()) {
-    return;  // Another session must send those stamps again.
-  }
   ShardState state = store_.get_committed_state();
   state.resync_cursor = cursor;
   store_.install_state(state);
@@ -279,7 +272,10 @@ void BackupSession::list_mapped_blocks(const ListMappedBlocks& request) {
     }
     MappedBlocks reply{.id = request.id};
     for (const ExtentIndex extent : request.extents) {
-      reply.extents.push_back({extent, store_.get_mapped_blocks(extent)});
+      BlockSet& blocks = reply.extents.emplace_back(BlockSet{extent, {}});
+      for (const auto& [offset, checksum] : store_.get_checksums(extent)) {
+        blocks.mask.set(offset);
+      }
     }
     server_.send_reply(connection_id_, std::move(reply));
   });
@@ -338,49 +334,44 @@ void BackupSession::drop_restamped_extents(const CopyBlocks& copy) {
     }
     CopyBlocks stamps = *decode<CopyBlocks>(encoded);
     const StampComparison comparison = compare_stamps(stamps, old_stamps);
-    const BlockSet unknown_blocks{stamps.blocks.extent, comparison.unknown_blocks};
-    is_retrying_stamps_ = record_stamp_retry(unknown_blocks, old_stamps);
-    if (is_retrying_stamps_) {
-      queued_requests_.push_front(encode(PeerRequest{stamps}));
-      tasks_.spawn(resume_requests_after_tick());
-      return;
-    }
-    deferred_stamps_.defer_blocks(unknown_blocks);
     for (const ExtentIndex extent : comparison.restamped_extents) {
       increment_counter<"replication.restamped_extent_dropped">();
       store_.install_blocks({extent, BlockMask::make_full()}, {}, {}, stamps.source_lsn);
     }
     stamps.rewritten_extents.clear();
     queued_requests_.push_front(encode(PeerRequest{stamps}));
-    core_.context.loop.post([this, lifetime] {
-      if (!lifetime.expired()) {
-        resume_requests();
+    tasks_.spawn(invalidate_outdated_blocks(comparison.unknown_extents, stamps.source_lsn));
+  });
+}
+
+// Resumes the requests afterwards, never inside the call.
+Task<> BackupSession::invalidate_outdated_blocks(std::vector<ExtentIndex> extents, Lsn source_lsn) {
+  co_await await_callback([this](auto done) { core_.context.loop.post(std::move(done)); });
+  if (!extents.empty()) {
+    co_await await_callback([this](auto done) { store_.wait_until_durable(std::move(done)); });
+  }
+  for (std::span<const ExtentIndex> rest = extents; !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), FetchChecksums::max_extent_count));
+    rest = rest.subspan(batch.size());
+    const FetchChecksums request{{batch.begin(), batch.end()},
+                                 {core_.get_entry().epoch, source_lsn}};
+    const Endpoint source = get_peer_endpoint(*core_.view, core_.shard, core_.get_entry().primary);
+    Result<FetchedChecksums> reply = co_await call_peer<FetchedChecksums>(
+        core_.context.loop, source, request, probe_timeout_count * core_.timeouts.get_timeout());
+    if (!reply) {
+      error_ = reply.error();
+      core_.schedule_update();
+      co_return;
+    }
+    for (const ExtentIndex extent : batch) {
+      const BlockMask outdated =
+          find_outdated_blocks(store_.get_checksums(extent), reply->extents[extent]);
+      if (!outdated.is_empty()) {
+        increment_counter<"replication.outdated_blocks_invalidated">();
+        store_.install_blocks({extent, outdated}, {}, outdated, source_lsn);
       }
-    });
-  });
-}
-
-// Deferring `unknown_blocks` stores them as lost, and an unreadable block may be intact.
-bool BackupSession::record_stamp_retry(const BlockSet& unknown_blocks,
-                                       const StoreReadResult& old_stamps) {
-  old_stamps.blocks.mapped.for_each_block(
-      [&](uint32_t offset) { core_.stamp_retry_times.erase(unknown_blocks.get_block(offset)); });
-  const BlockMask unreadable = old_stamps.unreadable | old_stamps.unstable;
-  const BlockMask failed = unknown_blocks.mask & (old_stamps.corrupt - old_stamps.lost);
-  const Duration interval = core_.timeouts.get_tick_interval();
-  bool should_retry = false;
-  failed.for_each_block([&](uint32_t offset) {
-    auto& retry_time = core_.stamp_retry_times[unknown_blocks.get_block(offset)];
-    retry_time.total += interval;
-    retry_time.same_bytes = unreadable.test(offset) ? Duration{} : retry_time.same_bytes + interval;
-    should_retry |= retry_time.total <= unreadable_stamp_timeout &&
-                    retry_time.same_bytes <= corrupt_stamp_timeout;
-  });
-  return should_retry;
-}
-
-Task<> BackupSession::resume_requests_after_tick() {
-  co_await sleep_for(core_.context.loop, core_.timeouts.get_tick_interval());
+    }
+  }
   resume_requests();
 }
 
@@ -399,7 +390,7 @@ Status BackupSession::copy_blocks(const CopyBlocks& copy) {
   if (core_.staged_copy) {
     core_.staged_copy->stage_blocks(copy);
   } else {
-    deferred_stamps_.install_copy(store_, copy);
+    store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
   }
   core_.resync_copied_bytes += copy.contents.data.size();
   installed_progress_ = copy.progress;
@@ -436,7 +427,6 @@ Status BackupSession::install_state(const ShardState& state) {
     return status;
   }
   state_ = State::installing;
-  core_.stamp_retry_times.clear();
   if (core_.staged_copy && core_.staged_copy->is_in_memory()) {
     replace_copy_from_memory(state);
     return {};
@@ -445,7 +435,6 @@ Status BackupSession::install_state(const ShardState& state) {
     core_.staged_copy->publish_blocks(state);
     core_.staged_copy.reset();
   } else {
-    deferred_stamps_.install_deferred_blocks(store_);
     store_.install_state(state);
   }
   stream_when_durable();

@@ -30,8 +30,6 @@ class BackupSession {
 
   // This target has not reached the primary on a connection of its own, although it has tried.
   bool has_connection_failed() const { return can_connect_ == false; }
-  // The resync waits, because this target repeats a failed read of its own stamps.
-  bool is_retrying_stamps() const { return is_retrying_stamps_; }
 
   void on_request(const PeerRequest& request);
   void on_durable();
@@ -65,9 +63,7 @@ class BackupSession {
   Status reserve_quota(uint64_t block_count);
   Status reserve_copy_quota(const CopyBlocks& copy);
   void drop_restamped_extents(const CopyBlocks& copy);
-  // Returns whether to repeat the read that returned `old_stamps`.
-  bool record_stamp_retry(const BlockSet& unknown_blocks, const StoreReadResult& old_stamps);
-  Task<> resume_requests_after_tick();
+  Task<> invalidate_outdated_blocks(std::vector<ExtentIndex> extents, Lsn source_lsn);
   void report_progress_when_durable();
   void advance_commit(Lsn committed_lsn);
   void send_acknowledgement();
@@ -97,10 +93,8 @@ class BackupSession {
   bool has_reserved_quota_ = false;
 
   bool is_suspended_ = false;
-  bool is_retrying_stamps_ = false;
   std::deque<Bytes> queued_requests_;  // Bounded by the source's window and backlog.
   std::optional<bool> can_connect_;
-  DeferredStamps deferred_stamps_;
   LifetimeToken lifetime_;
   TaskScope tasks_;
 };

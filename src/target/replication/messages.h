@@ -1,5 +1,5 @@
 // The protocol on a shard's replication channel. The first request of a connection is PeerHello,
-// which opens a session of the primary, or a single PeerProbe or FetchBlocks.
+// which opens a session of the primary, or a single PeerProbe, FetchBlocks or FetchChecksums.
 #pragma once
 
 #include <variant>
@@ -45,6 +45,19 @@ struct FetchBlocks {
   std::vector<LogPosition> epoch_starts;
 };
 
+// From a joiner to its source. Answered by FetchedChecksums.
+struct FetchChecksums {
+  static constexpr size_t max_extent_count = 64;
+
+  std::vector<ExtentIndex> extents;
+  RecordPosition position;  // In the receiver's committed log.
+};
+
+// For each requested extent. It omits the blocks that may have changed after the position.
+struct FetchedChecksums {
+  std::map<ExtentIndex, BlockChecksums> extents;
+};
+
 // The receiver has every committed record, and its log is a prefix of the primary's.
 struct ResumeStreaming {};
 
@@ -76,7 +89,7 @@ struct ListMappedBlocks {
 
 struct MappedBlocks {
   uint64_t id = 0;
-  std::vector<BlockSet> extents;
+  std::vector<BlockSet> extents;  // Without the lost blocks.
 };
 
 // Cumulative within a session. The joiner returns the last value that is durable.
@@ -188,10 +201,11 @@ struct ReplicaDigest {
   }
 };
 
-using PeerRequest = std::variant<PeerHello, PeerProbe, FetchBlocks, ResumeStreaming, BeginResync,
-                                 CopyBlocks, InstallState, AppendRecord, Keepalive, CompareDigest,
-                                 ContinueResync, SaveCursor, ListBlocks, ListMappedBlocks>;
+using PeerRequest =
+    std::variant<PeerHello, PeerProbe, FetchBlocks, ResumeStreaming, BeginResync, CopyBlocks,
+                 InstallState, AppendRecord, Keepalive, CompareDigest, ContinueResync, SaveCursor,
+                 ListBlocks, ListMappedBlocks, FetchChecksums>;
 using PeerReply = std::variant<ReplicaStatus, Acknowledgement, FetchedBlocks, ReplicaDigest,
-                               BlockList, MappedBlocks>;
+                               BlockList, MappedBlocks, FetchedChecksums>;
 
 }  // namespace fencevol

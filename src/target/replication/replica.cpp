@@ -149,6 +149,8 @@ void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
     status = on_probe(id, probe->sender);
   } else if (const auto* fetch = std::get_if<FetchBlocks>(&request)) {
     status = send_blocks(id, *fetch);
+  } else if (const auto* checksums = std::get_if<FetchChecksums>(&request)) {
+    server_.send_reply(id, list_unchanged_checksums(core_.store, *checksums));
   } else {
     server_.close_connection(id);
   }
@@ -297,9 +299,6 @@ void Replica::fill_backup_report(ShardReport& report) {
     report.resync_duration = session_ ? core_.get_time() - core_.resync_start_time : Duration{};
     if (core_.view->is_out_of_service(core_.get_self())) {
       report.waiting_reason = "drained; `fencevol target undrain` resyncs it";
-    } else if (session_ && session_->is_retrying_stamps()) {
-      report.waiting_reason =
-          "its resync waits while it repeats a failed read of its own stamp blocks";
     } else if (!last_session_error_.empty()) {
       report.waiting_reason = fmt::format("the last resync from {} failed: {}",
                                           core_.get_target_name(primary), last_session_error_);

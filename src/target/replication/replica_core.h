@@ -77,12 +77,6 @@ struct ReplicaCore {
   bool must_stage_in_memory = false;      // The store had no room for the last one.
   uint64_t resync_copied_bytes = 0;       // By this target as a joiner.
   TimePoint resync_start_time;
-  struct StampRetryTime {
-    Duration total{};
-    Duration same_bytes{};  // Since the last read that failed or returned other wrong bytes.
-  };
-  // For how long this joiner has failed to read each stamp block, in all sessions of a resync.
-  std::map<BlockIndex, StampRetryTime> stamp_retry_times;
   bool is_truncating = false;  // No role may start until a truncation or a clear completes.
   bool is_stopping = false;
   TaskScope tasks;  // Those that outlive a session.

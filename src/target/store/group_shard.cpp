@@ -275,6 +275,17 @@ void GroupShard::finish_read(PendingRead& read, const TransferResult& result) {
              unstable});
 }
 
+BlockChecksums GroupShard::get_checksums(ExtentIndex extent) const {
+  BlockChecksums checksums;
+  for_each_stored_block(extent, contents_.get_index().get_extent(extent),
+                        [&checksums](BlockIndex block, StoredBlock stored) {
+                          if (!stored.is_lost()) {
+                            checksums[block % blocks_per_extent] = stored.checksum;
+                          }
+                        });
+  return checksums;
+}
+
 BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
   return contents_.get_index().get_extent(extent).get_mapped_mask();
 }

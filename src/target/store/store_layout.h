@@ -25,8 +25,13 @@ inline constexpr size_t summary_entry_size = 8;
 // A young segment holds what is likely to be garbage soon: a recent part of a log, or checkpoints.
 enum class SegmentGeneration : uint8_t { young, old };
 
-// A mapped block with no_location is lost: it reads as corrupt.
+// A mapped block with no_location is either lost, and reads as corrupt, or reserved, and reads as
+// zeros.
 struct StoredBlock {
+  static constexpr StoredBlock make_reserved() { return {no_location, 1}; }
+  bool is_lost() const { return location == no_location && checksum == 0; }
+  bool is_reserved() const { return location == no_location && checksum != 0; }
+
   Location location = no_location;
   uint32_t checksum = 0;
 };

@@ -3,7 +3,6 @@
 
 #include "cluster/metadata_mirror.h"
 #include "idle_cluster.h"
-#include "known_bugs/known_bug.h"
 #include "protocol/stamp_table.h"
 #include "target/replication/resync/restamped_extents.h"
 
@@ -70,7 +69,7 @@ TEST(DroppedExtents, FollowTheMirrorOfACorruptOrLostStampBlock) {
              {.blocks = {block_mask, old_block}}}) {
       const StampComparison comparison = compare_stamps(copy, old_stamps);
       EXPECT_EQ(comparison.restamped_extents, std::vector<ExtentIndex>{3});
-      EXPECT_TRUE(comparison.unknown_blocks.is_empty());
+      EXPECT_TRUE(comparison.unknown_extents.empty());
     }
   }
 }
@@ -78,7 +77,7 @@ TEST(DroppedExtents, FollowTheMirrorOfACorruptOrLostStampBlock) {
 // The parameter is whether the source restarts during the copy.
 class UnknownStamps : public testing::TestWithParam<bool> {};
 
-TEST_P(UnknownStamps, DropNoExtentAndAreCopiedLast) {
+TEST_P(UnknownStamps, DropNoExtentAndInvalidateTheOutdatedBlocks) {
   constexpr uint32_t extent_count = 16;
   constexpr BlockIndex stamp_block = first_stamp_extent * blocks_per_extent;
   TestCluster cluster(make_idle_options(extent_count, 256 * mebibyte));
@@ -95,10 +94,13 @@ TEST_P(UnknownStamps, DropNoExtentAndAreCopiedLast) {
       cluster.get_network().get_link(cluster.get_machine(1), cluster.get_machine(0)).conditions;
   link.bytes_per_second = mebibyte;
   const uint64_t dropped_count = get_counter("replication.restamped_extent_dropped");
+  const uint64_t invalidated_count = get_counter("replication.outdated_blocks_invalidated");
   cluster.start_target(0);
   cluster.run_for(4s);
   ASSERT_EQ(cluster.get_entry(data_shard).in_sync.size(), 1U);
-  EXPECT_TRUE(cluster.find_block_copies(0, data_shard, stamp_block).empty());
+  EXPECT_EQ(get_counter("replication.outdated_blocks_invalidated"),
+            invalidated_count + extent_count);
+  EXPECT_FALSE(cluster.find_block_copies(0, data_shard, stamp_block).empty());
   if (GetParam()) {
     cluster.kill_target(1);
     cluster.start_target(1);
@@ -138,74 +140,21 @@ class UnreadableStamps : public testing::Test {
   TestCluster cluster_{make_idle_options(1, 64 * mebibyte)};
 };
 
-TEST_F(UnreadableStamps, AreComparedOnceTheReadErrorsEnd) {
-  const uint64_t dropped_count = get_counter("replication.restamped_extent_dropped");
+TEST_F(UnreadableStamps, AreReplacedDespiteAMinuteOfReadErrors) {
   SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
   disk.set_conditions({.read_failure_probability = 1});
   start_resync();
-  for (int second = 0; second < 20; ++second) {
-    write_blocks(cluster_, 0, 1);
-    cluster_.run_for(1s);
-  }
+  cluster_.run_for(5s);
+  EXPECT_FALSE(cluster_.find_block_copies(0, data_shard, stamp_block).empty());
+  cluster_.run_for(55s);
   disk.set_conditions({});
   cluster_.verify_replicas();
-  // A joiner that has stored its stamps as lost drops no extent.
-  EXPECT_GT(get_counter("replication.restamped_extent_dropped"), dropped_count);
 }
 
-TEST_F(UnreadableStamps, AreReportedAsTheWaitingReason) {
-  cluster_.get_machine(0).get_disk().set_conditions({.read_failure_probability = 1});
-  start_resync();
-  EXPECT_TRUE(cluster_.wait_until(
-      [&] { return cluster_.describe_state().find("its own stamp blocks") != std::string::npos; }));
-}
-
-TEST_F(UnreadableStamps, AreComparedAfterReadErrorsAndABriefMisread) {
-  const uint64_t dropped_count = get_counter("replication.restamped_extent_dropped");
-  const std::vector<uint64_t> offsets = cluster_.find_block_copies(0, data_shard, stamp_block);
-  const auto flip_stamp_bits = [&] {
-    for (const uint64_t offset : offsets) {
-      cluster_.flip_bit(0, offset);
-    }
-  };
-  SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
-  disk.set_conditions({.read_failure_probability = 1});
-  start_resync();
-  cluster_.run_for(10s);
-  flip_stamp_bits();
-  disk.set_conditions({});
-  cluster_.run_for(1s);
-  flip_stamp_bits();
-  cluster_.verify_replicas();
-  EXPECT_GT(get_counter("replication.restamped_extent_dropped"), dropped_count);
-}
-
-TEST_F(UnreadableStamps, AreComparedAfterAMinuteOfReadErrors) {
-  const uint64_t dropped_count = get_counter("replication.restamped_extent_dropped");
-  SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
-  disk.set_conditions({.read_failure_probability = 1});
-  start_resync();
-  cluster_.run_for(60s);
-  disk.set_conditions({});
-  cluster_.verify_replicas();
-  expect_bug("K485", get_counter("replication.restamped_extent_dropped") == dropped_count,
-             "the joiner has stored its intact stamps as lost during the copy");
-}
-
-TEST_F(UnreadableStamps, OnABadSectorDoNotStopTheResync) {
+TEST_F(UnreadableStamps, OnABadSectorDoNotDelayTheResync) {
   cluster_.make_block_unreadable(0, data_shard, stamp_block);
   start_resync();
-  EXPECT_FALSE(cluster_.wait_until([&] { return is_in_sync(); }, 20s));
-  cluster_.verify_replicas();
-}
-
-TEST_F(UnreadableStamps, OnABadSectorDoNotStopAResyncOfShortSessions) {
-  cluster_.make_block_unreadable(0, data_shard, stamp_block);
-  start_resync();
-  for (int round = 0; !cluster_.wait_until([&] { return is_in_sync(); }, 15s); ++round) {
-    ASSERT_LT(round, 10);
-    cluster_.get_network().reset_connections(cluster_.get_machine(0), cluster_.get_machine(1));
-  }
+  EXPECT_TRUE(cluster_.wait_until([&] { return is_in_sync(); }, 5s));
   cluster_.verify_replicas();
 }
 

@@ -81,17 +81,13 @@ StampComparison compare_stamps(const CopyBlocks& copy, const StoreReadResult& ol
       return;
     }
     const std::optional<Bytes> new_block = find_stamps(copy.contents, copy.lost, offset);
-    if (!new_block && !copy.blocks.mask.test(other) && find_old(other)) {
-      return;  // The joiner keeps its other copy.
-    }
     const std::optional<Bytes> old_block = find_old(offset) ? find_old(offset) : find_old(other);
     for_each_stamped_extent(copy.blocks.extent, offset, [&](ExtentIndex extent, uint32_t index) {
       if (!std::ranges::binary_search(copy.rewritten_extents, extent)) {
         return;
       }
       if (!old_block || !new_block) {
-        comparison.unknown_blocks.set(offset);
-        comparison.unknown_blocks.set(other);
+        comparison.unknown_extents.push_back(extent);
       } else if (get_stamp(*old_block, index) != get_stamp(*new_block, index)) {
         comparison.restamped_extents.push_back(extent);
       }
@@ -100,42 +96,32 @@ StampComparison compare_stamps(const CopyBlocks& copy, const StoreReadResult& ol
   return comparison;
 }
 
-void DeferredStamps::defer_blocks(const BlockSet& blocks) {
-  if (!blocks.mask.is_empty()) {
-    masks_[blocks.extent] |= blocks.mask;
+Result<PeerReply> list_unchanged_checksums(const ShardStore& store, const FetchChecksums& request) {
+  const LogPosition committed = store.get_committed_state().position;
+  if (request.extents.size() > FetchChecksums::max_extent_count ||
+      committed.epoch != request.position.epoch || committed.lsn < request.position.lsn) {
+    return make_error(ErrorCode::invalid_argument,
+                      "cannot list the checksums of {} extents at {}/{}", request.extents.size(),
+                      request.position.epoch, request.position.lsn);
   }
+  FetchedChecksums reply;
+  for (const ExtentIndex extent : request.extents) {
+    const BlockMask changed = store.get_changed_blocks(extent, request.position.lsn);
+    std::erase_if(reply.extents[extent] = store.get_checksums(extent),
+                  [&changed](const auto& entry) { return changed.test(entry.first); });
+  }
+  return reply;
 }
 
-void DeferredStamps::install_copy(ShardStore& store, const CopyBlocks& copy) {
-  const auto found = masks_.find(copy.blocks.extent);
-  if (found == masks_.end()) {
-    store.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
-    return;
-  }
-  const BlockMask deferred = found->second & copy.contents.mapped;
-  copy.blocks.mask.for_each_block([&](uint32_t offset) {
-    blocks_.erase({copy.blocks.extent, offset});
-  });
-  Bytes data;
-  size_t index = 0;
-  copy.contents.mapped.for_each_block([&](uint32_t offset) {
-    const ByteView block = copy.contents.data.subspan(index++ * block_size, block_size);
-    if (deferred.test(offset)) {
-      blocks_[{copy.blocks.extent, offset}] = {Bytes(block.begin(), block.end()), copy.source_lsn};
-    } else {
-      data.insert(data.end(), block.begin(), block.end());
+BlockMask find_outdated_blocks(const BlockChecksums& own, const BlockChecksums& source) {
+  BlockMask outdated;
+  for (const auto& [offset, checksum] : own) {
+    if (const auto found = source.find(offset);
+        found == source.end() || found->second != checksum) {
+      outdated.set(offset);
     }
-  });
-  store.install_blocks(copy.blocks, {copy.contents.mapped - deferred, data}, copy.lost | deferred,
-                       copy.source_lsn);
-}
-
-void DeferredStamps::install_deferred_blocks(ShardStore& store) {
-  for (const auto& [address, block] : std::exchange(blocks_, {})) {
-    const BlockMask mask = BlockMask::make_range(address.second, address.second + 1);
-    store.install_blocks({address.first, mask}, {mask, block.data}, {}, block.source_lsn);
   }
-  masks_.clear();
+  return outdated;
 }
 
 }  // namespace fencevol

@@ -3,9 +3,11 @@
 // The source sends the stamp blocks before the data. Before the joiner stores one, it drops the
 // extents whose stamps change. The source names the extents that it will send in full, so the copy
 // ends with equal blocks whatever the stamps are. That holds for one session; see resync_source.h.
+//
+// If the old or the new stamp of such an extent cannot be read, the joiner keeps the blocks that
+// have the source's checksum, which are valid under the source's stamp. It stores the others as
+// lost until they are copied.
 #pragma once
-
-#include <map>
 
 #include "target/replication/messages.h"
 #include "target/store/shard_store.h"
@@ -23,30 +25,16 @@ BlockMask add_stamp_mirrors(const BlockMask& mask);
 
 struct StampComparison {
   std::vector<ExtentIndex> restamped_extents;  // Those of `rewritten_extents` whose stamp changes.
-  BlockMask unknown_blocks;  // The blocks, with their mirrors, that cannot be compared.
+  std::vector<ExtentIndex> unknown_extents;    // Those whose stamps cannot be compared.
 };
 
 // On the joiner. `old_stamps` covers add_stamp_mirrors(copy.blocks.mask).
 StampComparison compare_stamps(const CopyBlocks& copy, const StoreReadResult& old_stamps);
 
-// On the joiner. Stamp blocks that cannot be compared are stored as lost until all data has been
-// copied, so their extents are neither dropped nor given another reservation's stamp.
-class DeferredStamps {
- public:
-  bool is_empty() const { return masks_.empty(); }
-  void defer_blocks(const BlockSet& blocks);
-  // Installs `copy`, but keeps the contents of the deferred blocks in memory.
-  void install_copy(ShardStore& store, const CopyBlocks& copy);
-  void install_deferred_blocks(ShardStore& store);
+// On the source.
+Result<PeerReply> list_unchanged_checksums(const ShardStore& store, const FetchChecksums& request);
 
- private:
-  struct DeferredBlock {
-    Bytes data;
-    Lsn source_lsn = 0;
-  };
-
-  std::map<ExtentIndex, BlockMask> masks_;
-  std::map<std::pair<ExtentIndex, uint32_t>, DeferredBlock> blocks_;  // By extent and offset.
-};
+// On the joiner. Returns the blocks of `own` that `source` lacks, or has with another checksum.
+BlockMask find_outdated_blocks(const BlockChecksums& own, const BlockChecksums& source);
 
 }  // namespace fencevol
