@@ -164,7 +164,8 @@ void print_check_text(const Json& output) {
   if (!output["lost_ranges"].empty()) {
     fmt::print(
         "reads of lost data fail until it is overwritten, or until `fencevol check --repair "
-        "--zero-lost DISK`\n");
+        "--zero-lost DISK`; if release 0.1.0 wrote it, `--accept-unverified DISK` may restore "
+        "it\n");
   }
   if (const Json& metadata = output["metadata"]; !metadata.is_null()) {
     fmt::print("metadata: {} disks, {} mapped extents, {} reserved extents, {} problems\n",

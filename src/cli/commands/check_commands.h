@@ -10,6 +10,7 @@ struct CheckOptions {
   bool repairs = false;
   bool allows_degraded = false;  // Repairs although an absent target may have intact copies.
   std::vector<std::string> zeroed_disks;
+  std::vector<std::string> accepted_disks;
 };
 
 // Repairs first, if `options` say so. Lost data that a repair has recorded is only listed.

@@ -172,6 +172,7 @@ Task<Status> attempt_repair(AdminContext context, const View& view, const CheckO
   }
   RepairMetadataRequest request = make_repair_request(*blocks);
   request.options.zeroed_disks = options.zeroed_disks;
+  request.options.accepted_disks = options.accepted_disks;
   request.options.allows_degraded = options.allows_degraded;
   request.options.open_disk_ids = std::move(answers.open_disk_ids);
   co_return co_await send_repair_request(context, (*host)->name, (*host)->address, request, timeout,

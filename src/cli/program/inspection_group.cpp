@@ -52,6 +52,12 @@ class InspectionGroup final : public CommandGroup {
         ->type_name("DISK")
         ->needs(repair);
     check
+        .add_option(
+            "--accept-unverified", check_options_.accepted_disks,
+            "Make these disks' data of release 0.1.0 readable, although it may be another disk's")
+        ->type_name("DISK")
+        ->needs(repair);
+    check
         .add_flag("--allow-degraded", check_options_.allows_degraded,
                   "Give up unreadable blocks although a target may have intact copies")
         ->needs(repair);

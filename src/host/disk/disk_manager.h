@@ -202,6 +202,7 @@ struct RepairOptions {
   bool allows_degraded = false;
   // Those of every host. A disk whose id is lost keeps it if it is open.
   std::vector<uint64_t> open_disk_ids;
+  std::vector<std::string> accepted_disks;  // See repair/unverified_data.h.
 };
 
 struct RepairReport {

@@ -28,10 +28,11 @@ Status check_device_alignment(dev_t device, const std::string& path) {
                               ? read_attribute(device, "start") * sysfs_sector_size
                               : read_attribute(device, "alignment_offset");
   if (offset % file_alignment != 0) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the device of {} is not aligned to {} bytes, so a torn write can damage a "
-                      "neighbouring block; use an aligned partition",
-                      path, file_alignment);
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the device of {} is not aligned to {} bytes, so a torn write can damage a "
+        "neighbouring block; use an aligned partition, and copy an existing store to it",
+        path, file_alignment);
   }
   return {};
 }

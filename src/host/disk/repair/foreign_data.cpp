@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "host/disk/repair/unverified_data.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -116,6 +117,11 @@ Task<Status> ForeignData::discard_foreign_data() {
   if (Status status = co_await discard_unverifiable_data(scan.unverifiable_extents); !status) {
     co_return status;
   }
+  if (scan.has_unstamped_data) {
+    if (Status status = co_await mark_unverified_disks(); !status) {
+      co_return status;
+    }
+  }
   std::set<VolumeExtent> unstamped_extents;
   const Status status =
       co_await for_each_index(scan.mismatched_blocks.size(), scan_concurrency, [&](uint64_t index) {
@@ -148,6 +154,18 @@ Task<Status> ForeignData::discard_unverifiable_data(const std::vector<VolumeExte
   co_await store_.zero_extents(extents);
   store_.release_extent_locks(extents);
   co_return {};
+}
+
+Task<Status> ForeignData::mark_unverified_disks() {
+  const Result<std::vector<CatalogEntry>> disks = co_await catalog_.list_entries();
+  if (!disks) {
+    co_return forward_error(disks);
+  }
+  const Status status = co_await for_each_index(
+      disks->size(), scan_concurrency,
+      [&](uint64_t index) { return mark_unverified_data(store_, stamps_, (*disks)[index]); });
+  co_await store_.get_journal().write_in_place();
+  co_return status;
 }
 
 Task<Status> ForeignData::restore_stamps(const MismatchedBlock& mismatched,
@@ -274,6 +292,7 @@ Task<Status> ForeignData::scan_stamp_block(StampBlock block, const GroupState& g
     const bool is_unverifiable =
         is_unreadable || (is_mismatched && (stamp == unknown_stamp || copy == unknown_stamp));
     const VolumeExtent extent = store_.get_geometry().get_extent(block.group, bit);
+    scan.has_unstamped_data |= group.occupied.test(bit) && !is_free && !is_mismatched && stamp == 0;
     if (is_mismatched) {
       mismatched.extents.push_back(extent);
     }

@@ -43,6 +43,7 @@ class ForeignData {
         0;  // Blocks of which either the data copy or its mirror is unreadable.
     // Only for Action::discard. They hold data, and a copy of their stamp is unreadable.
     std::vector<VolumeExtent> unverifiable_extents;
+    bool has_unstamped_data = false;  // See unverified_data.h.
   };
 
   struct GroupState {
@@ -56,6 +57,7 @@ class ForeignData {
   Task<Status> record_recovery(uint64_t volume_epoch);
   Task<Status> discard_foreign_data();
   Task<Status> discard_unverifiable_data(const std::vector<VolumeExtent>& extents);
+  Task<Status> mark_unverified_disks();
   Task<Status> restore_stamps(const MismatchedBlock& mismatched,
                               std::set<VolumeExtent>& unstamped_extents);
   Task<Status> scan_volume(Scan& scan);

@@ -4,6 +4,7 @@
 #include "host/disk/repair/extent_repair.h"
 #include "host/disk/repair/lost_data.h"
 #include "host/disk/repair/metadata_check.h"
+#include "host/disk/repair/unverified_data.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -77,6 +78,11 @@ Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options,
       rebuild = stamps_.run_degraded_repair(std::move(rebuild));
     }
     status = co_await rebuild;
+  }
+  if (status) {
+    status = co_await for_each_index(options.accepted_disks.size(), 1, [&](uint64_t index) {
+      return accept_disk(options.accepted_disks[index], cancellation, report);
+    });
   }
   if (status && !options.zeroed_disks.empty()) {
     status = co_await zero_lost_data(options.zeroed_disks, cancellation, report);
@@ -204,7 +210,7 @@ Task<Status> MetadataRepair::mark_all_unwritten_maps(std::vector<BlockIndex>& ma
 
 // Only a lost journal of a release without write intents leaves a header incomplete or unwritten.
 // That journal may have held every mapping of a map block, so that the primary had no block to
-// mark.
+// mark. It may also have moved any extent of the disk to another one.
 Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
                                                  std::vector<BlockIndex>& map_blocks) {
   Result<BlockPin> pin = co_await store_.pin_block(get_header_block(entry.id), LockMode::shared);
@@ -228,7 +234,24 @@ Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
     }
     pin->unpin();
   }
-  co_return {};
+  co_return co_await mark_unverified_data(store_, stamps_, entry);
+}
+
+Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancellation,
+                                         RepairReport& report) {
+  AdvisoryLockGuard lock;
+  const Result<CatalogEntry> entry = co_await maintenance_.lock_disk(lock, name);
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  if (Status status = co_await confirm_change(cancellation); !status) {
+    co_return status;
+  }
+  const Result<uint64_t> count = co_await accept_unverified_data(store_, stamps_, *entry);
+  co_return count.map([&](uint64_t extent_count) {
+    report.actions.push_back(
+        fmt::format("accepted {} unverified extents of disk '{}'", extent_count, name));
+  });
 }
 
 Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& names,
