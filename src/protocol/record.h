@@ -77,6 +77,11 @@ struct ZeroBlocks {
   BlockSet blocks;
 };
 
+// Makes the blocks read as zeros and count as live, so that a later write of them needs no quota.
+struct ReserveBlocks {
+  BlockSet blocks;
+};
+
 // No later record originates from `epoch`, or an earlier epoch, of `host`.
 struct FenceHost {
   HostId host{};
@@ -122,8 +127,18 @@ struct OperatorSettings {
   std::vector<std::string> held_host_names;
 };
 
-using RecordBody = std::variant<WriteBlocks, ZeroBlocks, FenceHost, EmptyRecord, ShardQuota,
-                                FinishReplay, OperatorSettings, StartEpoch, AdoptView>;
+using RecordBody =
+    std::variant<WriteBlocks, ZeroBlocks, FenceHost, EmptyRecord, ShardQuota, FinishReplay,
+                 OperatorSettings, StartEpoch, AdoptView, ReserveBlocks>;
+
+// Returns the blocks of a ZeroBlocks or ReserveBlocks, otherwise null.
+inline const BlockSet* find_zeroed_blocks(const RecordBody& body) {
+  if (const auto* zero = std::get_if<ZeroBlocks>(&body)) {
+    return &zero->blocks;
+  }
+  const auto* reserve = std::get_if<ReserveBlocks>(&body);
+  return reserve == nullptr ? nullptr : &reserve->blocks;
+}
 
 struct RecordHeader {
   RecordPosition position;

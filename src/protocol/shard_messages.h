@@ -213,7 +213,11 @@ struct DirectWrite {
 // a committed block. The request's range is ignored.
 struct ListOccupiedExtents {};
 
-using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents>;
+// Appends a ReserveBlocks record for the range, which consists of whole blocks.
+struct DirectReserve {};
+
+using DirectOperation =
+    std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents, DirectReserve>;
 
 // A slot carries one request at a time.
 struct DirectRequest {

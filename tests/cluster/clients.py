@@ -204,3 +204,16 @@ def start_waiting_write(host: Node, write: Callable[..., Any], *arguments: Any) 
     wait_until(lambda: count_waits() > wait_count or future.done(), "the write waits")
     assert not future.done()
     return future
+
+
+def map_extents(handle: Any, size: int) -> None:
+    """Maps the extents of the first `size` bytes, and leaves no block of them in the stores."""
+    offsets = range(0, size, 1 << 20)
+    for start in range(0, len(offsets), 256):
+        for request, flags in [(handle.aio_zero, nbd.CMD_FLAG_NO_HOLE), (handle.aio_trim, 0)]:
+            cookies = [request(4096, offset, flags=flags) for offset in offsets[start:start + 256]]
+            while handle.aio_in_flight() != 0:
+                handle.poll(-1)
+            for cookie in cookies:
+                handle.aio_command_completed(cookie)
+    handle.flush()

@@ -81,12 +81,6 @@ def test_no_hole_reserves_space_if_the_stores_hold_the_whole_volume(unstarted_cl
             preallocated.pwrite(bytes([pattern]) * MIB, offset, nbd.CMD_FLAG_FUA)
 
 
-def test_no_hole_takes_no_store_space(cluster):
-    with open_disk(cluster.hosts[0], cluster.create_disk(GIB)) as handle:
-        handle.zero(GIB, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
-        handle.pwrite(bytes([1]) * 16 * MIB, 0, nbd.CMD_FLAG_FUA)
-
-
 def test_metadata_cannot_take_the_space_that_empties_a_full_store(cluster):
     """Each GiB of a disk has a map block of its own, and 8,192 of them are half of the store."""
     disk = cluster.create_disk(8192 * GIB)

@@ -1,11 +1,12 @@
 """The journals of many hosts fit into a small store that is full."""
 
 import concurrent.futures
+import contextlib
 import shutil
 
 import nbd
 
-from clients import open_disk
+from clients import map_extents, open_disk
 from harness import KIB, MIB
 from test_full_store_trims import try_write
 
@@ -14,10 +15,11 @@ ROUND_COUNT = 40  # Each adds about 14 KiB to the journal.
 
 
 def fill_journal(host, disk):
-    """The requests map and free extents, and need no block of data."""
+    """The requests map and free extents, also if the store refuses their blocks."""
     with open_disk(host, disk) as handle:
         for _ in range(ROUND_COUNT):
-            handle.zero(DISK_SIZE, 0, nbd.CMD_FLAG_NO_HOLE)
+            with contextlib.suppress(nbd.Error):
+                map_extents(handle, DISK_SIZE)
             handle.trim(DISK_SIZE, 0, nbd.CMD_FLAG_FUA)
 
 
@@ -27,7 +29,7 @@ def test_journals_do_not_overfill_a_small_store(unstarted_cluster):
     disks = [cluster.create_disk(DISK_SIZE) for _ in cluster.hosts]
     for host, disk in zip(cluster.hosts, disks):
         with open_disk(host, disk) as handle:
-            handle.zero(DISK_SIZE, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+            map_extents(handle, DISK_SIZE)
     with open_disk(cluster.hosts[0], cluster.create_disk()) as filler:
         end = 0
         while try_write(filler, 256 * KIB, end):

@@ -5,7 +5,7 @@ import time
 
 import nbd
 
-from clients import open_disk
+from clients import map_extents, open_disk
 from harness import KIB, MIB
 
 BLOCK_SIZE = 4 * KIB
@@ -34,7 +34,7 @@ def test_partial_trim_succeeds_beside_a_write_that_gets_freed_space(cluster):
         open_disk(cluster.hosts[0], cluster.create_disk(256 * MIB)) as filler,
         concurrent.futures.ThreadPoolExecutor() as executor,
     ):
-        trimmer.zero(MIB, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+        map_extents(trimmer, MIB)
         end = 0
         for index in range(3):
             for length in [BLOCK_SIZE] if index else [MIB, 64 * KIB, BLOCK_SIZE]:

@@ -3,7 +3,7 @@
 import nbd
 import pytest
 
-from clients import open_disk
+from clients import map_extents, open_disk
 from harness import MIB, wait_until
 
 
@@ -15,7 +15,7 @@ def test_status_warns_while_writes_find_the_volume_full(unstarted_cluster):
         return any("volume is full" in warning for warning in cluster.get_status()["warnings"])
 
     with open_disk(cluster.hosts[0], cluster.create_disk(64 * MIB)) as zeroed:
-        zeroed.zero(64 * MIB, 0, nbd.CMD_FLAG_NO_HOLE)
+        map_extents(zeroed, 64 * MIB)
         with open_disk(cluster.hosts[0], cluster.create_disk(MIB)) as other:
             with pytest.raises(nbd.Error, match="No space left"):
                 other.pwrite(b"x", 0)

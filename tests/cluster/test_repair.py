@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 import store_damage
-from clients import QemuClient, assert_refused_after_reconnect, open_disk, run_qemu_io
+from clients import QemuClient, assert_refused_after_reconnect, map_extents, open_disk, run_qemu_io
 from harness import FENCEVOL, KIB, MIB, run_command, wait_until
 from store_damage import corrupt_blocks
 
@@ -317,7 +317,8 @@ def test_fence_waits_for_a_journal_block_that_the_peer_may_have(cluster, is_peer
 def test_obsolete_journal_block_costs_nothing(cluster):
     # The mappings fill more than half of host-1's ring of 64 blocks, which starts a checkpoint.
     filler = cluster.create_disk(3000 * MIB)
-    run_qemu_io(cluster.hosts[1], filler, "write -z 0 1500M", "write -z 1500M 1500M")
+    with open_disk(cluster.hosts[1], filler) as handle:
+        map_extents(handle, 3000 * MIB)
     extents = range(10)
     save_first_writes(cluster, extents)
     kill_host_and_corrupt_journal(cluster, match_journal_blocks(cluster, range(1)))

@@ -5,7 +5,7 @@ from typing import Any
 
 import nbd
 
-from clients import connect_handle, run_qemu_io
+from clients import connect_handle, map_extents, run_qemu_io
 from harness import MIB, Cluster, wait_until
 from network import Network
 from proxy import Conditions
@@ -20,7 +20,7 @@ def create_sole_copies(cluster: Cluster, network: Network, store_size: str) -> A
     host, (joiner, source) = cluster.hosts[0], cluster.targets
     handles = [connect_handle(host, cluster.create_disk(128 * MIB)) for _ in range(3)]
     for handle in handles:
-        handle.zero(128 * MIB, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+        map_extents(handle, 128 * MIB)
     disk = cluster.create_disk()
     joiner.stop_process()
     cluster.wait_for_exclusion(joiner)

@@ -25,14 +25,15 @@ bool is_well_formed(const AppendRecord& record) {
            record.data.size() == write->blocks.size() * block_size &&
            std::ranges::max(write->blocks) < max_block_count;
   }
-  const auto* zero = std::get_if<ZeroBlocks>(&record.header.body);
-  return record.data.empty() && (zero == nullptr || zero->blocks.extent < max_extent_count);
+  const BlockSet* zeroed = find_zeroed_blocks(record.header.body);
+  return record.data.empty() && (zeroed == nullptr || zeroed->extent < max_extent_count);
 }
 
 bool is_well_formed(const CopyBlocks& copy) {
   return copy.blocks.extent < max_extent_count &&
          (copy.rewritten_extents.empty() || is_stamp_extent(copy.blocks.extent)) &&
-         copy.blocks.mask.contains(copy.contents.mapped | copy.lost) &&
+         copy.blocks.mask.contains(copy.contents.mapped | copy.lost | copy.reserved) &&
+         !copy.reserved.intersects(copy.contents.mapped | copy.lost) &&
          !copy.contents.mapped.intersects(copy.lost) &&
          copy.contents.data.size() == size_t{copy.contents.mapped.count_blocks()} * block_size;
 }
@@ -303,7 +304,7 @@ Status BackupSession::reserve_quota(uint64_t block_count) {
 }
 
 Status BackupSession::reserve_copy_quota(const CopyBlocks& copy) {
-  if ((copy.contents.mapped | copy.lost).is_empty()) {
+  if ((copy.contents.mapped | copy.lost | copy.reserved).is_empty()) {
     return {};
   }
   if (Status status = reserve_quota(copy.quota); !status) {
@@ -390,7 +391,12 @@ Status BackupSession::copy_blocks(const CopyBlocks& copy) {
   if (core_.staged_copy) {
     core_.staged_copy->stage_blocks(copy);
   } else {
-    store_.install_blocks(copy.blocks, copy.contents, copy.lost, copy.source_lsn);
+    const ExtentIndex extent = copy.blocks.extent;
+    store_.install_blocks({extent, copy.blocks.mask - copy.reserved}, copy.contents, copy.lost,
+                          copy.source_lsn);
+    if (!copy.reserved.is_empty()) {
+      store_.install_reserved_blocks({extent, copy.reserved}, copy.source_lsn);
+    }
   }
   core_.resync_copied_bytes += copy.contents.data.size();
   installed_progress_ = copy.progress;

@@ -108,6 +108,7 @@ struct CopyBlocks {
   uint64_t quota = 0;  // What the joiner must reserve before it stores a block.
   CopyProgress progress;
   std::vector<ExtentIndex> rewritten_extents;  // For stamp blocks: see restamped_extents.h.
+  BlockMask reserved;  // A subset of `blocks`, without contents. Only in a data shard.
 };
 
 // Ends the copy. The records after `state` follow.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/counters.h"
 #include "base/overloaded.h"
 #include "protocol/stamp_table.h"
@@ -54,6 +55,7 @@ bool is_valid_request(const DirectRequest& request) {
              Overloaded{
                  [](const DirectRead&) { return true; },
                  [](const ListOccupiedExtents&) { return true; },
+                 [&](const DirectReserve&) { return range.get_partial_blocks().is_empty(); },
                  [&](const DirectWrite& write) { return write.data.size() == range.length; },
                  [&](const AtomicOperation& atomic) { return is_valid_atomic(atomic, range); }},
              request.operation);
@@ -133,7 +135,9 @@ void DirectExecutor::append_batch() {
     return;
   }
   Batch batch = std::exchange(open_batch_, {});
-  if (!batch.images.empty()) {
+  if (batch.reservation) {
+    log_.append(std::move(batch.requests), *batch.reservation, {});
+  } else if (!batch.images.empty()) {
     WriteBlocks body;
     Bytes data;
     data.reserve(batch.images.size() * block_size);
@@ -239,13 +243,15 @@ bool DirectExecutor::execute_write(const OperationPointer& operation) {
     return true;
   }
   const BlockSet blocks{operation->request.extent, operation->request.range.get_blocks()};
-  if (open_batch_.images.size() + blocks.mask.count_blocks() > max_record_block_count) {
+  const bool is_reservation = std::holds_alternative<DirectReserve>(operation->request.operation);
+  if (is_reservation ||
+      open_batch_.images.size() + blocks.mask.count_blocks() > max_record_block_count) {
     append_batch();
   }
   const uint64_t new_block_count = count_new_blocks(blocks);
   if (space_.try_allocate(new_block_count)) {
     open_batch_.allocated_blocks += new_block_count;
-    apply_write(*operation);
+    is_reservation ? append_reservation(*operation, blocks) : apply_write(*operation);
     return true;
   }
   if (operation->is_store_full ||
@@ -326,6 +332,26 @@ void DirectExecutor::apply_write(Operation& operation) {
   reply_after_commit(operation.address, result);
 }
 
+// The open batch has no other operation.
+void DirectExecutor::append_reservation(const Operation& operation, const BlockSet& blocks) {
+  FENCEVOL_CHECK(!is_paused_, "extent={}", blocks.extent);
+  const auto zeros = std::make_shared<Image>();
+  blocks.mask.for_each_block([&](uint32_t offset) {
+    open_batch_.images[blocks.get_block(offset)] = zeros;
+    set_newest_image(blocks.extent, offset, zeros);
+  });
+  open_batch_.reservation = ReserveBlocks{blocks};
+  open_batch_.requests.push_back({operation.id, 0});
+  reply_after_commit(operation.address, 0);
+  append_batch();
+}
+
+void DirectExecutor::set_newest_image(ExtentIndex extent, uint32_t offset, ImagePointer image) {
+  ExtentImages& images = extents_[extent];
+  images.blocks[offset].newest = std::move(image);
+  images.uncommitted.set(offset);
+}
+
 const DirectExecutor::ImagePair* DirectExecutor::find_images(ExtentIndex extent,
                                                              uint32_t offset) const {
   const auto images = extents_.find(extent);
@@ -353,9 +379,7 @@ DirectExecutor::Image& DirectExecutor::get_writable_image(const Operation& opera
   if (!image) {
     const Image* previous = find_newest_image(operation, offset);
     image = previous == nullptr ? std::make_shared<Image>() : std::make_shared<Image>(*previous);
-    ExtentImages& extent = extents_[extent_index];
-    extent.blocks[offset].newest = image;
-    extent.uncommitted.set(offset);
+    set_newest_image(extent_index, offset, image);
   }
   return *image;
 }

@@ -83,6 +83,7 @@ class DirectExecutor {
     std::vector<AppliedRequest> requests;
     std::vector<std::pair<ReplyAddress, uint64_t>> replies;
     uint64_t allocated_blocks = 0;
+    std::optional<ReserveBlocks> reservation;  // Replaces the write of `images`, which are zeros.
   };
 
   BlockMask get_uncommitted_blocks(ExtentIndex extent) const;
@@ -92,6 +93,8 @@ class DirectExecutor {
   bool load_partial_blocks(const OperationPointer& operation);
   uint64_t count_new_blocks(const BlockSet& blocks) const;
   void apply_write(Operation& operation);
+  void append_reservation(const Operation& operation, const BlockSet& blocks);
+  void set_newest_image(ExtentIndex extent, uint32_t offset, ImagePointer image);
   const ImagePair* find_images(ExtentIndex extent, uint32_t offset) const;
   const Image* find_newest_image(const Operation& operation, uint32_t offset) const;
   Image& get_writable_image(const Operation& operation, uint32_t offset);

@@ -176,7 +176,9 @@ void GroupShard::read(const BlockSet& blocks, Callback<const StoreReadResult&> d
   (entry.get_mapped_mask() & blocks.mask).for_each_block([&](uint32_t offset) {
     const StoredBlock stored = *entry.find_block(offset);
     if (stored.location == no_location) {
-      read.corrupt.set(offset);
+      if (stored.is_lost()) {
+        read.corrupt.set(offset);
+      }
       return;
     }
     read.mapped.set(offset);
@@ -304,7 +306,7 @@ bool GroupShard::has_crc_from_before(BlockIndex block, ByteView data, Lsn lsn) c
 
 bool GroupShard::repair_block(BlockIndex block, ByteView data) {
   const auto stored = contents_.get_index().find_block(block);
-  if (!stored || data.size() != block_size ||
+  if (!stored || stored->is_reserved() || data.size() != block_size ||
       (stored->location != no_location && !context_.checksums.is_intact(data, stored->checksum))) {
     return false;
   }
@@ -401,6 +403,11 @@ void GroupShard::install_blocks(const BlockSet& blocks, const BlockData& content
                  "shard={} extent={} size={}", get_shard(), blocks.extent, contents.data.size());
   log_.append_entry(get_shard(), InstallEntry{blocks, contents.mapped, lost, source_lsn},
                     contents.data);
+}
+
+void GroupShard::install_reserved_blocks(const BlockSet& blocks, Lsn source_lsn) {
+  check_tail_is_empty();
+  log_.append_entry(get_shard(), ReserveEntry{blocks, source_lsn}, {});
 }
 
 void GroupShard::publish_staged_blocks(const StagedPublication& publication) {

@@ -73,6 +73,7 @@ class GroupShard final : public ShardStore {
 
   void install_blocks(const BlockSet& blocks, const BlockData& contents, const BlockMask& lost,
                       Lsn source_lsn) override;
+  void install_reserved_blocks(const BlockSet& blocks, Lsn source_lsn) override;
   void install_state(const ShardState& state) override { replace_state(state, state); }
   void publish_staged_blocks(const StagedPublication& publication) override;
   void clear() override { replace_state({}, ClearEntry{}); }

@@ -21,7 +21,7 @@
 namespace fencevol {
 
 struct StoreReadResult {
-  BlockData blocks;   // Valid until the callback returns. Excludes the corrupt blocks.
+  BlockData blocks;   // Valid until the callback returns. Excludes corrupt and reserved blocks.
   BlockMask corrupt;  // Unreadable, or different from their checksum.
   // The subset of `corrupt` whose read failed with an I/O error, or whose store was truncated or
   // overwritten. Their stored bytes are unknown, and a later read may return them intact.
@@ -163,6 +163,8 @@ class ShardStore {
   // changing the shard's state. Blocks in `lost` have no readable copy and read as corrupt.
   virtual void install_blocks(const BlockSet& blocks, const BlockData& contents,
                               const BlockMask& lost, Lsn source_lsn) = 0;
+  // The same for blocks that are reserved on the source.
+  virtual void install_reserved_blocks(const BlockSet& blocks, Lsn source_lsn) = 0;
   // Makes `state` the committed state; records may be appended after it at once. The durable LSN
   // advances to it when it and all earlier calls are durable.
   virtual void install_state(const ShardState& state) = 0;

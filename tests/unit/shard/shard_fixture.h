@@ -208,6 +208,13 @@ class MemoryLog final : public PrimaryLog {
         unreadable_blocks.erase(write->blocks[index]);
         unavailable_blocks.erase(write->blocks[index]);
       }
+    } else if (const auto* reserve = std::get_if<ReserveBlocks>(&header.body)) {
+      reserve->blocks.mask.for_each_block([&](uint32_t offset) {
+        const BlockIndex block = reserve->blocks.get_block(offset);
+        blocks_[block] = Bytes(block_size);
+        unreadable_blocks.erase(block);
+        unavailable_blocks.erase(block);
+      });
     } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
       zero->blocks.mask.for_each_block([&](uint32_t offset) {
         blocks_.erase(zero->blocks.get_block(offset));

@@ -1,7 +1,6 @@
 #include "host/disk/access/disk_io.h"
 
 #include "host/disk/repair/lost_data.h"
-#include "protocol/byte_range.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -230,7 +229,7 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
     co_return forward_error(extent);
   }
   const uint32_t begin = offset % extent_size;
-  Task<Status> task = zero_bytes(disk, extent->address, begin, begin + length);
+  Task<Status> task = zero_bytes(disk, extent->address, begin, begin + length, allocate);
   if (extent->has_lost_blocks) {
     task = overwrite_lost_range(disk, *extent, offset, length, std::move(task));
   }
@@ -248,7 +247,7 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
 }
 
 Task<Status> DiskIo::zero_bytes(DiskWriteState& disk, std::optional<ExtentAddress> extent,
-                                uint32_t begin, uint32_t end) {
+                                uint32_t begin, uint32_t end, bool allocate) {
   if (!extent) {
     co_return {};
   }
@@ -257,28 +256,37 @@ Task<Status> DiskIo::zero_bytes(DiskWriteState& disk, std::optional<ExtentAddres
   const uint32_t tail_begin = std::max(head_end, end / block_size * block_size);
   // The whole blocks come first: on a full store they release the space that the rest needs.
   Status status;
-  if (head_end < tail_begin) {
+  if (head_end < tail_begin && allocate) {
+    const ByteRange range{head_end, tail_begin - head_end};
+    status = co_await reserve_blocks(*extent, range);
+  } else if (head_end < tail_begin) {
     status = co_await store_.zero_blocks(*extent,
                                          BlockMask::make_covering(head_end, tail_begin - head_end));
   }
   if (status) {
-    status = co_await write_zeros(disk, *extent, begin, head_end);
+    status = co_await write_zeros(disk, *extent, begin, head_end, allocate);
   }
   if (status) {
-    status = co_await write_zeros(disk, *extent, tail_begin, end);
+    status = co_await write_zeros(disk, *extent, tail_begin, end, allocate);
   }
   co_return status;
 }
 
+Task<Status> DiskIo::reserve_blocks(ExtentAddress extent, ByteRange range) {
+  const Result<Bytes> result = co_await await_callback<Result<Bytes>>(
+      [&](auto done) { volume_.execute_direct(extent, range, DirectReserve{}, std::move(done)); });
+  co_return result.map([](const Bytes&) {});
+}
+
 Task<Status> DiskIo::write_zeros(DiskWriteState& disk, ExtentAddress extent, uint32_t begin,
-                                 uint32_t end) {
+                                 uint32_t end, bool allocate) {
   if (begin == end) {
     co_return {};
   }
   const ByteView zeros = ByteView(zero_block).first(end - begin);
   while (true) {
     const Status status = co_await write_bytes(disk, extent, begin, zeros);
-    if (status || status.error().code != ErrorCode::no_space) {
+    if (status || status.error().code != ErrorCode::no_space || allocate) {
       co_return status;
     }
     // I18: a full store refuses a block that holds no data, which needs no write.

@@ -4,6 +4,7 @@
 
 #include "host/disk/allocation/extent_map.h"
 #include "host/disk/catalog/catalog.h"
+#include "protocol/byte_range.h"
 
 namespace fencevol {
 
@@ -59,13 +60,15 @@ class DiskIo {
   Task<Status> write_bytes(DiskWriteState& disk, ExtentAddress extent, uint32_t offset,
                            ByteView data);
   Task<Status> zero_bytes(DiskWriteState& disk, std::optional<ExtentAddress> extent, uint32_t begin,
-                          uint32_t end);
+                          uint32_t end, bool allocate);
+  // Zeroes `range`, which consists of whole blocks, and sets store space aside for it (I18).
+  Task<Status> reserve_blocks(ExtentAddress extent, ByteRange range);
 
   Task<Status> zero_parts(DiskWriteState& disk, uint64_t begin, uint64_t end, bool allocate,
                           const Cancellation& cancellation);
   // Takes a range within one block, which may be empty.
-  Task<Status> write_zeros(DiskWriteState& disk, ExtentAddress extent, uint32_t begin,
-                           uint32_t end);
+  Task<Status> write_zeros(DiskWriteState& disk, ExtentAddress extent, uint32_t begin, uint32_t end,
+                           bool allocate);
 
   MetadataStore& store_;
   Volume& volume_;

@@ -12,8 +12,8 @@ void ChangeWatcher::on_record_appended(const RecordHeader& header) {
     for (const BlockIndex block : write->blocks) {
       mark_changed(BlockSet::make_single(block));
     }
-  } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
-    mark_changed(zero->blocks);
+  } else if (const BlockSet* zeroed = find_zeroed_blocks(header.body)) {
+    mark_changed(*zeroed);
   }
 }
 

@@ -365,7 +365,9 @@ void ResyncSource::finish_read(std::list<PendingRead>::iterator read, const Repa
     send_blocks({.blocks = blocks,
                  .contents = contents,
                  .lost = result.missing & blocks.mask,
-                 .source_lsn = get_committed_lsn()},
+                 .source_lsn = get_committed_lsn(),
+                 .reserved = (blocks.mask & core_.store.get_mapped_blocks(blocks.extent)) -
+                             contents.mapped - result.missing},
                 sent_.copied_bytes);
   }
 }
@@ -410,20 +412,25 @@ void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
   if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
     for (const BlockIndex block : write->blocks) {
       const BlockSet blocks = BlockSet::make_single(block);
-      forward_blocks(blocks, {blocks.mask, data.first(block_size)}, lsn);
+      forward_blocks(
+          {.blocks = blocks, .contents = {blocks.mask, data.first(block_size)}, .source_lsn = lsn});
       data = data.subspan(block_size);
     }
   } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
-    forward_blocks(zero->blocks, {}, lsn);
+    forward_blocks({.blocks = zero->blocks, .source_lsn = lsn});
+  } else if (const auto* reserve = std::get_if<ReserveBlocks>(&header.body)) {
+    forward_blocks(
+        {.blocks = reserve->blocks, .source_lsn = lsn, .reserved = reserve->blocks.mask});
   }
 }
 
-void ResyncSource::forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn) {
+void ResyncSource::forward_blocks(CopyBlocks message) {
+  const BlockSet blocks = message.blocks;
   const bool is_before_cursor =
       is_stamp_extent(blocks.extent)
           ? pass_ != Pass::discards
           : pass_ == Pass::data && blocks.extent < next_scan_start_.value_or(max_extent_count);
-  if (!contents.mapped.is_empty() && !is_before_cursor) {
+  if (!(message.contents.mapped | message.reserved).is_empty() && !is_before_cursor) {
     return;
   }
   increment_counter<"replication.resync_forwarded">();
@@ -433,7 +440,7 @@ void ResyncSource::forward_blocks(const BlockSet& blocks, const BlockData& conte
       read.blocks.mask -= blocks.mask;
     }
   }
-  send_blocks({.blocks = blocks, .contents = contents, .source_lsn = lsn}, sent_.forwarded_bytes);
+  send_blocks(std::move(message), sent_.forwarded_bytes);
 }
 
 void ResyncSource::count_streamed_record(ByteView data) {

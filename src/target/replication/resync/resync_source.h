@@ -103,7 +103,7 @@ class ResyncSource {
   void finish_read(std::list<PendingRead>::iterator read, const RepairedRead& result);
   // Returns the blocks of `unreadable` whose read must be repeated.
   BlockMask record_read_result(const BlockSet& blocks, BlockMask unreadable);
-  void forward_blocks(const BlockSet& blocks, const BlockData& contents, Lsn lsn);
+  void forward_blocks(CopyBlocks message);
   void send_blocks(CopyBlocks message, uint64_t& byte_count);
 
   ReplicaCore& core_;

@@ -25,6 +25,7 @@ void ShardContents::apply_entry(LogEntryBody body, std::vector<StoredBlock> bloc
       },
       [&](const StagedPublication& publication) { publish_staged_blocks(publication); },
       [&](const InstallEntry& entry) { install_blocks(entry, blocks); },
+      [&](const ReserveEntry& entry) { reserve_blocks(entry.blocks, entry.source_lsn); },
       [&](ShardState& state) {
         flags_.log_end = LogEnd::complete;
         truncate(0);
@@ -102,9 +103,11 @@ void ShardContents::commit_record(TailRecord record) {
     remove_references(record);
   } else if (const auto* zero = std::get_if<ZeroBlocks>(&record.header.body)) {
     unmap_blocks(zero->blocks, lsn);
+  } else if (const auto* reserve = std::get_if<ReserveBlocks>(&record.header.body)) {
+    reserve_blocks(reserve->blocks, lsn);
   }
   if (std::holds_alternative<WriteBlocks>(record.header.body) ||
-      std::holds_alternative<ZeroBlocks>(record.header.body)) {
+      find_zeroed_blocks(record.header.body) != nullptr) {
     record.header.body = EmptyRecord{};  // The shortest body with the same effect on the state.
   }
   perform_operation(CommitRecord{std::move(record.header)});
@@ -121,6 +124,12 @@ void ShardContents::unmap_blocks(const BlockSet& blocks, Lsn lsn) {
   if (index_.unmap_blocks(blocks, lsn, change_floor_)) {
     on_operation_({shard_, UnmapBlocks{blocks, lsn}});
   }
+}
+
+void ShardContents::reserve_blocks(const BlockSet& blocks, Lsn lsn) {
+  blocks.mask.for_each_block([&](uint32_t offset) {
+    perform_operation(MapBlock{blocks.get_block(offset), StoredBlock::make_reserved(), lsn});
+  });
 }
 
 void ShardContents::install_blocks(const InstallEntry& entry, std::span<const StoredBlock> blocks) {

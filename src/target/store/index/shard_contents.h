@@ -102,6 +102,7 @@ class ShardContents {
   Lsn prefetch_tail(Lsn last_lsn) const;
   void commit_record(TailRecord record);
   void unmap_blocks(const BlockSet& blocks, Lsn lsn);
+  void reserve_blocks(const BlockSet& blocks, Lsn lsn);
   void install_blocks(const InstallEntry& entry, std::span<const StoredBlock> blocks);
   std::vector<ExtentIndex> list_staging_extents() const;
   void drop_staged_blocks();

@@ -29,6 +29,12 @@ struct InstallEntry {
   Lsn source_lsn = 0;
 };
 
+// See ShardStore::install_reserved_blocks().
+struct ReserveEntry {
+  BlockSet blocks;
+  Lsn source_lsn = 0;
+};
+
 struct ClearEntry {};
 
 // See ShardStore::drop_history().
@@ -58,7 +64,7 @@ using LogEntryBody =
     std::variant<RecordHeader, TruncateEntry, InstallEntry, ShardStateVersion1, ClearEntry,
                  RepairEntry, ShardStateVersion2, StagedPublicationVersion2, ShardStateVersion3,
                  StagedPublicationVersion3, VersionRepairEntry, DropHistoryEntry, ShardState,
-                 StagedPublication, ChecksumRepairEntry>;
+                 StagedPublication, ChecksumRepairEntry, ReserveEntry>;
 
 struct LogEntry {
   ShardId shard{};
