@@ -51,6 +51,9 @@ def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release
     for node in [*cluster.monitors, cluster.targets[1], *cluster.hosts]:
         node.start_process()
     cluster.run_cli("force", "target-1", "--accept-data-loss")
+    if release == "0.1.0":
+        result = cluster.try_cli("check", "--repair", "--accept-unverified", "first", "second")
+        assert "accepted 5 unverified extents of disk 'first'" in result.stdout, result.stderr
     verify_disks(cluster.hosts[1])
 
 

@@ -1,5 +1,6 @@
 """The resync of a target that fell behind under release 0.1.0, which had no stamps."""
 
+import nbd
 import pytest
 
 from clients import open_disk, read_range
@@ -10,6 +11,18 @@ from test_force import force_target
 from test_upgrade import FIXTURE_DIRECTORY, install_fixture
 
 DELETED_PATTERN = 9
+
+
+def read_intact_extents(host, disk, size):
+    """Returns the first `size` bytes, without the extents whose reads fail with EIO."""
+    data = b""
+    with open_disk(host, disk) as handle:
+        for offset in range(0, size, MIB):
+            try:
+                data += handle.pread(MIB, offset)
+            except nbd.Error as error:
+                assert error.errno == "EIO"
+    return data
 
 
 def interrupt_resync(cluster):
@@ -42,6 +55,7 @@ def test_forced_copy_from_before_the_upgrade_shows_no_deleted_disk(unstarted_clu
     host = cluster.hosts[0]
     force_target(cluster, cluster.targets[1])
     host.start_process()
+    cluster.try_cli("check", "--repair", "--accept-unverified", "first")  # One target is down.
     with open_disk(host, "first") as handle:
         assert read_range(handle, 0, 16 * MIB).count(DELETED_PATTERN) == 0
 
