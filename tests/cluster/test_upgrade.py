@@ -5,9 +5,10 @@ import re
 import shutil
 from pathlib import Path
 
+import nbd
 import pytest
 
-from clients import run_qemu_io
+from clients import open_disk, run_qemu_io
 from harness import wait_until
 from store_files import get_store_path, write_bytes_at
 
@@ -33,15 +34,15 @@ def install_fixture(cluster, name):
     cluster.config_path.write_text(config)
 
 
-@pytest.mark.parametrize("release, policy", [("0.1.0", "shared"), ("3321fdc", "single-writer")])
-def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release, policy):
+@pytest.mark.parametrize("release", ["0.1.0", "3321fdc"])
+def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release):
     cluster = unstarted_cluster
     install_fixture(cluster, release)
     cluster.reopen_cluster()
     verify_disks(cluster.hosts[0])
     disks = json.loads(cluster.run_cli("disk", "list", "--json"))
     assert sorted(disk["name"] for disk in disks) == ["first", "second"]
-    assert json.loads(cluster.run_cli("disk", "info", "first", "--json"))["policy"] == policy
+    assert json.loads(cluster.run_cli("disk", "info", "first", "--json"))["policy"] != "shared"
     run_qemu_io(cluster.hosts[1], cluster.create_disk(), "write -P 4 0 4k", "read -P 0 4k 4M")
     cluster.wait_for_health("redundant")
     cluster.run_cli("check")
@@ -139,3 +140,24 @@ def test_a_host_that_is_removed_after_the_upgrade_reserves_no_disk(unstarted_clu
     cluster.run_cli("config", "apply")
     wait_until(lambda: cluster.list_events("fenced"), "the removed host is fenced", timeout=30)
     cluster.run_cli("disk", "delete", "first")
+
+
+def test_disk_of_release_0_1_0_has_one_writer_until_it_is_declared_shared(unstarted_cluster):
+    cluster = unstarted_cluster
+    install_fixture(cluster, "0.1.0")
+    cluster.reopen_cluster()
+
+    def write_from_both_hosts():
+        with open_disk(cluster.hosts[0], "first") as first:
+            first.pwrite(b"\5", 0, nbd.CMD_FLAG_FUA)
+            with open_disk(cluster.hosts[1], "first") as second:
+                second.pwrite(b"\6", 0, nbd.CMD_FLAG_FUA)
+                first.pwrite(b"\5", 0, nbd.CMD_FLAG_FUA)
+
+    with pytest.raises(nbd.Error):
+        write_from_both_hosts()
+    command = ["disk", "set", "first", "--shared"]
+    wait_until(lambda: cluster.try_cli(*command).returncode == 0, "the disk is closed and shared")
+    cluster.stop_cluster()
+    cluster.reopen_cluster()
+    write_from_both_hosts()

@@ -164,6 +164,13 @@ struct EarlyOpeners {
 };
 
 struct DiskHeader {
+  // A VM that is started twice damages a shared disk, so the operator must ask for that policy.
+  void apply_default_policy() {
+    if (!std::exchange(is_policy_declared, true) && writer.policy == DiskPolicy::shared) {
+      writer.policy = DiskPolicy::single_writer;
+      writer.revocation_revision = ++writer.revision;
+    }
+  }
   bool is_valid() const { return writer.policy <= DiskPolicy::single_writer; }
   // The counters show who has opened the disk only as long as at most one host has.
   EarlyOpeners get_early_openers() const {
@@ -190,6 +197,8 @@ struct DiskHeader {
   std::array<uint64_t, 2> unused{};  // Release 0.2.0 may have left any values.
   EarlyOpeners early_openers;        // Recorded before the first change of the counters.
   AttachmentRecord attachments;
+  // Releases before 0.3.0 do not record whether DiskPolicy::shared was only the default of 0.1.0.
+  bool is_policy_declared = false;
 };
 
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.

@@ -229,10 +229,10 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
   transaction.write_value(pool->pin, pool->value);
   transaction.write_value(page->pin, page->value);
   transaction.write_value(
-      header->pin,
-      DiskHeader{.id = entry.id,
-                 .is_in_use = true,
-                 .writer = {.revision = 1, .revocation_revision = 1, .policy = policy}});
+      header->pin, DiskHeader{.id = entry.id,
+                              .is_in_use = true,
+                              .writer = {.revision = 1, .revocation_revision = 1, .policy = policy},
+                              .is_policy_declared = true});
   transaction.write_value(header->pin, entry, entry_copy_offset);
   co_return transaction.finish();
 }
@@ -353,6 +353,9 @@ Task<Result<Pinned<DiskHeader>>> Catalog::pin_header(uint64_t disk_id, LockMode 
   auto header = co_await store_.pin_value<DiskHeader>(get_header_block(disk_id), mode);
   if (header && (header->value.id != disk_id || !header->value.is_in_use)) {
     co_return make_error(ErrorCode::not_found, "disk with id {} does not exist", disk_id);
+  }
+  if (header) {
+    header->value.apply_default_policy();
   }
   // I24: the clients on other hosts need the header, and must not wait for this host.
   if (header && header->value.writer.policy == DiskPolicy::shared) {

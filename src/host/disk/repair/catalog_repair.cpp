@@ -26,7 +26,8 @@ DiskHeader make_rebuilt_header(uint64_t disk_id, DiskPolicy policy, uint64_t ver
                      .host = HostId{max_host_count},
                      .open_number = writer_open_number,
                      .grant_revision = writer_open_number},
-          .attachments = {.reset_count = version}};
+          .attachments = {.reset_count = version},
+          .is_policy_declared = true};
 }
 
 }  // namespace
@@ -252,6 +253,7 @@ Task<Status> CatalogRepair::repair_header(const CatalogEntry& entry) {
     co_return forward_error(pin);
   }
   auto header = decode_payload<DiskHeader>(*pin);
+  header.apply_default_policy();
   const bool has_policy = header.is_in_use && header.id == entry.id;
   if (!has_policy || is_block_damaged(pin->get_bytes())) {
     header =
