@@ -169,6 +169,10 @@ Result<WriteDetector::Counters> WriteDetector::read_counters(const FileDescripto
   if (::fstat(file.get(), &attributes) != 0) {
     return make_system_error("cannot read the attributes of", path);
   }
+  // A FUSE server may report any time. QEMU reports the current one.
+  if (is_regular_file_on(file, std::to_array<uint32_t>({FUSE_SUPER_MAGIC}))) {
+    return Counters{};
+  }
   if (!S_ISBLK(attributes.st_mode)) {
     return Counters{attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec};
   }
