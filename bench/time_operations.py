@@ -128,9 +128,8 @@ def time_range_operations(cluster: Cluster) -> None:
             write_extents()
         with print_duration("block status 1T, other host"):
             run_command("nbdinfo", "--map", "--totals", cluster.get_uri(1, "thin"))
-        with print_duration("write-zeroes 32G, NO_HOLE"):
-            for offset in range(0, mapped_size, GIBIBYTE):
-                handle.zero(GIBIBYTE, offset, nbd.CMD_FLAG_NO_HOLE)
+        with print_duration("write-zeroes 1G, NO_HOLE"):
+            handle.zero(GIBIBYTE, 0, nbd.CMD_FLAG_NO_HOLE)
             handle.flush()
         write_extents()
         for label, begin, end in (("32G, mapped", 0, mapped_size),

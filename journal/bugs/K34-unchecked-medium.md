@@ -11,7 +11,7 @@ aligned to its physical sectors. A partition of a disk that reports small sector
 
 **Cost.** A format or a growth on a block device first reads all of the new space, so a replaced target starts its resync that much later.
 
-**Open.** A store that an earlier release formatted on a misaligned partition opens with a warning. It may hold the only copy, so it must open. Each write shares a physical sector with both neighbouring blocks, and a power cut can destroy that sector.
+**Existing stores.** One on a misaligned partition at first opened with a warning, because it may hold the only copy. It is now refused before any write: a copy to an aligned partition loses nothing. Each write shares a physical sector with both neighbouring blocks, and a power cut can destroy that sector.
 
 **Attempt.** A prototype ended each batch with an unused block, which the format permits. A unit test damaged both neighbours of every write in flight during random overwrites of a store of 16 MiB.
 Saved data was lost in 6 instead of 68 of 100 cuts with the store 20% full, but still in 56 instead of 84 with it 90% full, where compaction writes between live blocks. It was dropped. These options were not built:
@@ -23,6 +23,6 @@ Saved data was lost in 6 instead of 68 of 100 cuts with the store 20% full, but 
 | Save both neighbours in `data_directory` before each write | It needs two reads and a sync for each write, and a lock between the groups. It protects nothing if that directory is on the same partition |
 | Hand over to the peer and exit | It gives up the second copy, which is what repairs such a block |
 
-`test_torn_write_on_a_misaligned_partition_damages_no_saved_block` in tests/known_bugs imitates the torn sector on a real partition.
+`test_store_on_a_misaligned_partition_is_refused_until_it_is_moved` uses a real partition.
 
 **Tests.** Both tests of `test_store_guards.py` fail without the fix.

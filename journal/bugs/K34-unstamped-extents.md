@@ -23,7 +23,7 @@ waits for its metadata. One flag in a message between the targets.
 
 **Test.** `test_forced_copy_from_before_the_upgrade_shows_no_deleted_disk`.
 
-## Still open
+## A lost journal, or a half-done resync
 
 A block of a 0.1.0 journal is lost on both targets at the upgrade, or an earlier release has left a resync half done and that joiner is forced.
 
@@ -31,5 +31,9 @@ In one execution a host overwrites an extent of disk A. In another it trims the 
 journal block tells them apart, and the first needs the data while the second forbids it. Any mapped extent of any disk can be the one, so an error in both
 executions would lose the whole volume for one block. The same holds for the half-done resync: the source that knew the rewritten extents is gone.
 
-`test_lost_journal_of_release_0_1_0_shows_no_other_disk` and `test_forced_copy_that_commit_3321fdc_left_half_done_shows_no_other_disk`
-in tests/known_bugs show both cases. The second one's fixture was written by that commit's program.
+**Fix.** The error is reversible. Each mapping of an unstamped extent gets the flag of lost data but keeps its extent, until the operator accepts the disk.
+A flag in the header would vanish with a rebuilt header. The order of the resync stays, because it makes the acceptance safe in the usual case.
+Refusing to upgrade an unreplayed journal or an out-of-sync pair was not built: the old release can neither restore a lost journal block nor replace a lost source,
+and the refusal would lock out the intact clusters that the new release recovers.
+
+**Cost.** After every rollback, each disk with data of 0.1.0 needs the operator. `tests/faults/test_old_releases.py` has both cases.
