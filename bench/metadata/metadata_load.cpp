@@ -16,7 +16,6 @@ namespace {
 constexpr std::string_view disk_prefix = "bench-metadata.";
 constexpr Duration request_timeout = 120s;
 constexpr uint32_t sectors_per_extent = extent_size / sector_size;
-constexpr uint32_t extents_per_fill_request = 1024;
 constexpr uint32_t extents_per_life_cycle = 8;
 constexpr Version first_version = 1;
 constexpr Version second_version = 2;
@@ -44,9 +43,12 @@ class HostClient {
     return open_new_disk("filler", fill_extent_count_);
   }
   Task<Status> fill_disk(uint32_t index) {
-    const uint64_t first = uint64_t{index} * extents_per_fill_request;
-    return client_.save_allocation(get_extent_range(
-        first, std::min<uint64_t>(extents_per_fill_request, fill_extent_count_ - first)));
+    // The trim releases the block's store space, and leaves its extent mapped.
+    const SectorRange block = get_first_blocks(index);
+    if (const Status status = co_await client_.save_allocation(block); !status) {
+      co_return status;
+    }
+    co_return co_await client_.save_trim(block);
   }
   Task<Status> delete_filler_disk(uint32_t /*index*/) { return delete_named_disk("filler"); }
 
@@ -170,8 +172,7 @@ class MetadataLoad {
                "p50 ms", "p99 ms", "max ms", "callbacks/op");
     if (fill_extent_count_ > 0) {
       run_phase(&HostClient::open_filler_disk, 1);
-      measure_phase("fill", &HostClient::fill_disk,
-                    divide_round_up(fill_extent_count_, extents_per_fill_request));
+      measure_phase("fill", &HostClient::fill_disk, fill_extent_count_);
     }
     run_extent_phases();
     run_disk_phases();

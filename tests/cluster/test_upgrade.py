@@ -5,11 +5,10 @@ import re
 import shutil
 from pathlib import Path
 
-import nbd
 import pytest
 
-from clients import open_disk, run_qemu_io
-from harness import wait_until
+from clients import QemuClient, run_qemu_io
+from harness import run_command, wait_until
 from store_files import get_store_path, write_bytes_at
 
 pytestmark = pytest.mark.usefixtures("fixed_addresses")
@@ -147,17 +146,18 @@ def test_disk_of_release_0_1_0_has_one_writer_until_it_is_declared_shared(unstar
     install_fixture(cluster, "0.1.0")
     cluster.reopen_cluster()
 
-    def write_from_both_hosts():
-        with open_disk(cluster.hosts[0], "first") as first:
-            first.pwrite(b"\5", 0, nbd.CMD_FLAG_FUA)
-            with open_disk(cluster.hosts[1], "first") as second:
-                second.pwrite(b"\6", 0, nbd.CMD_FLAG_FUA)
-                first.pwrite(b"\5", 0, nbd.CMD_FLAG_FUA)
+    def overwrites_connected_writer():
+        with QemuClient(cluster.hosts[0], "first", reconnect_delay=0) as writer:
+            assert writer.run_request("write -f -P 5 0 4k")
+            command = ["timeout", "-sKILL", 10, "qemu-io", "-f", "raw", "-c", "write -P 6 0 4k"]
+            run_command(*command, cluster.hosts[1].get_uri("first"), check=False)
+            is_overwritten = writer.run_request("read -P 6 0 4k")
+            assert is_overwritten or writer.run_request("read -P 5 0 4k")
+            return is_overwritten
 
-    with pytest.raises(nbd.Error):
-        write_from_both_hosts()
+    assert not overwrites_connected_writer()
     command = ["disk", "set", "first", "--shared"]
     wait_until(lambda: cluster.try_cli(*command).returncode == 0, "the disk is closed and shared")
     cluster.stop_cluster()
     cluster.reopen_cluster()
-    write_from_both_hosts()
+    assert overwrites_connected_writer()

@@ -44,7 +44,7 @@ def test_forced_copy_that_commit_3321fdc_left_half_done_shows_no_other_disk(unst
     cluster.hosts[0].start_process()
     path = cluster.scratch_directory / "image"
     assert "is lost" in cluster.run_failing_cli("disk", "export", "first", path)
-    cluster.run_cli("check", "--repair")
+    assert "lost data" in cluster.try_cli("check", "--repair").stdout  # One target is down.
     cluster.hosts[0].restart_process()
     assert DELETED_PATTERN not in read_intact_extents(cluster.hosts[0], "first", 16 * MIB)
 
