@@ -1,7 +1,6 @@
 """The journals of many hosts fit into a small store that is full."""
 
 import concurrent.futures
-import contextlib
 import shutil
 
 import nbd
@@ -18,8 +17,10 @@ def fill_journal(host, disk):
     """The requests map and free extents, also if the store refuses their blocks."""
     with open_disk(host, disk) as handle:
         for _ in range(ROUND_COUNT):
-            with contextlib.suppress(nbd.Error):
-                map_extents(handle, DISK_SIZE)
+            for offset in range(0, DISK_SIZE, MIB):
+                handle.aio_pwrite(nbd.Buffer(4 * KIB), offset, completion=lambda _: 1)
+            while handle.aio_in_flight() != 0:
+                handle.poll(-1)
             handle.trim(DISK_SIZE, 0, nbd.CMD_FLAG_FUA)
 
 

@@ -118,8 +118,10 @@ nbd::RequestHeader Client::make_header(const OperationRecord& operation) const {
                                        nbd::command_write_zeroes, nbd::command_trim,
                                        nbd::command_flush};
   uint16_t flags = operation.is_fua ? nbd::command_flag_fua : 0;
+  // The stores are sized for the written blocks, so a reservation of whole extents can fill them.
   if (operation.kind == OperationKind::zero &&
-      process_.get_simulator().get_random().draw_chance(0.5)) {
+      process_.get_simulator().get_random().draw_chance(0.5) &&
+      (history_.is_space_limited || get_byte_count(operation.cells) < extent_size)) {
     flags |= nbd::command_flag_no_hole;
   }
   return {.flags = flags,

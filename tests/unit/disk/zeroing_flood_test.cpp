@@ -11,6 +11,7 @@ TEST_P(ZeroingFlood, TakesLinearWorkAndLetsAnotherDiskAllocate) {
   constexpr uint64_t extent_count = 8192;
   const uint64_t length = GetParam();
   DiskCluster cluster({.host_count = 1, .data_shard_count = 1});
+  cluster.logs[1]->capacity = 2 * extent_count * blocks_per_extent;
   DiskHandle& other = cluster.create_and_open_disk(0, "other", gibibyte);
   ASSERT_TRUE(cluster.create_disks(0, {"zeroed"}, extent_count * extent_size));
   std::vector<DiskHandle*> handles(256);

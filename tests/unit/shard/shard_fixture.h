@@ -77,6 +77,7 @@ class MemoryLog final : public PrimaryLog {
     mapped.for_each_block([&](uint32_t offset) {
       const Bytes& block = blocks_.at(blocks.get_block(offset));
       data.insert(data.end(), block.begin(), block.end());
+      data.resize(data.size() + block_size - block.size());
     });
     done(BlockData{mapped, data});
   }
@@ -211,7 +212,7 @@ class MemoryLog final : public PrimaryLog {
     } else if (const auto* reserve = std::get_if<ReserveBlocks>(&header.body)) {
       reserve->blocks.mask.for_each_block([&](uint32_t offset) {
         const BlockIndex block = reserve->blocks.get_block(offset);
-        blocks_[block] = Bytes(block_size);
+        blocks_[block] = {};  // It reads as zeros.
         unreadable_blocks.erase(block);
         unavailable_blocks.erase(block);
       });
