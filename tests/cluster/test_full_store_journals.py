@@ -3,33 +3,26 @@
 import concurrent.futures
 import shutil
 
-import nbd
-
 from clients import map_extents, open_disk
 from harness import KIB, MIB
 from test_full_store_trims import try_write
 
-DISK_SIZE = 128 * MIB
-ROUND_COUNT = 40  # Each adds about 14 KiB to the journal.
+DISK_SIZE = 4096 * MIB  # The frees of its extents fill a journal.
 
 
 def fill_journal(host, disk):
-    """The requests map and free extents, also if the store refuses their blocks."""
     with open_disk(host, disk) as handle:
-        for _ in range(ROUND_COUNT):
-            for offset in range(0, DISK_SIZE, MIB):
-                handle.aio_pwrite(nbd.Buffer(4 * KIB), offset, completion=lambda _: 1)
-            while handle.aio_in_flight() != 0:
-                handle.poll(-1)
-            handle.trim(DISK_SIZE, 0, nbd.CMD_FLAG_FUA)
+        for offset in range(0, DISK_SIZE, MIB):
+            handle.trim(MIB, offset)
+        handle.flush()
 
 
 def test_journals_do_not_overfill_a_small_store(unstarted_cluster):
     cluster = unstarted_cluster
-    cluster.start_cluster(host_count=8, volume_size="2G", store_size="24M")
+    cluster.start_cluster(host_count=8, volume_size="64G", store_size="24M")
     disks = [cluster.create_disk(DISK_SIZE) for _ in cluster.hosts]
-    for host, disk in zip(cluster.hosts, disks):
-        with open_disk(host, disk) as handle:
+    for disk in disks:
+        with open_disk(cluster.hosts[0], disk) as handle:
             map_extents(handle, DISK_SIZE)
     with open_disk(cluster.hosts[0], cluster.create_disk()) as filler:
         end = 0

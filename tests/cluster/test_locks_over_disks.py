@@ -18,7 +18,7 @@ from test_client_exits import LIBC, PTRACE_DETACH, PTRACE_O_TRACEEXIT, PTRACE_SE
 COMMAND_DISCONNECT = 2
 COMMAND_WRITE_ZEROES = 6
 FLAG_NO_HOLE = 2
-REQUEST_LENGTH = 1024 * MIB
+REQUEST_LENGTH = 32 * MIB
 REQUEST_COUNT = 32
 WRITER = """
 import sys
@@ -71,7 +71,9 @@ def test_unlock_cancels_the_queued_zeroing_of_an_ended_client(unstarted_cluster,
 
 
 @pytest.mark.parametrize("release", ["unlock", "clean_stop"])
-def test_zeroing_of_another_disk_does_not_follow_the_next_grant(cluster, release):
+def test_zeroing_of_another_disk_does_not_follow_the_next_grant(unstarted_cluster, release):
+    cluster = unstarted_cluster
+    cluster.start_cluster(store_size="2G")
     host, size = cluster.hosts[0], REQUEST_COUNT * REQUEST_LENGTH
     lock_disk, data_disk = (cluster.create_disk(size, is_shared=True) for _ in range(2))
     with (

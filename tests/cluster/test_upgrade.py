@@ -146,18 +146,16 @@ def test_disk_of_release_0_1_0_has_one_writer_until_it_is_declared_shared(unstar
     install_fixture(cluster, "0.1.0")
     cluster.reopen_cluster()
 
-    def overwrites_connected_writer():
+    def run_second_writer(expected_pattern):
         with QemuClient(cluster.hosts[0], "first", reconnect_delay=0) as writer:
             assert writer.run_request("write -f -P 5 0 4k")
-            command = ["timeout", "-sKILL", 10, "qemu-io", "-f", "raw", "-c", "write -P 6 0 4k"]
+            command = ["timeout", 10, "qemu-io", "-f", "raw", "-c", "write -P 6 0 4k"]
             run_command(*command, cluster.hosts[1].get_uri("first"), check=False)
-            is_overwritten = writer.run_request("read -P 6 0 4k")
-            assert is_overwritten or writer.run_request("read -P 5 0 4k")
-            return is_overwritten
+            assert writer.run_request(f"read -P {expected_pattern} 0 4k")
 
-    assert not overwrites_connected_writer()
+    run_second_writer(expected_pattern=5)
     command = ["disk", "set", "first", "--shared"]
     wait_until(lambda: cluster.try_cli(*command).returncode == 0, "the disk is closed and shared")
     cluster.stop_cluster()
     cluster.reopen_cluster()
-    assert overwrites_connected_writer()
+    run_second_writer(expected_pattern=6)

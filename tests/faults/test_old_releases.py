@@ -46,7 +46,8 @@ def test_forced_copy_that_commit_3321fdc_left_half_done_shows_no_other_disk(unst
     assert "is lost" in cluster.run_failing_cli("disk", "export", "first", path)
     assert "lost data" in cluster.try_cli("check", "--repair").stdout  # One target is down.
     cluster.hosts[0].restart_process()
-    assert DELETED_PATTERN not in read_intact_extents(cluster.hosts[0], "first", 16 * MIB)
+    cluster.run_cli("disk", "export", "first", path, "--salvage")
+    assert DELETED_PATTERN not in path.read_bytes()
 
 
 def test_store_on_a_misaligned_partition_is_refused_until_it_is_moved(unstarted_cluster):
