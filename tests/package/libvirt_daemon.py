@@ -1,6 +1,7 @@
 """A libvirt daemon that stands for one hypervisor: its own host name, /run and /etc/libvirt."""
 
 import contextlib
+import itertools
 import subprocess
 import uuid
 from collections.abc import Iterator
@@ -14,6 +15,7 @@ NAMESPACE_COMMAND = (
     "unshare --map-user=65534 --map-group=65534 --keep-caps "
     "--mount --uts --pid --fork --kill-child --mount-proc"
 ).split()
+HOST_NUMBERS = itertools.cycle(range(1, 255))
 DAEMON_SCRIPT = """
 import ctypes, os, socket, sys
 name, config_directory, run_directory = sys.argv[1:]
@@ -69,7 +71,7 @@ def run_libvirt_daemon(cluster: Cluster, host: Node, prefix: Path) -> Iterator[L
     (config_directory / "libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
     command: list[str | Path] = ["setpriv", "--pdeathsig=KILL", *NAMESPACE_COMMAND]
     # libvirt resolves its host name, which an address makes immediate.
-    host_name = host.name.replace("host-", "127.0.1.")
+    host_name = f"127.0.1.{next(HOST_NUMBERS)}"
     command += ["python3", "-c", DAEMON_SCRIPT, host_name, directory / "etc", directory / "run"]
     environment = {"HOME": str(directory), "PATH": "/usr/sbin:/usr/bin"}
     with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL) as process:

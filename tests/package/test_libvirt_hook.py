@@ -8,6 +8,7 @@ import pytest
 from boot_sectors import BOOT_SECTOR, GUEST_TIMEOUT
 from harness import FENCEVOL, KIB, MIB, run_command, run_failing_command, wait_until
 from libvirt_daemon import run_libvirt_daemon
+from test_hidden_clients import start_socat
 
 NAME = "vm-1"
 SECRET_UUID = "5d1f6c0e-8f0b-4b59-9a52-3c7e0f4a1b11"
@@ -124,6 +125,20 @@ def test_guest_migrates_repeatedly(cluster, daemons, domain, image_format):
     second.run_virsh("destroy", NAME)
     assert not list_attachments(second)
     assert read_counter(cluster, image_format) >= counter
+
+
+def test_guest_migrates_behind_socat(cluster, prefix, domain):
+    create_boot_disk(cluster)
+    with (
+        start_socat(cluster, cluster.hosts[0]) as proxy,
+        run_libvirt_daemon(cluster, proxy, prefix) as first,
+        run_libvirt_daemon(cluster, cluster.hosts[1], prefix) as second,
+    ):
+        start_domain(first, domain)
+        migrate_domain(first, second)
+        counter = migrate_domain(second, first)
+        first.run_virsh("destroy", NAME)
+    assert read_counter(cluster) >= counter
 
 
 def test_guest_migrates_with_flash_read_only_and_shared_disks(cluster, daemons, domain):
