@@ -230,9 +230,9 @@ bool Transmission::start_request(ByteView& input) {
       request->command == command_flush || (modifies_disk(request->command) && has_fua);
   if (disk_ == nullptr) {
     request->error = make_stale_error().value();
-  } else if (Status status = validate_request(header, features_); !status) {
-    request->error = std::move(status.error());
-  } else if (status = modifies_disk(request->command) ? control_.check_lock_pair() : Status{};
+  } else if (Status status = validate_request(header, features_).and_then([&] {
+               return modifies_disk(request->command) ? control_.check_lock_pair() : Status{};
+             });
              !status) {
     request->error = std::move(status.error());
   } else if (may_start_full_overwrite(header, features_.disk_size)) {
