@@ -145,6 +145,16 @@ def test_lost_write_is_not_hidden_by_damaged_runtime_files(cluster, damage):
     attach_disks(host, disk)
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_attachment_of_a_lost_token_does_not_resume(cluster, is_shared):
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=is_shared)
+    attach_disks(host, disk)
+    host.stop_process()
+    (cluster.get_runtime_directory(host) / "tokens").unlink()
+    host.start_process()
+    wait_until(lambda: cluster.try_cli("disk", "delete", disk).returncode == 0, "the disk is free")
+
+
 def test_attach_that_times_out_undoes_itself(cluster):
     host, disk = cluster.hosts[0], cluster.create_disk()
     for target in cluster.targets:

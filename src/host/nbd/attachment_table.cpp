@@ -21,6 +21,13 @@ AttachmentTable::AttachmentTable(EventLoop& loop, ClientRegistry& registry,
       on_idle_(std::move(on_idle)),
       changes_(loop) {}
 
+void AttachmentTable::remove_unknown_records(
+    const std::function<bool(const AttachmentKey&)>& is_known) {
+  if (std::erase_if(records_, [&](const auto& record) { return !is_known(record.first); }) != 0) {
+    committer_.schedule_commit();
+  }
+}
+
 void AttachmentTable::on_epoch_start(DiskManager& disks) {
   disks_ = &disks;
   std::vector<EntryPointer> suspended_entries;

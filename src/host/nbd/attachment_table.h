@@ -4,7 +4,8 @@
 //                              open --displacement, fencing or crash--> stale
 //                         suspended --displacement or revocation--> stale
 //
-// Only a detach removes a record. An attachment whose record is lost counts as stale.
+// Only a detach or the loss of its token removes a record. An attachment whose record is lost
+// counts as stale.
 #pragma once
 
 #include <functional>
@@ -20,6 +21,8 @@ class AttachmentTable {
   AttachmentTable(EventLoop& loop, ClientRegistry& registry, RegistryCommitter& committer,
                   Callback<> on_idle);
 
+  // Call it before the first epoch. No command could detach an attachment whose token is lost.
+  void remove_unknown_records(const std::function<bool(const AttachmentKey&)>& is_known);
   // Resumes the suspended attachments.
   void on_epoch_start(DiskManager& disks);
   // Call it after Volume::close().

@@ -39,6 +39,8 @@ Result<PairServer*> Server::add_pair(const NodeContext& context) {
   return PairServer::open_pair(context, index, *this, read_region_)
       .map([this](std::unique_ptr<PairServer>&& pair) {
         pair->get_memory().set_share(state_.limits, state_.limits.host_memory);
+        pair->get_attachments().remove_unknown_records(
+            [this](const AttachmentKey& key) { return state_.attachments.has_attachment(key); });
         return &state_.router.add_pair(std::move(pair));
       });
 }
