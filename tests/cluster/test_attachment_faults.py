@@ -110,6 +110,17 @@ def test_handover_survives_a_failover_and_the_crash_of_the_source(cluster):
     run_qemu_io(other_host, f"/{new}/{disk}", "read -P 1 0 4k", "write 0 4k")
 
 
+def test_handover_of_a_shared_disk_commits_the_writes_of_the_source(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
+    old = attach_disks(host, disk)
+    new = attach_disks(other_host, "--from", old, disk)
+    source = connect_handle(host, f"/{old}/{disk}")
+    source.pwrite(b"\1" * 4096, 0)
+    run_on_host(other_host, "handover", new)
+    host.kill_process()
+    run_qemu_io(other_host, f"/{new}/{disk}", "read -P 1 0 4k")
+
+
 def test_paused_host_is_fenced_for_a_new_attachment(cluster):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
     old = attach_disks(host, disk)

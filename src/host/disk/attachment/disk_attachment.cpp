@@ -104,6 +104,10 @@ Task<Status> DiskAttachment::hand_over_disk() {
   if (Status status = co_await refresh_record(); !status) {
     co_return status;
   }
+  if (position_.state == AttachmentState::shared) {
+    // The guest relies on the source's writes, which its flushes on this host do not commit.
+    co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
+  }
   while ((is_successor() || position_.state == AttachmentState::owner) && !has_write_grant()) {
     if (Status status = co_await request_write_grant(); !status) {
       co_return status;
