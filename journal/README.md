@@ -99,6 +99,7 @@ are history; [docs/](../docs/) describes the present.
 - [bugs-store](bugs-store.md): Bugs in the store
 - [bugs-runtime](bugs-runtime.md): Bugs in streams and files
 - [review](review.md): Faults found by reading the code against the guarantees and invariants
+- [review-attachments](review-attachments.md): Races and faults against attachments, on local clusters
 - [review-space](review-space.md): A second reading of late fixes, and an audit of crash consistency
 - [review-old-disks](review-old-disks.md): A second reading of the exact floor, cold starts, store faults and their tests
 - [review-audit](review-audit.md): A second reading of the changes before the final audit
@@ -489,3 +490,6 @@ are history; [docs/](../docs/) describes the present.
 - [K632](bugs/K632-automatic-drain-is-not-cancelled.md): The monitors' own drain does not end if the intact store returns first
 - [K577](bugs/K577-refusal-during-a-delayed-close.md): A host refused a QEMU whose close on another host took over 2 s
 - [K640](bugs/K640-failover-delays-all-locks.md): After a failover below `min_copies`, no application lock is granted
+- [K670](bugs/K670-handover-after-a-lost-write.md): A handover succeeds after a plain source, or that of a shared disk, has lost a write
+- [K671](bugs/K671-reused-alias-admits-an-old-client.md): A reused alias admits the client of its previous token
+- [K672](bugs/K672-restore-misses-a-change.md): `attach --after` misses three changes of a disk
