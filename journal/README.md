@@ -104,6 +104,7 @@ are history; [docs/](../docs/) describes the present.
 - [review-old-disks](review-old-disks.md): A second reading of the exact floor, cold starts, store faults and their tests
 - [review-audit](review-audit.md): A second reading of the changes before the final audit
 - [review-overrides](review-overrides.md): Overrides, quotas, metadata repair and client guards, where they meet
+- [review-upgrade](review-upgrade.md): Interrupted upgrades from 0.2.0, power cuts and store replacements on real processes
 - [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
 - [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes
 - [audit-structure](audit-structure.md): The layout, duplicates, dead code and the manual
