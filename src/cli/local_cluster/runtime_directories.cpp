@@ -50,6 +50,10 @@ bool is_orphaned(const filesystem::path& root) {
     return false;
   }
   const Result<ClusterConfig> cluster = load_config(*config_path);
+  // A new cluster registers its final file, and only then removes its pending one.
+  if (read_text_file(root / owner_file_name).value_or("") != *config_path) {
+    return false;
+  }
   return cluster ? get_runtime_root(cluster->cluster_id) != root
                  : cluster.error().code == ErrorCode::not_found;
 }
