@@ -18,7 +18,8 @@ from manual import find_manual_commands, replace_socket_path
 COMMAND_FLUSH = 3
 FLAG_FUA = 1
 
-RECIPES = find_manual_commands(r"\b(qemu-img|qemu-io|nbdcopy|dd) ")
+RECIPES = find_manual_commands(r"^(?!fencevol lock ).*\b(qemu-img|qemu-io|nbdcopy|dd) ")
+LOCK_RECIPES = find_manual_commands("^fencevol lock .*qemu-io ")
 IMPORT_RECIPES = [name for name, recipe in RECIPES.items() if re.search("convert.* -n ", recipe)]
 EXPORT_RECIPES = [recipe for recipe in RECIPES.values() if "copy.qcow2" in recipe]
 
@@ -130,6 +131,14 @@ def test_recipe_fails_if_the_host_dies_at_its_final_request(cluster, qcow2_path,
     result = run_through_proxy(NbdRequestLog(complete_log.transferred_size), "killed.sock")
     assert host.get_pid() is None, "the recipe never made its writes durable"
     assert result.returncode != 0
+
+
+@pytest.mark.parametrize("name", LOCK_RECIPES)
+def test_lock_recipe_writes_through_its_token(cluster, name):
+    cluster.run_cli("disk", "create", "shared-lun", "--size", "4M", "--shared")
+    result = run_recipe(cluster, LOCK_RECIPES[name], cluster.hosts[0].socket_path)
+    assert result.returncode == 0, result.stderr
+    run_qemu_io(cluster.hosts[1], "shared-lun", "read -P 1 8k 4k")
 
 
 @pytest.mark.parametrize("name", IMPORT_RECIPES)

@@ -5,6 +5,7 @@ import re
 import subprocess
 from xml.etree import ElementTree
 
+import nbd
 import pytest
 
 from boot_sectors import BOOT_SECTOR, CHUNK_SIZE, CHUNK_WRITER_BOOT_SECTOR, GUEST_TIMEOUT
@@ -79,9 +80,10 @@ def test_full_store_pauses_the_guest_until_there_is_space(cluster, prefix, name)
     if name == "domain":
         console = run_example_domain(cluster, prefix)
         state_command, resume_command = "domstate --reason vm-1", "resume vm-1"
+        pause_command = "suspend vm-1"
     else:
         console = run_manual_qemu(cluster, QEMU_COMMANDS[name])
-        state_command, resume_command = "info status", "cont"
+        state_command, resume_command, pause_command = "info status", "cont", "stop"
 
     def is_paused():
         return re.search(r"paused \((I/O |io-)error\)", run_console_command(state_command))
@@ -91,12 +93,20 @@ def test_full_store_pauses_the_guest_until_there_is_space(cluster, prefix, name)
             chunks = [handle.pread(4, index * CHUNK_SIZE) for index in range(1, 257)]
         return [int.from_bytes(chunk, "little") for chunk in chunks]
 
+    def has_written_each_chunk():
+        """A plain client's reads fail while the disk's owner writes."""
+        assert not is_paused()
+        run_console_command(pause_command)
+        counters = read_counters()
+        run_console_command(resume_command)
+        return all(counters)
+
     with console as run_console_command:
         wait_until(is_paused, "the full store pauses the guest", GUEST_TIMEOUT)
         assert not all(read_counters())
         cluster.run_cli("disk", "delete", other_disk)
         run_console_command(resume_command)
-        wait_until(lambda: all(read_counters()), "the guest has written each chunk", GUEST_TIMEOUT)
+        wait_until(has_written_each_chunk, "the guest has written each chunk", GUEST_TIMEOUT)
 
         cluster.run_cli("host", "fence", host.name)
         wait_until(is_paused, "the fence pauses the guest")
@@ -112,9 +122,13 @@ def test_example_domain_boots_resumes_after_a_restart_and_stops_at_a_fence(clust
     host = cluster.hosts[0]
     create_boot_disk(cluster, BOOT_SECTOR)
 
+    def try_read_counter():
+        with contextlib.suppress(nbd.Error), open_disk(host, "vm-1") as handle:
+            return handle.pread(4, 512)
+
     def read_counter():
-        with open_disk(host, "vm-1") as handle:
-            return int.from_bytes(handle.pread(4, 512), "little")
+        data = wait_until(try_read_counter, "a read falls between two writes of the owner")
+        return int.from_bytes(data, "little")
 
     def is_paused():
         return "paused (I/O error)" in run_virsh_command("domstate --reason vm-1")
