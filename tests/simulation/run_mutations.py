@@ -28,6 +28,7 @@ class Mutation:
     original: str  # Occurs exactly once in the file.
     replacement: str
     expected_violations: tuple[str, ...]  # Values of Violation::promise.
+    options: tuple[str, ...] = ()  # Of `simulate`, for a fault that the defaults rarely draw.
 
 
 MUTATIONS = (
@@ -158,6 +159,7 @@ MUTATIONS = (
         "std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));",
         "0;",
         ("I23",),
+        ("--faults=overrides",),
     ),
     Mutation(
         "I13-direct-resend-runs-again",
@@ -242,10 +244,8 @@ def build_mutant(mutation: Mutation, build_commands: list[str], output_directory
     return program
 
 
-def find_violation(
-    program: Path, expected_violations: tuple[str, ...], seeds: range, job_count: int
-) -> str | None:
-    """Runs seeds, and returns the first line that reports one of `expected_violations`."""
+def find_violation(program: Path, mutation: Mutation, seeds: range, job_count: int) -> str | None:
+    """Runs seeds, and returns the first line that reports an expected violation."""
     command = [
         str(program),
         f"--seed={seeds.start}",
@@ -253,12 +253,13 @@ def find_violation(
         f"--max-failures={len(seeds)}",
         f"--jobs={job_count}",
         "--seed-timeout=30",
+        *mutation.options,
     ]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
         for line in process.stdout:
             match = re.match(r"seed \d+ FAILED ([^:]+):", line)
-            if match and match[1] in expected_violations:
+            if match and match[1] in mutation.expected_violations:
                 process.kill()
                 return line.strip()
     return None
@@ -299,15 +300,13 @@ def main() -> int:
             program = build_mutant(mutation, build_commands, Path(directory))
             seed = last_seeds.get(mutation.name, 1)
             seeds = range(seed, seed + 2)  # A single seed has another output format.
-            return program, find_violation(program, mutation.expected_violations, seeds, 1)
+            return program, find_violation(program, mutation, seeds, 1)
 
         with ThreadPoolExecutor(arguments.jobs) as executor:
             results = executor.map(try_last_seed, mutations)
         all_seeds = range(1, arguments.seed_count + 1)
         for mutation, (program, line) in zip(mutations, results):
-            line = line or find_violation(
-                program, mutation.expected_violations, all_seeds, arguments.jobs
-            )
+            line = line or find_violation(program, mutation, all_seeds, arguments.jobs)
             missed_count += line is None
             result = line or f"NOT CAUGHT in {arguments.seed_count} seeds"
             print(f"{mutation.name}: {result}", flush=True)
