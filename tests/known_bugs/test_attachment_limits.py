@@ -16,13 +16,11 @@ def cluster(unstarted_cluster):
 
 
 @expect_bug("K670", is_deterministic=True)
-@pytest.mark.parametrize("is_shared", [False, True], ids=["plain_source", "shared_disk"])
-def test_handover_fails_after_the_source_has_lost_a_write(cluster, is_shared):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=is_shared)
-    old = attach_disks(host, disk) if is_shared else "plain"
-    source = connect_handle(host, f"/{old}/{disk}" if is_shared else disk)
+def test_handover_fails_after_a_shared_disks_plain_source_has_lost_a_write(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
+    source = connect_handle(host, disk)
     source.pwrite(b"old1", 0)
-    new = attach_disks(other_host, "--from", old, disk)
+    new = attach_disks(other_host, "--from", "plain", disk)
     source.pwrite(b"old2", 0)
     host.kill_process()
     if cluster.try_cli("handover", "--host", other_host.name, new).returncode == 0:

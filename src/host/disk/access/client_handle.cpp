@@ -323,6 +323,17 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
 }
 
 void ClientHandle::finish_close() {
+  if (!permit_.needs_close_record()) {
+    release_resources();
+    return;
+  }
+  io_.flush(write_state_, [this] {
+    // After a failure the successor becomes stale, as after a crash.
+    tasks_.spawn(permit_.record_source_close(), [this](const Status&) { release_resources(); });
+  });
+}
+
+void ClientHandle::release_resources() {
   if (locks_.has_locks()) {
     io_.flush(write_state_, [this] {
       permit_.close_permit();

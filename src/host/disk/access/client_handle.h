@@ -102,6 +102,7 @@ class ClientHandle final : public DiskHandle {
   Task<Status> release_after_modifications(RangeLockId id);
   void wait_for_protected_writes(Callback<> done);
   void finish_close();
+  void release_resources();
   void flush_and_release();
 
   Volume& volume_;

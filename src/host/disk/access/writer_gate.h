@@ -107,6 +107,11 @@ class WriterPermit {
   bool is_successor() const;
   // Replaces a successor's flush. Call it within an operation.
   Task<Status> commit_predecessor_writes();
+  // Whether the client is the source of `attach --from plain`, and must call record_source_close().
+  bool needs_close_record() const;
+  // Call it after the handle's last flush and before close_permit(), or the successor takes the end
+  // of the claim for a crash.
+  Task<Status> record_source_close();
 
   bool is_disk_shared() const;
   bool may_write() const { return may_write_; }
@@ -174,6 +179,7 @@ class WriterPermit {
   void flush_stale_writes();
 
   // In attachment_permit.cpp.
+  bool is_source_writer(const AttachmentRecord& record) const;
   void update_attachment();
   tl::unexpected<Error> make_attachment_error() const;
   Task<Status> wait_for_attachment_grant();

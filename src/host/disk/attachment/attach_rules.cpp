@@ -44,7 +44,65 @@ Task<Status> check_migration(AttachmentClaims& claims, AttachPlan plan) {
   Task<Status> check = record.has_plain_source()
                            ? claims.check_no_plain_writer(plan.header)
                            : claims.check_no_holder(plan.header.id, record.successor, "successor");
-  co_return co_await check;
+  Status status = co_await check;
+  if (status && record.has_source_writer) {
+    co_return make_predecessor_error(plan.predecessor);
+  }
+  co_return status;
+}
+
+Task<Status> inspect_plain_source(AttachmentClaims& claims, AttachPlan& plan) {
+  const DiskHeader& header = plan.header;
+  plan.source_open_number = co_await claims.find_plain_source(header);
+  const bool has_plain_writes =
+      header.writer.open_number != 0 && !header.attachments.owner.is_set();
+  plan.has_source_writer = has_plain_writes && plan.source_open_number == header.writer.open_number;
+  if (has_plain_writes && plan.source_open_number == 0) {
+    co_return co_await claims.check_plain_client_exists(header.id);
+  }
+  co_return {};
+}
+
+// A predecessor that is still a successor gets its handover from this attach.
+Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& plan) {
+  plan.live_migrations.clear();
+  for (const SharedMigration& migration : plan.header.attachments.shared_migrations) {
+    const bool is_handover = migration.successor.token == plan.predecessor;
+    const AttachmentHolder holder = is_handover ? migration.source : migration.successor;
+    const Result<Liveness> liveness = co_await claims.get_shared_liveness(plan.header.id, holder);
+    if (!liveness) {
+      co_return forward_error(liveness);
+    }
+    if (is_handover && *liveness != Liveness::live) {
+      co_return make_predecessor_error(plan.predecessor);
+    }
+    if (!is_handover && *liveness != Liveness::dead) {
+      plan.live_migrations.push_back(migration);
+    }
+  }
+  if (plan.live_migrations.size() >= SharedMigration::max_count) {
+    co_return make_error(ErrorCode::busy,
+                         "the shared disk has its maximum of {} migrations without a handover",
+                         SharedMigration::max_count);
+  }
+  co_return {};
+}
+
+void record_shared_attach(AttachmentRecord& record, const AttachPlan& plan,
+                          const AttachmentHolder& holder) {
+  if (plan.is_shared_migration()) {
+    record.shared_migrations = plan.live_migrations;
+    record.shared_migrations.push_back({{.token = plan.predecessor}, holder});
+  }
+  // These entries name an earlier attachment of the token, which has not ended cleanly.
+  std::erase_if(record.shared_migrations, [&](const SharedMigration& migration) {
+    return migration.successor.token == holder.token && migration.successor != holder;
+  });
+  for (SharedMigration& migration : record.shared_migrations) {
+    if (migration.source.token == holder.token) {
+      migration.source = {};
+    }
+  }
 }
 
 // The owner gets the newest open number, which supersedes every plain client that is open now.
@@ -72,6 +130,16 @@ Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, 
     co_return read_only;
   }
   co_return is_shared ? shared : successor;
+}
+
+Task<Status> inspect_migration_source(AttachmentClaims& claims, AttachPlan& plan) {
+  if (plan.is_shared_migration()) {
+    co_return co_await inspect_shared_migrations(claims, plan);
+  }
+  if (plan.mode == AttachMode::from_plain && plan.state == AttachmentState::successor) {
+    co_return co_await inspect_plain_source(claims, plan);
+  }
+  co_return {};
 }
 
 Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
@@ -116,7 +184,8 @@ bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentH
                                 ? header.writer.grant_revision == plan.header.writer.grant_revision
                                 : header.writer.revision == plan.header.writer.revision;
   if (record != plan.header.attachments ||
-      (!is_unchanged && header.writer.policy != DiskPolicy::shared)) {
+      (!is_unchanged &&
+       (header.writer.policy != DiskPolicy::shared || plan.is_shared_migration()))) {
     return false;
   }
   if (plan.state == AttachmentState::owner) {
@@ -141,7 +210,9 @@ bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentH
   if (plan.state == AttachmentState::successor) {
     record.successor = holder;
     record.source_open_number = plan.source_open_number;
+    record.has_source_writer = plan.has_source_writer;
   } else if (plan.state == AttachmentState::shared) {
+    record_shared_attach(record, plan, holder);
     header.count_open(holder.host);  // I6: it may replace a plain client of a stopped host.
   }
   return true;
@@ -168,6 +239,7 @@ void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, boo
 void remove_successor(DiskHeader& header) {
   header.attachments.successor = {};
   header.attachments.source_open_number = 0;
+  header.attachments.has_source_writer = false;
   ++header.writer.revision;
 }
 

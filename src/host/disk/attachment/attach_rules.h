@@ -7,15 +7,24 @@
 namespace fencevol {
 
 struct AttachPlan {
+  bool is_shared_migration() const {
+    return mode == AttachMode::from_token && state == AttachmentState::shared;
+  }
+
   AttachMode mode{};
   ClientToken predecessor{};
   AttachmentState state{};  // Of the new attachment.
   DiskHeader header;        // The one that the precondition is tested against.
   uint64_t source_open_number = 0;
+  bool has_source_writer = false;
+  // The header's migrations that remain, for `--from TOKEN` on a shared disk.
+  std::vector<SharedMigration> live_migrations;
 };
 
 // Returns `plan.state`, given the plan's other first fields.
 Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, AttachPlan plan);
+// Sets the fields of `plan` that follow its header. Fails if the source may have lost a write.
+Task<Status> inspect_migration_source(AttachmentClaims& claims, AttachPlan& plan);
 Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
                                        uint64_t volume_epoch);
 

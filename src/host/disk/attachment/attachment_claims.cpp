@@ -45,14 +45,34 @@ Task<bool> AttachmentClaims::has_token_claim(uint64_t disk_id, AttachmentState s
   return has_claim(disk_id, get_token_claim_offset(state, token));
 }
 
-// A restarting host replaces the reservation by the claim, so the claim is tested twice.
 Task<Result<Liveness>> AttachmentClaims::get_liveness(uint64_t disk_id, AttachmentHolder holder) {
-  if (!holder.is_set()) {
+  return get_claim_liveness(disk_id, holder, to_integer(holder.id));
+}
+
+Task<Result<Liveness>> AttachmentClaims::get_shared_liveness(uint64_t disk_id,
+                                                             AttachmentHolder holder) {
+  return get_claim_liveness(disk_id, holder,
+                            get_token_claim_offset(AttachmentState::shared, holder.token));
+}
+
+Task<Result<Liveness>> AttachmentClaims::get_plain_writer_liveness(uint64_t disk_id,
+                                                                   uint64_t open_number) {
+  ClientClaims claims(volume_, disk_id);
+  const bool is_claimed =
+      co_await claims.has_claim(ClaimKind::writer, open_number, open_number + 1);
+  co_return is_claimed ? Liveness::live : Liveness::dead;
+}
+
+// A restarting host replaces the reservation by the claim, so the claim is tested twice.
+Task<Result<Liveness>> AttachmentClaims::get_claim_liveness(uint64_t disk_id,
+                                                            AttachmentHolder holder,
+                                                            uint64_t claim_offset) {
+  if (holder == AttachmentHolder{}) {
     co_return Liveness::dead;
   }
-  bool is_claimed = co_await has_claim(disk_id, to_integer(holder.id));
-  if (is_claimed) {
-    co_return Liveness::live;
+  bool is_claimed = co_await has_claim(disk_id, claim_offset);
+  if (is_claimed || !holder.is_set()) {
+    co_return is_claimed ? Liveness::live : Liveness::dead;
   }
   const Result<ReservedDiskBlock> reserved =
       co_await summaries_.read_valid_reservations(holder.host, disk_id);
@@ -62,7 +82,7 @@ Task<Result<Liveness>> AttachmentClaims::get_liveness(uint64_t disk_id, Attachme
   if (reserved->has_key(get_attachment_key(holder.id))) {
     co_return Liveness::live;
   }
-  is_claimed = co_await has_claim(disk_id, to_integer(holder.id));
+  is_claimed = co_await has_claim(disk_id, claim_offset);
   if (is_claimed) {
     co_return Liveness::live;
   }
@@ -154,6 +174,26 @@ Task<uint64_t> AttachmentClaims::find_plain_source(DiskHeader header) {
     source = std::max(source, newest);
   }
   co_return source;
+}
+
+Task<Status> AttachmentClaims::check_plain_client_exists(uint64_t disk_id) {
+  ClientClaims claims(volume_, disk_id);
+  for (const ClaimKind kind : claim_kinds) {
+    const bool has_client = co_await claims.has_older_claim(kind, ClientClaims::open_number_limit);
+    if (has_client) {
+      co_return {};
+    }
+  }
+  const auto hosts = co_await summaries_.list_reserving_hosts(disk_id);
+  if (!hosts) {
+    co_return forward_error(hosts);
+  }
+  if (hosts->empty()) {
+    co_return make_error(ErrorCode::stale,
+                         "--from plain finds no source: the disk's last writer has disconnected, "
+                         "or is stale and may have lost writes");
+  }
+  co_return {};
 }
 
 std::string AttachmentClaims::get_host_name(HostId host) const {

@@ -21,7 +21,10 @@ class AttachmentClaims {
   // While `lock` is held, read barriers wait for this host's running write grants.
   Task<> delay_read_barriers(AdvisoryLockGuard& lock, uint64_t disk_id);
   Task<Result<Liveness>> get_liveness(uint64_t disk_id, AttachmentHolder holder);
-  // `state` is `read_only` or `shared`; no header names those attachments.
+  // For an attachment of a shared disk. Its reservation is found only if `holder.is_set()`.
+  Task<Result<Liveness>> get_shared_liveness(uint64_t disk_id, AttachmentHolder holder);
+  Task<Result<Liveness>> get_plain_writer_liveness(uint64_t disk_id, uint64_t open_number);
+  // `state` is `read_only` or `shared`, whose claims are keyed by the token.
   Task<bool> has_token_claim(uint64_t disk_id, AttachmentState state, ClientToken token);
 
   // These fail with ErrorCode::busy if such a client may be live.
@@ -34,8 +37,12 @@ class AttachmentClaims {
   // Returns the open number of the connected plain writer, otherwise that of the only plain client
   // that can be the source of a migration, otherwise zero.
   Task<uint64_t> find_plain_source(DiskHeader header);
+  // Fails unless a plain client is connected, or may be waiting for its stopped host.
+  Task<Status> check_plain_client_exists(uint64_t disk_id);
 
  private:
+  Task<Result<Liveness>> get_claim_liveness(uint64_t disk_id, AttachmentHolder holder,
+                                            uint64_t claim_offset);
   Task<bool> has_claim(uint64_t disk_id, uint64_t begin, uint64_t length = 1);
   std::string get_host_name(HostId host) const;
 

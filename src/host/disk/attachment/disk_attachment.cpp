@@ -47,13 +47,20 @@ Task<Status> DiskAttachment::test_precondition() {
   if (std::exchange(plan_.state, *state) != *state) {
     position_.state = *state;
     claim_.release();
-    co_await context_.claims.acquire_claim(claim_, token_, position_);
+    if (*state != AttachmentState::shared) {
+      co_await context_.claims.acquire_claim(claim_, token_, position_);
+    }
   }
-  if (is_successor() && plan_.mode == AttachMode::from_plain) {
-    plan_.source_open_number = co_await context_.claims.find_plain_source(*header);
+  const uint64_t volume_epoch = context_.volume.get_view().volume_epoch;
+  if (Status status = co_await check_attach_precondition(context_.claims, plan_, volume_epoch);
+      !status) {
+    co_return status;
   }
-  co_return co_await check_attach_precondition(context_.claims, plan_,
-                                               context_.volume.get_view().volume_epoch);
+  if (plan_.is_shared_migration()) {
+    // As in commit_predecessor_writes(), for a predecessor that is still a successor.
+    co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
+  }
+  co_return co_await inspect_migration_source(context_.claims, plan_);
 }
 
 Task<Status> DiskAttachment::commit_attach() {
@@ -75,9 +82,14 @@ Task<Status> DiskAttachment::commit_attach() {
     }
     position_.revision = header->writer.revision;
     position_.reset_count = header->attachments.reset_count;
+    if (plan_.state == AttachmentState::shared) {
+      // Before the update, it would pass for the claim of the token's previous attachment.
+      co_await context_.claims.acquire_claim(claim_, token_, position_);
+    }
     is_recorded_ = true;
     update_state();
     if (header->attachments.owner != plan_.header.attachments.owner ||
+        header->attachments.has_plain_source() || plan_.is_shared_migration() ||
         plan_.header.attachments.successor.is_set()) {
       co_await context_.writers.announce_change(info_.id);
     }
@@ -108,7 +120,7 @@ Task<Status> DiskAttachment::hand_over_disk() {
     // The guest relies on the source's writes, which its flushes on this host do not commit.
     co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
   }
-  while ((is_successor() || position_.state == AttachmentState::owner) && !has_write_grant()) {
+  while ((has_predecessor() || position_.state == AttachmentState::owner) && !has_write_grant()) {
     if (Status status = co_await request_write_grant(); !status) {
       co_return status;
     }
@@ -118,10 +130,15 @@ Task<Status> DiskAttachment::hand_over_disk() {
   co_return check_staleness();
 }
 
+bool DiskAttachment::has_predecessor() const {
+  return is_successor() || (position_.state == AttachmentState::shared &&
+                            gate_->get_attachments().find_shared_migration(token_) != nullptr);
+}
+
 bool DiskAttachment::has_write_grant() const {
   const WriterRecord& writer = gate_->get_record();
   if (position_.state == AttachmentState::shared) {
-    return !writer.needs_shared_grant();
+    return !writer.needs_shared_grant() && !has_predecessor();
   }
   return position_.state == AttachmentState::owner &&
          granted_revision_ == writer.revocation_revision;
@@ -149,8 +166,7 @@ Task<Status> DiskAttachment::grant_writes() {
                          format_client_token(token_), info_.name);
   }
   if (position_.state == AttachmentState::shared) {
-    const Result<DiskHeader> header = co_await context_.catalog.record_shared_writer(info_.id);
-    co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
+    co_return co_await grant_shared_writes();
   }
   if (Status status = co_await commit_predecessor_writes(); !status) {
     co_return status;
@@ -174,16 +190,37 @@ Task<Status> DiskAttachment::grant_writes() {
   co_return {};
 }
 
-// An owner that is live after the probe has answered it, or has committed its writes at a clean
-// stop. If it has detached meanwhile, the header names this attachment as the owner.
+// A plain source without uncommitted writes counts as live.
+Task<Result<Liveness>> DiskAttachment::get_predecessor_liveness(AttachmentRecord record) {
+  AttachmentClaims& claims = context_.claims;
+  if (const SharedMigration* migration = record.find_shared_migration(token_)) {
+    Result<Liveness> liveness = co_await claims.get_shared_liveness(info_.id, migration->source);
+    // The claim may be that of a later attachment of the source's token.
+    if (const Status status = co_await refresh_record(); !status) {
+      co_return forward_error(status);
+    }
+    const SharedMigration* current = gate_->get_attachments().find_shared_migration(token_);
+    if (current != nullptr && current->source == AttachmentHolder{}) {
+      co_return Liveness::dead;
+    }
+    co_return liveness;
+  }
+  if (!record.has_plain_source()) {
+    co_return co_await claims.get_liveness(info_.id, record.owner);
+  }
+  if (record.has_source_writer) {
+    co_return co_await claims.get_plain_writer_liveness(info_.id, record.source_open_number);
+  }
+  co_return Liveness::live;
+}
+
+// A predecessor that is live after the probe has answered it, or has committed its writes at a
+// clean stop. If it has ended cleanly meanwhile, it has changed the header first.
 Task<Status> DiskAttachment::commit_predecessor_writes() {
-  while (is_successor()) {
+  while (has_predecessor()) {
     const AttachmentRecord record = gate_->get_attachments();
     co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
-    if (record.has_plain_source()) {
-      break;
-    }
-    const Result<Liveness> liveness = co_await context_.claims.get_liveness(info_.id, record.owner);
+    const Result<Liveness> liveness = co_await get_predecessor_liveness(record);
     if (!liveness) {
       co_return forward_error(liveness);
     }
@@ -230,7 +267,7 @@ Task<Result<bool>> DiskAttachment::try_record_detach(bool is_undo) {
   }
   const AttachmentRecord& record = header->attachments;
   if (record.successor == get_holder()) {
-    bool is_abort = is_undo || !record.has_plain_source();
+    bool is_abort = is_undo || !record.has_plain_source() || record.has_source_writer;
     if (!is_abort) {
       const Status has_source_ended = co_await context_.claims.check_no_plain_writer(*header);
       is_abort = !has_source_ended;
@@ -314,19 +351,26 @@ void DiskAttachment::record_handle_close(bool is_broken) {
   if (is_broken && position_.state == AttachmentState::shared && has_handle_written_) {
     increment_counter<"attachment.stale_after_broken_connection">();
     mark_stale("its connection to the shared disk broke, so its client could repeat a write");
-    claim_.release();
   }
 }
 
 Task<Status> DiskAttachment::flush_writes() {
-  if (is_successor()) {
+  if (has_predecessor()) {
     co_return {};
   }
-  co_return co_await await_callback<Status>(
-      [this](auto done) { own_handle_->flush(std::move(done)); });
+  Status status =
+      co_await await_callback<Status>([this](auto done) { own_handle_->flush(std::move(done)); });
+  if (status) {
+    status = co_await record_shared_source();
+  }
+  co_return status;
 }
 
 Task<> DiskAttachment::close_attachment() {
+  if (is_recorded_ && is_stale()) {
+    // After a failure the successors become stale, as after a crash.
+    std::ignore = co_await end_shared_migrations();
+  }
   co_await await_callback([this](auto done) { own_handle_->close(std::move(done)); });
   barrier_delay_.reset();
   claim_.release();
@@ -343,8 +387,12 @@ void DiskAttachment::update_state() {
   }
   if (std::string reason = find_stale_reason(); !reason.empty()) {
     increment_counter<"attachment.displaced">();
+    // A shared attachment's successors rely on its claim until end_shared_migrations().
+    const bool is_shared = position_.state == AttachmentState::shared;
     mark_stale(std::move(reason));
-    claim_.release();
+    if (!is_shared) {
+      claim_.release();
+    }
   } else if (gate_->get_attachments().owner == get_holder()) {
     position_.state = AttachmentState::owner;
   }
@@ -359,7 +407,7 @@ std::string DiskAttachment::find_stale_reason() const {
     return "the disk was replaced or shrunk, its policy has changed, or its header was lost";
   }
   if (gate_->get_record().policy == DiskPolicy::shared) {
-    return {};
+    return position_.stale_reason;  // Of commit_predecessor_writes().
   }
   const bool is_permitted = position_.state == AttachmentState::read_only
                                 ? gate_->get_record().grant_revision <= position_.revision

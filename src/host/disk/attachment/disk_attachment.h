@@ -45,6 +45,8 @@ class DiskAttachment final : public Attachment,
   // Call it after each change of the gate's record, or of the WriterState.
   void update_state();
   bool is_successor() const { return position_.state == AttachmentState::successor; }
+  // Also true for the destination of a shared disk's migration, until its handover.
+  bool has_predecessor() const;
   bool has_write_grant() const;
   // One attempt to make has_write_grant() true. Concurrent calls share it.
   Task<Status> request_write_grant();
@@ -64,7 +66,17 @@ class DiskAttachment final : public Attachment,
   // Calls `update` if the header's record equals `expected`, and returns whether it did.
   Task<Result<bool>> update_header(AttachmentRecord expected, Callback<DiskHeader&> update);
   Task<Status> grant_writes();
+  Task<Result<Liveness>> get_predecessor_liveness(AttachmentRecord record);
   Task<Result<bool>> try_record_detach(bool is_undo);
+
+  // In shared_migration.cpp.
+  Task<Status> grant_shared_writes();
+  // Lets the successors find this source's reservation. Requires that its writes are committed.
+  Task<Status> record_shared_source();
+  // Hands over to this attachment's successors, and aborts its own migration. Requires is_stale().
+  Task<Status> end_shared_migrations();
+  // Commits the result of `update`, unless it leaves the gate's list unchanged.
+  Task<Status> update_shared_migrations(Callback<std::vector<SharedMigration>&> update);
 
   const AttachmentContext context_;
   const ClientToken token_;

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t max_entry_size = sizeof(CatalogEntry) + max_disk_name_size;
 
 constexpr uint32_t page_transaction_size = get_transaction_size(
-    4, sizeof(SlotPool) + metadata_payload_size + sizeof(DiskHeader) + max_entry_size);
+    4, sizeof(SlotPool) + metadata_payload_size + max_disk_header_size + max_entry_size);
 
 // One page may change completely; the other and the header gain an entry.
 constexpr uint32_t rename_transaction_size =
@@ -370,8 +370,8 @@ Task<Result<DiskHeader>> Catalog::read_header(uint64_t disk_id) {
 }
 
 Task<Result<DiskHeader>> Catalog::update_header(uint64_t disk_id, Callback<DiskHeader&> update) {
-  Transaction transaction =
-      co_await store_.get_journal().start_transaction(get_transaction_size(1, sizeof(DiskHeader)));
+  Transaction transaction = co_await store_.get_journal().start_transaction(
+      get_transaction_size(1, max_disk_header_size));
   auto pinned = co_await pin_header(disk_id, LockMode::exclusive);
   if (!pinned) {
     co_return forward_error(pinned);

@@ -1,0 +1,57 @@
+// The part of DiskAttachment that maintains AttachmentRecord::shared_migrations.
+#include "host/disk/attachment/disk_attachment.h"
+
+namespace fencevol {
+
+Task<Status> DiskAttachment::grant_shared_writes() {
+  if (!has_predecessor()) {
+    const Result<DiskHeader> header = co_await context_.catalog.record_shared_writer(info_.id);
+    co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
+  }
+  if (Status status = co_await commit_predecessor_writes(); !status) {
+    co_return status;
+  }
+  co_return co_await update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
+    std::erase_if(migrations,
+                  [this](const auto& entry) { return entry.successor == get_holder(); });
+  });
+}
+
+Task<Status> DiskAttachment::record_shared_source() {
+  return update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
+    for (SharedMigration& migration : migrations) {
+      if (migration.source.token == token_) {
+        migration.source = get_holder();
+      }
+    }
+  });
+}
+
+Task<Status> DiskAttachment::end_shared_migrations() {
+  if (gate_->get_attachments().shared_migrations.empty()) {
+    co_return {};
+  }
+  co_await await_callback([this](auto done) { gate_->drain_revoked_clients(std::move(done)); });
+  co_return co_await update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
+    std::erase_if(migrations, [this](const SharedMigration& migration) {
+      return migration.source.token == token_ || migration.successor == get_holder();
+    });
+  });
+}
+
+Task<Status> DiskAttachment::update_shared_migrations(
+    Callback<std::vector<SharedMigration>&> update) {
+  std::vector<SharedMigration> migrations = gate_->get_attachments().shared_migrations;
+  update(migrations);
+  if (migrations == gate_->get_attachments().shared_migrations) {
+    co_return {};
+  }
+  const Result<DiskHeader> header =
+      co_await context_.catalog.update_header(info_.id, [&](DiskHeader& value) {
+        update(value.attachments.shared_migrations);
+        ++value.writer.revision;
+      });
+  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
+}
+
+}  // namespace fencevol
