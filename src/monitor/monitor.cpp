@@ -384,6 +384,15 @@ void Monitor::run_step() {
   track_leadership();
   publish_committed_view();
   record_applied_file_addresses();
+  // I22: a cold start exceeds its predecessor by override_generation_step, or the predecessor's
+  // logs count as another history. A slow monitor may have chosen its number before it knew that
+  // predecessor.
+  if (consensus_.can_propose() && consensus_.is_view_unconfirmed() &&
+      consensus_.get_generations().cold_start.number <
+          get_view().confirmed_cold_start.number + override_generation_step) {
+    increment_counter<"membership.cold_start_renumbered">();
+    consensus_.revoke_view_confirmation(context_.loop.get_wall_time());
+  }
   if (consensus_.can_propose() && std::exchange(is_policy_due_, false)) {
     Evidence evidence = collect_current_evidence();
     if (!consensus_.is_view_unconfirmed() && is_cold_start_needed(get_view(), evidence)) {
