@@ -27,6 +27,33 @@ void pause_data_thread(ClusterNode& target, uint64_t variant) {
   data_loops[variant % data_loops.size()]->pause_loop();
 }
 
+bool is_modification(const OperationRecord& operation) {
+  return operation.kind != OperationKind::read && operation.kind != OperationKind::flush;
+}
+
+// A client's first write to a single-writer disk waits until the previous writer has disconnected,
+// also without a fault. Only the time after that is a stall.
+Duration get_stall_start_time(const History& history, const OperationRecord& operation) {
+  const ClientRecord& client = history.get_client(operation);
+  if (!is_modification(operation) ||
+      history.disks[client.disk].policy_request_time > operation.end_time) {
+    return operation.start_time;
+  }
+  Duration writer_close_time{};
+  for (const OperationRecord& other : history.operations) {
+    const ClientRecord& other_client = history.get_client(other);
+    if (!is_modification(other) || other.outcome != Outcome::success ||
+        other.end_time > operation.start_time || other_client.disk != client.disk) {
+      continue;
+    }
+    if (&other_client == &client) {
+      return operation.start_time;
+    }
+    writer_close_time = history.connections[other.connection].close_time;
+  }
+  return std::clamp(writer_close_time, operation.start_time, operation.end_time);
+}
+
 Duration measure_longest_stall(uint64_t seed, void (*inject_fault)(ClusterNode&, uint64_t)) {
   ClusterConfig config = make_cluster_config(3, 2, 4);
   for (NodeConfig& target : config.targets) {
@@ -48,9 +75,10 @@ Duration measure_longest_stall(uint64_t seed, void (*inject_fault)(ClusterNode&,
   EXPECT_TRUE(simulator.run_task(workload.stop_clients(30s)));
   EXPECT_FALSE(cluster.find_violation());
   Duration longest{};
-  for (const OperationRecord& operation : cluster.get_history().operations) {
+  const History& history = cluster.get_history();
+  for (const OperationRecord& operation : history.operations) {
     if (operation.outcome != Outcome::unanswered) {
-      longest = std::max(longest, operation.end_time - operation.start_time);
+      longest = std::max(longest, operation.end_time - get_stall_start_time(history, operation));
     }
   }
   return longest;
