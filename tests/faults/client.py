@@ -141,9 +141,12 @@ class Client(RecordingClient):
     def flush_disk(self) -> str:
         return self._run_request(Request("flush", 0), lambda: self.handle.flush())
 
+    def _get_export_name(self) -> str:
+        return self.disk.partition("#")[0]
+
     def _connect_to_host(self) -> None:
         handle = nbd.NBD()
-        handle.set_export_name(self.disk.partition("#")[0])
+        handle.set_export_name(self._get_export_name())
         handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
         handle.connect_unix(self.hosts[self.host])
         self.handle = handle

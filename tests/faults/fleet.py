@@ -10,7 +10,9 @@ from load import DiskLayout, Load
 
 SHARED_DISK = DiskLayout("shared", 8, 32)
 APPLICATION_DISK = DiskLayout("application", 2, 8)
-SINGLE_WRITER_DISKS = [DiskLayout(f"{SINGLE_WRITER_PREFIX}-{index}", 4, 32) for index in range(3)]
+ATTACHED_DISKS = [DiskLayout(f"{SINGLE_WRITER_PREFIX}-{index}", 4, 32) for index in range(3)]
+PLAIN_DISKS = [DiskLayout(f"{SINGLE_WRITER_PREFIX}-plain-{index}", 4, 32) for index in range(2)]
+SINGLE_WRITER_DISKS = ATTACHED_DISKS + PLAIN_DISKS
 TEMPORARY_DISK = DiskLayout("temporary", 4, 96)
 # The caches are smaller than the data that they see, and no thread occupies a core by polling.
 SETTINGS = ["host.cache_size=4M", "target.cache_size=1M", "target.poll_time=0s"]
@@ -60,8 +62,12 @@ def plan_clients(hosts: Sequence[Node], config_path: Path, machine_count: int) -
     for disk in SINGLE_WRITER_DISKS:
         # Each successor takes the disk from another client, about every 2 s.
         options = ["--interval", "0.01", "--restart-delay", str(2 * machine_count)]
+        if disk in ATTACHED_DISKS:
+            options += ["--mode", "attached", "--config", str(config_path)]
+        else:
+            options += ["--request-limit", "60"]
         groups = [hosts[::2], hosts[1::2]] if machine_count == 1 else [hosts]
-        if disk == SINGLE_WRITER_DISKS[-1]:
+        if disk in (ATTACHED_DISKS[-1], PLAIN_DISKS[-1]):
             # Two clients share their hosts, so takeovers also happen within one host.
             groups = [hosts[:2], hosts[:2]]
         plans += [ClientPlan(disk, group, options) for group in groups]

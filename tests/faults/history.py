@@ -25,11 +25,14 @@ NO_REPLY = "no reply"
 DISCONNECTED = "disconnected"
 REFUSED = "refused"
 NO_SPACE = "ENOSPC"
-# A lock that timed out, or a compare-and-write that found other bytes.
+# A lock that timed out, a compare-and-write that found other bytes, or a refused `attach --from`.
 NOT_APPLIED = "not applied"
 
 SINGLE_WRITER_PREFIX = "single-writer"
 WRITE_KINDS = ("write", "trim", "zero", "compare")
+ATTACH_KINDS = ("force_attach", "attach_from")
+# The first success of one of these makes a client the writer of a single-writer disk.
+TAKEOVER_KINDS = (*WRITE_KINDS, "force_attach", "handover")
 
 ISAL = ctypes.CDLL("libisal.so.2")
 
@@ -65,7 +68,7 @@ def decode_cells(disk: str, first_cell: int, data: bytes) -> list[int]:
 
 @dataclass(slots=True)
 class Request:
-    """`kind` is open, read, flush, one of WRITE_KINDS, set_bit, lock, check_lock or unlock."""
+    """`kind` is in a list above, or is open, read, flush, set_bit, lock, check_lock or unlock."""
 
     kind: str
     start: float

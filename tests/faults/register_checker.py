@@ -102,9 +102,11 @@ def check_block(cell: int, writes: CellAccesses, reads: CellAccesses) -> Iterato
 
 def get_deadline(write: Access) -> float:
     """Returns the time after which `write` cannot take effect."""
-    if write.request.result in (SUCCESS, NO_SPACE, NOT_APPLIED):
-        return write.request.end
-    return min(write.facts.fence_time, write.facts.reopen_time, write.facts.takeover_time)
+    request, facts = write.request, write.facts
+    if request.result in (SUCCESS, NO_SPACE, NOT_APPLIED):
+        return request.end
+    error_time = request.end if request.result == "EIO" else math.inf
+    return min(error_time, facts.fence_time, facts.reopen_time, facts.takeover_time)
 
 
 def complete_version(version: Version) -> Version:

@@ -8,7 +8,6 @@ import argparse
 import itertools
 import os
 import random
-import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -17,8 +16,8 @@ from typing import Any
 import nbd
 
 from application_client import ApplicationClient
+from attached_client import AttachedClient, find_owner_token, run_fencevol
 from client import Client
-from harness import FENCEVOL
 from history import (
     CELL_SIZE,
     DISCONNECTED,
@@ -31,8 +30,10 @@ from history import (
 
 HOT_CELL_COUNT = 8
 RETRY_INTERVAL = 0.05
+ATTACH_RETRY_INTERVAL = 0.5
 STALE_PROBE_DURATION = 10.0
 ORDINARY_RESULTS = (SUCCESS, DISCONNECTED, NO_SPACE, NOT_APPLIED)
+CLIENT_CLASSES = {"random": Client, "attached": AttachedClient, "application": ApplicationClient}
 
 LOCKED_CELLS = range(0, 3)
 COMPARED_CELLS = range(4, 7)
@@ -104,10 +105,26 @@ def send_request(client: Any, options: argparse.Namespace) -> str:
     return send_random_request(client, options)
 
 
-def run_until_stale(client: Any, options: argparse.Namespace, hosts: list[str]) -> None:
-    """Runs on hosts[0]. A migration rotates `hosts`."""
+def take_disk_over(client: AttachedClient, options: argparse.Namespace) -> str:
+    """Uses `--force`, or migrates with `handover` or with the load's first write."""
+    owner_token = find_owner_token(options.config, options.disk) if random.random() < 0.7 else None
+    if owner_token is None or client.attach_as_successor(owner_token) != SUCCESS:
+        while (result := client.attach_by_force()) == DISCONNECTED:
+            time.sleep(ATTACH_RETRY_INTERVAL)
+        return result
+    if (result := client.read_cells(0, HOT_CELL_COUNT)) != SUCCESS:
+        return result
+    time.sleep(random.choice([0, 0.2]))
+    return client.hand_over_disk() if random.random() < 0.5 else SUCCESS
+
+
+def run_until_stale(client: Any, options: argparse.Namespace, hosts: list[str]) -> bool:
+    """Runs on hosts[0]. A migration rotates `hosts`. Returns False at `options.request_limit`."""
     client.start_session(hosts[0])
-    if options.disk.startswith(SINGLE_WRITER_PREFIX) and random.random() < 0.3:
+    if options.mode == "attached":
+        if take_disk_over(client, options) not in ORDINARY_RESULTS:
+            return True
+    elif options.disk.startswith(SINGLE_WRITER_PREFIX) and random.random() < 0.3:
         # The current writer is likely to overwrite this, which must fail the takeover.
         client.read_cells(0, HOT_CELL_COUNT)
         time.sleep(0.2)
@@ -119,8 +136,12 @@ def run_until_stale(client: Any, options: argparse.Namespace, hosts: list[str]) 
         else:
             result = send_request(client, options)
         if result not in ORDINARY_RESULTS:
-            return
+            return True
+        if request_count == options.request_limit:
+            break
         time.sleep(RETRY_INTERVAL if result == DISCONNECTED else options.interval)
+    client.close_disk()
+    return False
 
 
 def probe_as_stale_client(client: Any, options: argparse.Namespace) -> None:
@@ -130,20 +151,21 @@ def probe_as_stale_client(client: Any, options: argparse.Namespace) -> None:
         if probe_count % 10 == 0:
             client.close_disk()
         if time.monotonic() > deadline:
-            return
+            break
         time.sleep(RETRY_INTERVAL * (1 if probe_count < 20 else 10))
+    if options.mode == "attached":
+        client.detach_disk()
 
 
 def run_generations(options: argparse.Namespace, sockets: dict[str, str]) -> None:
     hosts = list(sockets)
-    client_class = ApplicationClient if options.mode == "application" else Client
     for generation in itertools.count():
         name = f"{options.name}.{generation}"
-        client = client_class(options.directory, name, options.disk, sockets)
+        client = CLIENT_CLASSES[options.mode](options.directory, name, options.disk, sockets)
         random.seed(name)
-        run_until_stale(client, options, hosts)
+        is_stale = run_until_stale(client, options, hosts)
         if os.fork() != 0:
-            return probe_as_stale_client(client, options)
+            return probe_as_stale_client(client, options) if is_stale else None
         # Closes this process's copy of the socket, without a disconnect request.
         client.handle = None
         hosts.append(hosts.pop(0))
@@ -159,8 +181,8 @@ def read_all_cells(client: Client, options: argparse.Namespace) -> None:
 
 
 def run_disk_command(options: argparse.Namespace, *arguments: str) -> bool:
-    command = [str(FENCEVOL), "--config", options.config, "disk", *arguments, "--timeout", "5s"]
-    return subprocess.run(command, capture_output=True).returncode == 0
+    result = run_fencevol("--config", options.config, "disk", *arguments, "--timeout", "5s")
+    return result.returncode == 0
 
 
 def fill_new_disk(client: Client, options: argparse.Namespace, first_extent: int) -> None:
@@ -205,22 +227,23 @@ def parse_options() -> argparse.Namespace:
         help="a successor or a migration moves to the next one",
     )
     parser.add_argument(
-        "--mode", choices=["random", "application", "temporary", "read-all"], default="random"
+        "--mode", choices=[*CLIENT_CLASSES, "temporary", "read-all"], default="random"
     )
     parser.add_argument("--extents", type=int, required=True)
     parser.add_argument("--cells", type=int, required=True, help="used in each extent")
     parser.add_argument("--hot-fraction", type=float, default=0.0)
     parser.add_argument("--interval", type=float, default=0.002, help="seconds between requests")
     parser.add_argument("--migration-period", type=int, default=0, help="in requests")
+    parser.add_argument("--request-limit", type=int, default=0, help="of each client process")
     parser.add_argument("--restart-delay", type=float, default=RETRY_INTERVAL, help="in seconds")
-    parser.add_argument("--config", help="of the cluster, for the mode `temporary`")
+    parser.add_argument("--config", help="of the cluster, for the modes `attached` and `temporary`")
     return parser.parse_args()
 
 
 def main() -> None:
     options = parse_options()
     sockets = dict(entry.split("=", 1) for entry in options.hosts)
-    if options.mode in ("random", "application"):
+    if options.mode in CLIENT_CLASSES:
         return run_generations(options, sockets)
     client = Client(options.directory, f"{options.name}.0", options.disk, sockets)
     (read_all_cells if options.mode == "read-all" else cycle_temporary_disks)(client, options)

@@ -9,6 +9,7 @@ from history import (
     NO_SPACE,
     NOT_APPLIED,
     REFUSED,
+    SINGLE_WRITER_PREFIX,
     SUCCESS,
     WRITE_KINDS,
     History,
@@ -18,6 +19,7 @@ from history import (
 from session_facts import Access, SessionFacts, Violation
 
 FENCE_TIMEOUT = 1.5
+WRITER_TIMEOUT = 30.0
 # A pause of this length fences nobody, so the proxies must have stalled for longer in total.
 TOLERATED_STALL = 0.5
 # From the end of a silence until `status` shows the fence that it has caused, with slow monitors.
@@ -61,6 +63,16 @@ def check_flushes(facts: SessionFacts, period: HostInterval) -> Iterator[Violati
             return
 
 
+def is_writer_timeout(facts: SessionFacts, request: Request) -> bool:
+    """A plain first write that has waited for an idle writer fails, but can be repeated."""
+    return (
+        facts.session.disk.startswith(SINGLE_WRITER_PREFIX)
+        and not facts.is_attached()
+        and request.kind in WRITE_KINDS
+        and request.start + WRITER_TIMEOUT <= request.end < facts.write_end
+    )
+
+
 def check_results(facts: SessionFacts) -> Iterator[Violation]:
     """Only a stale client gets errors, and it gets nothing else from then on."""
     has_failed = False
@@ -70,11 +82,13 @@ def check_results(facts: SessionFacts) -> Iterator[Violation]:
                 yield Violation("P7", f"{Access(facts, request)} succeeded for a stale client")
                 return
             is_writer = facts.write_end < facts.takeover_time or request.kind in WRITE_KINDS
-            if request.start > facts.takeover_time and is_writer:
+            if request.start > facts.takeover_time and (is_writer or facts.is_attached()):
                 description = f"succeeded after the takeover at {facts.takeover_time:.6f}"
                 yield Violation("single-writer", f"{Access(facts, request)} {description}")
                 return
         elif request.result not in ORDINARY_FAILURES and not has_failed:
+            if is_writer_timeout(facts, request):
+                continue
             has_failed = True
             is_first_open_refused = request.result == REFUSED and request.end < facts.open_end
             if is_first_open_refused and facts.may_have_foreign_record:
@@ -86,8 +100,8 @@ def check_results(facts: SessionFacts) -> Iterator[Violation]:
 
 
 def check_outdated_reads(all_facts: list[SessionFacts]) -> Iterator[Violation]:
-    """A first write to a single-writer disk fails if a saved write has replaced what was read."""
-    for facts in all_facts:
+    """A plain client's first write fails if a saved write has replaced what it has read."""
+    for facts in (facts for facts in all_facts if not facts.is_attached()):
         index = bisect.bisect_left(facts.session.requests, facts.write_start, key=get_start)
         first_write = facts.session.requests[index:index + 1]
         if not first_write or first_write[0].result != SUCCESS:

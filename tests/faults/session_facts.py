@@ -6,9 +6,12 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from history import (
+    ATTACH_KINDS,
     NOT_APPLIED,
+    REFUSED,
     SINGLE_WRITER_PREFIX,
     SUCCESS,
+    TAKEOVER_KINDS,
     WRITE_KINDS,
     History,
     HostInterval,
@@ -29,10 +32,10 @@ class SessionFacts:
     # The fences and clean stops of the host since the process first used it.
     fences: list[HostInterval]
     stops: list[HostInterval]
-    # The first open took effect between these times.
+    # The first open or attach command took effect between these times.
     open_start: float
     open_end: float
-    # The start of the first write, and the end of the first successful one.
+    # The start of the first request of TAKEOVER_KINDS, and the end of the first successful one.
     write_start: float
     write_end: float
     # By this time the epoch in which the session opened the disk had certainly been fenced.
@@ -43,7 +46,7 @@ class SessionFacts:
     save_time: float
     # When the first open after the exit of the process returned.
     reopen_time: float = math.inf
-    # When a newer client of a single-writer disk had completed a write.
+    # When a newer client of a single-writer disk had completed its takeover.
     takeover_time: float = math.inf
     # From this time on the session may be stale without a fence.
     earliest_stale_time: float = math.inf
@@ -51,6 +54,9 @@ class SessionFacts:
     foreign_open_time: float = math.inf
     # The process may still have the disk from another host, so this one may refuse its first open.
     may_have_foreign_record: bool = False
+
+    def is_attached(self) -> bool:
+        return self.session.requests[0].kind in ATTACH_KINDS
 
     def add_commit(self, save_time: float, completion_time: float) -> None:
         """The host committed the earlier writes by `completion_time`, unless it was fenced."""
@@ -103,15 +109,27 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
             if request.kind == "open" and request.result == SUCCESS
         ]
         for facts in all_facts:
-            foreign = [other for other in all_facts if other.session.host != facts.session.host]
             add_reopen(facts, opens)
-            add_clean_stops(facts, foreign)
-            add_foreign_opens(facts, foreign, history)
-            if disk.startswith(SINGLE_WRITER_PREFIX):
-                others = [other for other in all_facts if other is not facts]
-                add_takeovers(facts, others)
-                add_outdated_reads(facts, others)
+            for stop in facts.stops:
+                facts.add_commit(stop.start, stop.end)
+            if not facts.is_attached():
+                foreign = [other for other in all_facts if other.session.host != facts.session.host]
+                add_clean_stops(facts, foreign)
+                add_foreign_opens(facts, foreign, history)
+        if disk.startswith(SINGLE_WRITER_PREFIX):
+            add_single_writer_facts(all_facts)
     return facts_by_disk
+
+
+def add_single_writer_facts(all_facts: list[SessionFacts]) -> None:
+    for facts in all_facts:
+        add_takeovers(facts, [other for other in all_facts if other is not facts])
+    for facts in all_facts:
+        others = [other for other in all_facts if other is not facts]
+        if facts.is_attached():
+            add_lost_predecessors(facts, others)
+        else:
+            add_conflicting_writes(facts, others)
 
 
 def collect_own_facts(history: History, session: Session, first_use_time: float) -> SessionFacts:
@@ -120,7 +138,7 @@ def collect_own_facts(history: History, session: Session, first_use_time: float)
         return [interval for interval in own_intervals if interval.end > first_use_time]
 
     successes = [request for request in session.requests if request.result == SUCCESS]
-    writes = [request for request in session.requests if request.kind in WRITE_KINDS]
+    writes = [request for request in session.requests if request.kind in TAKEOVER_KINDS]
     # FUA flushes the whole disk. An atomic operation commits only its own block.
     commits = (r for r in reversed(successes) if r.is_fua or r.kind in ("flush", "unlock"))
     fences, stops = select_intervals(history.fences), select_intervals(history.stops)
@@ -192,7 +210,6 @@ def add_reopen(facts: SessionFacts, opens: list[Request]) -> None:
 
 def add_clean_stops(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
     for stop in facts.stops:
-        facts.add_commit(stop.start, stop.end)
         successes = (request for request in facts.session.requests if request.result == SUCCESS)
         reconnect_time = next((r.end for r in successes if r.start > stop.end), math.inf)
         for other in foreign:
@@ -209,42 +226,46 @@ def add_foreign_opens(facts: SessionFacts, foreign: list[SessionFacts], history:
                     facts.foreign_open_time = min(facts.foreign_open_time, other.open_end)
 
 
+def get_open_deadline(facts: SessionFacts) -> float:
+    """Returns when the first open or attach command had ended, also without a success."""
+    if facts.open_end < math.inf:
+        return facts.open_end
+    refusals = (request for request in facts.session.requests if request.result == REFUSED)
+    return next((refusal.end for refusal in refusals), facts.reopen_time)
+
+
 def add_takeovers(facts: SessionFacts, others: list[SessionFacts]) -> None:
+    """Nobody may displace a plain client that has written, because it stays connected."""
+    may_be_displaced = facts.is_attached() or facts.write_end == math.inf
     for other in others:
-        if other.open_end > facts.open_start:
+        if may_be_displaced and get_open_deadline(other) > facts.open_start:
             facts.earliest_stale_time = min(facts.earliest_stale_time, other.write_start)
         if other.open_start > facts.open_end:
             facts.takeover_time = min(facts.takeover_time, other.write_end)
     facts.add_commit(facts.takeover_time, facts.takeover_time)
 
 
-def find_late_overwrite(writer: SessionFacts, reader: SessionFacts) -> Request | None:
-    """Returns a write that failed at a fence, and may have committed after a read of its cells."""
-    failures = [request for request in writer.session.requests if request.result == "EIO"]
-    failure_time = min((request.end for request in failures), default=math.inf)
-    deadline = min(writer.fence_time, writer.reopen_time)
-    if deadline == math.inf or not any(fence.start <= failure_time for fence in writer.fences):
-        return None
-    reads = [r for r in reader.session.requests if r.kind == "read" and r.start < deadline]
-    for write in (r for r in failures if r.kind in WRITE_KINDS and r.start < failure_time):
-        written_values = dict(enumerate(write.values, write.first_cell))
-        for read in reads:
-            cells = enumerate(read.values, read.first_cell)
-            if any(written_values.get(cell, value) != value for cell, value in cells):
-                return write
-    return None
-
-
-def add_outdated_reads(facts: SessionFacts, others: list[SessionFacts]) -> None:
-    """The first write may be refused if another client has written since the first read."""
-    read_start = next((r.start for r in facts.session.requests if r.kind == "read"), math.inf)
-    if read_start > facts.write_start or facts.write_end < math.inf:
+def add_lost_predecessors(facts: SessionFacts, others: list[SessionFacts]) -> None:
+    """A successor becomes stale instead of the owner if its predecessor's host is fenced."""
+    results = ((request.kind, request.result) for request in facts.session.requests)
+    if facts.write_end < math.inf or ("attach_from", SUCCESS) not in results:
         return
     for other in others:
+        end_time = min(other.takeover_time, other.fence_time)
+        if other.write_start < facts.open_end and end_time > facts.open_start:
+            starts = [fence.start for fence in other.fences if fence.end > facts.open_start]
+            facts.earliest_stale_time = min([facts.earliest_stale_time, *starts])
+
+
+def add_conflicting_writes(facts: SessionFacts, others: list[SessionFacts]) -> None:
+    """The first write may be refused if another client writes after it, or after the first read."""
+    if facts.write_end < math.inf:
+        return
+    read_start = next((r.start for r in facts.session.requests if r.kind == "read"), math.inf)
+    access_start = min(read_start, facts.write_start)
+    for other in others:
         writes = (r for r in other.session.requests if r.kind in WRITE_KINDS)
-        start = next((write.start for write in writes if write.end > read_start), math.inf)
-        late_write = find_late_overwrite(other, facts)
-        if late_write is not None:
-            start = min(start, late_write.start)
-        stale_time = max(start, facts.write_start)
-        facts.earliest_stale_time = min(facts.earliest_stale_time, stale_time)
+        start = next((write.start for write in writes if write.end > access_start), math.inf)
+        if other.reopen_time > access_start:
+            stale_time = max(start, facts.write_start)
+            facts.earliest_stale_time = min(facts.earliest_stale_time, stale_time)

@@ -278,7 +278,7 @@ def find_takeover_promises(old_requests, new_requests=(), new_host="b"):
 def test_single_writer_supersedes_only_writers():
     assert find_takeover_promises([make_write(1, 1), make_flush(11)]) == {"single-writer"}
     assert find_takeover_promises([make_flush(1), make_write(11, 1)]) == {"single-writer"}
-    assert not find_takeover_promises([make_write(1, 1), make_flush(11, result="EIO")])
+    assert not find_takeover_promises([make_flush(1), make_write(11, 1, result="EIO")])
     assert not find_takeover_promises([make_flush(1), make_read(11, 2)])
     same_host_promises = find_takeover_promises([make_write(1, 1), make_flush(11)], new_host="a")
     assert same_host_promises == {"single-writer"}
@@ -296,20 +296,66 @@ def test_single_writer_refuses_a_first_write_only_after_an_outdated_read():
     assert find_refusal_promises(overwrite_time=3) == {"availability"}
 
 
-def test_single_writer_refuses_a_first_write_after_a_failed_write_has_committed():
-    def find_refusal_promises(read_start=49.6, read_value=0, cell=0, flush_result=SUCCESS):
-        flush = make_flush(48.6, result=flush_result)
-        write = make_write(49.2, 1, duration=0.2, result="EIO", first_cell=cell)
-        old = make_session("a", flush, write, disk="single-writer")
-        read = make_read(read_start, read_value)
-        new = make_session("b", read, make_write(52, 2, result="EIO"), disk="single-writer")
+def test_connected_plain_writer_is_never_displaced():
+    displaced_writer = [make_write(1, 1), make_flush(11, result="EIO")]
+    assert find_takeover_promises(displaced_writer) == {"availability"}
+
+
+def test_waiting_first_write_fails_only_after_a_write_or_the_timeout():
+    def find_refusal_promises(write_time, duration, *later_requests):
+        old = make_session("a", make_flush(1), make_write(write_time, 1), disk="single-writer")
+        refusal = make_write(5, 2, duration=duration, result="EIO")
+        return find_promises(old, make_session("b", refusal, *later_requests, disk="single-writer"))
+
+    assert not find_refusal_promises(6, 2)
+    assert find_refusal_promises(6, 2, make_flush(40)) == {"P7"}
+    assert find_refusal_promises(8, 2) == find_refusal_promises(2, 29) == {"availability"}
+    assert not find_refusal_promises(2, 30, make_flush(40))
+
+
+def test_failed_write_takes_no_effect_after_its_error():
+    writer = make_session("a", make_flush(1), make_write(49.1, 1, duration=0.1, result="EIO"))
+    for first_value, is_valid in [(1, True), (0, False)]:
+        reader = make_session("b", make_read(49.3, first_value, duration=0.1), make_read(60, 1))
+        assert is_valid == (not find_promises(writer, reader, fences=[FENCE]))
+
+
+def make_attachment(host, kind, start, *requests, result=SUCCESS):
+    attach = make_request(kind, start, result=result)
+    return Session(host, host, "single-writer", [attach, *requests])
+
+
+@pytest.mark.parametrize("kind", ["force_attach", "handover", "write"])
+def test_takeover_by_an_attachment_ends_the_owner_and_saves_its_writes(kind):
+    def find_owner_promises(last_request, read_value=1):
+        old = make_attachment("a", "force_attach", 0, make_write(1, 1), last_request)
+        new = make_attachment("b", "attach_from", 5, make_request(kind, 10))
+        if kind == "force_attach":
+            del new.requests[0]
+        new.requests.append(make_read(60, read_value))
         return find_promises(old, new, fences=[FENCE])
 
-    assert not find_refusal_promises()
-    assert find_refusal_promises(read_start=51) == {"availability"}
-    assert find_refusal_promises(read_value=1) == {"availability"}
-    assert find_refusal_promises(cell=1) == {"availability"}
-    assert find_refusal_promises(flush_result="EIO") == {"availability"}
+    assert not find_owner_promises(make_flush(11, result="EIO"))
+    assert find_owner_promises(make_flush(11)) == {"single-writer"}
+    assert find_owner_promises(make_flush(7, result="EIO")) == {"availability"}
+    assert find_owner_promises(make_read(7, 1), read_value=0) == {"P1"}
+
+
+def test_successor_is_stale_only_if_its_predecessor_is_fenced_before_the_handover():
+    def find_successor_promises(*requests, fences=(FENCE,)):
+        new = make_attachment("b", "attach_from", 5, *requests, make_flush(55, result="EIO"))
+        return find_promises(make_attachment("a", "force_attach", 0), new, fences=list(fences))
+
+    assert not find_successor_promises()
+    assert find_successor_promises(fences=[]) == {"availability"}
+    assert find_successor_promises(make_request("handover", 6)) == {"availability"}
+
+
+@pytest.mark.parametrize("start, expected", [(1, 2), (5.2, 0)])
+def test_failed_forced_attach_excuses_only_errors_of_earlier_attachments(start, expected):
+    owner = make_attachment("a", "force_attach", 5, make_flush(9, result="EIO"))
+    failed = make_attachment("b", "force_attach", start, result=REFUSED)
+    assert len(check_history(History([owner, failed]))) == expected
 
 
 @pytest.mark.parametrize(("cell", "expected"), [(0, {"single-writer"}), (1, set())])
