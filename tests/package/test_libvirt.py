@@ -3,9 +3,9 @@
 import contextlib
 import re
 import subprocess
+import sys
 from xml.etree import ElementTree
 
-import nbd
 import pytest
 
 from boot_sectors import BOOT_SECTOR, CHUNK_SIZE, CHUNK_WRITER_BOOT_SECTOR, GUEST_TIMEOUT
@@ -123,12 +123,13 @@ def test_example_domain_boots_resumes_after_a_restart_and_stops_at_a_fence(clust
     create_boot_disk(cluster, BOOT_SECTOR)
 
     def try_read_counter():
-        with contextlib.suppress(nbd.Error), open_disk(host, "vm-1") as handle:
-            return handle.pread(4, 512)
+        """A plain client whose read overlaps a write stays stale, so each has its own process."""
+        script = 'print(int.from_bytes(h.pread(4, 512), "little"))'
+        command = [sys.executable, "-m", "nbd", "-u", host.get_uri("vm-1"), "-c", script]
+        return run_command(*command, check=False).stdout
 
     def read_counter():
-        data = wait_until(try_read_counter, "a read falls between two writes of the owner")
-        return int.from_bytes(data, "little")
+        return int(wait_until(try_read_counter, "a read falls between two writes of the owner"))
 
     def is_paused():
         return "paused (I/O error)" in run_virsh_command("domstate --reason vm-1")
