@@ -35,3 +35,22 @@ large. They do not show what the store needs without one.
 One target alone carries the same job on this disk without a backlog, at 4.6 + 1.0 KB per operation
 ([exact-floor](exact-floor.md#where-the-position-is-kept)). That is 690 MB/s over 16 GiB, while two stores
 reach only about 900 MB/s over 32 GiB.
+
+## The cost of closing the known losses
+
+328edd5 against 7e79ceb, which adds attachments, pairs and store format 4. `bench/run-fleet /dev/shm/fleet`: 150,000 ops/s with the stores in memory,
+on an idle virtual machine with 32 cores. The runs alternated. Each verified every read, passed `check`, and read all data back after a restart.
+
+| | 328edd5 | 7e79ceb |
+|---|---|---|
+| Saved write, p50, ms | 1.45, 2.46, 1.48 | 1.54, 1.52, 1.48 |
+| Saved write, p99, ms | 3.98, 14.94, 4.15 | 4.72, 5.44, 4.88 |
+| Saved write, p99.9, ms | 6.62, 34.08, 6.32 | 7.37, 14.02, 8.78 |
+| Generator lag, p99, ms | 0.51, 1.39, 0.59 | 0.67, 0.72, 0.70 |
+| Cores of hosts and targets | 15.7, 16.4, 15.5 | 15.7, 15.6, 15.7 |
+| Migration pause, p50, ms | 2.4, 3.9, 2.6 | 7.7, 6.8, 8.2 |
+| Migration pause, p99, ms | 4.9, 18.5, 7.8 | 16.3, 16.3, 16.5 |
+| Steal, cores | 0.02, 0.45, 0.04 | 0.06, 0.02, 0.09 |
+
+The second run of 328edd5 proves nothing, because of its steal time. Against the other two, the p99 is about 0.8 ms worse at equal CPU time; the cause
+was not traced. The migration pause now includes `handover`, whereas the takeover used to follow it, in the destination's first write.
