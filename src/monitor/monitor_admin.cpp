@@ -153,15 +153,30 @@ Task<Status> format_new_pairs(EventLoop& loop, const View& view, const OperatorC
   co_return {};
 }
 
+std::vector<std::string> list_config_changes(const View& earlier, const View& later) {
+  std::vector<std::string> changes;
+  for (const StoredEvent& event : later.events) {
+    if (event.kind == "configuration" &&
+        std::ranges::count(earlier.events, event.wall_time, &StoredEvent::wall_time) == 0) {
+      changes.push_back(fmt::format("{}: {}", event.subject, event.detail));
+    }
+  }
+  return changes;
+}
+
 // A change is idempotent, so it is repeated if its answer is lost.
 Task<Result<std::vector<std::string>>> request_change(
     EventLoop& loop, const ClusterConfig& cluster, OperatorChange change, Duration timeout,
     std::function<Task<Status>()> check_precondition = {}) {
   const TimePoint deadline = loop.get_time() + timeout;
+  std::optional<View> first_view;
   while (true) {
     const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
     Status status = leader.map([](const LeaderStatus&) {});
     if (status) {
+      if (!first_view) {
+        first_view = leader->status.view;
+      }
       status = co_await format_new_pairs(loop, leader->status.view, change);
     }
     if (status && check_precondition) {
@@ -174,6 +189,10 @@ Task<Result<std::vector<std::string>>> request_change(
           ReconfigureRequest{leader->status.view.operator_revision, change}, change_call_timeout);
     } else {
       changes = forward_error(status);
+    }
+    // The repetition of a request that has taken effect changes nothing.
+    if (changes && changes->empty() && first_view && std::holds_alternative<ConfigChange>(change)) {
+      co_return list_config_changes(*first_view, leader->status.view);
     }
     if (changes || is_refusal(changes.error()) || loop.get_time() >= deadline) {
       co_return changes;

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -93,6 +94,20 @@ def test_replaces_every_target_and_monitor_with_an_empty_machine(cluster, has_ne
     cluster.stop_cluster()
     cluster.reopen_cluster()
     assert cluster.get_status()["health"] == "redundant"
+
+
+def test_repeated_apply_request_lists_its_change(cluster):
+    cluster.replace_config_text("8T", "9T")
+    for target in cluster.targets:
+        target.pause_process()
+    with ThreadPoolExecutor(1) as executor:
+        output = executor.submit(cluster.run_cli, "config", "apply")
+        wait_until(lambda: cluster.list_events("configuration"), "the change is committed")
+        # The leader's wait for the targets times out for this request, and so for the first too.
+        cluster.run_failing_cli("config", "apply", "--timeout", "1s")
+        for target in cluster.targets:
+            target.resume_process()
+        assert "changes applied: 1" in output.result()
 
 
 def test_refuses_unsafe_changes_of_the_configuration(cluster):
