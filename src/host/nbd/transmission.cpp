@@ -394,6 +394,7 @@ uint32_t Transmission::get_remaining_length() const {
 void Transmission::start_submission_timeout() {
   unsubmitted_length_ = get_remaining_length();
   unsent_length_ = socket_.get_queued_bytes();
+  operation_count_at_timer_start_ = operations_.size();
   submission_timer_->start(limits_.submission_timeout);
 }
 
@@ -402,7 +403,10 @@ void Transmission::on_submission_timer() {
   if (has_unsubmitted_modification()) {
     const bool has_running_operation = operations_.size() > (receiving_operation_ ? 1 : 0);
     // Unsent replies can hold the memory that the request needs.
-    const bool has_taken_replies = socket_.get_queued_bytes() != unsent_length_;
+    // Operations that have ended since may have queued as many bytes as the client has taken.
+    const bool has_taken_replies =
+        socket_.get_queued_bytes() != unsent_length_ ||
+        (unsent_length_ != 0 && operations_.size() != operation_count_at_timer_start_);
     if (has_running_operation || has_taken_replies ||
         get_remaining_length() != unsubmitted_length_) {
       control_.schedule_progress();

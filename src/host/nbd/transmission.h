@@ -155,6 +155,7 @@ class Transmission {
   const std::unique_ptr<Timer> modification_timer_;
   uint32_t unsubmitted_length_ = 0;  // get_remaining_length() at the start of that timer.
   size_t unsent_length_ = 0;         // Of the output, at that time.
+  size_t operation_count_at_timer_start_ = 0;
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;
   uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
