@@ -3,7 +3,7 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
 and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-five later checks repeated them, and [the last one](#the-check-of-the-generational-store) is of the newest store.
+six later checks repeated them, and [the last one](#the-check-of-attachments-and-pairs) covers attachments and pairs.
 
 ## Choices
 
@@ -370,3 +370,37 @@ their capacity, with 141 crashes of one target, 170 of both, and 341 power losse
 It noticed dropped syncs, and a checkpoint without its sync. It did not notice dead runs that were filled before their checkpoint;
 only `CompactorTest` does. `run-long` itself ignores the repair counters, so it would pass a store fault that the peer repairs.
 Six times a rejoining target of equal size reported a full store, and recovered by itself.
+
+## The check of attachments and pairs
+
+This check of commit 31892c4 is model-labelled, and its author wrote none of the product. It is short: 4 cores
+of a busy machine, with the stores in memory.
+
+Three single-writer disks of the long run now change hands by `attach --force`, or by `attach --from` and then
+`handover` or a first write. Plain clients compete for two more. `test_checker.py` has a violation of each new rule:
+
+| Promise | The checker rejects |
+|---|---|
+| A takeover ends the older attachments and saves their writes | Any later success, or the loss of a completed write |
+| A successor does not disturb the owner | An error of the owner before the handover starts |
+| A successor is stale only for a cause | An error without a takeover, or a fault of its own or its predecessor's host |
+| A connected plain writer is never displaced | An error of that writer that only another client's write explains |
+| A waiting first write fails after the other's write, or after 30 s | An error without either, or a later success of a client that failed before 30 s |
+| A failed write takes no effect after its error | Such a write. The exception for writes that failed at a fence is deleted |
+
+| Run | Requests | Faults | Lost writes or wrong answers |
+|---|--:|--:|---|
+| `test_long_run`, 3 parts, 4 times | 317,950 | Each operator action and outage 4 times, and 16 episodes | None |
+| `run-long --hosts 6 --duration 100 --seed 1731` | 67,801 | 33 | None |
+| A pipelined recorder outside the repository, 2 pairs, `attach --force`, 5 runs of 35 to 40 s | 599,461 | 227 | None |
+
+The checker of the last row rejected 56 of 80 randomly altered records, and some of each of 8 kinds. Not every
+alteration is a violation. An error of the script ended part of the fault injection early in two of its runs.
+
+- **Unexplained:** in one run with 2 pairs, two unlocks on one host took 5.1 and 5.2 s while no fault was active. Both succeeded.
+- **An error of the test:** a host that has lost its runtime directory answers a token with "unknown export". The client
+  took that for a missing socket and reconnected forever. It now records a refusal.
+
+Not checked: `attach --after`, `--read-only`, `--from plain`, a handover by `detach`, attachments of shared disks,
+lock tokens, and upgraded stores. With 2 pairs also `--from`, replaced stores, `force`, and adding a pair.
+No load has a writer that stays idle for 30 s.
