@@ -34,8 +34,8 @@ class Mutation:
 MUTATIONS = (
     Mutation(
         "I1-no-lease-check",
-        "src/host/cache/volume.cpp",
-        "!is_closed_ && lease_->is_held(context_.loop.get_time())",
+        "src/host/cache/lease_gate.cpp",
+        "!is_closed_ && lease_->is_held(loop_.get_time())",
         "!is_closed_",
         ("P3", "P4"),
     ),

@@ -55,6 +55,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   // The primary has reported a stall, and neither this session nor the last has had a reply.
   bool is_stalled() const { return was_stalled_at_session_start_ && !has_reply_; }
 
+  ShardId get_shard() const { return shard_; }
   PrimarySession& get_session() { return session_; }
   LockClient& get_locks() { return locks_; }
   AdvisoryClient& get_advisory_locks() { return advisory_locks_; }
