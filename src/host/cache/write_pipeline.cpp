@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -51,25 +50,25 @@ WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& send
                              WritebackOptions options)
     : loop_(loop),
       shard_(shard),
-      sender_(sender),
       cache_(cache),
       budget_(budget),
       credit_(credit),
-      options_(options) {}
+      options_(options),
+      sent_(loop, shard, sender, cache) {}
 
 bool WritePipeline::has_space(SendWindow& window) const {
   // Recalled blocks are served first, and would otherwise starve every sender.
-  if (uncommitted_block_count_ - uncommitted_recalled_count_ < options_.window_blocks) {
+  if (sent_.get_block_count() - sent_.get_recalled_block_count() < options_.window_blocks) {
     return true;
   }
-  const uint64_t own_count = window.count_blocks(committed_sequence_);
+  const uint64_t own_count = window.count_blocks(sent_.get_committed_sequence());
   // The write-back is served after the flushes, which would otherwise starve it.
   const uint64_t idle_count =
       &window == &background_window_ ? recall_window_count : idle_sender_window_count;
   const uint64_t window_count = own_count == 0 ? idle_count : busy_sender_window_count;
   return own_count < options_.window_blocks &&
-         uncommitted_block_count_ < window_count * options_.window_blocks &&
-         loop_.get_time() - uncommitted_.front().send_time < slow_commit_time;
+         sent_.get_block_count() < window_count * options_.window_blocks &&
+         loop_.get_time() - sent_.get_oldest_send_time() < slow_commit_time;
 }
 
 // Returns how many blocks the next write may carry if its first block belongs to `group`.
@@ -82,11 +81,11 @@ size_t WritePipeline::get_batch_limit(const GroupWrites& group, SendWindow* wind
   increment_counter<"volume.flood_window">();
   const uint64_t limit = options_.flood_window_blocks;
   return std::min(max_write_block_count,
-                  limit - std::min(limit, window->count_blocks(committed_sequence_)));
+                  limit - std::min(limit, window->count_blocks(sent_.get_committed_sequence())));
 }
 
 bool WritePipeline::has_space_for_recall() const {
-  return uncommitted_block_count_ < recall_window_count * options_.window_blocks;
+  return sent_.get_block_count() < recall_window_count * options_.window_blocks;
 }
 
 // Sends the blocks at the front of `list` for which `is_due` holds, as far as `window` allows.
@@ -127,7 +126,7 @@ bool WritePipeline::mark_dirty(CachedBlock& block, GroupWrites& group) {
 }
 
 void WritePipeline::zero_blocks(const BlockSet& blocks, Callback<> done) {
-  const uint64_t sequence = ++sent_sequence_;
+  const uint64_t sequence = sent_.get_sent_sequence() + 1;
   (cache_.get_contents(shard_, blocks.extent).cached & blocks.mask)
       .for_each_block([&](uint32_t offset) {
         CachedBlock& block = *cache_.find_block(shard_, blocks.get_block(offset));
@@ -136,18 +135,13 @@ void WritePipeline::zero_blocks(const BlockSet& blocks, Callback<> done) {
           budget_.release(1);
           credit_->release_credit(1);
         }
-        if (std::exchange(block.sequence, 0) != 0) {
-          cache_.unpin_block(block);
-        }
       });
-  cache_.drop_blocks(shard_, blocks);
-  cache_.add_zero_blocks(shard_, blocks);
-  start_write({.sequence = sequence, .zeroed = blocks});
+  sent_.send_zero(blocks);
   commit_waiters_.emplace(sequence, CommitWaiter{nullptr, std::move(done)});
 }
 
 bool WritePipeline::is_committed(const GroupWrites& group) const {
-  return group.dirty_count_ == 0 && group.last_sequence_ <= committed_sequence_;
+  return group.dirty_count_ == 0 && group.last_sequence_ <= sent_.get_committed_sequence();
 }
 
 void WritePipeline::flush(GroupWrites& group, Callback<> done) {
@@ -181,7 +175,7 @@ LockClient::WritebackState WritePipeline::write_back(const BlockSet& blocks) {
     } else {
       queue_recalled_blocks({dirty_blocks.data(), dirty_blocks.size()});
     }
-    state.sequence = sent_sequence_;
+    state.sequence = sent_.get_sent_sequence();
   }
   return state;
 }
@@ -193,7 +187,7 @@ void WritePipeline::write_through(std::span<const BlockIndex> blocks) {
   }
   GroupWrites& journal = *batch.front()->group->journal_;
   send_blocks({batch.data(), batch.size()}, nullptr);
-  journal.last_sequence_ = sent_sequence_;
+  journal.last_sequence_ = sent_.get_sent_sequence();
 }
 
 void WritePipeline::queue_recalled_blocks(std::span<CachedBlock* const> blocks) {
@@ -207,9 +201,7 @@ void WritePipeline::queue_recalled_blocks(std::span<CachedBlock* const> blocks) 
 }
 
 void WritePipeline::send_recalled_blocks(std::span<CachedBlock* const> blocks) {
-  send_blocks(blocks, nullptr);
-  uncommitted_.back().is_recalled = true;
-  uncommitted_recalled_count_ += uncommitted_.back().blocks.size();
+  send_blocks(blocks, nullptr, true);
 }
 
 // A block stays queued only while a write is in flight, whose commit calls this again.
@@ -230,11 +222,11 @@ void WritePipeline::write_back_in_background() {
   }
   const TimePoint due_time =
       budget_.is_under_pressure() ? TimePoint::max() : loop_.get_time() - options_.dirty_timeout;
-  const uint64_t previous_sequence = sent_sequence_;
+  const uint64_t previous_sequence = sent_.get_sent_sequence();
   send_prefix(dirty_blocks_, &background_window_, [this, due_time](const CachedBlock& block) {
     return block.dirty_time <= due_time || block.dirty_serial <= expired_serial_;
   });
-  if (sent_sequence_ != previous_sequence) {
+  if (sent_.get_sent_sequence() != previous_sequence) {
     flush_turn_count_ = 0;
   }
 }
@@ -245,23 +237,7 @@ void WritePipeline::expire_dirty_blocks() {
 }
 
 void WritePipeline::handle_commit(const CommitNotice& notice) {
-  FENCEVOL_CHECK(notice.sequence <= sent_sequence_, "sequence {} was never sent", notice.sequence);
-  committed_sequence_ = std::max(committed_sequence_, notice.sequence);
-  uint64_t block_count = 0;
-  for (; !uncommitted_.empty() && uncommitted_.front().sequence <= committed_sequence_;
-       uncommitted_.pop_front()) {
-    const UncommittedWrite& write = uncommitted_.front();
-    for (const BlockIndex index : write.blocks) {
-      CachedBlock* block = cache_.find_block(shard_, index);
-      if (block != nullptr && block->sequence == write.sequence) {
-        block->sequence = 0;
-        cache_.unpin_block(*block);
-      }
-    }
-    block_count += write.blocks.size();
-    uncommitted_recalled_count_ -= write.is_recalled ? write.blocks.size() : 0;
-  }
-  uncommitted_block_count_ -= block_count;
+  const uint64_t block_count = sent_.handle_commit(notice.sequence);
   budget_.release(block_count);
   if (credit_ != nullptr) {
     credit_->commit_credit(block_count, notice.credit);
@@ -269,55 +245,9 @@ void WritePipeline::handle_commit(const CommitNotice& notice) {
   advance_recall_queue();
   advance_flushing_groups();
   write_back_in_background();
-  while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= committed_sequence_) {
+  while (!commit_waiters_.empty() &&
+         commit_waiters_.begin()->first <= sent_.get_committed_sequence()) {
     commit_waiters_.extract(commit_waiters_.begin()).mapped().done();
-  }
-}
-
-// I13: the same sequences let the primary recognize those that have taken effect.
-void WritePipeline::resend_writes() {
-  if (uncommitted_.empty()) {
-    return;
-  }
-  // A session starts each message anew, so the sessions may be too short for a write of this size.
-  if (const UncommittedWrite& first = uncommitted_.front();
-      credit_ != nullptr && first.sequence == first_resent_sequence_ && first.blocks.size() > 1) {
-    split_writes((first.blocks.size() + 1) / 2);
-  }
-  first_resent_sequence_ = uncommitted_.front().sequence;
-  for (const UncommittedWrite& write : uncommitted_) {
-    increment_counter<"volume.resend_write">();
-    send_write(write);
-  }
-}
-
-// I13: the last part keeps the write's sequence. If the whole write has taken effect, the primary
-// therefore recognizes every part as a duplicate.
-void WritePipeline::split_writes(size_t max_block_count) {
-  increment_counter<"volume.writes_split">();
-  for (UncommittedWrite& write : std::exchange(uncommitted_, {})) {
-    const size_t block_count = write.blocks.size();
-    if (block_count <= max_block_count) {
-      uncommitted_.push_back(std::move(write));
-      continue;
-    }
-    for (size_t begin = 0; begin < block_count; begin += max_block_count) {
-      const size_t count = std::min(max_block_count, block_count - begin);
-      const auto blocks = std::span(write.blocks).subspan(begin, count);
-      const ByteView data = ByteView(write.data).subspan(begin * block_size, count * block_size);
-      const uint64_t sequence = write.sequence - (block_count - begin - count);
-      for (const BlockIndex index : blocks) {
-        CachedBlock* block = cache_.find_block(shard_, index);
-        if (block != nullptr && block->sequence == write.sequence) {
-          block->sequence = sequence;
-        }
-      }
-      uncommitted_.push_back({.sequence = sequence,
-                              .blocks = {blocks.begin(), blocks.end()},
-                              .data = {data.begin(), data.end()},
-                              .send_time = write.send_time,
-                              .is_recalled = write.is_recalled});
-    }
   }
 }
 
@@ -341,50 +271,29 @@ void WritePipeline::remove_group(GroupWrites& group) {
   }
 }
 
-void WritePipeline::send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window) {
+void WritePipeline::send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window,
+                                bool is_recalled) {
   // I19: the journal records that describe a metadata block precede it in the shard's log.
   for (const CachedBlock* block : blocks) {
     if (block->is_dirty() && block->group->journal_ != nullptr) {
       send_group(*block->group->journal_);
     }
   }
-  sent_sequence_ += credit_ != nullptr ? blocks.size() : 1;
-  UncommittedWrite write{.sequence = sent_sequence_};
-  write.blocks.reserve(blocks.size());
-  write.data.reserve(blocks.size() * block_size);
-  for (CachedBlock* block : blocks) {
-    if (block->is_dirty()) {  // A journal block among `blocks` has just been sent.
-      write.blocks.push_back(block->block);
-      write.data.insert(write.data.end(), block->data.begin(), block->data.end());
-      if (std::exchange(block->sequence, write.sequence) == 0) {
-        cache_.pin_block(*block);
-      }
-      mark_clean(*block, write.sequence);
-    }
+  // A journal block among `blocks` has just been sent.
+  BlockBatch batch;
+  std::ranges::copy_if(blocks, std::back_inserter(batch), &CachedBlock::is_dirty);
+  const uint64_t sequence = sent_.send_blocks({batch.data(), batch.size()}, is_recalled);
+  for (CachedBlock* block : batch) {
+    mark_clean(*block, sequence);
   }
   if (window != nullptr) {
-    window->add_write(write.sequence, write.blocks.size(), committed_sequence_);
+    window->add_write(sequence, batch.size(), sent_.get_committed_sequence());
   }
-  start_write(std::move(write));
 }
 
 void WritePipeline::send_group(GroupWrites& group) {
   if (group.dirty_count_ > 0) {
     send_prefix(group.dirty_blocks_, nullptr, [](const CachedBlock&) { return true; });
-  }
-}
-
-void WritePipeline::start_write(UncommittedWrite write) {
-  write.send_time = loop_.get_time();
-  uncommitted_block_count_ += write.blocks.size();
-  send_write(uncommitted_.emplace_back(std::move(write)));
-}
-
-void WritePipeline::send_write(const UncommittedWrite& write) {
-  if (write.blocks.empty()) {
-    sender_.send_message(ZeroRequest{write.sequence, write.zeroed});
-  } else {
-    sender_.send_message(WriteRequest{write.sequence, write.blocks, write.data});
   }
 }
 
@@ -404,11 +313,11 @@ void WritePipeline::advance_flushing_groups() {
   if (!flushing_groups_.empty() && flush_turn_count_ >= flushing_groups_.size()) {
     write_back_in_background();
   }
-  const uint64_t previous_sequence = sent_sequence_;
+  const uint64_t previous_sequence = sent_.get_sent_sequence();
   for (GroupWrites* group : flushing_groups_) {
     advance_flushes(*group);
   }
-  if (sent_sequence_ != previous_sequence) {
+  if (sent_.get_sent_sequence() != previous_sequence) {
     std::ranges::rotate(flushing_groups_, flushing_groups_.begin() + 1);
     ++flush_turn_count_;
   }

@@ -1,12 +1,10 @@
 // The dirty blocks of one shard on one host, and their way to the primary.
 //
-// Writes are numbered in the order in which they are sent, commit in that order, and are kept for
-// resending until they have (I13). Each flush and the background write-back have a window of their
+// Each flush and the background write-back have a window of their
 // own, so none of them queues behind another's backlog. While commits are slow they share one
 // window, so an overload stays in the hosts' caches, where rewrites of a block coalesce.
 // A disk that floods has a small window while its neighbours are in use, because their requests
 // follow its writes through the connection, the event loops and the logs.
-// A data write takes one number for each block and has the last of them, so that it can be split.
 // A write in flight is a copy outside the cache, so all senders together have a limit too.
 #pragma once
 
@@ -17,6 +15,7 @@
 #include "host/cache/block_cache.h"
 #include "host/cache/dirty_budget.h"
 #include "host/cache/flood_detector.h"
+#include "host/cache/sent_writes.h"
 #include "host/locks/lock_client.h"
 #include "host/session/credit_balance.h"
 
@@ -100,23 +99,14 @@ class WritePipeline {
   void expire_dirty_blocks();
 
   void handle_commit(const CommitNotice& notice);
-  void resend_writes();
-  bool has_uncommitted_writes() const { return !uncommitted_.empty(); }
+  void resend_writes() { sent_.resend_writes(); }
+  bool has_uncommitted_writes() const { return !sent_.is_empty(); }
 
   // For the end of the epoch: afterwards, destroying a group sends nothing.
   void discard_dirty_blocks();
   void remove_group(GroupWrites& group);
 
  private:
-  struct UncommittedWrite {
-    uint64_t sequence = 0;
-    std::vector<BlockIndex> blocks;
-    Bytes data;
-    BlockSet zeroed;  // Used if `blocks` is empty.
-    TimePoint send_time;
-    bool is_recalled = false;
-  };
-
   struct CommitWaiter {
     const GroupWrites* group = nullptr;
     Callback<> done;
@@ -127,37 +117,29 @@ class WritePipeline {
   bool has_space_for_recall() const;
   template <class List, class Predicate>
   void send_prefix(List& list, SendWindow* window, Predicate is_due);
-  void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window);
+  void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window,
+                   bool is_recalled = false);
   void queue_recalled_blocks(std::span<CachedBlock* const> blocks);
   void send_recalled_blocks(std::span<CachedBlock* const> blocks);
   void advance_recall_queue();
   void send_group(GroupWrites& group);
-  void start_write(UncommittedWrite write);
-  void send_write(const UncommittedWrite& write);
-  void split_writes(size_t max_block_count);
   void mark_clean(CachedBlock& block, uint64_t sequence);
   void advance_flushing_groups();
   void advance_flushes(GroupWrites& group);
 
   EventLoop& loop_;
   ShardId shard_;
-  PrimarySender& sender_;
   BlockCache& cache_;
   DirtyBudget& budget_;
   CreditBalance* credit_;
   WritebackOptions options_;
+  SentWrites sent_;
   uint64_t dirty_serial_ = 0;
   uint64_t expired_serial_ = 0;  // Blocks up to this dirty_serial are due at any age.
-  uint64_t sent_sequence_ = 0;
-  uint64_t committed_sequence_ = 0;
-  uint64_t first_resent_sequence_ = 0;                    // Of the previous resend_writes().
   CachedBlockList<&CachedBlock::age_hook> dirty_blocks_;  // Oldest first.
   // Moved here from dirty_blocks_, in the order of their recalls.
   CachedBlockList<&CachedBlock::age_hook> recalled_blocks_;
   SendWindow background_window_;
-  std::deque<UncommittedWrite> uncommitted_;
-  uint64_t uncommitted_block_count_ = 0;
-  uint64_t uncommitted_recalled_count_ = 0;    // The part of it that recalls have sent.
   std::vector<GroupWrites*> flushing_groups_;  // Those whose window holds a flush back.
   uint64_t flush_turn_count_ = 0;  // Their turns since the write-back last sent a block.
   std::multimap<uint64_t, CommitWaiter> commit_waiters_;
