@@ -45,8 +45,19 @@ That peer can be an old copy with some of the hidden records. After a reboot of 
 
 A torn log of format 3 has real zeros, so it opens only with exact positions, a serving peer or `force`. Keeping the old rules for one start would have kept all their code.
 
-One case is still dropped as torn: an end marker that is unreadable or has flipped bits, while zeros hide both headers of the segment that it named.
-Unused segments look the same, and one bad marker must not stop a start (K146).
+## A bad marker, and zeros in the segment that it named
+
+This case was still dropped as torn, with every saved write of that segment. Unused segments look the same, and one bad marker must not stop a start (K146).
+The cause: a batch at the cursor has two witnesses there, its header and its own marker, but a batch in a new segment had only one.
+
+| Option | Result |
+|---|---|
+| Wait if any unowned segment has zeros in both headers | Reopens K146 for every store that has not been filled once |
+| Each batch names the next segment in advance | Not built: a group would hold a spare segment, also in a full store |
+| **Write the naming marker twice** | Chosen: 4 KiB for each segment. The rule is now uniform, and the special case for zeros at the cursor is gone |
+
+The copy takes the block after the marker, which the previous write had used for a parity. A batch whose marker would be the last block of a segment gets a block of padding.
+Test: `EndMarkerTest.BadMarkerAndZerosInTheSegmentThatItNamesDoNotCutTheLog`, which failed before.
 
 ## The checksum key
 

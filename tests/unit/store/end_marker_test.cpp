@@ -1,6 +1,7 @@
 // Damage at the end of a log that no later batch reveals (I17).
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "target/store/log/log_format.h"
 #include "target/store/store_layout.h"
 #include "unit/store/store_harness.h"
@@ -55,15 +56,38 @@ class EndMarkerTest : public testing::Test, public StoreHarness {
     get_file().write_pages(uint64_t{location} * block_size, old_bytes, WriteMode::durable);
   }
 
+  // Returns the offset of the end marker with the highest sequence number.
+  uint64_t find_end_marker_offset() {
+    std::map<uint64_t, uint64_t> offsets;
+    Bytes block(block_size);
+    for (uint64_t offset = 0; offset < store_size; offset += block_size) {
+      get_file().read_bytes(offset, block);
+      const StoreNonce nonce = *decode<StoreNonce>(ByteView(block).first(sizeof(StoreNonce)));
+      if (const std::optional<EndMarker> marker = decode_end_marker(block, nonce)) {
+        offsets[marker->sequence] = offset;
+      }
+    }
+    return offsets.rbegin()->second;
+  }
+
+  void damage_block(uint64_t offset, bool is_unreadable) {
+    if (is_unreadable) {
+      get_file().make_unreadable(offset);
+    } else {
+      get_file().flip_bit(offset + 20, 0);
+    }
+  }
+
   // A start during the fault must neither succeed nor cut the log.
-  void expect_wait_during_zeros(Location start, uint32_t block_count) {
+  void expect_wait_during_zeros(Location start, uint32_t block_count,
+                                ErrorCode expected_code = ErrorCode::stale) {
     kill_process();
     Bytes intact(size_t{block_count} * block_size);
     get_file().read_bytes(uint64_t{start} * block_size, intact);
     erase_blocks(start, block_count);
     const Status status = open();
     ASSERT_FALSE(status);
-    EXPECT_EQ(status.error().code, ErrorCode::stale);
+    EXPECT_EQ(status.error().code, expected_code);
     kill_process();
     get_file().write_pages(uint64_t{start} * block_size, intact, WriteMode::durable);
     expect_whole_log();
@@ -181,10 +205,51 @@ TEST_F(EndMarkerTest, MisreadHeadersOfTheLastSegmentDoNotCutTheLog) {
       get_file().flip_bit(uint64_t{location} * block_size + 20, 0);
     }
   };
-  flip_bits({marker, header - 1, header});
+  flip_bits({marker, marker + 1, header - 1, header});
   EXPECT_FALSE(open());
-  flip_bits({marker});
+  flip_bits({marker + 1});
   expect_whole_log();
+}
+
+TEST_F(EndMarkerTest, BadMarkerAndZerosInTheSegmentThatItNamesDoNotCutTheLog) {
+  // From 59 on, the marker takes each position around the end of its segment.
+  for (const uint32_t block_count : {50, 59, 60, 61, 62, 63, 100, 124, 125, 126}) {
+    for (const bool is_unreadable : {false, true}) {
+      SCOPED_TRACE(fmt::format("block_count={} is_unreadable={}", block_count, is_unreadable));
+      write_batch(block_count);
+      const uint64_t marker_offset = find_end_marker_offset();
+      const Location header = write_batch(60);
+      ASSERT_EQ(header % layout_.segment_block_count, 1);
+      kill_process();
+      damage_block(marker_offset, is_unreadable);
+      ASSERT_NO_FATAL_FAILURE(
+          expect_wait_during_zeros(header - 1, layout_.segment_block_count,
+                                   is_unreadable ? ErrorCode::io_error : ErrorCode::stale));
+      get_file().make_all_readable();
+    }
+  }
+}
+
+TEST_F(EndMarkerTest, TwoBadMarkerCopiesAndZerosInTheirSegmentDoNotCutTheLog) {
+  const Location marker = write_batch(50) + 51;
+  const Location header = write_batch(20);
+  for (const Location location : {marker, marker + 1}) {
+    damage_block(uint64_t{location} * block_size, false);
+  }
+  expect_wait_during_zeros(header - 1, layout_.segment_block_count);
+}
+
+TEST_F(EndMarkerTest, OneBadMarkerNeedsNoPeerAtAnyPositionOfItsSegment) {
+  for (const uint32_t block_count : {1, 59, 60, 61, 62, 63, 124, 125, 126}) {
+    for (const bool is_unreadable : {false, true}) {
+      SCOPED_TRACE(fmt::format("block_count={} is_unreadable={}", block_count, is_unreadable));
+      write_batch(block_count);
+      kill_process();
+      damage_block(find_end_marker_offset(), is_unreadable);
+      ASSERT_NO_FATAL_FAILURE(expect_whole_log());
+      get_file().make_all_readable();
+    }
+  }
 }
 
 TEST_F(EndMarkerTest, TornLastBatchIsReported) {

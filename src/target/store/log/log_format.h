@@ -145,6 +145,10 @@ inline constexpr uint64_t marked_sequence_bit = uint64_t{1} << 62;
 // Set as well if a batch without data blocks has a data parity too. The end marker of a batch of
 // one block then replaces a parity, so a torn write leaves no zeros at its location.
 inline constexpr uint64_t full_parity_sequence_bit = uint64_t{1} << 61;
+// Set as well if a marker that names a segment has a copy in the next block of its own segment. One
+// bad block then cannot hide that the log continues.
+inline constexpr uint64_t marker_copy_sequence_bit = uint64_t{1} << 60;
+inline constexpr uint32_t marker_copy_count = 2;
 
 // Fills `blocks`. A marker has batch_header_size bytes, and `parity` has marker.parity_size.
 void encode_end_marker(const EndMarker& marker, ByteView parity, MutableByteView blocks);
@@ -161,6 +165,7 @@ bool has_damaged_batch_header(ByteView block, StoreNonce nonce);
 // Where the next batch is: at `location` if it fits there, or else at the start of a segment.
 struct LogCursor {
   bool is_marked() const { return (sequence & marked_sequence_bit) != 0; }
+  bool has_marker_copy() const { return (sequence & marker_copy_sequence_bit) != 0; }
 
   uint64_t sequence = 0;
   Location location = no_location;

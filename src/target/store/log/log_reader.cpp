@@ -165,10 +165,9 @@ class LogReader {
   Task<Status> check_no_batch_is_hidden(LogCursor cursor, std::optional<LogCursor> batch_end) {
     const bool is_started = co_await has_batch_from(cursor);
     const size_t damaged_count = co_await count_damaged_blocks(cursor);
-    // Of the header and the end marker of a complete batch, one bad block hides at most one. But a
-    // marker can name a segment, and zeros make the headers there look like unused space.
-    const bool may_hide_batch = is_started || !cursor.is_marked() || damaged_count > 1 ||
-                                zero_locations_.contains(cursor.location);
+    // A complete batch has two witnesses: its header and its end marker, or both copies of the
+    // marker that names its segment. One bad block hides at most one of them.
+    const bool may_hide_batch = is_started || !cursor.has_marker_copy() || damaged_count > 1;
     if (!batch_end) {
       batch_end = co_await find_batch_end(cursor);
     }
@@ -251,13 +250,21 @@ class LogReader {
     });
   }
 
-  // Returns the end marker that the batch at `cursor` replaces.
+  // Returns the end marker that the batch at `cursor` replaces, or the one that names its segment.
   Task<std::optional<EndMarker>> read_end_marker(LogCursor cursor) {
     if (cursor.location == no_location) {
       co_return std::nullopt;
     }
-    const auto marker = decode_own_marker(co_await read_to_segment_end(cursor.location));
-    co_return marker && marker->sequence == cursor.sequence ? marker : std::nullopt;
+    const ByteView bytes = co_await read_to_segment_end(cursor.location);
+    if (const auto marker = decode_own_marker(bytes);
+        marker && marker->sequence == cursor.sequence) {
+      co_return marker;
+    }
+    const auto copy = cursor.has_marker_copy() && bytes.size() > block_size
+                          ? decode_own_marker(bytes.subspan(block_size))
+                          : std::nullopt;
+    co_return copy && copy->sequence == cursor.sequence && copy->next_segment != 0 ? copy
+                                                                                   : std::nullopt;
   }
 
   // Whether the batch at `cursor` has certainly never counted as durable.

@@ -33,12 +33,13 @@ LogWriter::LogWriter(GroupContext& context, LogWriterHandler& handler)
     : context_(context),
       handler_(handler),
       buffers_(context),
-      marker_buffer_(block_size),
+      marker_buffer_(marker_copy_count * block_size),
       write_timer_(context.loop.create_timer([this] { write_next_batch(); })),
       mark_timer_(context.loop.create_timer([this] { on_mark_timeout(); })) {}
 
 Task<> LogWriter::start(uint64_t sequence) {
-  cursor_ = {sequence | marked_sequence_bit | full_parity_sequence_bit, no_location};
+  cursor_ = {sequence | marked_sequence_bit | full_parity_sequence_bit | marker_copy_sequence_bit,
+             no_location};
   while (context_.pool.can_allocate_segment(SegmentUse::log) && !co_await try_mark_end()) {
     co_await pool_changed_.wait();
   }
@@ -68,9 +69,12 @@ Task<bool> LogWriter::try_mark_end() {
 }
 
 MutableByteView LogWriter::encode_cursor_marker(SegmentIndex next_segment) {
-  encode_end_marker({context_.nonce, context_.group, cursor_.sequence, next_segment}, {},
-                    marker_buffer_.get_bytes());
-  return marker_buffer_.get_bytes();
+  const uint32_t block_count = next_segment == 0 ? 1 : marker_copy_count;
+  for (uint32_t index = 0; index < block_count; ++index) {
+    encode_end_marker({context_.nonce, context_.group, cursor_.sequence, next_segment}, {},
+                      get_blocks(marker_buffer_, index, 1));
+  }
+  return get_blocks(marker_buffer_, 0, block_count);
 }
 
 Duration LogWriter::get_write_stall() const {
@@ -182,7 +186,7 @@ void LogWriter::write_next_batch() {
                  copy_count + batch.header.get_block_count() + batch.marker_block_count);
   context_.statistics.log_bytes += bytes.size();
   if (cursor_.location != no_location && cursor_.location != batch.placement.start) {
-    context_.statistics.log_bytes += block_size;
+    context_.statistics.log_bytes += marker_buffer_.get_bytes().size();
     write_range(cursor_.location, encode_cursor_marker(layout.get_segment(batch.placement.start)));
   }
   Location location = batch.placement.start - copy_count;
@@ -217,6 +221,12 @@ bool LogWriter::assign_batch_position(Batch& batch) {
       context_.pool.allocate_segments(SegmentUse::log, 1 + header.continuation_count);
   if (segments.empty()) {
     return false;
+  }
+  if ((1 + header.get_block_count() + 1) % layout.segment_block_count == 0) {
+    // The end marker would be the last block of a segment, without room for its copy. The padding
+    // moves it to the next segment, which the parities behind it have already made necessary.
+    batch.previous_parity.resize(batch.previous_parity.size() + block_size);
+    header.metadata_size += block_size;
   }
   for (const SegmentIndex segment : segments) {
     context_.segments.open_segment(segment, SegmentGeneration::young);
@@ -293,9 +303,9 @@ void LogWriter::advance_cursor(const Batch& batch) {
   const StoreLayout& layout = context_.layout;
   if (cursor_.location != no_location && cursor_.location != batch.placement.start) {
     // The summary must not overwrite the marker that names the next segment.
-    close_segment(
-        layout.get_segment(cursor_.location),
-        !is_cursor_in_continuation_ && layout.count_blocks_before_summary(cursor_.location) > 0);
+    close_segment(layout.get_segment(cursor_.location),
+                  !is_cursor_in_continuation_ &&
+                      layout.count_blocks_before_summary(cursor_.location) >= marker_copy_count);
   }
   segment_data_block_count_ = std::min(segment_data_block_count_ + batch.header.data_block_count,
                                        layout.segment_block_count);

@@ -67,7 +67,8 @@ class LogWriter {
   Task<bool> try_mark_end();
   void write_next_batch();
   bool assign_batch_position(Batch& batch);
-  // Returns an end marker for the cursor, without a parity. Valid until the next call.
+  // Returns an end marker for the cursor, without a parity, and with its copy if it names a
+  // segment. Valid until the next call.
   MutableByteView encode_cursor_marker(SegmentIndex next_segment);
   void close_segment(SegmentIndex segment, bool has_room_for_summary);
   // Returns the index in the batch's buffer of the header block.
