@@ -113,6 +113,8 @@ class History:
     crashes: list[HostInterval] = field(default_factory=list)
     # The host left cleanly at some time in the interval.
     stops: list[HostInterval] = field(default_factory=list)
+    # From the signal to stop until the process's exit. It closes its disks before it leaves.
+    shutdowns: list[HostInterval] = field(default_factory=list)
     # Throughout the interval, the host had left cleanly and was not running.
     stopped_periods: list[HostInterval] = field(default_factory=list)
     # Throughout the interval, the host had no lease and could not get one.

@@ -194,8 +194,10 @@ class Scenario:
     def stop_hosts(self, *hosts: Node) -> None:
         """Stops hosts cleanly. The observer must see that, or it would record a fence."""
         self.record_fault("stop", hosts)
+        start = time.monotonic()
         for pid in [host.send_signal(signal.SIGTERM) for host in hosts]:
             wait_until(lambda: get_thread_states(pid) <= {"Z", "X"}, f"process {pid} has exited")
+        self.history.shutdowns += [HostInterval(h.name, start, time.monotonic()) for h in hosts]
         self.wait_for_status(
             lambda status: all(find_node_status(status, n)["state"] == "stopped" for n in hosts),
             "the hosts are stopped",

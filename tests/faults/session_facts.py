@@ -114,7 +114,7 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
                 facts.add_commit(stop.start, stop.end)
             if not facts.is_attached():
                 foreign = [other for other in all_facts if other.session.host != facts.session.host]
-                add_clean_stops(facts, foreign)
+                add_clean_stops(facts, foreign, history)
                 add_foreign_opens(facts, foreign, history)
         if disk.startswith(SINGLE_WRITER_PREFIX):
             add_single_writer_facts(all_facts)
@@ -208,8 +208,14 @@ def add_reopen(facts: SessionFacts, opens: list[Request]) -> None:
         facts.add_commit(exit_time, facts.reopen_time)
 
 
-def add_clean_stops(facts: SessionFacts, foreign: list[SessionFacts]) -> None:
-    for stop in facts.stops:
+def add_clean_stops(facts: SessionFacts, foreign: list[SessionFacts], history: History) -> None:
+    """A foreign open can make a client stale from when its stopping host has closed its disk."""
+    shutdowns = [
+        shutdown
+        for shutdown in history.shutdowns
+        if shutdown.host == facts.session.host and shutdown.end > facts.open_start
+    ]
+    for stop in facts.stops + shutdowns:
         successes = (request for request in facts.session.requests if request.result == SUCCESS)
         reconnect_time = next((r.end for r in successes if r.start > stop.end), math.inf)
         for other in foreign:

@@ -247,6 +247,14 @@ def test_p7_clean_stop_makes_a_client_stale_only_after_a_foreign_open(has_foreig
     assert promises == expected.get((has_foreign_open, result), set())
 
 
+@pytest.mark.parametrize("open_start, is_stale", [(4, False), (7, True)])
+def test_foreign_open_during_a_slow_shutdown_makes_a_client_stale(open_start, is_stale):
+    client = make_session("a", make_flush(1), make_request("open", 20, result=REFUSED))
+    other = make_session("b", make_flush(open_start + 1))
+    faults = {"shutdowns": [HostInterval("a", 6, 10)], "stops": [HostInterval("a", 9, 10)]}
+    assert find_promises(client, other, **faults) == (set() if is_stale else {"availability"})
+
+
 @pytest.mark.parametrize(
     "lock_result, unlock_start, is_stale",
     [(SUCCESS, 9, True), (SUCCESS, 2, False), (NOT_APPLIED, None, False)],
