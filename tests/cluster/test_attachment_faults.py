@@ -1,6 +1,7 @@
 """Attachments across restarts, crashes and fences, also behind a proxy or a block server."""
 
 import contextlib
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -34,19 +35,48 @@ def server(request, cluster):
 @pytest.mark.parametrize("is_shared", [False, True])
 def test_client_survives_a_clean_restart_but_not_a_crash(cluster, server, is_shared):
     (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=is_shared)
-    attach_disks(host, "--alias", "vm", disk)
-    with QemuClient(server, f"/vm/{disk}", 100) as client:
+    token = attach_disks(host, "--alias", "vm", disk)
+    export = f"/vm/{disk}" if server is host else f"/{token}/{disk}"
+    with QemuClient(server, export, 100) as client:
         for pattern in (1, 2):
             assert client.run_request(f"write -P {pattern} 0 4k")
             host.restart_process()
             assert client.run_request(f"read -P {pattern} 0 4k")
     host.kill_process()
-    token = attach_disks(other_host, disk)
+    new = attach_disks(other_host, disk)
     host.start_process()
-    assert "fenced or has crashed" in open_refused_export(server, f"/vm/{disk}")
+    assert "fenced or has crashed" in open_refused_export(server, f"/{token}/{disk}")
     assert "the alias 'vm' is in use" in run_refused(host, "attach", "--alias", "vm", disk)
     run_on_host(host, "detach", "vm")
-    run_qemu_io(other_host, f"/{token}/{disk}", "read -P 2 0 4k", "write 0 4k")
+    run_qemu_io(other_host, f"/{new}/{disk}", "read -P 2 0 4k", "write 0 4k")
+
+
+@pytest.mark.parametrize("event", ["lost_runtime_directory", "detach", "detach_and_restart"])
+def test_reused_alias_refuses_the_client_of_its_previous_token(cluster, event):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    attach_disks(host, "--alias", "vm", disk)
+    with QemuClient(host, f"/vm/{disk}", 3) as client:
+        assert client.run_request("write -P 1 0 4k")
+        host.kill_process()
+        if event == "lost_runtime_directory":
+            shutil.rmtree(cluster.get_runtime_directory(host))
+        host.start_process()
+        if event != "lost_runtime_directory":
+            run_on_host(host, "detach", "vm")
+        attach_disks(host, "--alias", "vm", disk)
+        if event == "detach_and_restart":
+            host.restart_process()
+        assert not client.run_request("write -P 2 4k 4k")
+        run_qemu_io(host, f"/vm/{disk}", "read -P 0 4k 4k", "write 0 4k")
+
+
+def test_alias_refuses_a_proxy_that_is_newer_than_its_token(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    token = attach_disks(host, "--alias", "vm", disk)
+    with start_socat(cluster, host) as proxy:
+        message = open_refused_export(proxy, f"/vm/{disk}")
+        assert "proxy or a block server" in message and f"use token {token}" in message
+        run_qemu_io(proxy, f"/{token}/{disk}", "write 0 4k")
 
 
 def test_stopped_host_keeps_its_attachments_until_it_is_fenced(cluster):

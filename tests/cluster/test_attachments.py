@@ -11,7 +11,7 @@ import pytest
 from attachments import (
     attach_disks, get_states, list_attachments, open_refused_export, run_on_host, run_refused
 )
-from clients import COMMAND_WRITE, REPLY_ACK, RawClient, open_disk, run_qemu_io
+from clients import COMMAND_WRITE, REPLY_ACK, QemuClient, RawClient, open_disk, run_qemu_io
 from harness import FENCEVOL, MIB, run_command
 from test_second_starts import Vm, start_refused_vm
 
@@ -241,15 +241,16 @@ def test_alias_replaces_the_token(shared_cluster, host, disk):
     assert f"in use by token {token}" in run_refused(host, "attach", "--alias", alias, disk)
     assert attach_disks(host, "--token", alias, disk) == token
     assert attach_disks(host, "--token", token, "--read-only", other_disk) == token
-    with open_disk(host, f"/{alias}/{disk}") as handle:
-        handle.pwrite(b"data", 0)
+    with QemuClient(host, f"/{alias}/{disk}", 0) as client:
+        assert client.run_request("write 0 4k")
         run_on_host(host, "detach", alias, other_disk)
         assert list_attachments(host, alias) == [{
             "token": token, "alias": alias, "disk": disk, "state": "owner", "connected": True,
             "stale_reason": None,
         }]
     assert re.search(f"{token} +{alias} +{disk} +owner", run_on_host(host, "attachments"))
-    attach_disks(host, "--from", alias, "--alias", disk, disk)
+    successor = attach_disks(host, "--from", alias, "--alias", disk, disk)
+    assert f"use token {successor}" in open_refused_export(host, f"/{disk}/{disk}")
     run_on_host(host, "handover", disk)
     run_on_host(host, "detach", alias)
     assert attach_disks(host, "--alias", alias) != token

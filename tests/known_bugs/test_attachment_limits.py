@@ -1,11 +1,9 @@
-"""K670 to K672: a client with a token succeeds although the disk does not match its state."""
-
-import shutil
+"""K670 and K672: a client with a token succeeds although the disk does not match its state."""
 
 import pytest
 
 from attachments import attach_disks, run_on_host
-from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from clients import connect_handle, open_disk, run_qemu_io
 from known_bug import expect_bug, report_bug_if
 
 
@@ -26,19 +24,6 @@ def test_handover_fails_after_a_shared_disks_plain_source_has_lost_a_write(clust
     if cluster.try_cli("handover", "--host", other_host.name, new).returncode == 0:
         with open_disk(other_host, f"/{new}/{disk}") as destination:
             report_bug_if(destination.pread(4, 0) != b"old2", "the successor lacks a write")
-
-
-@expect_bug("K671", is_deterministic=True)
-def test_reused_alias_does_not_admit_a_client_that_has_lost_a_write(cluster):
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    attach_disks(host, "--alias", "vm", disk)
-    with QemuClient(host, f"/vm/{disk}", 100) as client:
-        assert client.run_request("write -P 1 0 4k")
-        host.kill_process()
-        shutil.rmtree(cluster.get_runtime_directory(host))
-        host.start_process()
-        attach_disks(host, "--alias", "vm", disk)
-        report_bug_if(client.run_request("write 4k 4k"), "the old client wrote as the new token")
 
 
 @expect_bug("K672", is_deterministic=True)

@@ -127,18 +127,15 @@ def test_guest_migrates_repeatedly(cluster, daemons, domain, image_format):
     assert read_counter(cluster, image_format) >= counter
 
 
-def test_guest_migrates_behind_socat(cluster, prefix, domain):
+def test_domain_behind_socat_is_refused(cluster, prefix, domain):
     create_boot_disk(cluster)
     with (
         start_socat(cluster, cluster.hosts[0]) as proxy,
-        run_libvirt_daemon(cluster, proxy, prefix) as first,
-        run_libvirt_daemon(cluster, cluster.hosts[1], prefix) as second,
+        run_libvirt_daemon(cluster, proxy, prefix) as daemon,
     ):
-        start_domain(first, domain)
-        migrate_domain(first, second)
-        counter = migrate_domain(second, first)
-        first.run_virsh("destroy", NAME)
-    assert read_counter(cluster) >= counter
+        message = daemon.run_failing_virsh("create", write_domain(daemon, domain))
+        assert "cannot use an alias, because it may be a proxy" in message
+        assert not list_attachments(daemon)
 
 
 def test_guest_migrates_with_flash_read_only_and_shared_disks(cluster, daemons, domain):

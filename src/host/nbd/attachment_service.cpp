@@ -8,6 +8,8 @@ namespace fencevol::nbd {
 namespace {
 
 constexpr Duration cancellation_poll_interval = 100ms;
+// ProcessIdentity::start_time is EventLoop::get_time(), rounded down to the kernel's USER_HZ.
+constexpr Duration process_start_time_unit = 10ms;
 
 bool has_token_syntax(std::string_view text) {
   return text.size() == client_token_digit_count &&
@@ -121,10 +123,12 @@ Result<ClientToken> AttachmentService::create_token(const std::string& alias) {
   if (tokens_.size() >= capacity) {
     return make_error(ErrorCode::busy, "the host has its maximum of {} tokens", capacity);
   }
+  const uint64_t now = context_.loop.get_time().time_since_epoch() / process_start_time_unit;
+  const SavedToken saved{.alias = alias, .min_start_time = now + 1};
   ClientToken token{};
   do {
     token = make_client_token(context_.loop.get_random());
-  } while (!tokens_.try_emplace(token, SavedToken{.alias = alias}).second);
+  } while (!tokens_.try_emplace(token, saved).second);
   unconfirmed_tokens_.insert(token);
   return token;
 }
@@ -157,7 +161,12 @@ Task<Result<AttachmentRoute>> AttachmentService::route_export(ExportName name) {
                          "token {0} has not attached disk '{1}'; run `fencevol attach --token {0}`",
                          format_client_token(*token), make_printable(key.disk_name));
   }
-  co_return co_await route_attachment(key);
+  const uint64_t min_start_time = tokens_.at(*token).min_start_time;
+  Result<AttachmentRoute> route = co_await route_attachment(key);
+  if (route && !parse_client_token(name.client)) {
+    route->min_start_time = min_start_time;
+  }
+  co_return route;
 }
 
 Task<Result<AttachmentRoute>> AttachmentService::route_attachment(AttachmentKey key) {
@@ -203,10 +212,16 @@ Task<AttachmentReply> AttachmentService::run_request(AttachRequest request,
   if (!token) {
     co_return forward_error(token);
   }
+  // A process that starts after the reply must be new enough for the alias.
+  const uint64_t min_start_time = request.alias.empty() ? 0 : tokens_.at(*token).min_start_time;
+  const TimePoint reply_time(min_start_time * process_start_time_unit);
   Task<Status> task = attach_disks(*token, std::move(request), is_cancelled);
   AttachmentReply reply = co_await run_locked(*token, std::move(task), is_cancelled);
   if (!locked_tokens_.contains(*token) && unconfirmed_tokens_.erase(*token) != 0) {
     tokens_.erase(*token);
+  }
+  if (const TimePoint now = context_.loop.get_time(); now < reply_time) {
+    co_await sleep_for(context_.loop, reply_time - now);
   }
   co_return reply;
 }

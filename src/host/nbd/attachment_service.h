@@ -10,6 +10,7 @@ namespace fencevol::nbd {
 struct AttachmentRoute {
   AttachmentKey key;
   PairReference pair;
+  std::optional<uint64_t> min_start_time;  // That of the SavedToken, if an alias has named it.
 };
 
 class AttachmentService {

@@ -52,12 +52,34 @@ void DiskSession::classify_intermediary(std::span<const std::string> arguments) 
                          may_be_intermediary(arguments, registry_.is_client_forked(*client_));
 }
 
-Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, AttachmentKey key) {
+// P7: the alias may have named another token before, whose client has lost writes or was displaced.
+// Nothing shows the age of a client behind an intermediary.
+Status DiskSession::check_alias_client(ClientToken token, uint64_t min_start_time) const {
+  if (!needs_write_through_ && client_->start_time >= min_start_time) {
+    return {};
+  }
+  increment_counter<"attachment.alias_refused">();
+  return make_error(ErrorCode::unauthenticated,
+                    "process {} cannot use an alias, because it {}. If this is the client of the "
+                    "alias's previous token, stop it; otherwise use token {} in the export name",
+                    client_->pid,
+                    needs_write_through_ ? "may be a proxy or a block server"
+                                         : "started before `fencevol attach --alias`",
+                    format_client_token(token));
+}
+
+Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, AttachmentKey key,
+                                          std::optional<uint64_t> min_start_time) {
   if (Status status = check_client_identity(); !status) {
     co_return status;
   }
   const std::vector<std::string> arguments = co_await read_arguments(*client_);
   classify_intermediary(arguments);
+  if (min_start_time) {
+    if (Status status = check_alias_client(key.token, *min_start_time); !status) {
+      co_return status;
+    }
+  }
   auto handle = co_await attachments.open_handle(key, [this] { return is_client_closed_(); });
   if (!handle) {
     co_return forward_error(handle);

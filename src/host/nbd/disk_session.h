@@ -28,8 +28,10 @@ class DiskSession {
   void mark_host_reopen() { is_host_reopen_ = true; }
   // Opens the disk and records the client, or does neither. Cancel it only when the epoch ends.
   Task<Status> open_disk(DiskManager& disks, std::string name, bool is_application = false);
-  // The same for an attachment, whose client gets no record as a process.
-  Task<Status> open_attachment(AttachmentTable& attachments, AttachmentKey key);
+  // The same for an attachment, whose client gets no record as a process. `min_start_time` is set
+  // if an alias has named the token.
+  Task<Status> open_attachment(AttachmentTable& attachments, AttachmentKey key,
+                               std::optional<uint64_t> min_start_time);
   bool has_attachment() const { return attachments_ != nullptr; }
   // The connection has ended without NBD_CMD_DISC, and not by a clean stop.
   void mark_connection_broken() { is_connection_broken_ = true; }
@@ -67,6 +69,7 @@ class DiskSession {
  private:
   Status check_client_identity() const;
   void classify_intermediary(std::span<const std::string> arguments);
+  Status check_alias_client(ClientToken token, uint64_t min_start_time) const;
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
   Task<Status> track_outer_locks();

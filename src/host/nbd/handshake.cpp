@@ -239,6 +239,7 @@ Task<Result<PairReference>> Handshake::route_export(std::string text) {
   const Result<AttachmentRoute> route = co_await attachments_.route_export(*name);
   co_return route.map([this](const AttachmentRoute& found) {
     option_->token = found.key.token;
+    option_->min_start_time = found.min_start_time;
     return found.pair;
   });
 }
@@ -441,7 +442,8 @@ Task<Status> Handshake::open_disk(DiskManager& disks) {
   }
   if (option_->token) {
     const AttachmentKey key{*option_->token, name};
-    co_return co_await session_.open_attachment(option_->pair->get_attachments(), key);
+    co_return co_await session_.open_attachment(option_->pair->get_attachments(), key,
+                                                option_->min_start_time);
   }
   co_return co_await session_.open_disk(disks, std::move(name), has_application_commands_);
 }

@@ -49,7 +49,8 @@ class Handshake {
     Bytes data;          // Empty if the option is too long to be kept.
     PairReference pair;  // Of the disk that the option names, once it is known.
     std::string disk_name;
-    std::optional<ClientToken> token;  // Of the attachment that the option names.
+    std::optional<ClientToken> token;        // Of the attachment that the option names.
+    std::optional<uint64_t> min_start_time;  // As in its AttachmentRoute.
   };
 
   size_t consume_client_flags(ByteView data);

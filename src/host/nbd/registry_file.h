@@ -62,6 +62,8 @@ struct RegistrySnapshot {
 
 struct SavedToken {
   std::string alias;
+  // Exceeds the ProcessIdentity::start_time of every process that is older than the token.
+  uint64_t min_start_time = 0;
   std::map<std::string, PairIndex> disk_pairs;  // By the name of each attached disk.
 };
 
