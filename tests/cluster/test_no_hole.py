@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import sys
 
 import nbd
 import pytest
@@ -31,8 +32,9 @@ def test_reserved_range_is_writable_in_full_stores(cluster, fault):
     if "resync" in fault:
         joiner.stop_process()
         cluster.wait_for_exclusion(joiner)
-    with open_disk(host, disk) as handle:
-        handle.zero(RESERVED_SIZE, 100, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+    # A power loss also ends the clients. This process would survive it, and could be stale.
+    script = f"h.zero({RESERVED_SIZE}, 100, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA); h.shutdown()"
+    run_command(sys.executable, "-m", "nbd", "-u", host.get_uri(disk), "-c", script)
     if fault == "power_loss":
         cluster.cut_power(cluster.nodes)
         cluster.reopen_cluster()
