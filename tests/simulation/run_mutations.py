@@ -155,7 +155,7 @@ MUTATIONS = (
     ),
     Mutation(
         "I23-resync-drops-usable-copy",
-        "src/target/replication/backup_link.cpp",
+        "src/target/replication/resync/resync_planner.cpp",
         "std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));",
         "0;",
         ("I23",),

@@ -1,6 +1,5 @@
 #include "target/replication/backup_link.h"
 
-#include "base/backoff.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "target/replication/log_history.h"
@@ -9,12 +8,7 @@
 namespace fencevol {
 namespace {
 
-// The lost connection and one immediate reconnect.
-constexpr int unreachable_failure_count = 2;
-// A peer whose disk works may delay commits for this many timeouts, while it compacts for example.
-constexpr int busy_timeout_count = 10;
 constexpr Duration fail_back_turn_duration = 3s;
-constexpr Backoff resync_backoff{250ms, 8s};
 
 }  // namespace
 
@@ -25,10 +19,11 @@ BackupLink::BackupLink(ReplicaCore& core, BlockRepairer& repairer, const Shippin
       shipping_(shipping),
       peer_(peer),
       on_acknowledgement_(std::move(on_acknowledgement)),
+      health_(core),
+      erase_guard_(core, repairer, peer),
+      planner_(core, erase_guard_, peer),
       is_required_(is_in_sync(core.get_entry(), peer)),
-      last_contact_(core.get_time()),
-      last_progress_(last_contact_),
-      stable_since_(last_contact_) {
+      stable_since_(core.get_time()) {
   open_connection();
 }
 
@@ -49,47 +44,8 @@ Lsn BackupLink::get_commit_limit() const {
   return resync_ && resync_->is_blocking_commits() ? 0 : UINT64_MAX;
 }
 
-// The peer's disk has completed no write for the timeout, or commits wait for the peer and for
-// busy_timeout_count timeouts it has received no record or its log has completed no write.
-bool BackupLink::is_peer_stalled() const {
-  const PeerTimeouts& timeouts = core_.timeouts;
-  return (peer_disk_stall_ >= timeouts.get_timeout() &&
-          timeouts.is_peer_stalled(last_contact_ - peer_disk_stall_)) ||
-         timeouts.is_peer_stalled(last_progress_ +
-                                  (busy_timeout_count - 1) * timeouts.get_timeout());
-}
-
-// I18: each store is filled by records that the other has no room for. Only an exclusion lets them
-// be committed or truncated.
-bool BackupLink::are_both_stores_blocked(std::optional<Duration> peer_stall) const {
-  if (!peer_stall || shipping_.records.empty()) {
-    return false;
-  }
-  const std::optional<Duration> own_stall = core_.store.get_space_stall();
-  return own_stall && std::max(*own_stall, *peer_stall) >= core_.timeouts.get_timeout();
-}
-
-std::optional<ExclusionReason> BackupLink::get_failure() const {
-  if (is_peer_full_) {
-    return ExclusionReason::peer_full;
-  }
-  if (is_log_incompatible_) {
-    return ExclusionReason::peer_behind;
-  }
-  if (failure_count_ >= unreachable_failure_count) {
-    return ExclusionReason::peer_unreachable;
-  }
-  if (core_.timeouts.is_peer_silent(last_contact_)) {
-    return ExclusionReason::peer_silent;
-  }
-  if (is_peer_stalled() || core_.should_exclude_slow_peer(peer_disk_speed_)) {
-    return ExclusionReason::peer_stalled;
-  }
-  return std::nullopt;
-}
-
 std::optional<TimePoint> BackupLink::get_stable_since() const {
-  if (state_ != State::streaming || is_peer_stopping_ || get_failure() ||
+  if (state_ != State::streaming || is_peer_stopping_ || health_.get_failure() ||
       !is_in_sync(core_.get_entry(), peer_)) {
     return std::nullopt;
   }
@@ -100,12 +56,11 @@ std::optional<ShardChange> BackupLink::get_change() const {
   if (!is_required_) {
     return std::nullopt;
   }
-  if (const std::optional<ExclusionReason> reason = get_failure()) {
+  if (const std::optional<ExclusionReason> reason = health_.get_failure()) {
     return core_.make_exclusion(peer_, *reason);
   }
   if (core_.view->is_out_of_service(peer_)) {
-    if (is_peer_closing_intact_store() &&
-        !(exit_verification_ && exit_verification_->is_complete)) {
+    if (!erase_guard_.may_exclude_drained_peer()) {
       return std::nullopt;
     }
     return core_.make_exclusion(peer_, ExclusionReason::peer_drained);
@@ -121,32 +76,10 @@ std::optional<ShardChange> BackupLink::get_change() const {
 }
 
 std::string BackupLink::describe_wait() const {
+  if (std::string reason = erase_guard_.describe_wait(); !reason.empty()) {
+    return reason;
+  }
   const std::string& name = core_.get_target_name(peer_);
-  if (exit_verification_ && !exit_verification_->is_complete) {
-    return fmt::format("verifying its own copy before {} closes its lost store", name);
-  }
-  if (format_verification_ && !format_verification_->is_complete) {
-    std::string reason =
-        fmt::format("verifying its own copy before the damaged store of {} is formatted", name);
-    if (const UnverifiedBlocks& blocks = format_verification_->unverified_blocks; !blocks.empty()) {
-      reason += fmt::format(
-          ", which waits until extent {} is readable or overwritten; repair that target's disk, "
-          "move its store aside, or give the blocks up with `fencevol check --repair "
-          "--allow-degraded`",
-          blocks.begin()->first);
-    }
-    return reason;
-  }
-  if (verification_ == Verification::running) {
-    std::string reason = fmt::format("verifying its own copy before {} is copied in full", name);
-    if (!unverified_blocks_.empty()) {
-      reason += fmt::format(
-          ", which waits until extent {} is readable on either target; keep both running, or give "
-          "the blocks up with `fencevol check --repair --allow-degraded`",
-          unverified_blocks_.begin()->first);
-    }
-    return reason;
-  }
   if (state_ == State::copying && resync_->get_unreadable_extent()) {
     return fmt::format(
         "the resync of {} waits until extent {} is readable or overwritten; keep this target's "
@@ -173,13 +106,15 @@ void BackupLink::open_connection() {
         if (reply) {
           on_reply(*reply);
         } else {
-          is_peer_full_ |= is_required_ && reply.error().code == ErrorCode::no_space;
+          if (is_required_ && reply.error().code == ErrorCode::no_space) {
+            health_.record_full_store();
+          }
           on_connection_failure(reply.error());
         }
       },
       [this](const Error& error) { on_connection_failure(error); });
   connection_->send(PeerHello{core_.make_sender(), core_.store.get_data_capacity(),
-                              format_verification_ && format_verification_->is_complete});
+                              erase_guard_.may_format_store()});
 }
 
 void BackupLink::close_connection(const Error& error) {
@@ -188,37 +123,29 @@ void BackupLink::close_connection(const Error& error) {
              error.message);
   }
   if (resync_) {
-    increment_counter<"replication.resync_interrupted">();
-    const bool has_progressed =
-        error.code != ErrorCode::no_space && acknowledged_progress_.copied_bytes != 0;
-    if (has_progressed) {
-      resync_retry_count_ = 0;
-    }
-    next_resync_time_ = core_.get_time() + resync_backoff.get_limit(resync_retry_count_++);
+    planner_.record_interruption(error.code != ErrorCode::no_space &&
+                                 acknowledged_progress_.copied_bytes != 0);
   }
-  if (verification_ == Verification::complete) {
-    verification_ = Verification::none;
-  }
+  erase_guard_.expire_full_copy_verification();
   state_ = State::disconnected;
   connection_.reset();
   resync_.reset();
   limiter_.reset();
-  peer_disk_stall_ = {};
-  peer_disk_speed_ = {};
+  health_.record_disconnect();
   core_.schedule_update();
   fail_digest_requests(error);
 }
 
 void BackupLink::on_connection_failure(const Error& error) {
   close_connection(error);
-  failure_count_ = std::min(failure_count_ + 1, unreachable_failure_count);
-  if (is_required_ && failure_count_ < unreachable_failure_count) {
+  health_.record_connection_failure();
+  if (is_required_ && !health_.is_unreachable()) {
     open_connection();
   }
 }
 
 void BackupLink::on_reply(const PeerReply& reply) {
-  last_contact_ = core_.get_time();
+  health_.record_contact();
   const auto* acknowledgement = std::get_if<Acknowledgement>(&reply);
   const auto* status = std::get_if<ReplicaStatus>(&reply);
   const auto* list = std::get_if<BlockList>(&reply);
@@ -251,64 +178,27 @@ bool BackupLink::can_resume(const ReplicaStatus& status) const {
          status.durable_lsn <= status.position.lsn && status.durable_lsn >= get_committed_lsn();
 }
 
-// I3: a store that only reads as damaged may have the last intact copy of a block. The hellos
-// continue meanwhile, so the resync starts as soon as that store opens.
-void BackupLink::update_format_verification(const ReplicaStatus& status) {
-  if (!status.has_damaged_store || status.incarnation != peer_incarnation_) {
-    format_verification_.reset();
-  }
-  if (status.has_damaged_store && shipping_.is_log_committed && !format_verification_) {
-    format_verification_ = std::make_unique<CopyVerification>();
-    format_verification_->tasks.spawn(verify_before_format(*format_verification_));
-  }
-}
-
-Task<> BackupLink::verify_before_format(CopyVerification& verification) {
-  co_await verify_all_blocks(core_, verification.unverified_blocks);
-  verification.is_complete = true;
-}
-
-bool BackupLink::is_peer_closing_intact_store() const {
-  return is_in_sync(core_.get_entry(), peer_) && core_.view->is_out_of_service(peer_) &&
-         core_.view->get_target(peer_).store_condition == StoreCondition::lost;
-}
-
-// I3: the peer exits after its last exclusion. Until then it can supply blocks that are corrupt
-// here.
-void BackupLink::update_exit_verification() {
-  if (!is_peer_closing_intact_store()) {
-    exit_verification_.reset();
-  } else if (!exit_verification_) {
-    exit_verification_ = std::make_unique<CopyVerification>();
-    exit_verification_->tasks.spawn(verify_before_exit(*exit_verification_));
-  }
-}
-
-Task<> BackupLink::verify_before_exit(CopyVerification& verification) {
-  co_await verify_common_blocks(core_, repairer_, get_committed_lsn(),
-                                verification.unverified_blocks);
-  verification.is_complete = true;
-  core_.schedule_update();
-}
-
 void BackupLink::on_status(const ReplicaStatus& status) {
-  update_format_verification(status);
+  erase_guard_.update_format_verification(status, status.incarnation != peer_incarnation_,
+                                          shipping_.is_log_committed);
   peer_incarnation_ = status.incarnation;
   data_capacity_ = status.data_capacity;
-  peer_disk_speed_ = status.disk_speed;
+  health_.record_status(status);
   accepts_hand_over_ = false;
   core_.schedule_update();
   if (!is_required_) {
     // Until the log is committed, the peer's committed prefix may be longer than this one.
-    if (status.disk == DiskState::absent || !shipping_.is_log_committed) {
-      close_connection({ErrorCode::unavailable, "the resync cannot start yet"});
+    const bool may_start = status.disk != DiskState::absent && shipping_.is_log_committed;
+    if (std::optional<ResyncPlan> plan = may_start ? planner_.plan_resync(status) : std::nullopt) {
+      start_copy(status, std::move(*plan));
     } else {
-      begin_resync(status);
+      close_connection({ErrorCode::unavailable, "the resync cannot start yet"});
     }
     return;
   }
-  is_log_incompatible_ = !can_resume(status);
-  if (is_log_incompatible_) {
+  const bool is_log_incompatible = !can_resume(status);
+  health_.set_log_incompatible(is_log_incompatible);
+  if (is_log_incompatible) {
     increment_counter<"replication.backup_log_incompatible">();
     // A peer that lost records must not count with its earlier acknowledgements.
     acknowledged_lsn_ = 0;
@@ -324,71 +214,19 @@ void BackupLink::on_status(const ReplicaStatus& status) {
   start_streaming(status.position.lsn);
 }
 
-// An override may have discarded records whose blocks an earlier resync copied to the peer.
-bool BackupLink::can_continue(const ResyncCursor& cursor) const {
-  return contains_position(core_.store.get_committed_state(), cursor.position) &&
-         cursor.position.epoch >= core_.get_entry().override_epoch;
-}
-
-void BackupLink::begin_resync(const ReplicaStatus& status) {
-  if (const auto& cursor = status.resync_cursor; cursor && can_continue(*cursor)) {
-    core_.record_event(
-        "resync", peer_,
-        fmt::format("from LSN {} to {}; it continues the copy of {}", cursor->base_lsn,
-                    get_committed_lsn(), format_position(cursor->position)));
-    start_copy(ContinueResync{}, status, *cursor);
-    return;
-  }
-  const Lsn common_lsn =
-      find_common_lsn(core_.store.get_committed_state(), status.epoch_starts, status.position);
-  const Lsn kept_lsn = std::min(common_lsn, std::max(status.durable_lsn, status.committed_lsn));
-  Lsn base_lsn = kept_lsn;
-  if (base_lsn < status.committed_lsn || status.resync_cursor || status.needs_full_copy ||
-      get_position_at(core_.store.get_committed_state(), common_lsn).epoch <
-          core_.get_entry().override_epoch) {
-    // The metadata shard keeps its old blocks during the copy.
-    if (common_lsn != 0 && core_.shard != metadata_shard &&
-        verification_ != Verification::complete) {
-      close_connection({ErrorCode::unavailable, "the resync cannot start yet"});
-      tasks_.spawn(verify_own_copy(common_lsn));
-      return;
-    }
-    increment_counter<"replication.resync_base_unusable">();
-    base_lsn = 0;
-  }
-  core_.record_event("resync", peer_,
-                     fmt::format("from LSN {} to {}; its log ends at {}", base_lsn,
-                                 get_committed_lsn(), format_position(status.position)));
-  // I15: a full copy of the metadata is staged from empty, so it lacks no discard.
-  const bool begins_empty = base_lsn == 0 && core_.shard == metadata_shard;
-  start_copy(BeginResync{base_lsn, kept_lsn}, status,
-             {.base_lsn = base_lsn,
-              .discard_lsn = begins_empty ? get_committed_lsn() : base_lsn,
-              .stamp_lsn = base_lsn});
-}
-
-// The peer may have the only intact copy of a block.
-Task<> BackupLink::verify_own_copy(Lsn common_lsn) {
-  increment_counter<"replication.verified_before_full_copy">();
-  verification_ = Verification::running;
-  co_await verify_common_blocks(core_, repairer_, common_lsn, unverified_blocks_);
-  verification_ = Verification::complete;
-}
-
-void BackupLink::start_copy(const PeerRequest& order, const ReplicaStatus& status,
-                            ResyncCursor cursor) {
+void BackupLink::start_copy(const ReplicaStatus& status, ResyncPlan plan) {
   state_ = State::copying;
-  verification_ = Verification::none;
+  erase_guard_.expire_full_copy_verification();
   acknowledged_lsn_ = 0;
   acknowledged_progress_ = {};
-  last_progress_ = last_contact_;
-  connection_->send(order);
+  health_.record_progress();
+  connection_->send(plan.order);
   // Only a host reuses extents.
   const bool is_unstamped = status.may_lack_stamps && !core_.view->hosts.empty();
   resync_ = std::make_unique<ResyncSource>(
-      core_, repairer_, limiter_.emplace(core_), std::move(cursor),
+      core_, repairer_, limiter_.emplace(core_), std::move(plan.cursor),
       is_unstamped ? std::optional(peer_) : std::nullopt,
-      std::holds_alternative<ContinueResync>(order),
+      std::holds_alternative<ContinueResync>(plan.order),
       [this](const PeerRequest& request) { connection_->send(request); });
   send_keepalive();
 }
@@ -413,42 +251,27 @@ void BackupLink::start_streaming(Lsn peer_lsn) {
 }
 
 void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
-  if (failure_count_ != 0 || acknowledgement.is_stopping != is_peer_stopping_ ||
-      acknowledgement.disk_stall >= core_.timeouts.get_timeout() ||
-      !is_in_sync(core_.get_entry(), peer_)) {
+  if (acknowledgement.is_stopping != is_peer_stopping_ || !is_in_sync(core_.get_entry(), peer_)) {
     core_.schedule_update();
   }
-  failure_count_ = 0;
+  health_.record_acknowledgement(acknowledgement, is_required_, !shipping_.records.empty());
   is_peer_stopping_ = acknowledgement.is_stopping;
   accepts_hand_over_ = acknowledgement.accepts_hand_over;
-  peer_disk_stall_ = acknowledgement.disk_stall;
-  peer_disk_speed_ = acknowledgement.disk_speed;
   quota_limit_ = acknowledgement.quota_limit;
-  if (is_required_ && are_both_stores_blocked(acknowledgement.space_stall)) {
-    increment_counter<"replication.logs_blocked_by_tails">();
-    is_peer_full_ = true;
-    core_.schedule_update();
-  }
-  // This shard's records may be behind another shard's backlog in the peer's log.
-  if (is_required_ && acknowledgement.log_sequence &&
-      acknowledgement.log_sequence != peer_log_sequence_) {
-    peer_log_sequence_ = *acknowledgement.log_sequence;
-    last_progress_ = last_contact_;
-  }
   if (resync_ && acknowledgement.progress != acknowledged_progress_) {
     acknowledged_progress_ = acknowledgement.progress;
-    last_progress_ = last_contact_;
+    health_.record_progress();
     resync_->on_progress(acknowledgement.progress);
   }
   if (state_ == State::streaming && acknowledgement.durable_lsn > acknowledged_lsn_) {
     acknowledged_lsn_ = acknowledgement.durable_lsn;
-    last_progress_ = last_contact_;
+    health_.record_progress();
     if (resync_) {
       // I15: commits wait for the joiner from here on, before it is proposed.
       increment_counter<"replication.resync_completed">();
       core_.record_event("resynced", peer_, fmt::format("{} bytes", resync_->get_sent_bytes()));
       resync_.reset();
-      resync_retry_count_ = 0;
+      planner_.record_completion();
       is_required_ = true;
       join_lsn_ = core_.store.get_durable_lsn();
     }
@@ -475,46 +298,12 @@ void BackupLink::on_record_committed(const AppendRecord& record) {
 }
 
 bool BackupLink::is_rejoin_deferred() const {
-  return state_ == State::copying && core_.should_keep_slow_peer_out(peer_disk_speed_);
-}
-
-// I18: an in-sync peer would have stored these blocks too, so they must not keep a joiner out.
-uint64_t BackupLink::get_metadata_overflow() const {
-  if (data_capacity_.value_or(0) < core_.store.get_data_capacity()) {
-    return 0;
-  }
-  return core_.store.get_metadata_overflow(core_.conditions.count_granted_data_blocks());
-}
-
-// I18: the joiner will need what this store has reserved for all shards.
-bool BackupLink::does_copy_fit() const {
-  const ShardStore& store = core_.store;
-  if (!core_.view->is_fully_in_sync(core_.get_self())) {
-    return false;
-  }
-  const uint64_t deficit =
-      subtract_saturating(store.get_data_capacity(), data_capacity_.value_or(0));
-  if (deficit == 0) {
-    return store.get_live_block_count() <= store.get_joiner_quota_limit() + get_metadata_overflow();
-  }
-  // A smaller store has a smaller reserve for the metadata, which therefore counts as data.
-  const uint64_t needed_count =
-      std::max(store.get_live_block_count(), store.get_committed_state().quota.granted_count) +
-      core_.conditions.live_block_counts[to_integer(metadata_shard)];
-  return core_.shard != metadata_shard && needed_count + deficit <= store.get_quota_limit();
+  return state_ == State::copying && core_.should_keep_slow_peer_out(health_.get_disk_speed());
 }
 
 std::vector<BlockSet> BackupLink::abandon_unreadable_blocks() {
-  if (state_ == State::copying) {
-    return resync_->abandon_unreadable_blocks();
-  }
-  std::vector<BlockSet> blocks;
-  UnverifiedBlocks& unverified =
-      format_verification_ ? format_verification_->unverified_blocks : unverified_blocks_;
-  for (const auto& [extent, mask] : std::exchange(unverified, {})) {
-    blocks.push_back({extent, mask});
-  }
-  return blocks;
+  return state_ == State::copying ? resync_->abandon_unreadable_blocks()
+                                  : erase_guard_.abandon_unreadable_blocks();
 }
 
 void BackupLink::send_keepalive() {
@@ -523,8 +312,8 @@ void BackupLink::send_keepalive() {
         Keepalive{.committed_lsn = get_committed_lsn(),
                   .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0,
                   .disk_speed = core_.disk_speed.get_speed(),
-                  .does_copy_fit = does_copy_fit(),
-                  .metadata_overflow = get_metadata_overflow()});
+                  .does_copy_fit = planner_.does_copy_fit(data_capacity_.value_or(0)),
+                  .metadata_overflow = planner_.get_metadata_overflow(data_capacity_.value_or(0))});
   }
 }
 
@@ -534,8 +323,7 @@ void BackupLink::on_revision_change() {
   if (is_required_ && !is_peer_in_sync) {
     core_.record_event("exclusion", peer_, "the primary continues without it");
     close_connection({ErrorCode::stale, "the peer is not in sync"});
-    is_log_incompatible_ = false;
-    is_peer_full_ = false;
+    health_.record_exclusion();
   }
   // I16: the acknowledgements of a replaced machine say nothing about its successor's disk.
   if (state_ != State::disconnected &&
@@ -546,37 +334,25 @@ void BackupLink::on_revision_change() {
   stable_since_ = core_.get_time();
 }
 
-// A resync that did not fit beside another shard's only copy may fit once that shard is in sync.
-void BackupLink::end_backoff_if_a_replica_joined() {
-  size_t in_sync_count = 0;
-  for (const ShardEntry& entry : core_.view->shards) {
-    in_sync_count += entry.in_sync.size();
-  }
-  if (in_sync_count > std::exchange(in_sync_count_, in_sync_count)) {
-    resync_retry_count_ = 0;
-    next_resync_time_ = {};
-  }
-}
-
 void BackupLink::on_tick() {
-  update_exit_verification();
-  end_backoff_if_a_replica_joined();
+  erase_guard_.update_exit_verification();
+  planner_.end_backoff_if_a_replica_joined();
   const TimePoint now = core_.get_time();
   if (!is_required_ && core_.view->is_out_of_service(peer_)) {
-    format_verification_.reset();
+    erase_guard_.cancel_format_verification();
     if (state_ != State::disconnected) {
       close_connection({ErrorCode::unavailable, "the peer is drained"});
     }
     return;
   }
   if (get_commit_limit() >= core_.store.get_durable_lsn()) {
-    last_progress_ = now;
+    health_.record_idle_time(now);
   }
   if (state_ != State::disconnected &&
-      core_.timeouts.has_elapsed(std::max(last_contact_, connect_time_))) {
+      core_.timeouts.has_elapsed(std::max(health_.get_last_contact(), connect_time_))) {
     increment_counter<"replication.link_silent">();
     close_connection({ErrorCode::timeout, "no message within target_timeout"});
-  } else if (resync_ && core_.timeouts.has_elapsed(last_progress_)) {
+  } else if (resync_ && core_.timeouts.has_elapsed(health_.get_last_progress())) {
     if (state_ == State::copying) {
       resync_->rewind_cursor();
     } else {
@@ -585,7 +361,7 @@ void BackupLink::on_tick() {
   }
   if (is_rejoin_deferred() && resync_->is_blocking_commits()) {
     close_connection({ErrorCode::timeout, "the joiner's disk is too slow"});
-    next_resync_time_ = now + resync_backoff.max_limit;
+    planner_.postpone_attempt();
   }
   // The next shard's copy would keep this log from draining for the hand-over.
   if (!resync_ && (core_.view->get_preferred_primary(core_.shard) != peer_ ||
@@ -598,7 +374,7 @@ void BackupLink::on_tick() {
   }
   if (state_ != State::disconnected) {
     send_keepalive();
-  } else if (is_required_ || (now >= next_resync_time_ && verification_ != Verification::running)) {
+  } else if (is_required_ || planner_.is_attempt_due(now)) {
     open_connection();
   }
 }

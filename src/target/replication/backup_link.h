@@ -3,7 +3,8 @@
 
 #include <deque>
 
-#include "target/replication/resync/copy_verifier.h"
+#include "target/replication/backup_health.h"
+#include "target/replication/resync/resync_planner.h"
 #include "target/replication/resync/resync_source.h"
 
 namespace fencevol {
@@ -31,7 +32,7 @@ class BackupLink {
   ~BackupLink();
 
   TargetId get_peer() const { return peer_; }
-  TimePoint get_last_contact() const { return last_contact_; }
+  TimePoint get_last_contact() const { return health_.get_last_contact(); }
   Incarnation get_peer_incarnation() const { return peer_incarnation_; }
 
   // I12, I15: the peer is in sync, or may become so by a request that no view has settled.
@@ -67,41 +68,20 @@ class BackupLink {
 
  private:
   enum class State : uint8_t { disconnected, greeting, copying, streaming };
-  enum class Verification : uint8_t { none, running, complete };
-  // Of this copy, before one process of the peer formats its damaged store.
-  struct CopyVerification {
-    bool is_complete = false;
-    UnverifiedBlocks unverified_blocks;
-    TaskScope tasks;
-  };
 
-  bool is_peer_closing_intact_store() const;
-  void update_exit_verification();
-  Task<> verify_before_exit(CopyVerification& verification);
-  void end_backoff_if_a_replica_joined();
   void open_connection();
   void close_connection(const Error& error);
   void on_connection_failure(const Error& error);
   void fail_digest_requests(const Error& error);
   void on_reply(const PeerReply& reply);
   void on_status(const ReplicaStatus& status);
-  void update_format_verification(const ReplicaStatus& status);
-  Task<> verify_before_format(CopyVerification& verification);
   void on_acknowledgement(const Acknowledgement& acknowledgement);
   bool can_resume(const ReplicaStatus& status) const;
-  void begin_resync(const ReplicaStatus& status);
-  bool can_continue(const ResyncCursor& cursor) const;
-  Task<> verify_own_copy(Lsn common_lsn);
-  void start_copy(const PeerRequest& order, const ReplicaStatus& status, ResyncCursor cursor);
+  void start_copy(const ReplicaStatus& status, ResyncPlan plan);
   void start_streaming(Lsn peer_lsn);
   void send_keepalive();
-  bool is_peer_stalled() const;
   // The copy follows the writes, but does not end, because the peer's disk is slow.
   bool is_rejoin_deferred() const;
-  uint64_t get_metadata_overflow() const;
-  bool does_copy_fit() const;
-  bool are_both_stores_blocked(std::optional<Duration> peer_stall) const;
-  std::optional<ExclusionReason> get_failure() const;
   Lsn get_committed_lsn() const { return core_.store.get_committed_state().position.lsn; }
 
   ReplicaCore& core_;
@@ -109,6 +89,9 @@ class BackupLink {
   const ShippingState& shipping_;
   const TargetId peer_;
   Callback<> on_acknowledgement_;
+  BackupHealth health_;
+  EraseGuard erase_guard_;
+  ResyncPlanner planner_;
 
   State state_ = State::disconnected;
   std::unique_ptr<Connection<Result<PeerReply>, PeerRequest>> connection_;
@@ -125,28 +108,11 @@ class BackupLink {
   Lsn join_lsn_ = 0;
   CopyProgress acknowledged_progress_;
   uint64_t quota_limit_ = 0;
-  Duration peer_disk_stall_{};
-  DiskSpeed peer_disk_speed_;
-  uint64_t peer_log_sequence_ = 0;
   bool is_peer_stopping_ = false;
   bool accepts_hand_over_ = false;
   std::optional<uint64_t> data_capacity_;
-
-  int failure_count_ = 0;  // Connections lost since the last acknowledgement.
-  bool is_log_incompatible_ = false;
-  bool is_peer_full_ = false;  // It could not store a record while it was required.
   TimePoint connect_time_;
-  TimePoint last_contact_;
-  TimePoint last_progress_;
   TimePoint stable_since_;
-  size_t in_sync_count_ = 0;  // Of all shards, at the last tick.
-  TimePoint next_resync_time_;
-  uint64_t resync_retry_count_ = 0;                 // Since the last resync with progress.
-  Verification verification_ = Verification::none;  // Of this copy, before it replaces the peer's.
-  UnverifiedBlocks unverified_blocks_;
-  std::unique_ptr<CopyVerification> format_verification_;
-  std::unique_ptr<CopyVerification> exit_verification_;
-  TaskScope tasks_;
 };
 
 }  // namespace fencevol
