@@ -285,7 +285,7 @@ class DiskManagerImpl final : public DiskManager {
     }
     std::vector<DiskInfo> disks;
     for (const CatalogEntry& entry : *entries) {
-      if (!entry.is_deleted) {
+      if (entry.is_disk()) {
         disks.push_back(get_disk_info(entry));
       }
     }

@@ -13,6 +13,7 @@
 #include "cluster/metadata_block.h"
 #include "cluster/metadata_mirror.h"
 #include "host/disk/attachment/attachment_record.h"
+#include "host/disk/catalog/catalog_entry.h"
 #include "host/disk/disk_manager.h"
 #include "protocol/stamp_table.h"
 
@@ -81,23 +82,12 @@ struct SlotPool {
   uint32_t first_free_slot = 0;
 };
 
-struct CatalogEntry {
-  bool operator==(const CatalogEntry&) const = default;
-  bool needs_cleanup() const { return is_deleted || cleanup_limit != 0; }
-
-  std::string name;
-  uint64_t id = 0;
-  uint64_t size = 0;
-  // If not zero, the extents from `size` to this offset are still to be freed.
-  uint64_t cleanup_limit = 0;
-  bool is_deleted = false;  // The entry no longer owns its name, and `size` is zero.
-};
-
-// One block of a hash bucket. Only a rename moves an entry to another page.
+// One block of a hash bucket. A rename or a first snapshot can move an entry to another page.
 struct CatalogPage {
   bool is_valid() const {
     return std::all_of(entries.begin(), entries.end(), [](const CatalogEntry& entry) {
-      return std::max(entry.size, entry.cleanup_limit) <= max_volume_extent_count * extent_size;
+      return std::max({entry.size, entry.cleanup_limit, entry.get_layer_size()}) <=
+             max_volume_extent_count * extent_size;
     });
   }
   bool has_space_for(const CatalogEntry& entry) const {
@@ -259,8 +249,10 @@ struct StampBlock {
 };
 
 // A map block is an array of entries: 0 for a hole, otherwise the VolumeExtent plus one, either
-// with or without lost_entry_flag. Bit 30 is reserved for snapshots and clones.
+// with or without one flag. A lost entry ends a lookup in a chain of layers as an opaque one does.
 using MapEntry = uint32_t;
+// The blocks that this layer lacks in the extent read as zeros, whatever its parent holds.
+inline constexpr MapEntry opaque_entry_flag = MapEntry{1} << 30;
 inline constexpr MapEntry lost_entry_flag = MapEntry{1} << 31;  // See host/disk/repair/lost_data.h.
 inline constexpr uint32_t entries_per_map_block = metadata_payload_size / sizeof(MapEntry);
 inline constexpr uint64_t map_block_span = uint64_t{entries_per_map_block} * extent_size;
@@ -270,8 +262,16 @@ constexpr bool is_entry_lost(MapEntry entry) {
   return (entry & lost_entry_flag) != 0;
 }
 
+constexpr bool is_entry_opaque(MapEntry entry) {
+  return (entry & opaque_entry_flag) != 0;
+}
+
+constexpr bool is_entry_valid(MapEntry entry) {
+  return !is_entry_lost(entry) || !is_entry_opaque(entry);
+}
+
 constexpr MapEntry get_mapping(MapEntry entry) {
-  return entry & ~lost_entry_flag;
+  return entry & ~(lost_entry_flag | opaque_entry_flag);
 }
 
 constexpr size_t get_map_entry_offset(uint64_t disk_extent) {

@@ -8,7 +8,8 @@ namespace {
 constexpr uint64_t superblock_magic = 0x4b5349444c4f5646;  // "FVOLDISK"
 constexpr uint32_t metadata_format_version = 1;
 constexpr uint64_t mirror_feature = 1;  // A write that ignores a mirror would leave it out of date.
-// A host that ignores the headers' attachments would write beside their owners.
+// Release 0.3.0. A host that ignores the headers' attachments would write beside their owners, and
+// one that ignores layers would take their entries for deleted disks.
 constexpr uint64_t attachment_feature = 2;
 constexpr uint64_t known_required_features = mirror_feature | attachment_feature;
 constexpr Duration superblock_retry_interval = 200ms;

@@ -32,7 +32,7 @@ void write_mapping(Transaction& transaction, BlockPin& pin, uint64_t disk_extent
 
 Result<MapEntry> read_map_entry(const BlockPin& pin, uint64_t disk_extent) {
   const MapEntry entry = get_map_entry(pin.get_bytes(), disk_extent);
-  if (get_mapping(entry) > max_volume_extent_count) {
+  if (!is_entry_valid(entry)) {
     return make_error(ErrorCode::corruption, "map block {} has the invalid entry {:#x}",
                       pin.get_block(), entry);
   }

@@ -40,6 +40,9 @@ Task<Status> append_page(uint32_t bucket, const CatalogPage& page,
 }  // namespace
 
 uint32_t Catalog::get_bucket(std::string_view name) {
+  if (name.starts_with('/')) {
+    name = name.substr(0, name.find('@'));
+  }
   const ByteView bytes(reinterpret_cast<const uint8_t*>(name.data()), name.size());
   return compute_crc32c(bytes) % catalog_bucket_count;
 }
@@ -67,6 +70,9 @@ Task<Result<Catalog::Location>> Catalog::locate_entry(std::string name,
 }
 
 Task<Result<CatalogEntry>> Catalog::find_entry(std::string name) {
+  if (name.starts_with('/')) {
+    co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+  }
   const Result<Location> location = co_await locate_entry(std::move(name), std::nullopt);
   co_return location.map([](const Location& found) { return found.entry; });
 }

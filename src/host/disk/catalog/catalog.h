@@ -1,6 +1,7 @@
 // The hash table of disks by name, and the disks' headers. Each change is one transaction.
 #pragma once
 
+#include "host/disk/catalog/layer_chain.h"
 #include "host/disk/disk_manager.h"
 #include "host/disk/metadata_store.h"
 
@@ -8,6 +9,11 @@ namespace fencevol {
 
 // Its ranges are catalog buckets: the creation locks. No disk has this id.
 inline constexpr AdvisoryResource creation_resource{AdvisoryNamespace::disk_maintenance, 0};
+
+// Each LayerChain with several layers holds this lock of each of them shared. No disk has this id.
+constexpr AdvisoryResource get_layer_resource(uint64_t layer_id) {
+  return {AdvisoryNamespace::disk_maintenance, layer_id | uint64_t{1} << 62};
+}
 
 class Catalog {
  public:
@@ -21,13 +27,25 @@ class Catalog {
 
   explicit Catalog(MetadataStore& store) : store_(store) {}
 
+  // The snapshots of a disk share one bucket.
   static uint32_t get_bucket(std::string_view name);
 
-  // Returns the entry that owns `name`, or ErrorCode::not_found.
+  // Returns the disk that owns `name`, or ErrorCode::not_found.
   Task<Result<CatalogEntry>> find_entry(std::string name);
   // Returns the current state of `entry`, deleted or not, or ErrorCode::not_found.
   Task<Result<CatalogEntry>> reload_entry(CatalogEntry entry);
-  // Includes deleted entries.
+  // Returns the disk `name`, or else the complete snapshot that it names as DISK@SNAPSHOT.
+  Task<Result<CatalogEntry>> find_export(std::string name);
+  // The snapshot may be pending.
+  Task<Result<CatalogEntry>> find_snapshot(CatalogEntry disk, std::string snapshot_name);
+  // Returns the header's copy of the entry, deleted or not.
+  Task<Result<CatalogEntry>> read_layer_entry(uint64_t layer_id);
+  // Requires a lock that prevents the deletion of `entry`: its open lock, or its owner's
+  // maintenance lock. `entry` was read under that lock.
+  Task<Result<LayerChain>> read_chain(CatalogEntry entry);
+  // Returns the snapshots of the disk, from the oldest. Includes pending ones.
+  Task<Result<std::vector<CatalogEntry>>> list_snapshots(uint64_t disk_id);
+  // Includes deleted entries and snapshots.
   Task<Result<std::vector<CatalogEntry>>> list_entries();
   // These two find each disk that exists throughout the call exactly once. The second is not for a
   // passive store.
@@ -70,6 +88,8 @@ class Catalog {
 
   // Searches for the entry with `name` and `disk_id`, or without an id for the owner of `name`.
   Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
+  Task<Result<std::vector<uint64_t>>> list_layers(uint64_t head_id);
+  Task<Result<CatalogEntry>> read_entry_copy(uint64_t disk_id);
   Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry);
   Task<Result<Pinned<SlotPool>>> pin_slot_pool(uint32_t index);
   // Starts at the pool of this host, and skips one whose next free header is damaged.

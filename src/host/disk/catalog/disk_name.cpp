@@ -57,4 +57,32 @@ Status validate_disk_name(std::string_view name) {
   return validate_stored_disk_name(name);
 }
 
+Result<SnapshotName> parse_snapshot_name(std::string_view text) {
+  const size_t separator = text.rfind('@');
+  const SnapshotName name{std::string(text.substr(0, separator)),
+                          std::string(text.substr(separator + 1))};
+  if (const Status status = validate_stored_disk_name(name.disk); !status) {
+    return forward_error(status);
+  }
+  if (separator == std::string_view::npos) {
+    return make_error(ErrorCode::invalid_argument, "'{}' has no '@'; expected DISK@SNAPSHOT", text);
+  }
+  if (!validate_disk_name(name.snapshot) || name.snapshot.size() > max_snapshot_name_size ||
+      name.snapshot.find('/') != std::string::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the snapshot name after '{}@' is invalid; expected 1 to {} bytes of UTF-8 "
+                      "without '/', control characters, a leading '-' or a space at either end",
+                      name.disk, max_snapshot_name_size);
+  }
+  return name;
+}
+
+std::string make_snapshot_entry_name(uint64_t disk_id, std::string_view snapshot) {
+  return fmt::format("/{}@{}", disk_id, snapshot);
+}
+
+std::string_view get_snapshot_name(std::string_view entry_name) {
+  return entry_name.substr(entry_name.find('@') + 1);
+}
+
 }  // namespace fencevol

@@ -259,7 +259,7 @@ class MetadataScan {
     const MapPosition position = get_map_position(block);
     for (uint32_t index = 0; index < entries_per_map_block; ++index) {
       const MapEntry entry = get_map_entry(pin->get_bytes(), index);
-      add_mapping(block, get_mapping(entry));
+      add_mapping(block, entry);
       if (is_entry_lost(entry)) {
         Status status =
             co_await add_lost_ranges(*pin, position.slot, position.first_extent + index);
@@ -272,11 +272,11 @@ class MetadataScan {
   }
 
   void add_mapping(BlockIndex block, MapEntry entry) {
-    if (entry > max_volume_extent_count) {
+    if (!is_entry_valid(entry)) {
       add_problem(report_, fmt::format("map block {} has the invalid entry {:#x}", block, entry));
-    } else if (entry != 0) {
-      GroupState& group = groups_[geometry_.get_group(entry - 1)];
-      const uint32_t bit = geometry_.get_bit(entry - 1);
+    } else if (const MapEntry mapping = get_mapping(entry); mapping != 0) {
+      GroupState& group = groups_[geometry_.get_group(mapping - 1)];
+      const uint32_t bit = geometry_.get_bit(mapping - 1);
       group.mapped_twice[bit] = group.mapped[bit];
       group.mapped.set(bit);
       ++report_.mapped_extent_count;
