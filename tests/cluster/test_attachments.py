@@ -147,6 +147,47 @@ def test_restore_is_refused_after_a_change(shared_cluster, host, disk, change):
     assert "may not match" in run_refused(host, "attach", "--after", saved, disk)
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("change", ["policy", "exchanged_names", "recreation"])
+def test_restore_is_refused_on_another_disk_or_policy(shared_cluster, host, change, is_shared):
+    disks = [shared_cluster.create_disk(is_shared=is_shared) for _ in range(2)]
+    saved = attach_disks(host, *disks)
+    run_on_host(host, "detach", saved)
+    if change == "policy":
+        policy = "--single-writer" if is_shared else "--shared"
+        shared_cluster.run_cli("disk", "set", disks[0], policy)
+        run_qemu_io(host, disks[0], "write -P 2 0 4k")
+    elif change == "exchanged_names":
+        for names in ((disks[0], saved), (disks[1], disks[0]), (saved, disks[1])):
+            shared_cluster.run_cli("disk", "rename", *names)
+    else:
+        shared_cluster.run_cli("disk", "delete", disks[0])
+        shared_cluster.run_cli("disk", "create", disks[0], "--size", "1M", "--shared")
+    assert "may not match" in run_refused(host, "attach", "--after", saved, *disks)
+
+
+@pytest.mark.parametrize("writer", ["same_token", "other_token"])
+def test_restore_is_refused_if_the_token_has_attached_the_disk_again(host, disk, writer):
+    saved = attach_disks(host, disk)
+    run_on_host(host, "detach", saved, disk)
+    if writer == "other_token":
+        write_and_detach(host, disk)
+    attach_disks(host, "--token", saved, disk)
+    if writer == "same_token":
+        run_qemu_io(host, f"/{saved}/{disk}", "write -P 2 0 4k")
+    run_on_host(host, "detach", saved)
+    assert "may not match" in run_refused(host, "attach", "--after", saved, disk)
+
+
+def test_restore_of_a_shared_disk_permits_other_writers(shared_cluster, host, second_host):
+    disk = shared_cluster.create_disk(is_shared=True)
+    saved = write_and_detach(host, disk)
+    write_and_detach(second_host, disk)
+    run_qemu_io(host, disk, "write 0 4k")
+    attach_disks(host, disk)
+    write_and_detach(second_host, disk, "--after", saved)
+
+
 def test_failed_attach_changes_no_disk(shared_cluster, host, disk):
     saved, busy_disk = write_and_detach(host, disk), shared_cluster.create_disk()
     owner = attach_disks(host, busy_disk)

@@ -194,7 +194,8 @@ struct DiskHeader {
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.
 inline constexpr size_t entry_copy_offset = 2048;
 inline constexpr size_t max_disk_header_size =
-    sizeof(DiskHeader) + SharedMigration::max_count * sizeof(SharedMigration);
+    sizeof(DiskHeader) + SharedMigration::max_count * sizeof(SharedMigration) +
+    RestorePoint::max_token_count * sizeof(ClientToken);
 static_assert(max_disk_header_size <= entry_copy_offset);
 
 // The bitmap of one group. A set bit is an extent that is reserved or mapped.

@@ -420,11 +420,19 @@ Task<Status> AttachmentService::detach_disks(ClientToken token,
 
 Task<Status> AttachmentService::detach_disk(AttachmentKey key) {
   AttachmentRoute route{.key = key};
+  SavedToken& token = tokens_.at(key.token);
+  const bool is_repeated = std::ranges::count(token.detached_disk_names, key.disk_name) != 0;
   Status status = co_await wait_for_attachment(route);
   if (status) {
-    status = co_await route.pair->get_attachments().detach_disk(key);
+    status = co_await route.pair->get_attachments().detach_disk(
+        key, is_repeated ? DetachMode::repeated : DetachMode::restorable);
   }
-  co_return status.map([&] { tokens_.at(key.token).disk_pairs.erase(key.disk_name); });
+  co_return status.map([&] {
+    token.disk_pairs.erase(key.disk_name);
+    if (!is_repeated) {
+      token.detached_disk_names.push_back(key.disk_name);
+    }
+  });
 }
 
 }  // namespace fencevol::nbd

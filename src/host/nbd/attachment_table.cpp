@@ -189,7 +189,10 @@ Task<Status> AttachmentTable::hand_over_disk(AttachmentKey key) {
   return run_operation(std::move(key), &AttachmentTable::hand_over_entry);
 }
 
-Task<Status> AttachmentTable::detach_disk(AttachmentKey key) {
+Task<Status> AttachmentTable::detach_disk(AttachmentKey key, DetachMode mode) {
+  if (const EntryPointer entry = find_entry(key)) {
+    entry->detach_mode = mode;
+  }
   Status status = co_await run_operation(key, &AttachmentTable::detach_entry);
   if (!status && status.error().code != ErrorCode::stale) {
     co_return status;
@@ -302,7 +305,7 @@ Task<Status> AttachmentTable::detach_entry(Entry& entry) {
     }
   }
   if (entry.attachment) {
-    status = co_await entry.attachment->detach_disk(/*is_undo=*/!entry.is_confirmed);
+    status = co_await entry.attachment->detach_disk(entry.detach_mode);
   }
   co_await remove_entry(entry);
   co_return status;

@@ -36,7 +36,7 @@ class AttachmentTable {
   Task<Status> undo_attach(AttachmentKey key);
   Task<Status> hand_over_disk(AttachmentKey key);
   // A stale attachment needs no epoch.
-  Task<Status> detach_disk(AttachmentKey key);
+  Task<Status> detach_disk(AttachmentKey key, DetachMode mode);
   // Fails if the committed attach has been lost since, or the host is stopping.
   Status check_attach(const AttachmentKey& key) const;
   // Requires that check_attach() has just succeeded.
@@ -66,6 +66,7 @@ class AttachmentTable {
     AttachmentKey key;
     std::shared_ptr<Attachment> attachment;  // Null until the disk is open.
     bool is_confirmed = false;
+    DetachMode detach_mode = DetachMode::undo;
     bool is_locked = false;  // An operation is running.
     bool is_removed = false;
     bool needs_commit = false;           // The volume may still have its reservation.

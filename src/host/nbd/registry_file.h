@@ -65,6 +65,7 @@ struct SavedToken {
   // Exceeds the ProcessIdentity::start_time of every process that is older than the token.
   uint64_t min_start_time = 0;
   std::map<std::string, PairIndex> disk_pairs;  // By the name of each attached disk.
+  std::vector<std::string> detached_disk_names;
 };
 
 // A host has one of these, and a RegistrySnapshot for each pair.

@@ -13,11 +13,13 @@ tl::unexpected<Error> make_predecessor_error(ClientToken predecessor) {
 Status check_restore(const AttachPlan& plan, uint64_t volume_epoch) {
   const AttachmentRecord& record = plan.header.attachments;
   std::string_view cause;
-  if (plan.predecessor != record.owner.token && plan.predecessor != record.restored_from) {
-    cause = "it is not the disk's last owner, or the disk has changed since its detach";
-  } else if (record.is_attached) {
+  if (record.is_attached) {
     cause = "the disk's last owner has not detached it cleanly";
-  } else if (record.detach_volume_epoch != volume_epoch) {
+  } else if (!record.restore_point.has_token(plan.predecessor)) {
+    cause =
+        "it has not detached this disk cleanly and exactly once, or the disk has since been "
+        "changed or renamed";
+  } else if (record.restore_point.volume_epoch != volume_epoch) {
     cause = "`fencevol force` may have discarded writes since its detach";
   } else {
     return {};
@@ -154,8 +156,10 @@ Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan
       co_return make_predecessor_error(plan.predecessor);
     }
   }
+  const Status restore_status =
+      plan.mode == AttachMode::after ? check_restore(plan, volume_epoch) : Status{};
   if (plan.mode == AttachMode::force || header.writer.policy == DiskPolicy::shared) {
-    co_return {};
+    co_return restore_status;
   }
   std::vector<Task<Status>> checks;
   checks.push_back(plan.state == AttachmentState::read_only
@@ -173,7 +177,7 @@ Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan
       co_return status;
     }
   }
-  co_return plan.mode == AttachMode::after ? check_restore(plan, volume_epoch) : Status{};
+  co_return restore_status;
 }
 
 // A reader's condition ignores the revisions of other readers, but each changes the revision that a
@@ -190,7 +194,9 @@ bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentH
   }
   if (plan.state == AttachmentState::owner) {
     record_owner(header, holder);
-    record.restored_from = plan.mode == AttachMode::after ? plan.predecessor : ClientToken{};
+    if (plan.mode == AttachMode::after) {
+      record.restore_point = plan.header.attachments.restore_point;
+    }
     return true;
   }
   if (plan.state == AttachmentState::successor && plan.mode == AttachMode::from_token) {
@@ -226,12 +232,10 @@ void record_write_grant(DiskHeader& header, const AttachmentHolder& holder) {
   }
 }
 
-void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written,
-                         uint64_t volume_epoch) {
+void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written) {
   AttachmentRecord& record = header.attachments;
   record = {.owner = holder,
-            .restored_from = has_written ? ClientToken{} : record.restored_from,
-            .detach_volume_epoch = volume_epoch,
+            .restore_point = has_written ? RestorePoint{} : record.restore_point,
             .reset_count = record.reset_count};
   ++header.writer.revision;
 }

@@ -33,8 +33,7 @@ bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentH
 // Lets `holder` write, which is the owner or the successor.
 void record_write_grant(DiskHeader& header, const AttachmentHolder& holder);
 // Makes `holder` the last owner. It is the owner, or a successor whose plain source has ended.
-void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written,
-                         uint64_t volume_epoch);
+void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written);
 void remove_successor(DiskHeader& header);
 
 }  // namespace fencevol

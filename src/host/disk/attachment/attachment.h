@@ -23,6 +23,15 @@ struct AttachmentPosition {
   std::string stale_reason;
 };
 
+enum class DetachMode : uint8_t {
+  // `attach --after` then accepts the token.
+  restorable,
+  // The token has detached a disk of this name before, so it identifies no single saved state.
+  repeated,
+  // The attachment has had no handle. The header gets the previous owner's clean detach back.
+  undo,
+};
+
 class Attachment {
  public:
   virtual ~Attachment() = default;
@@ -40,9 +49,8 @@ class Attachment {
   virtual Task<Status> resume_attachment(AttachmentPosition position) = 0;
   // Makes a successor the owner. Any other attachment stays as it is.
   virtual Task<Status> hand_over_disk() = 0;
-  // Makes the attachment stale, commits its writes, and updates the header. With `is_undo`, which
-  // requires that it had no handle, the header gets the previous owner's clean detach back.
-  virtual Task<Status> detach_disk(bool is_undo) = 0;
+  // Makes the attachment stale, commits its writes, and updates the header.
+  virtual Task<Status> detach_disk(DetachMode mode) = 0;
 
   // Requires that the previous handle is closed. `is_client_closed` is that of
   // DiskManager::open_disk(). The handle of a stale attachment may outlive close_attachment().

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -42,6 +43,28 @@ struct SharedMigration {
   AttachmentHolder successor;
 };
 
+// The tokens that `attach --after` accepts. Only a clean detach adds one, and every change that
+// their clients cannot expect removes them all.
+struct RestorePoint {
+  static constexpr size_t max_token_count = 64;
+
+  bool operator==(const RestorePoint&) const = default;
+  bool has_token(ClientToken token) const { return std::ranges::count(tokens, token) != 0; }
+  void add_token(ClientToken token, uint64_t current_volume_epoch) {
+    if (std::exchange(volume_epoch, current_volume_epoch) != current_volume_epoch) {
+      tokens.clear();
+    }
+    std::erase(tokens, token);
+    if (tokens.size() >= max_token_count) {
+      tokens.erase(tokens.begin());
+    }
+    tokens.push_back(token);
+  }
+
+  std::vector<ClientToken> tokens;  // From the earliest detach.
+  uint64_t volume_epoch = 0;        // Of those detaches.
+};
+
 // Every change also increments WriterRecord::revision.
 struct AttachmentRecord {
   bool operator==(const AttachmentRecord&) const = default;
@@ -52,7 +75,7 @@ struct AttachmentRecord {
                                          [](const auto& entry) { return entry.successor.token; });
     return found == shared_migrations.end() ? nullptr : &*found;
   }
-  // For a shrink or a change of the policy, which makes every attachment stale.
+  // For a shrink, a rollback or a change of the policy, which makes every attachment stale.
   void reset_attachments() { *this = {.reset_count = reset_count + 1}; }
   // For the takeover by a plain client. Only a successor of that client remains.
   void record_plain_writer(uint64_t open_number) {
@@ -65,9 +88,8 @@ struct AttachmentRecord {
 
   AttachmentHolder owner;  // It remains after a clean detach, until another client writes.
   AttachmentHolder successor;
-  ClientToken restored_from{};
-  bool is_attached = false;  // `owner` has not detached cleanly.
-  uint64_t detach_volume_epoch = 0;
+  RestorePoint restore_point;
+  bool is_attached = false;         // `owner` has not detached cleanly.
   uint64_t source_open_number = 0;  // If has_plain_source(); zero if the source is unknown.
   uint64_t reset_count = 0;
   // The plain source may have uncommitted writes, which are lost if it has no writer's claim.

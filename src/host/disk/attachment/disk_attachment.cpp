@@ -240,18 +240,22 @@ Task<Status> DiskAttachment::commit_predecessor_writes() {
 }
 
 // The claim stays until the header shows the detach, or a successor would take it for a crash.
-Task<Status> DiskAttachment::detach_disk(bool is_undo) {
+Task<Status> DiskAttachment::detach_disk(DetachMode mode) {
   if (!is_recorded_ || is_stale()) {
     co_return {};
   }
   const bool is_in_header = is_successor() || position_.state == AttachmentState::owner;
+  const bool is_shared = position_.state == AttachmentState::shared;
   mark_stale("it was detached");
   co_await await_callback([this](auto done) { gate_->drain_revoked_clients(std::move(done)); });
   while (is_granting_) {
     co_await grant_finished_.wait();
   }
+  if (is_shared && mode == DetachMode::restorable) {
+    co_return co_await record_shared_detach();
+  }
   for (bool is_finished = !is_in_header; !is_finished;) {
-    const Result<bool> result = co_await try_record_detach(is_undo);
+    const Result<bool> result = co_await try_record_detach(mode);
     if (!result) {
       co_return forward_error(result);
     }
@@ -260,12 +264,13 @@ Task<Status> DiskAttachment::detach_disk(bool is_undo) {
   co_return {};
 }
 
-Task<Result<bool>> DiskAttachment::try_record_detach(bool is_undo) {
+Task<Result<bool>> DiskAttachment::try_record_detach(DetachMode mode) {
   const Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
   if (!header) {
     co_return forward_error(header);
   }
   const AttachmentRecord& record = header->attachments;
+  const bool is_undo = mode == DetachMode::undo;
   if (record.successor == get_holder()) {
     bool is_abort = is_undo || !record.has_plain_source() || record.has_source_writer;
     if (!is_abort) {
@@ -296,8 +301,10 @@ Task<Result<bool>> DiskAttachment::try_record_detach(bool is_undo) {
       remove_successor(value);  // Its plain source has written after all.
       return;
     }
-    record_clean_detach(value, get_holder(), position_.has_written,
-                        context_.volume.get_view().volume_epoch);
+    record_clean_detach(value, get_holder(), position_.has_written);
+    if (mode == DetachMode::restorable) {
+      value.attachments.restore_point.add_token(token_, context_.volume.get_view().volume_epoch);
+    }
     if (is_undo && !previous.is_attached && !previous.successor.is_set()) {
       value.attachments = previous;
     }

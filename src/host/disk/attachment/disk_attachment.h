@@ -33,7 +33,7 @@ class DiskAttachment final : public Attachment,
   Task<Status> commit_attach() override;
   Task<Status> resume_attachment(AttachmentPosition position) override;
   Task<Status> hand_over_disk() override;
-  Task<Status> detach_disk(bool is_undo) override;
+  Task<Status> detach_disk(DetachMode mode) override;
   Task<Result<std::unique_ptr<DiskHandle>>> open_handle(Function<bool()> is_client_closed) override;
   void record_handle_close(bool is_broken) override;
   Task<Status> flush_writes() override;
@@ -67,10 +67,11 @@ class DiskAttachment final : public Attachment,
   Task<Result<bool>> update_header(AttachmentRecord expected, Callback<DiskHeader&> update);
   Task<Status> grant_writes();
   Task<Result<Liveness>> get_predecessor_liveness(AttachmentRecord record);
-  Task<Result<bool>> try_record_detach(bool is_undo);
+  Task<Result<bool>> try_record_detach(DetachMode mode);
 
   // In shared_migration.cpp.
   Task<Status> grant_shared_writes();
+  Task<Status> record_shared_detach();
   // Lets the successors find this source's reservation. Requires that its writes are committed.
   Task<Status> record_shared_source();
   // Hands over to this attachment's successors, and aborts its own migration. Requires is_stale().

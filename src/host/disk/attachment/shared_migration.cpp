@@ -1,4 +1,4 @@
-// The part of DiskAttachment that maintains AttachmentRecord::shared_migrations.
+// The part of DiskAttachment that maintains the AttachmentRecord of a shared disk.
 #include "host/disk/attachment/disk_attachment.h"
 
 namespace fencevol {
@@ -15,6 +15,16 @@ Task<Status> DiskAttachment::grant_shared_writes() {
     std::erase_if(migrations,
                   [this](const auto& entry) { return entry.successor == get_holder(); });
   });
+}
+
+// The client expects the writes of others, so they leave the RestorePoint as it is.
+Task<Status> DiskAttachment::record_shared_detach() {
+  const Result<DiskHeader> header =
+      co_await context_.catalog.update_header(info_.id, [this](DiskHeader& value) {
+        value.attachments.restore_point.add_token(token_, context_.volume.get_view().volume_epoch);
+        ++value.writer.revision;
+      });
+  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
 }
 
 Task<Status> DiskAttachment::record_shared_source() {

@@ -16,7 +16,7 @@ constexpr uint32_t page_transaction_size = get_transaction_size(
 
 // One page may change completely; the other and the header gain an entry.
 constexpr uint32_t rename_transaction_size =
-    get_transaction_size(4, metadata_payload_size + 2 * max_entry_size);
+    get_transaction_size(4, metadata_payload_size + max_disk_header_size + 2 * max_entry_size);
 
 // Shared by scans of the catalog and exclusive to renames, which a scan could otherwise miss or see
 // twice. No disk has this id.
@@ -310,6 +310,13 @@ Task<Result<JournalPosition>> Catalog::move_entry(BlockIndex source, BlockIndex 
     co_return forward_error(header);
   }
   const auto old_entry = find_by_id(old_page->value, entry.id);
+  // A saved VM refers to its disks by name.
+  if (DiskHeader& value = header->value;
+      old_entry->name != entry.name && !value.attachments.restore_point.tokens.empty()) {
+    value.attachments.restore_point = {};
+    ++value.writer.revision;
+    transaction.write_value(header->pin, value);
+  }
   if (source == destination) {
     *old_entry = entry;
   } else {
