@@ -44,7 +44,8 @@ void add_seconds_option(CLI::App& app, const char* name, Duration& duration,
 }
 
 void add_connection_options(CLI::App& app, SessionOptions& options) {
-  app.option_defaults()->always_capture_default();
+  // A later value replaces an earlier one, so that a script's defaults can be overridden.
+  app.option_defaults()->always_capture_default()->take_last();
   app.add_option("--dir", options.directory, "Directory of a local cluster");
   app.add_option("--hosts", options.host_count, "Use only this many hosts (0: all)");
   app.add_option("--disk-prefix", options.disk_prefix,
@@ -63,6 +64,7 @@ void add_connection_options(CLI::App& app, SessionOptions& options) {
 
 void add_socket_option(CLI::App& app, SessionOptions& options) {
   app.add_option("--socket", options.socket_paths, "NBD sockets, one for each host")
+      ->take_all()
       ->default_str("");
 }
 
@@ -87,6 +89,10 @@ void add_private_disk_options(CLI::App& app, Workload& workload) {
   app.add_option("--zipf", workload.zipf_exponent, "Skew over the regions of a disk")
       ->check(CLI::Range(0.0, 10.0));
   app.add_flag("--sequential", workload.is_sequential, "Read and write each disk in order");
+  add_size_option(app, "--misalignment", workload.misalignment, "Added to each request's offset");
+  app.add_option("--append-fraction", workload.append_fraction,
+                 "Writes that append a record of 1 to 7 sectors to a circular log")
+      ->check(fraction_range);
 }
 
 void add_traffic_options(CLI::App& app, Workload& workload) {
@@ -102,6 +108,10 @@ void add_traffic_options(CLI::App& app, Workload& workload) {
   app.add_option("--write-fraction", workload.write_fraction, "Of reads and writes")
       ->check(fraction_range);
   app.add_option("--writes-per-flush", workload.writes_per_flush, "For each client (0: no flush)");
+  app.add_option("--fua-fraction", workload.fua_fraction, "Private writes with FUA and no flush")
+      ->check(fraction_range);
+  app.add_flag("--only-first-writes", workload.has_only_first_writes,
+               "In a closed loop, each write goes to an unallocated extent");
   app.add_option("--first-write-rate", workload.first_write_rate,
                  "Writes to unallocated extents per second")
       ->check(rate_range);
@@ -109,6 +119,8 @@ void add_traffic_options(CLI::App& app, Workload& workload) {
       ->check(rate_range);
   add_seconds_option(app, "--evacuate-after", workload.evacuate_after,
                      "Migrate all private disks of the first host at once (0: never)");
+  add_size_option(app, "--evacuation-dirty-size", workload.evacuation_dirty_size,
+                  "Each of them first writes this much without a flush");
   app.add_option("--burst-factor", workload.burst_factor, "Multiplies the rates during a burst")
       ->check(CLI::Range(0.01, 100.0));
   add_seconds_option(app, "--burst-period", workload.burst_period, "From burst to burst");
@@ -152,6 +164,7 @@ struct Arguments {
   FloodOptions flood;
   uint32_t share_count = 1;
   uint32_t share_index = 0;
+  uint32_t scale_divisor = 1;
 };
 
 void add_run_command(CLI::App& parent, const std::string& name, const WorkloadPreset& preset) {
@@ -167,7 +180,11 @@ void add_run_command(CLI::App& parent, const std::string& name, const WorkloadPr
                  "Measure the disk under this directory (default: DIR)");
   app.add_option("--shares", arguments->share_count, "Divide disks and rates by this number")
       ->check(count_range);
+  app.add_option("--scale", arguments->scale_divisor, "The same, but under the usual disk names")
+      ->check(count_range);
   app.add_option("--share-index", arguments->share_index, "The share that this generator runs");
+  app.add_flag("--reboot", arguments->workload.should_reboot,
+               "After the warm-up, restart all private clients at once on other hosts");
   app.add_flag("--plain-names", options.uses_plain_names, "Do not attach the private disks");
   app.add_flag("--read-back", options.should_read_back, "Read every written block at the end");
   add_measurement_options(app, options);
@@ -180,8 +197,9 @@ void add_run_command(CLI::App& parent, const std::string& name, const WorkloadPr
     if (arguments->share_count > 1) {
       arguments->session.disk_prefix += fmt::format("-{}", arguments->share_index);
     }
+    const Workload scaled = divide_workload(arguments->workload, arguments->scale_divisor);
     run_workload(arguments->session,
-                 check_workload(divide_workload(arguments->workload, arguments->share_count)));
+                 check_workload(divide_workload(scaled, arguments->share_count)));
   });
 }
 
@@ -190,7 +208,9 @@ void add_verify_command(CLI::App& parent) {
   CLI::App& app = *parent.add_subcommand("verify", "Read back everything that a run has written");
   add_connection_options(app, *options);
   add_socket_option(app, *options);
-  app.add_option("--disk", options->verified_disk_names, "Only these disks")->default_str("");
+  app.add_option("--disk", options->verified_disk_names, "Only these disks")
+      ->take_all()
+      ->default_str("");
   app.callback([options] { verify_saved_state(*options); });
 }
 
@@ -206,7 +226,9 @@ void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition
   add_measurement_options(app, arguments->session);
   app.get_option("--duration")->description("Load before the fault, and after the recovery");
   add_size_option(app, "--store-size", options.store_size, "Of a new cluster");
-  app.add_option("--set", options.settings, "[NODE:]KEY=VALUE for a new cluster")->default_str("");
+  app.add_option("--set", options.settings, "[NODE:]KEY=VALUE for a new cluster")
+      ->take_all()
+      ->default_str("");
   app.add_option("--locks", options.lock_count, "Lock records of the lost host")
       ->check(count_range);
   app.add_option("--transactions", options.transaction_count,

@@ -48,6 +48,7 @@ class RbdConnection final : public BlockConnection {
     Request& request = *free_requests_.back();
     free_requests_.pop_back();
     request.command = command;
+    request.write_flags = 0;
     request.offset = range.first * sector_size;
     request.buffer.resize(size_t{range.count} * sector_size);
     if (command == Command::write) {
@@ -57,6 +58,12 @@ class RbdConnection final : public BlockConnection {
     }
     submit_request(request);
     return {request.slot, {}};
+  }
+
+  SentRequest send_fua_write(const SectorRange& range) override {
+    const SentRequest sent = send_request(Command::write, range);
+    unsubmitted_write_->write_flags = LIBRADOS_OP_FLAG_FADVISE_FUA;
+    return sent;
   }
 
   void disconnect() override { close(); }
@@ -73,6 +80,7 @@ class RbdConnection final : public BlockConnection {
     Slot slot = 0;
     Command command{};
     uint64_t offset = 0;
+    int write_flags = 0;
     Bytes buffer;
   };
 
@@ -105,10 +113,11 @@ class RbdConnection final : public BlockConnection {
     rbd_aio_create_completion(&request, on_completion, &completion);
     char* data = reinterpret_cast<char*>(request.buffer.data());
     const size_t size = request.buffer.size();
-    const int result = request.command == Command::flush ? rbd_aio_flush(image_, completion)
-                       : request.command == Command::read
-                           ? rbd_aio_read(image_, request.offset, size, data, completion)
-                           : rbd_aio_write(image_, request.offset, size, data, completion);
+    const int result =
+        request.command == Command::flush ? rbd_aio_flush(image_, completion)
+        : request.command == Command::read
+            ? rbd_aio_read(image_, request.offset, size, data, completion)
+            : rbd_aio_write2(image_, request.offset, size, data, completion, request.write_flags);
     FENCEVOL_CHECK(result == 0, "librbd refused a request with {}", result);
   }
 

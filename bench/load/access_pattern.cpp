@@ -69,23 +69,44 @@ uint32_t PrivateAccessPattern::draw_sector_count(Random& random) const {
   return static_cast<uint32_t>(std::lround(min_count * std::pow(ratio, random.draw_fraction())));
 }
 
+SectorRange PrivateAccessPattern::advance_sequential_position(Command command,
+                                                              uint32_t sector_count) {
+  const uint64_t sectors_per_region = workload_.region_size / sector_size;
+  uint64_t& position = sequential_positions_[command == Command::write ? 1 : 0];
+  const uint64_t offset = position % sectors_per_region;
+  const SectorRange range{
+      regions_[position / sectors_per_region % regions_.size()] + offset,
+      static_cast<uint32_t>(std::min<uint64_t>(sector_count, sectors_per_region - offset))};
+  position += range.count;
+  return range;
+}
+
+std::vector<SectorRange> PrivateAccessPattern::list_sequential_writes(uint64_t size) {
+  std::vector<SectorRange> ranges;
+  uint64_t remaining_count = std::min(size, regions_.size() * workload_.region_size) / sector_size;
+  for (; remaining_count > 0; remaining_count -= ranges.back().count) {
+    ranges.push_back(advance_sequential_position(
+        Command::write, std::min<uint64_t>(remaining_count, extent_size / sector_size)));
+  }
+  return ranges;
+}
+
 std::optional<SectorRange> PrivateAccessPattern::draw_range(Random& random, Command command,
                                                             Duration /*elapsed*/) {
-  const uint64_t sectors_per_region = workload_.region_size / sector_size;
+  if (command == Command::write && workload_.append_fraction > 0 &&
+      random.draw_bool(workload_.append_fraction)) {
+    return advance_sequential_position(command, 1 + random.draw_below(sectors_per_block - 1));
+  }
   const uint32_t count = draw_sector_count(random);
   if (workload_.is_sequential) {
-    uint64_t& position = sequential_positions_[command == Command::write ? 1 : 0];
-    const uint64_t offset = position % sectors_per_region;
-    const SectorRange range{
-        regions_[position / sectors_per_region % regions_.size()] + offset,
-        static_cast<uint32_t>(std::min<uint64_t>(count, sectors_per_region - offset))};
-    position += range.count;
-    return range;
+    return advance_sequential_position(command, count);
   }
   // Requests are aligned to the smallest request size.
   const uint32_t alignment = workload_.min_request_size / sector_size;
-  const uint64_t offset = random.draw_below((sectors_per_region - count) / alignment + 1);
-  return SectorRange{regions_[region_sampler_.draw_index(random)] + offset * alignment, count};
+  const uint64_t sector_count = (workload_.region_size - workload_.misalignment) / sector_size;
+  const uint64_t offset = random.draw_below((sector_count - count) / alignment + 1) * alignment +
+                          workload_.misalignment / sector_size;
+  return SectorRange{regions_[region_sampler_.draw_index(random)] + offset, count};
 }
 
 std::optional<SectorRange> PrivateAccessPattern::draw_unallocated_block(Random& random) {

@@ -27,6 +27,10 @@ class AccessPattern {
   // `elapsed` counts from the start of the load. Returns nothing if the client has gone quiet.
   virtual std::optional<SectorRange> draw_range(Random& random, Command command,
                                                 Duration elapsed) = 0;
+  // Returns a block of an extent that was never written, unless none is left.
+  virtual std::optional<SectorRange> draw_unallocated_block(Random& /*random*/) {
+    return std::nullopt;
+  }
 };
 
 class PrivateAccessPattern final : public AccessPattern {
@@ -36,14 +40,16 @@ class PrivateAccessPattern final : public AccessPattern {
                        std::vector<uint64_t> regions, const PrivateDiskSnapshot& snapshot);
 
   std::optional<SectorRange> draw_range(Random& random, Command command, Duration elapsed) override;
+  std::optional<SectorRange> draw_unallocated_block(Random& random) override;
 
-  // Returns a block of an extent that was never written, unless none is left.
-  std::optional<SectorRange> draw_unallocated_block(Random& random);
-
+  // Returns the next `size` bytes of the concatenated regions, or all of them if they are smaller.
+  std::vector<SectorRange> list_sequential_writes(uint64_t size);
   SectorRange get_hottest_block() const { return {regions_.front(), sectors_per_block}; }
 
  private:
   uint32_t draw_sector_count(Random& random) const;
+  // Returns at most `sector_count` sectors: a range ends with its region.
+  SectorRange advance_sequential_position(Command command, uint32_t sector_count);
 
   const Workload& workload_;
   const WeightedSampler& region_sampler_;

@@ -34,6 +34,8 @@ class BlockConnection {
 
   // Requires that on_open() has been called. A flush has an empty `range`.
   virtual SentRequest send_request(Command command, const SectorRange& range) = 0;
+  // Sends a write that is durable when it is answered.
+  virtual SentRequest send_fua_write(const SectorRange& range) = 0;
 
   // Ends the connection cleanly. No handler call follows.
   virtual void disconnect() = 0;

@@ -60,6 +60,35 @@ void Client::open_disk(Callback<> done) {
   });
 }
 
+void Client::shut_down(Callback<> done) {
+  state_ = State::opening;
+  connection_->disconnect();
+  previous_connection_ = std::move(connection_);
+  detach_disk(token_, std::move(done));
+}
+
+void Client::detach_disk(ClientToken token, Callback<> done) {
+  if (!options_.is_attached) {
+    return done();
+  }
+  context_.attachments->detach_disk(
+      context_.loop, context_.socket_paths[host_index_], token,
+      [this, host_index = host_index_, done = std::move(done)](const Status& status) mutable {
+        if (check_command(status, "detach", host_index)) {
+          done();
+        }
+      });
+}
+
+void Client::boot_on(uint32_t host_index) {
+  host_index_ = host_index;
+  model_.record_host_change();
+  open_disk([this, start_time = context_.loop.get_time()] {
+    record_latency(LatencyClass::boot_open, context_.loop.get_time() - start_time);
+    start_closed_loop();
+  });
+}
+
 void Client::on_open(VerifiedConnection& connection, uint64_t export_size) {
   if (export_size < options_.min_disk_size) {
     return report_failure(
@@ -85,15 +114,21 @@ void Client::schedule_access(Command command, TimePoint scheduled_time) {
                       .scheduled_time = scheduled_time});
 }
 
-void Client::schedule_first_write(const SectorRange& range, TimePoint scheduled_time) {
+void Client::schedule_first_write(TimePoint scheduled_time) {
+  const std::optional<SectorRange> range = pattern_->draw_unallocated_block(context_.random);
+  if (!range) {
+    ++context_.statistics.skipped_first_write_count;
+    return;
+  }
   schedule_operation({.command = Command::write,
                       .latency_class = LatencyClass::first_write,
-                      .range = range,
+                      .range = *range,
                       .scheduled_time = scheduled_time});
 }
 
 void Client::schedule_operation(Operation operation) {
-  if (state_ == State::host_lost || state_ == State::recovering || state_ == State::failed) {
+  if (state_ == State::opening || state_ == State::host_lost || state_ == State::recovering ||
+      state_ == State::failed) {
     return;
   }
   ++context_.statistics.offered_count;
@@ -103,7 +138,11 @@ void Client::schedule_operation(Operation operation) {
     return;
   }
   if (operation.command == Command::write) {
-    flush_groups_.add_write(operation);
+    const double fua_fraction = options_.is_shared ? 0 : context_.workload.fua_fraction;
+    operation.is_fua = fua_fraction > 0 && context_.random.draw_bool(fua_fraction);
+    if (!operation.is_fua) {
+      flush_groups_.add_write(operation);
+    }
   }
   submit_operation(operation, operation.scheduled_time);
 }
@@ -115,8 +154,13 @@ void Client::start_closed_loop() {
 }
 
 void Client::continue_closed_loop(TimePoint now) {
-  if (context_.is_load_running && !context_.workload.is_open_loop()) {
-    const bool is_write = context_.random.draw_bool(context_.workload.write_fraction);
+  if (!context_.is_load_running || context_.workload.is_open_loop()) {
+    return;
+  }
+  const bool is_write = context_.random.draw_bool(context_.workload.write_fraction);
+  if (is_write && context_.workload.has_only_first_writes) {
+    schedule_first_write(now);
+  } else {
     schedule_access(is_write ? Command::write : Command::read, now);
   }
 }
@@ -206,7 +250,9 @@ void Client::complete_load_operation(const Operation& operation, TimePoint send_
     (is_read ? statistics.read_bytes : statistics.written_bytes) +=
         uint64_t{operation.range.count} * sector_size;
   }
-  if (operation.command == Command::write) {
+  if (operation.is_fua) {
+    record_latency(LatencyClass::private_saved_write, now - operation.scheduled_time);
+  } else if (operation.command == Command::write) {
     if (const std::optional<TimePoint> trigger_time = flush_groups_.complete_write(operation)) {
       submit_operation({.command = Command::flush,
                         .latency_class = options_.is_shared ? LatencyClass::shared_saved_write
@@ -223,6 +269,9 @@ void Client::complete_load_operation(const Operation& operation, TimePoint send_
 void Client::record_latency(LatencyClass latency_class, Duration latency) {
   context_.statistics.get_histogram(was_restarted_ ? LatencyClass::restarted_client : latency_class)
       .record_value(latency);
+  if (latency_class == LatencyClass::private_saved_write && !options_.is_busy && !was_restarted_) {
+    context_.statistics.get_histogram(LatencyClass::non_busy_saved_write).record_value(latency);
+  }
 }
 
 void Client::run_batch(std::vector<Operation> operations, uint32_t depth, Callback<> done) {
@@ -245,10 +294,12 @@ void Client::submit_batch_operation(TimePoint now) {
   }
 }
 
-void Client::migrate_to(uint32_t host_index, const SectorRange& hottest_block) {
+void Client::migrate_to(uint32_t host_index, const SectorRange& hottest_block,
+                        LatencyClass pause_class) {
   FENCEVOL_CHECK(can_migrate());
   state_ = State::opening_destination;
   hottest_block_ = hottest_block;
+  pause_class_ = pause_class;
   connect_to(host_index, destination_, destination_token_, [this] {
     send_control(*destination_, Command::read, {0, 1});
   });
@@ -270,7 +321,7 @@ void Client::advance_migration(TimePoint now) {
     hand_over_disk();
   } else if (state_ == State::resuming) {
     state_ = State::running;
-    record_latency(LatencyClass::migration_pause, now - pause_start_time_);
+    record_latency(pause_class_, now - pause_start_time_);
   }
 }
 
@@ -292,15 +343,8 @@ void Client::hand_over_disk() {
 
 void Client::resume_at_destination() {
   connection_->disconnect();
-  if (options_.is_attached) {
-    ++running_detach_count_;
-    context_.attachments->detach_disk(context_.loop, context_.socket_paths[host_index_],
-                                      std::exchange(token_, destination_token_),
-                                      [this, source_index = host_index_](const Status& status) {
-                                        --running_detach_count_;
-                                        check_command(status, "detach", source_index);
-                                      });
-  }
+  ++running_detach_count_;
+  detach_disk(std::exchange(token_, destination_token_), [this] { --running_detach_count_; });
   state_ = State::resuming;
   previous_connection_ = std::exchange(connection_, std::move(destination_));
   host_index_ = connection_->get_host_index();

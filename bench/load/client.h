@@ -34,6 +34,7 @@ struct ClientOptions {
   uint32_t host_index = 0;
   bool is_shared = false;
   bool is_attached = false;
+  bool is_busy = false;
 };
 
 // Used from the thread of its context. After a failure, no `done` callback is called.
@@ -44,13 +45,19 @@ class Client final : private VerifiedConnection::Handler {
 
   uint32_t get_host_index() const { return host_index_; }
   const ClientOptions& get_options() const { return options_; }
-  bool can_migrate() const { return state_ == State::running && !is_host_loss_expected_; }
+  bool can_migrate() const {
+    return state_ == State::running && !is_host_loss_expected_ && !batch_;
+  }
 
   void open_disk(Callback<> done);
+  // Disconnects and detaches the disk. Requires is_idle().
+  void shut_down(Callback<> done);
+  // Follows shut_down(). Arrivals are skipped until the disk is open on `host_index`.
+  void boot_on(uint32_t host_index);
 
   // Adds one read or write of the client's access pattern to the measured load.
   void schedule_access(Command command, TimePoint scheduled_time);
-  void schedule_first_write(const SectorRange& range, TimePoint scheduled_time);
+  void schedule_first_write(TimePoint scheduled_time);
   void start_closed_loop();
 
   // Runs `operations` in order, `depth` at a time, outside the measured load.
@@ -58,7 +65,7 @@ class Client final : private VerifiedConnection::Handler {
 
   // Moves to `host_index` in the order of a QEMU live migration. The measured pause ends when the
   // destination has answered a read of `hottest_block`.
-  void migrate_to(uint32_t host_index, const SectorRange& hottest_block);
+  void migrate_to(uint32_t host_index, const SectorRange& hottest_block, LatencyClass pause_class);
 
   // Pins the client to its host. Once the context has_host_loss_begun, an I/O error or a
   // disconnect there is no failure.
@@ -102,6 +109,7 @@ class Client final : private VerifiedConnection::Handler {
                   ClientToken& token, Callback<> on_open);
   // Reports the failure of an attachment command, and returns whether the client continues.
   bool check_command(const Status& status, std::string_view command, uint32_t host_index);
+  void detach_disk(ClientToken token, Callback<> done);
   void schedule_operation(Operation operation);
   void continue_closed_loop(TimePoint now);
   void submit_operation(const Operation& operation, TimePoint now);
@@ -141,6 +149,7 @@ class Client final : private VerifiedConnection::Handler {
   std::optional<Batch> batch_;
 
   SectorRange hottest_block_;
+  LatencyClass pause_class_{};
   TimePoint pause_start_time_;
 };
 

@@ -178,9 +178,32 @@ void Fleet::flush_disks() {
   wait_for_clients(pending);
 }
 
-void Fleet::start_load() {
+void Fleet::shut_down_clients() {
+  flush_disks();
+  const PendingCount pending = make_pending_count();
+  run_on_workers([&](Worker& worker) {
+    for (PrivateDisk& disk : worker.get_private_disks()) {
+      disk.client.shut_down(add_pending(pending));
+    }
+  });
+  wait_for_clients(pending);
+}
+
+void Fleet::boot_clients() {
   const TimePoint start_time = get_time();
-  run_on_workers([&](Worker& worker) { worker.start_load(start_time, shared_client_count_); });
+  run_on_workers([&](Worker& worker) {
+    for (PrivateDisk& disk : worker.get_private_disks()) {
+      const uint32_t host_index = disk.client.get_host_index();
+      disk.client.boot_on(worker.draw_destination(host_index).value_or(host_index));
+    }
+    worker.start_load(start_time, shared_client_count_, {});
+  });
+}
+
+void Fleet::start_load(Duration warmup) {
+  const TimePoint start_time = get_time();
+  run_on_workers(
+      [&](Worker& worker) { worker.start_load(start_time, shared_client_count_, warmup); });
 }
 
 void Fleet::stop_load() {

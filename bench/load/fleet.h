@@ -57,7 +57,12 @@ class Fleet {
   // Reports a violation that SharedHistory has deferred. The load must be stopped.
   void check_shared_history();
 
-  void start_load();
+  // Flushes, disconnects and detaches the private disks. Requires that the load is stopped.
+  void shut_down_clients();
+  // Starts the load, and opens each private disk on another host without waiting for it.
+  void boot_clients();
+
+  void start_load(Duration warmup = {});
   // Waits for every unfinished operation.
   void stop_load();
   Statistics take_statistics();

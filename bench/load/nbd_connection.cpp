@@ -40,6 +40,10 @@ NbdConnection::SentRequest NbdConnection::send_request(Command command, const Se
   return send_command(encode_command(command), 0, range);
 }
 
+NbdConnection::SentRequest NbdConnection::send_fua_write(const SectorRange& range) {
+  return send_command(nbd::command_write, nbd::command_flag_fua, range);
+}
+
 NbdConnection::Slot NbdConnection::send_trim(const SectorRange& range) {
   return send_command(nbd::command_trim, 0, range).slot;
 }

@@ -15,6 +15,7 @@ class NbdConnection final : public BlockConnection, private StreamHandler {
                 Handler& handler);
 
   SentRequest send_request(Command command, const SectorRange& range) override;
+  SentRequest send_fua_write(const SectorRange& range) override;
   Slot send_trim(const SectorRange& range);
   // Writes zeros with NBD_CMD_FLAG_NO_HOLE.
   Slot send_allocation(const SectorRange& range);

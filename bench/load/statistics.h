@@ -16,27 +16,22 @@ enum class LatencyClass : uint8_t {
   write,
   first_write,
   private_saved_write,
+  non_busy_saved_write,  // A subset of private_saved_write.
   shared_read,
   shared_write,
   shared_saved_write,
   flush,
   restarted_client,
   migration_pause,
+  evacuation_pause,
+  boot_open,
   scheduling_lag,
 };
 
-inline constexpr std::array<std::string_view, 12> latency_class_names = {"read",
-                                                                         "cold_read",
-                                                                         "write",
-                                                                         "first_write",
-                                                                         "private_saved_write",
-                                                                         "shared_read",
-                                                                         "shared_write",
-                                                                         "shared_saved_write",
-                                                                         "flush",
-                                                                         "restarted_client",
-                                                                         "migration_pause",
-                                                                         "scheduling_lag"};
+inline constexpr auto latency_class_names = std::to_array<std::string_view>(
+    {"read", "cold_read", "write", "first_write", "private_saved_write", "non_busy_saved_write",
+     "shared_read", "shared_write", "shared_saved_write", "flush", "restarted_client",
+     "migration_pause", "evacuation_pause", "boot_open", "scheduling_lag"});
 
 struct Statistics {
   Histogram& get_histogram(LatencyClass latency_class) {

@@ -43,7 +43,9 @@ std::optional<TimePoint> VerifiedConnection::find_oldest_send_time() const {
 }
 
 void VerifiedConnection::send_operation(const Operation& operation, TimePoint now) {
-  const auto [slot, payload] = connection_->send_request(operation.command, operation.range);
+  const auto [slot, payload] = operation.is_fua
+                                   ? connection_->send_fua_write(operation.range)
+                                   : connection_->send_request(operation.command, operation.range);
   if (slot >= requests_.size()) {
     requests_.resize(slot + 1);
   }
@@ -53,6 +55,7 @@ void VerifiedConnection::send_operation(const Operation& operation, TimePoint no
   request.send_time = now;
   request.access.command = operation.command;
   request.access.range = operation.range;
+  request.access.is_fua = operation.is_fua;
   ++in_flight_count_;
   in_flight_sector_count_ += operation.range.count;
   switch (operation.command) {

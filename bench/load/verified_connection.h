@@ -20,6 +20,7 @@ struct Operation {
   LatencyClass latency_class{};
   // The last write of a flush group. In a closed loop, the flush takes over its queue slot.
   bool triggers_flush = false;
+  bool is_fua = false;  // Such a write belongs to no flush group.
   uint32_t flush_group = 0;
   SectorRange range;
   // Of a load flush: that of the write that triggered it.

@@ -7,10 +7,11 @@ constexpr Duration stall_check_interval = 250ms;
 // Bounds the time without I/O polling when the thread cannot sustain the rate.
 constexpr uint32_t max_arrivals_per_wakeup = 1024;
 constexpr uint32_t evacuated_host = 0;
+constexpr uint32_t dirtying_depth = 4;
 
 // Returns the fraction of the private traffic that goes to `disk_index`. The busy disks come first.
 double compute_traffic_fraction(const Workload& workload, uint32_t disk_index) {
-  const double busy_count = std::ceil(workload.busy_disk_fraction * workload.disk_count);
+  const double busy_count = workload.get_busy_disk_count();
   if (busy_count == 0 || busy_count >= workload.disk_count) {
     return 1.0 / workload.disk_count;
   }
@@ -39,7 +40,8 @@ PrivateDisk::PrivateDisk(ClientContext& context, const WeightedSampler& region_s
              {.disk_name = state.disks[index].name,
               .min_disk_size = state.disks[index].size,
               .host_index = choose_host(context, state.disks[index].host_index.value_or(index)),
-              .is_attached = context.attachments != nullptr && index < state.layout.disk_count},
+              .is_attached = context.attachments != nullptr && index < state.layout.disk_count,
+              .is_busy = index < context.workload.get_busy_disk_count()},
              model, pattern.get()) {}
 
 SharedDiskClient::SharedDiskClient(ClientContext& context, SharedHistory& history,
@@ -76,7 +78,7 @@ std::vector<Client*> Worker::list_clients() {
   return clients;
 }
 
-void Worker::start_load(TimePoint start_time, uint32_t shared_client_count) {
+void Worker::start_load(TimePoint start_time, uint32_t shared_client_count, Duration warmup) {
   context_.is_load_running = true;
   context_.load_start_time = start_time;
   prepare_arrivals(shared_client_count);
@@ -86,7 +88,7 @@ void Worker::start_load(TimePoint start_time, uint32_t shared_client_count) {
     process_arrivals();
   }
   if (context_.workload.evacuate_after > 0s) {
-    evacuation_timer_->start(context_.workload.evacuate_after);
+    evacuation_timer_->start(warmup + context_.workload.evacuate_after);
   }
   for (Client* client : list_clients()) {
     client->start_closed_loop();
@@ -164,11 +166,9 @@ void Worker::start_arrival(ArrivalKind kind, TimePoint scheduled_time) {
         draw_command(context_.workload.write_fraction), scheduled_time);
   } else if (PrivateDisk& disk = private_disks_[random.draw_below(loaded_disk_count_)];
              kind == migration) {
-    migrate_disk(disk);
-  } else if (const auto block = disk.pattern->draw_unallocated_block(random)) {
-    disk.client.schedule_first_write(*block, scheduled_time);
+    migrate_disk(disk, LatencyClass::migration_pause);
   } else {
-    ++context_.statistics.skipped_first_write_count;
+    disk.client.schedule_first_write(scheduled_time);
   }
 }
 
@@ -185,18 +185,22 @@ std::optional<uint32_t> Worker::draw_destination(uint32_t current_host) {
   return candidates[context_.random.draw_below(candidates.size())];
 }
 
-void Worker::migrate_disk(PrivateDisk& disk) {
+void Worker::migrate_disk(PrivateDisk& disk, LatencyClass pause_class) {
   const std::optional<uint32_t> destination = draw_destination(disk.client.get_host_index());
   if (destination && disk.client.can_migrate()) {
-    disk.client.migrate_to(*destination, disk.pattern->get_hottest_block());
+    disk.client.migrate_to(*destination, disk.pattern->get_hottest_block(), pause_class);
   }
 }
 
 void Worker::evacuate_host() {
   exclude_host(evacuated_host);
   for (PrivateDisk& disk : private_disks_) {
-    if (disk.pattern && disk.client.get_host_index() == evacuated_host) {
-      migrate_disk(disk);
+    if (disk.pattern && disk.client.get_host_index() == evacuated_host &&
+        disk.client.can_migrate()) {
+      const std::vector<SectorRange> dirty_ranges =
+          disk.pattern->list_sequential_writes(context_.workload.evacuation_dirty_size);
+      disk.client.run_batch(make_operations(Command::write, dirty_ranges), dirtying_depth,
+                            [this, &disk] { migrate_disk(disk, LatencyClass::evacuation_pause); });
     }
   }
 }

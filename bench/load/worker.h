@@ -40,8 +40,8 @@ class Worker {
   std::vector<Client*> list_clients();
 
   // The workload's rates are divided in proportion to the disks and to `shared_client_count`, the
-  // number of shared clients of all workers.
-  void start_load(TimePoint start_time, uint32_t shared_client_count);
+  // number of shared clients of all workers. The time of an evacuation counts from `warmup`.
+  void start_load(TimePoint start_time, uint32_t shared_client_count, Duration warmup);
   void stop_load();
 
   // No migration goes to `host_index` from now on.
@@ -59,7 +59,7 @@ class Worker {
   void process_arrivals();
   void start_arrival(ArrivalKind kind, TimePoint scheduled_time);
   Duration draw_arrival_gap(TimePoint time);
-  void migrate_disk(PrivateDisk& disk);
+  void migrate_disk(PrivateDisk& disk, LatencyClass pause_class);
   void evacuate_host();
   void check_for_stalls();
 

@@ -14,6 +14,8 @@ struct Workload {
   bool is_open_loop() const { return rate > 0; }
   bool has_shared_disk() const { return shared_fraction > 0; }
   uint64_t get_regions_per_disk() const;
+  // The busy disks have the lowest indexes.
+  uint32_t get_busy_disk_count() const;
   // The number of registers of the shared disk, over all positions of the hot spot.
   uint32_t get_shared_register_count() const;
 
@@ -28,6 +30,8 @@ struct Workload {
   double busy_traffic_fraction = 0.4;
   double zipf_exponent = 0.9;
   bool is_sequential = false;
+  uint32_t misalignment = 0;  // Added to the offset of each random request.
+  double append_fraction = 0;
 
   // In units of 4 KiB per second. Zero selects the closed loop, which uses `depth`.
   double rate = 150'000;
@@ -38,6 +42,7 @@ struct Workload {
   Duration poll_time{};
   double write_fraction = 0.7;
   uint32_t writes_per_flush = 5;  // Zero: no flushes.
+  double fua_fraction = 0;
   double burst_factor = 1;
   Duration burst_period = 5s;
   Duration burst_length = 1s;
@@ -52,8 +57,11 @@ struct Workload {
   Duration quiet_after{};      // Zero: never.
 
   double first_write_rate = 1000;
+  bool has_only_first_writes = false;  // In a closed loop.
   double migration_rate = 2;
-  Duration evacuate_after{};  // Zero: never.
+  Duration evacuate_after{};  // From the end of the warm-up. Zero: never.
+  uint64_t evacuation_dirty_size = 0;
+  bool should_reboot = false;
 };
 
 inline constexpr uint32_t hot_spot_position_count = 8;

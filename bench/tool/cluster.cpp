@@ -9,8 +9,11 @@
 namespace fencevol::bench {
 namespace {
 
-// The `fencevol` beside this program, or else the one in PATH.
+// The value of FENCEVOL_PROGRAM, the `fencevol` beside this program, or else the one in PATH.
 std::string find_fencevol() {
+  if (const char* program = std::getenv("FENCEVOL_PROGRAM")) {
+    return program;
+  }
   const std::filesystem::path sibling = get_own_executable().replace_filename("fencevol");
   return std::filesystem::exists(sibling) ? sibling.string() : "fencevol";
 }

@@ -43,12 +43,12 @@ double compute_fairness(const Statistics& statistics) {
 }
 
 void print_latency_table(const Json& latencies) {
-  fmt::print("  {:<20}{:>11}{:>10}", "latency in ms", "count", "mean");
+  fmt::print("  {:<21}{:>10}{:>10}", "latency in ms", "count", "mean");
   for (const auto& [name, percent] : percentiles) {
     fmt::print("{:>10}", name);
   }
   for (const auto& [class_name, latency] : latencies.items()) {
-    fmt::print("\n  {:<20}{:>11}{:>10.3f}", class_name, latency["count"].get<uint64_t>(),
+    fmt::print("\n  {:<21}{:>10}{:>10.3f}", class_name, latency["count"].get<uint64_t>(),
                latency["mean"].get<double>());
     for (const auto& [name, percent] : percentiles) {
       fmt::print("{:>10.3f}", latency[name].get<double>());

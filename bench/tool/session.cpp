@@ -125,7 +125,7 @@ Session::~Session() {
 }
 
 Status Session::detach_own_disks() const {
-  return options_.config_path.empty()
+  return options_.config_path.empty() || options_.uses_plain_names
              ? Status{}
              : detach_disks(options_.socket_paths, get_disk_name(""), options_.stall_timeout);
 }
@@ -203,7 +203,7 @@ void Session::run_script(const std::function<void()>& script) {
 
 void Session::start_load_and_warm_up() {
   recorder_->begin_phase("warm-up", false);
-  fleet_->start_load();
+  fleet_->start_load(options_.warmup);
   fleet_->wait_for_duration(options_.warmup);
 }
 
@@ -245,7 +245,15 @@ void run_workload(const SessionOptions& options, const Workload& workload) {
   Session session(resolve_options(options, workload), workload);
   session.run_script([&] {
     session.start_load_and_warm_up();
+    if (workload.should_reboot) {
+      session.get_fleet().stop_load();
+      session.get_recorder().begin_phase("shut-down", false);
+      session.get_fleet().shut_down_clients();
+    }
     session.get_recorder().begin_phase("measure", true);
+    if (workload.should_reboot) {
+      session.get_fleet().boot_clients();
+    }
     session.get_fleet().wait_for_duration(options.duration);
     session.finish_load();
   });

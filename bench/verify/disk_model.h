@@ -11,10 +11,11 @@ namespace fencevol::bench {
 
 enum class Command : uint8_t { read, write, flush };
 
-// One request. The caller sets `command` and `range`; the model owns the other fields.
+// One request. The caller sets `command`, `range` and `is_fua`; the model owns the other fields.
 struct Access {
   Command command{};
   SectorRange range;
+  bool is_fua = false;               // Of a write to a private disk.
   Version version = 0;               // Of a write.
   uint64_t position = 0;             // Of a read or a flush in the model's history.
   uint64_t covered_write_count = 0;  // Of a flush.

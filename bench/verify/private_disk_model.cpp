@@ -70,8 +70,18 @@ void PrivateDiskModel::complete_write(Access& access) {
   writes_in_flight_.pop_back();
   for_each_sector(access.range,
                   [&](BlockState&, Version& version, size_t) { version = access.version; });
-  if (is_recovery_enabled_) {
-    unsaved_writes_.push_back(access);
+  if (!is_recovery_enabled_) {
+    return;
+  }
+  unsaved_writes_.push_back(access);
+  if (access.is_fua) {
+    // The write is saved, so no undo may restore an older version of its sectors.
+    for (Access& write : unsaved_writes_) {
+      for (uint64_t sector = std::max(write.range.first, access.range.first);
+           sector < std::min(write.range.get_end(), access.range.get_end()); ++sector) {
+        write.initial_versions[sector - write.range.first] = access.version;
+      }
+    }
   }
 }
 

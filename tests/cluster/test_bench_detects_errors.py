@@ -64,11 +64,28 @@ def test_fleet_has_the_specified_mix(server):
     assert report["error"] is None
 
 
+def test_database_saves_every_write(server):
+    (phase,) = server.run_passing_workload("fleet-database", *SMALL_FLEET)["phases"]
+    counts = {name: latency["count"] for name, latency in phase["latency_ms"].items()}
+    write_count = counts["write"] + counts["first_write"] + counts["shared_write"]
+    assert 0 < phase["flush_count"] < counts["saved_write"]
+    # The phase lacks the writes, but not the flushes, that were in flight at its start.
+    assert counts["saved_write"] >= write_count
+    assert 0 < counts["non_busy_saved_write"] < counts["private_saved_write"]
+
+
+def test_boot_opens_every_disk_again(server):
+    (phase,) = server.run_passing_workload("fleet-boot", *SMALL_FLEET)["phases"]
+    assert phase["latency_ms"]["boot_open"]["count"] == 4
+
+
 @pytest.mark.parametrize(
     "arguments",
     [
         ["fleet-mixed-sizes", *SMALL_MIXED_SIZES],
         ["fleet-sequential", *SMALL_FLEET],
+        ["fleet-misaligned", *SMALL_FLEET, "--scale", 2],
+        ["first-writes", "--disk-size", "1G"],
         ["fleet-bursts", *SMALL_FLEET],
         ["fleet-evacuation", *SMALL_FLEET, "--evacuate-after", 0.1],
         ["fleet", *SMALL_FLEET, "--shares", 2, "--share-index", 1],
@@ -156,6 +173,7 @@ def test_corrupt_state_file_is_rejected(server):
         ("--disks", 0),
         ("--max-size", "8K"),
         ("--rate", 10),
+        ("--misalignment", 512),
         ("--hosts", 3),
         ("--share-index", 1),
         ("--disk-prefix", "a.b"),

@@ -109,6 +109,19 @@ TEST(PrivateDiskModel, AcceptsExactlyTheSavedAndTheUnsavedWritesAfterAHostLoss) 
   }
 }
 
+TEST(PrivateDiskModel, RequiresAFuaWriteAfterAHostLoss) {
+  PrivateDiskModel model(content, {});
+  model.enable_recovery();
+  const Bytes unsaved = write_range(model);
+  Write fua_write = begin_write(model);
+  fua_write.access.is_fua = true;
+  model.complete_write(fua_write.access);
+  EXPECT_EQ(model.begin_recovery({}), std::vector{block});
+  EXPECT_EQ(check_read(model, zeros), "stale data");
+  EXPECT_EQ(check_read(model, unsaved), "stale data");
+  EXPECT_EQ(check_read(model, fua_write.data), "accepted");
+}
+
 TEST(SharedDiskModel, AcceptsExactlyTheSavedAndTheUnsavedWritesAfterAHostLoss) {
   for (size_t survivor = 0; survivor < 5; ++survivor) {
     SharedHistory history(content, {.versions = {0}});

@@ -98,6 +98,32 @@ TEST(AccessPattern, MixedSizesStayInTheWorkingSetAndHaveTheComputedMean) {
   EXPECT_EQ(misalignments.size(), sectors_per_block);
 }
 
+TEST(AccessPattern, AppendsAreAdjacentAndSmallerThanABlock) {
+  const Workload workload{
+      .disk_count = 1, .working_set_size = mebibyte, .region_size = mebibyte, .append_fraction = 1};
+  const WeightedSampler sampler = WeightedSampler::make_zipf(1, 0);
+  PrivateAccessPattern pattern(workload, sampler, {0}, {});
+  Random random(1);
+  for (uint64_t end = 0; end < mebibyte / sector_size;) {
+    const SectorRange range = pattern.draw_range(random, Command::write, 0s).value();
+    ASSERT_EQ(range.first, end);
+    ASSERT_LT(range.count, sectors_per_block);
+    end = range.get_end();
+  }
+}
+
+TEST(AccessPattern, MisalignedRequestsStayInTheirRegion) {
+  const Workload& workload = get_workload_presets().at("fleet-misaligned").workload;
+  const WeightedSampler sampler = WeightedSampler::make_zipf(1, 0);
+  PrivateAccessPattern pattern(workload, sampler, {0}, {});
+  Random random(1);
+  for (int index = 0; index < 1000; ++index) {
+    const SectorRange range = pattern.draw_range(random, Command::write, 0s).value();
+    ASSERT_EQ(range.first % sectors_per_block, 7);
+    ASSERT_LE(range.get_end() * sector_size, workload.region_size);
+  }
+}
+
 TEST(AccessPattern, HotSpotMovesAndGoesQuiet) {
   const Workload workload{.shared_block_count = 8,
                           .shared_block_size = sector_size,
