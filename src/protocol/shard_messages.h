@@ -216,8 +216,17 @@ struct ListOccupiedExtents {};
 // Appends a ReserveBlocks record for the range, which consists of whole blocks.
 struct DirectReserve {};
 
-using DirectOperation =
-    std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents, DirectReserve>;
+// Returns the BlockMask of the extent's committed blocks. It recalls no lock, so the answer is
+// current only for blocks on which the host holds one. The request's range is ignored.
+struct ListMappedBlocks {};
+
+// Writes the range, which is one whole block, unless that block is mapped.
+struct WriteIfAbsent {
+  Bytes data;
+};
+
+using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents,
+                                     DirectReserve, ListMappedBlocks, WriteIfAbsent>;
 
 // A slot carries one request at a time.
 struct DirectRequest {

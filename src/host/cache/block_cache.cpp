@@ -88,6 +88,13 @@ void BlockCache::add_zero_blocks(ShardId shard, const BlockSet& blocks) {
   }
 }
 
+void BlockCache::add_listed_blocks(ShardId shard, const BlockSet& blocks,
+                                   const BlockMask& unmapped) {
+  ExtentContents& contents = get_or_create_contents(shard, blocks.extent);
+  contents.listed |= blocks.mask;
+  contents.zero |= unmapped;
+}
+
 void BlockCache::drop_blocks(ShardId shard, const BlockSet& blocks) {
   const auto found = extents_.find(make_key(shard, blocks.extent));
   if (found == extents_.end()) {
@@ -96,7 +103,8 @@ void BlockCache::drop_blocks(ShardId shard, const BlockSet& blocks) {
   ExtentContents& contents = *found->second;
   const BlockMask cached = contents.cached & blocks.mask;
   contents.zero -= blocks.mask;
-  if ((contents.cached | contents.zero).is_empty()) {
+  contents.listed -= blocks.mask;
+  if (contents.is_empty()) {
     extents_.erase(found);
   }
   cached.for_each_block(
@@ -131,7 +139,7 @@ std::unique_ptr<CachedBlock> BlockCache::extract_block(CachedBlock& block) {
   protected_count_ -= std::exchange(block.is_protected, false) ? 1 : 0;
   const auto extent = extents_.find(make_key(block.shard, block.block / blocks_per_extent));
   extent->second->cached.reset(block.block % blocks_per_extent);
-  if ((extent->second->cached | extent->second->zero).is_empty()) {
+  if (extent->second->is_empty()) {
     extents_.erase(extent);
   }
   const auto found = blocks_.find(make_key(block.shard, block.block));

@@ -51,8 +51,11 @@ using CachedBlockList =
 class BlockCache {
  public:
   struct ExtentContents {
+    bool is_empty() const { return (cached | zero | listed).is_empty(); }
+
     BlockMask cached;
-    BlockMask zero;  // Known to be zeros, without a CachedBlock.
+    BlockMask zero;    // Known to be unmapped or only reserved, and without a CachedBlock.
+    BlockMask listed;  // Each of these is mapped unless it is in `zero`, even after an eviction.
   };
 
   // Pinned blocks can exceed `size`, which includes the cache's own bookkeeping.
@@ -69,6 +72,8 @@ class BlockCache {
   CachedBlock& insert_pinned_block(ShardId shard, BlockIndex block);
   // The blocks are not cached.
   void add_zero_blocks(ShardId shard, const BlockSet& blocks);
+  // Records that of `blocks`, those in `unmapped` are unmapped. These are not cached.
+  void add_listed_blocks(ShardId shard, const BlockSet& blocks, const BlockMask& unmapped);
   void drop_blocks(ShardId shard, const BlockSet& blocks);
 
   void pin_block(CachedBlock& block);

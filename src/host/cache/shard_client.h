@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "host/cache/mask_reader.h"
 #include "host/cache/shard_reader.h"
 #include "host/cache/write_pipeline.h"
 #include "host/locks/advisory_client.h"
@@ -57,6 +58,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
 
   ShardId get_shard() const { return shard_; }
   PrimarySession& get_session() { return session_; }
+  MaskReader& get_masks() { return masks_; }
   LockClient& get_locks() { return locks_; }
   AdvisoryClient& get_advisory_locks() { return advisory_locks_; }
   WritePipeline& get_pipeline() { return pipeline_; }
@@ -100,6 +102,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   DirectClient direct_;
   BlockLoader loader_;
   ShardReader reader_;
+  MaskReader masks_{shard_, cache_, locks_, direct_};
   std::map<BlockIndex, Callback<bool>> space_requests_;
   std::set<BlockIndex> admitted_blocks_;  // A new primary must set their space aside again.
   bool was_stalled_at_session_start_ = false;

@@ -146,6 +146,18 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
     get_shard(extent.shard).verify_stored_blocks({extent.extent, blocks}, std::move(done));
   }
 
+  void get_mapped_blocks(ExtentAddress extent, const BlockMask& blocks, bool is_passive,
+                         Callback<BlockMask> done) override {
+    get_shard(extent.shard)
+        .get_masks()
+        .get_mapped_blocks({extent.extent, blocks}, is_passive, std::move(done));
+  }
+
+  std::optional<BlockMask> try_get_mapped_blocks(ExtentAddress extent,
+                                                 const BlockMask& blocks) override {
+    return get_shard(extent.shard).get_masks().try_get_mapped_blocks({extent.extent, blocks});
+  }
+
   void write(WriteGroup& group, ExtentAddress extent, uint32_t offset, ByteView data,
              Callback<Status> done) override {
     auto& sharded = static_cast<ShardedWriteGroup&>(group);

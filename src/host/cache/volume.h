@@ -61,6 +61,14 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   // leaves the cache unchanged.
   virtual void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,
                                     Callback<Status> done) = 0;
+  // Returns those of `blocks` that were written, even with zeros or only in this cache, and have
+  // not been passed to zero() since. A block of DirectReserve may count as either. See LockRequest
+  // for `is_passive`.
+  virtual void get_mapped_blocks(ExtentAddress extent, const BlockMask& blocks, bool is_passive,
+                                 Callback<BlockMask> done) = 0;
+  // Returns nullopt unless get_mapped_blocks() would complete at once.
+  virtual std::optional<BlockMask> try_get_mapped_blocks(ExtentAddress extent,
+                                                         const BlockMask& blocks) = 0;
   // Completes when the data is in the cache, or committed.
   virtual void write(WriteGroup& group, ExtentAddress extent, uint32_t offset, ByteView data,
                      Callback<Status> done) = 0;

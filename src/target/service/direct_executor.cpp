@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/counters.h"
 #include "base/overloaded.h"
 #include "protocol/stamp_table.h"
@@ -55,6 +56,11 @@ bool is_valid_request(const DirectRequest& request) {
              Overloaded{
                  [](const DirectRead&) { return true; },
                  [](const ListOccupiedExtents&) { return true; },
+                 [](const ListMappedBlocks&) { return true; },
+                 [&](const WriteIfAbsent& write) {
+                   return range.offset % block_size == 0 && range.length == block_size &&
+                          write.data.size() == block_size;
+                 },
                  [&](const DirectReserve&) { return range.get_partial_blocks().is_empty(); },
                  [&](const DirectWrite& write) { return write.data.size() == range.length; },
                  [&](const AtomicOperation& atomic) { return is_valid_atomic(atomic, range); }},
@@ -77,6 +83,10 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
   const ReplyAddress address{host.host, session_numbers_[host.host], request.slot, request.extent};
   if (std::holds_alternative<ListOccupiedExtents>(request.operation)) {
     send_reply(address, DirectResult{0, list_occupied_extents(log_, request.extent)});
+    return;
+  }
+  if (std::holds_alternative<ListMappedBlocks>(request.operation)) {
+    send_reply(address, DirectResult{0, encode(log_.get_mapped_blocks(request.extent))});
     return;
   }
   // I13: a resend returns its first result.
@@ -274,7 +284,8 @@ bool DirectExecutor::execute_write(const OperationPointer& operation) {
 // Returns true if every block that the operation reads has an image, or failed to load.
 bool DirectExecutor::load_partial_blocks(const OperationPointer& operation) {
   const DirectRequest& request = operation->request;
-  const BlockMask needed = std::holds_alternative<DirectWrite>(request.operation)
+  const BlockMask needed = std::holds_alternative<DirectWrite>(request.operation) ||
+                                   std::holds_alternative<WriteIfAbsent>(request.operation)
                                ? request.range.get_partial_blocks()
                                : request.range.get_blocks();
   BlockMask missing;
@@ -316,6 +327,10 @@ void DirectExecutor::apply_write(Operation& operation) {
   Bytes data;
   if (auto* write = std::get_if<DirectWrite>(&operation.request.operation)) {
     data = std::move(write->data);
+  } else if (auto* copy = std::get_if<WriteIfAbsent>(&operation.request.operation)) {
+    if (count_new_blocks({operation.request.extent, range.get_blocks()}) != 0) {
+      data = std::move(copy->data);
+    }
   } else {
     const ByteView block = *find_newest_image(operation, range.offset / block_size);
     std::tie(result, data) =
