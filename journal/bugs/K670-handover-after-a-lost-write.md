@@ -22,6 +22,23 @@ Found by a model in the [review of attachments](../review-attachments.md).
 
 The fix has no Spin model, and its cost was not measured. It adds a header update to the source's close and to a shared disk's handover.
 
-**Still open.** `--from plain` on a shared disk: its plain writers are not recorded, so nothing identifies the source. By reading the code: if the source crashes before `attach --from plain`, another plain client of the disk can pass for it.
+## Plain sources that nothing identifies
 
-**Tests.** `tests/cluster/test_migration_sources.py`. The shared disk's plain source is an expected failure in `tests/known_bugs/test_attachment_limits.py`.
+Two histories remained. On a shared disk, `--from plain` recorded nothing, so a crash of the source's host went unnoticed.
+And after a crash before `attach --from plain`, another plain client passed for the source, also one that had since become the writer.
+
+**Fix.** The header lists each host that has had a plain client which could be a source, with its last such epoch (`PlainHostRecord`). The view has
+each host's last fenced epoch. `--from plain` is refused unless every listed epoch still runs or has ended in a clean stop, and a shared disk's
+handover repeats that test. A view may be out of date, so only a claim that lasts as long as the epoch shows that it runs. `--trust-source` removes the
+fenced entries, and fails the pending migrations that depended on them. The cost is one commit for each disk and host epoch, at the first such open.
+
+| Rejected option | Reason |
+|---|---|
+| Require that the last writer is still connected | A second VM that has written since the crash passes it, and an idle VM on an imported disk fails it |
+| Remove a host's entry at its last close | Exact, but each close takes the header's exclusive lock, and can get a paused host fenced |
+| Ask each host for its stale processes | A dead host cannot answer, and would block the migrations of all disks |
+| Name the source's process | Exact, but libvirt runs no hook on the source of a migration |
+
+The needless refusal that remains: the listed host's plain client had exited before the crash.
+
+**Tests.** `tests/cluster/test_migration_sources.py`.

@@ -35,7 +35,8 @@ struct HostEntry {
   bool is_removed = false;    // Not listed unless it is active or held. Cleared if it rejoins.
   // I6: no client of this or an earlier epoch resumes in a later one, even after a clean stop.
   HostEpoch revoked_epoch{};
-  bool is_held = false;  // It starts no epoch; see host_hold.h.
+  bool is_held = false;      // It starts no epoch; see host_hold.h.
+  HostEpoch fenced_epoch{};  // The last one that ended without a clean stop.
   bool operator==(const HostEntry&) const = default;
 };
 

@@ -12,7 +12,15 @@
 
 namespace fencevol {
 
-enum class AttachMode : uint8_t { start, force, after, from_token, from_plain, read_only };
+enum class AttachMode : uint8_t {
+  start,
+  force,
+  after,
+  from_token,
+  from_plain,
+  from_trusted_plain,  // The operator confirms that the source is not stale.
+  read_only
+};
 
 // In these requests, `client` is a token of the host or its alias.
 struct AttachRequest {

@@ -454,7 +454,7 @@ class DiskManagerImpl final : public DiskManager {
   DiskIo io_{store_, catalog_, map_};
   OpenDiskTable open_disks_{store_.get_context().loop, volume_, io_};
   ClientSummaryStore summaries_{store_};
-  AttachmentClaims attachment_claims_{volume_, summaries_};
+  AttachmentClaims attachment_claims_{store_.get_context().loop, volume_, summaries_};
   WriterTable writers_{store_.get_context().loop, volume_,   catalog_, io_,
                        attachment_claims_,        summaries_};
   DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};

@@ -13,6 +13,7 @@
 #include "cluster/metadata_block.h"
 #include "cluster/metadata_mirror.h"
 #include "host/disk/attachment/attachment_record.h"
+#include "host/disk/attachment/plain_host_record.h"
 #include "host/disk/catalog/catalog_entry.h"
 #include "host/disk/disk_manager.h"
 #include "protocol/stamp_table.h"
@@ -189,12 +190,13 @@ struct DiskHeader {
   AttachmentRecord attachments;
   // Releases before 0.3.0 do not record whether DiskPolicy::shared was only the default of 0.1.0.
   bool is_policy_declared = false;
+  PlainHostRecord plain_hosts;
 };
 
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.
 inline constexpr size_t entry_copy_offset = 2048;
 inline constexpr size_t max_disk_header_size =
-    sizeof(DiskHeader) + SharedMigration::max_count * sizeof(SharedMigration) +
+    sizeof(DiskHeader) + SharedMigration::max_encoded_size + PlainHostRecord::max_encoded_size +
     RestorePoint::max_token_count * sizeof(ClientToken);
 static_assert(max_disk_header_size <= entry_copy_offset);
 

@@ -234,6 +234,9 @@ class HostRules {
     round_.draft.add_event(std::move(kind), entry.name,
                            fmt::format("epoch {} ended: {}", entry.epoch, reason));
     entry.state = state;
+    if (state == HostState::fenced) {
+      entry.fenced_epoch = entry.epoch;
+    }
     entry.epoch = get_next(entry.epoch);
   }
 

@@ -44,9 +44,27 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
       co_return status;
     }
   }
+  if (traits.is_vm || traits.may_be_migration || traits.is_intermediary) {
+    if (Status status = co_await record_plain_host(); !status) {
+      co_return status;
+    }
+  }
   update_staleness();
   add_client_claims();
   co_return {};
+}
+
+Task<Status> WriterPermit::record_plain_host() {
+  WriterTable& table = gate_->table_;
+  const HostIdentity identity = table.volume_.get_identity();
+  Result<DiskHeader> header = co_await table.catalog_.read_header(gate_->disk_id_);
+  if (header && header->plain_hosts.needs_entry(identity)) {
+    table.attachment_claims_.claim_epoch();
+    header = co_await table.catalog_.update_header(gate_->disk_id_, [&](DiskHeader& value) {
+      value.plain_hosts.add_entry(identity, table.volume_.get_view());
+    });
+  }
+  co_return header.map([](const DiskHeader&) {});
 }
 
 void WriterPermit::add_client_claims() {

@@ -185,6 +185,8 @@ class WriterPermit {
   Task<Status> wait_for_attachment_grant();
 
   // In client_admission.cpp.
+  // Lists this host's epoch in the header's PlainHostRecord.
+  Task<Status> record_plain_host();
   Task<Status> request_takeover();
   // Returns a revision of the record whose writer has disconnected or is fenced. Returns 0 if the
   // client has become the writer through another connection.

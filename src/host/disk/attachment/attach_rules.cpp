@@ -70,8 +70,10 @@ Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& pla
   plan.live_migrations.clear();
   for (const SharedMigration& migration : plan.header.attachments.shared_migrations) {
     const bool is_handover = migration.successor.token == plan.predecessor;
-    const AttachmentHolder holder = is_handover ? migration.source : migration.successor;
-    const Result<Liveness> liveness = co_await claims.get_shared_liveness(plan.header.id, holder);
+    Task<Result<Liveness>> query =
+        is_handover ? claims.get_source_liveness(plan.header, migration)
+                    : claims.get_shared_liveness(plan.header.id, migration.successor);
+    const Result<Liveness> liveness = co_await query;
     if (!liveness) {
       co_return forward_error(liveness);
     }
@@ -94,7 +96,9 @@ void record_shared_attach(AttachmentRecord& record, const AttachPlan& plan,
                           const AttachmentHolder& holder) {
   if (plan.is_shared_migration()) {
     record.shared_migrations = plan.live_migrations;
-    record.shared_migrations.push_back({{.token = plan.predecessor}, holder});
+    const bool is_plain = plan.mode == AttachMode::from_plain;
+    record.shared_migrations.push_back(
+        {{.token = is_plain ? SharedMigration::plain_source_token : plan.predecessor}, holder});
   }
   // These entries name an earlier attachment of the token, which has not ended cleanly.
   std::erase_if(record.shared_migrations, [&](const SharedMigration& migration) {
@@ -135,13 +139,17 @@ Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, 
 }
 
 Task<Status> inspect_migration_source(AttachmentClaims& claims, AttachPlan& plan) {
+  Status status;
   if (plan.is_shared_migration()) {
-    co_return co_await inspect_shared_migrations(claims, plan);
+    status = co_await inspect_shared_migrations(claims, plan);
+  } else if (plan.mode == AttachMode::from_plain) {
+    status = co_await inspect_plain_source(claims, plan);
   }
-  if (plan.mode == AttachMode::from_plain && plan.state == AttachmentState::successor) {
-    co_return co_await inspect_plain_source(claims, plan);
+  // It comes last, so that it covers every fence that has removed a claim before its test above.
+  if (status && plan.mode == AttachMode::from_plain) {
+    status = co_await claims.check_plain_hosts(plan.header.plain_hosts);
   }
-  co_return {};
+  co_return status;
 }
 
 Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
@@ -197,6 +205,8 @@ bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentH
     if (plan.mode == AttachMode::after) {
       record.restore_point = plan.header.attachments.restore_point;
     }
+    header.plain_hosts.has_stale_client |=
+        plan.mode == AttachMode::force && !header.plain_hosts.entries.empty();
     return true;
   }
   if (plan.state == AttachmentState::successor && plan.mode == AttachMode::from_token) {
@@ -244,6 +254,23 @@ void remove_successor(DiskHeader& header) {
   header.attachments.successor = {};
   header.attachments.source_open_number = 0;
   header.attachments.has_source_writer = false;
+  ++header.writer.revision;
+}
+
+void forget_stale_plain_clients(DiskHeader& header,
+                                std::span<const PlainHostEntry> fenced_entries) {
+  PlainHostRecord& record = header.plain_hosts;
+  const size_t erased_count = std::erase_if(record.entries, [&](const PlainHostEntry& entry) {
+    return std::ranges::count(fenced_entries, entry) != 0;
+  });
+  if (!std::exchange(record.has_stale_client, false) && erased_count == 0) {
+    return;
+  }
+  for (SharedMigration& migration : header.attachments.shared_migrations) {
+    if (migration.has_plain_source()) {
+      migration.source = {};
+    }
+  }
   ++header.writer.revision;
 }
 

@@ -8,16 +8,17 @@ namespace fencevol {
 
 struct AttachPlan {
   bool is_shared_migration() const {
-    return mode == AttachMode::from_token && state == AttachmentState::shared;
+    return (mode == AttachMode::from_token || mode == AttachMode::from_plain) &&
+           state == AttachmentState::shared;
   }
 
-  AttachMode mode{};
+  AttachMode mode{};  // Not `from_trusted_plain`.
   ClientToken predecessor{};
   AttachmentState state{};  // Of the new attachment.
   DiskHeader header;        // The one that the precondition is tested against.
   uint64_t source_open_number = 0;
   bool has_source_writer = false;
-  // The header's migrations that remain, for `--from TOKEN` on a shared disk.
+  // The header's migrations that remain, for `--from` on a shared disk.
   std::vector<SharedMigration> live_migrations;
 };
 
@@ -35,5 +36,8 @@ void record_write_grant(DiskHeader& header, const AttachmentHolder& holder);
 // Makes `holder` the last owner. It is the owner, or a successor whose plain source has ended.
 void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written);
 void remove_successor(DiskHeader& header);
+// For `--trust-source`. The migrations that these entries or `has_stale_client` would have failed
+// still fail.
+void forget_stale_plain_clients(DiskHeader& header, std::span<const PlainHostEntry> fenced_entries);
 
 }  // namespace fencevol

@@ -41,7 +41,7 @@ class Attachment {
   // `on_stale` may run inside any call of the DiskManager or of a handle.
   virtual void set_stale_handler(Callback<> on_stale) = 0;
 
-  // Takes the claim and tests the precondition of `mode`. It changes nothing that is stored.
+  // Takes the claim and tests the precondition of `mode`. It displaces no client.
   virtual Task<Status> prepare_attach(AttachMode mode, ClientToken predecessor) = 0;
   // Completes when the header is committed and the displaced clients are drained.
   virtual Task<Status> commit_attach() = 0;

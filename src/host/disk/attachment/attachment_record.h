@@ -33,9 +33,13 @@ struct AttachmentHolder {
 
 // An `attach --from` of a shared disk that has had no handover.
 struct SharedMigration {
-  static constexpr size_t max_count = 24;
+  static constexpr size_t max_count = 12;
+  static constexpr size_t max_encoded_size =
+      max_count * 2 * (sizeof(ClientToken) + sizeof(AttachmentId) + sizeof(HostId));
+  static constexpr ClientToken plain_source_token{client_token_limit};  // No client has it.
 
   bool operator==(const SharedMigration&) const = default;
+  bool has_plain_source() const { return source.token == plain_source_token; }
 
   // Only the token is known until the source's host stops cleanly. All is zero once that token has
   // attached the disk again, which shows that the source has not ended cleanly.

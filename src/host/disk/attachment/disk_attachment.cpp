@@ -29,8 +29,25 @@ AttachmentHolder DiskAttachment::get_holder() const {
 }
 
 Task<Status> DiskAttachment::prepare_attach(AttachMode mode, ClientToken predecessor) {
-  plan_ = {.mode = mode, .predecessor = predecessor};
-  return test_precondition();
+  const bool is_source_trusted = mode == AttachMode::from_trusted_plain;
+  plan_ = {.mode = is_source_trusted ? AttachMode::from_plain : mode, .predecessor = predecessor};
+  if (is_source_trusted) {
+    if (Status status = co_await trust_plain_clients(); !status) {
+      co_return status;
+    }
+  }
+  co_return co_await test_precondition();
+}
+
+// The operator's confirmation is about the disk, so it outlasts a failure of the attach.
+Task<Status> DiskAttachment::trust_plain_clients() {
+  Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
+  if (header) {
+    const auto entries = co_await context_.claims.list_fenced_entries(header->plain_hosts);
+    header = co_await context_.catalog.update_header(
+        info_.id, [&](DiskHeader& value) { forget_stale_plain_clients(value, entries); });
+  }
+  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
 }
 
 // The claim precedes the header that names it, and a reader's claim precedes its test for writers.
@@ -194,8 +211,13 @@ Task<Status> DiskAttachment::grant_writes() {
 Task<Result<Liveness>> DiskAttachment::get_predecessor_liveness(AttachmentRecord record) {
   AttachmentClaims& claims = context_.claims;
   if (const SharedMigration* migration = record.find_shared_migration(token_)) {
-    Result<Liveness> liveness = co_await claims.get_shared_liveness(info_.id, migration->source);
-    // The claim may be that of a later attachment of the source's token.
+    const Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
+    if (!header) {
+      co_return forward_error(header);
+    }
+    Result<Liveness> liveness = co_await claims.get_source_liveness(*header, *migration);
+    // The claim may be that of a later attachment of the source's token, and `--trust-source` may
+    // have removed the entry of a plain source.
     if (const Status status = co_await refresh_record(); !status) {
       co_return forward_error(status);
     }

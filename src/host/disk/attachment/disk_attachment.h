@@ -62,6 +62,7 @@ class DiskAttachment final : public Attachment,
   std::string find_stale_reason() const;
   void mark_stale(std::string reason);
   Task<Status> refresh_record();
+  Task<Status> trust_plain_clients();
   Task<Status> test_precondition();
   // Calls `update` if the header's record equals `expected`, and returns whether it did.
   Task<Result<bool>> update_header(AttachmentRecord expected, Callback<DiskHeader&> update);

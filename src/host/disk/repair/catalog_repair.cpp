@@ -27,7 +27,8 @@ DiskHeader make_rebuilt_header(uint64_t disk_id, DiskPolicy policy, uint64_t ver
                      .open_number = writer_open_number,
                      .grant_revision = writer_open_number},
           .attachments = {.reset_count = version},
-          .is_policy_declared = true};
+          .is_policy_declared = true,
+          .plain_hosts = {.has_stale_client = true}};
 }
 
 }  // namespace
