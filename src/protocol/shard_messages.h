@@ -218,7 +218,7 @@ struct DirectReserve {};
 
 // Returns the BlockMask of the extent's committed blocks. It recalls no lock, so the answer is
 // current only for blocks on which the host holds one. The request's range is ignored.
-struct ListMappedBlocks {};
+struct ReadBlockMask {};
 
 // Writes the range, which is one whole block, unless that block is mapped.
 struct WriteIfAbsent {
@@ -226,7 +226,7 @@ struct WriteIfAbsent {
 };
 
 using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents,
-                                     DirectReserve, ListMappedBlocks, WriteIfAbsent>;
+                                     DirectReserve, ReadBlockMask, WriteIfAbsent>;
 
 // A slot carries one request at a time.
 struct DirectRequest {

@@ -44,7 +44,7 @@ void MaskReader::fetch_mask(const BlockSet& blocks, Callback<BlockMask> done) {
   const BlockMask unknown = pinned.mask - contents.cached - contents.listed;
   increment_counter<"volume.mask_fetched">();
   direct_.submit_operation(
-      blocks.extent, {0, extent_size}, ListMappedBlocks{},
+      blocks.extent, {0, extent_size}, ReadBlockMask{},
       [=, this, done = std::move(done)](const Result<DirectResult>& result) mutable {
         const std::optional<BlockMask> mapped =
             result ? decode<BlockMask>(result->data) : std::nullopt;

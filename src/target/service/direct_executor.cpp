@@ -56,7 +56,7 @@ bool is_valid_request(const DirectRequest& request) {
              Overloaded{
                  [](const DirectRead&) { return true; },
                  [](const ListOccupiedExtents&) { return true; },
-                 [](const ListMappedBlocks&) { return true; },
+                 [](const ReadBlockMask&) { return true; },
                  [&](const WriteIfAbsent& write) {
                    return range.offset % block_size == 0 && range.length == block_size &&
                           write.data.size() == block_size;
@@ -85,7 +85,7 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
     send_reply(address, DirectResult{0, list_occupied_extents(log_, request.extent)});
     return;
   }
-  if (std::holds_alternative<ListMappedBlocks>(request.operation)) {
+  if (std::holds_alternative<ReadBlockMask>(request.operation)) {
     send_reply(address, DirectResult{0, encode(log_.get_mapped_blocks(request.extent))});
     return;
   }
