@@ -68,6 +68,7 @@ are history; [docs/](../docs/) describes the present.
 - [silent-host](silent-host.md): What waits for a silent host, and `ENOSPC` in the failure scenarios
 - [runtime-io](runtime-io.md): Streams and files on io_uring
 - [polling](polling.md): Polling before sleeping
+- [cipher](cipher.md): A faster AES-GCM through an OpenSSL provider
 - [early-write-back](early-write-back.md): Starting a flush before it is requested
 - [scale](scale.md): Operations outside the main job, large stores and many hosts
 - [separate-machines](separate-machines.md): The fleet job over a slow network, and a false exclusion there

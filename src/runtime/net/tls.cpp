@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/posix.h"
+#include "runtime/net/cipher_provider.h"
 
 namespace fencevol {
 namespace {
@@ -144,7 +145,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const std::string& key_file
                       key_file, 2 * tls->key_.size());
   }
 
-  SSL_CTX* context = tls->context_ = SSL_CTX_new(TLS_method());
+  SSL_CTX* context = tls->context_ = SSL_CTX_new_ex(nullptr, load_cipher_provider(), TLS_method());
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
       SSL_CTX_set1_groups_list(context, "X25519") != 1) {
