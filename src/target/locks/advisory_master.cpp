@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/counters.h"
+
 namespace fencevol {
 
 AdvisoryMaster::AdvisoryMaster(EventLoop& loop, HostSender& sender)
@@ -143,7 +145,9 @@ void AdvisoryMaster::for_each_blocker(BlockerVisitor visit) const {
       }
     }
   }
-  for (const auto& [key, resource] : resources_) {
+  for (const AdvisoryResource& key : awaited_resources_) {
+    increment_counter<"lock.advisory_resource_scanned">();
+    const Resource& resource = resources_.at(key);
     if (!resource.blockers) {
       resource.blockers.emplace();
       for (const auto& [waiter, waiting] : resource.waiting) {
@@ -163,9 +167,14 @@ void AdvisoryMaster::for_each_blocker(BlockerVisitor visit) const {
 std::set<HostId> AdvisoryMaster::list_delayed_hosts(uint64_t probe_id) const {
   const GrantBarrier& barrier = barriers_.at(probe_id);
   std::set<HostId> hosts;
-  for (const auto& [number, entry] : entries_) {
-    if (!entry.is_granted && barrier.delays_lock(entry.request.lock)) {
-      hosts.insert(entry.host);
+  for (const AdvisoryResource& key : awaited_resources_) {
+    const auto dropped = barrier.dropped_locks.find(key);
+    for (const auto& [host, waiting] : resources_.at(key).waiting) {
+      if (barrier.delays_all_locks ? key.lock_namespace == AdvisoryNamespace::application
+                                   : dropped != barrier.dropped_locks.end() &&
+                                         waiting.has_conflict_with(dropped->second)) {
+        hosts.insert(host);
+      }
     }
   }
   return hosts;
@@ -232,6 +241,10 @@ void AdvisoryMaster::erase_entry(uint64_t number) {
 }
 
 void AdvisoryMaster::add_to_index(uint64_t number, const Entry& entry) {
+  if (!entry.is_granted) {
+    awaited_resources_.insert(entry.request.lock.resource);
+  }
+
   auto& [granted, waiting, blockers] = resources_[entry.request.lock.resource];
   (entry.is_granted ? granted : waiting)[entry.host].insert_lock(entry.request.lock, number);
   blockers.reset();
@@ -247,6 +260,9 @@ void AdvisoryMaster::remove_from_index(uint64_t number, const Entry& entry) {
     indexes.erase(entry.host);
   }
   blockers.reset();
+  if (waiting.empty()) {
+    awaited_resources_.erase(found->first);
+  }
   if (granted.empty() && waiting.empty()) {
     resources_.erase(found);
   }

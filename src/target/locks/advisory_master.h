@@ -30,6 +30,7 @@ class AdvisoryMaster {
   // with the host's application locks wait until those hosts have answered a probe.
   void drop_host(HostId host);
 
+  // Its work does not grow with the locks that nobody waits for.
   void for_each_blocker(BlockerVisitor visit) const;
   // Counts answered lock requests and probes.
   uint64_t get_served_count() const { return served_count_; }
@@ -95,7 +96,8 @@ class AdvisoryMaster {
   bool has_recovered_ = false;
   uint64_t served_count_ = 0;
   std::map<AdvisoryResource, Resource> resources_;
-  std::map<uint64_t, Entry> entries_;  // By number, which is the order of arrival.
+  std::set<AdvisoryResource> awaited_resources_;  // Those of `resources_` that have a waiter.
+  std::map<uint64_t, Entry> entries_;             // By number, which is the order of arrival.
   std::map<LockKey, uint64_t> numbers_;
   // By request id: the numbers of the waiters of an ended session, which their resends get again.
   std::map<HostId, std::map<uint64_t, uint64_t>> cancelled_numbers_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/counters.h"
 #include "known_bugs/known_bug.h"
 #include "recording_sender.h"
 #include "simulation/simulator/simulator.h"
@@ -54,6 +55,19 @@ TEST_F(AdvisoryMasterTest, DoesNotLetReadersStarveAWriter) {
   simulator.run_for(1ms);
   EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_b));
   EXPECT_FALSE(sender.has_message(host_c));
+}
+
+TEST_F(AdvisoryMasterTest, ScansOnlyTheResourcesThatHaveAWaiter) {
+  for (uint64_t disk_id = 1; disk_id <= 10'000; ++disk_id) {
+    master.request_lock(host_c, {disk_id, {{AdvisoryNamespace::open_disk, disk_id}}, true});
+  }
+  EXPECT_EQ(request_lock(host_a, 0, 10, LockMode::exclusive), true);
+  EXPECT_EQ(request_lock(host_b, 0, 10, LockMode::exclusive), std::nullopt);
+  const uint64_t scanned_count = get_counters()["lock.advisory_resource_scanned"];
+  EXPECT_EQ(list_blockers(), (std::set{std::pair{host_b, host_a}}));
+  master.release_lock(host_b, id);
+  EXPECT_TRUE(list_blockers().empty());
+  EXPECT_EQ(get_counters()["lock.advisory_resource_scanned"], scanned_count + 1);
 }
 
 TEST_F(AdvisoryMasterTest, KeepsTheOrderOfAWaiterThatReconnects) {
