@@ -32,6 +32,10 @@ DiskInfo get_disk_info(const CatalogEntry& entry) {
   return {entry.id, entry.name, entry.size};
 }
 
+DiskInfo get_export_info(const CatalogEntry& entry, const std::string& name) {
+  return {entry.id, name, entry.size, entry.is_snapshot()};
+}
+
 struct ProbedDisk {
   DiskInfo info;
   std::unique_ptr<OpenDiskTable::Reference> reference;
@@ -322,8 +326,8 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   static Task<Result<DiskInfo>> find_disk(Catalog& catalog, std::string name) {
-    const Result<CatalogEntry> entry = co_await catalog.find_entry(std::move(name));
-    co_return entry.map(get_disk_info);
+    const Result<CatalogEntry> entry = co_await catalog.find_export(name);
+    co_return entry.map([&](const CatalogEntry& found) { return get_export_info(found, name); });
   }
 
   Task<Result<uint64_t>> get_write_revision(uint64_t disk_id) {
@@ -378,11 +382,12 @@ class DiskManagerImpl final : public DiskManager {
     if (const Status status = co_await foreign_data_.recover_volume(); !status) {
       co_return forward_error(status);
     }
-    Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+    Result<CatalogEntry> entry = co_await catalog_.find_export(name);
     if (!entry) {
       co_return forward_error(entry);
     }
-    auto reference = std::make_unique<OpenDiskTable::Reference>(open_disks_, get_disk_info(*entry));
+    auto reference =
+        std::make_unique<OpenDiskTable::Reference>(open_disks_, get_export_info(*entry, name));
     co_await reference->wait_for_open_lock();
     entry = co_await catalog_.reload_entry(*entry);
     if (!entry) {
@@ -391,11 +396,21 @@ class DiskManagerImpl final : public DiskManager {
     if (entry->is_deleted) {
       co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
     }
-    allocator_.request_extents(map_.get_home_shard(entry->id, 0));
+    // A snapshot that this host takes meanwhile has set the chain first.
+    if (!reference->get_chain().has_chain()) {
+      Result<LayerChain> chain = co_await catalog_.read_chain(*entry);
+      if (!chain) {
+        co_return forward_error(chain);
+      }
+      reference->get_chain().set_initial_chain(std::move(*chain));
+    }
+    if (entry->is_disk()) {
+      allocator_.request_extents(map_.get_home_shard(entry->get_head_id(), 0));
+    }
     if (Status status = co_await probe_unless_closed(entry->id, is_client_closed); !status) {
       co_return forward_error(status);
     }
-    co_return ProbedDisk{get_disk_info(*entry), std::move(reference)};
+    co_return ProbedDisk{get_export_info(*entry, name), std::move(reference)};
   }
 
   Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
@@ -420,7 +435,7 @@ class DiskManagerImpl final : public DiskManager {
       co_return forward_error(handle);
     }
     const AttachmentContext context{
-        store_.get_context().loop, volume_, catalog_, map_, io_, open_disks_, writers_,
+        store_.get_context().loop, volume_, catalog_, io_, open_disks_, writers_,
         attachment_claims_};
     co_return std::make_shared<DiskAttachment>(context, token, std::move(*handle));
   }
@@ -438,9 +453,9 @@ class DiskManagerImpl final : public DiskManager {
     if (is_shutting_down_) {
       co_return make_error(ErrorCode::unavailable, "the host is shutting down");
     }
-    co_return std::make_unique<ClientHandle>(
-        volume_, map_, io_, disk.info, std::move(disk.reference), std::move(gate),
-        is_reopened ? 0 : header->open_count, std::move(is_client_closed));
+    co_return std::make_unique<ClientHandle>(volume_, io_, disk.info, std::move(disk.reference),
+                                             std::move(gate), is_reopened ? 0 : header->open_count,
+                                             std::move(is_client_closed));
   }
 
   Volume& volume_;

@@ -25,6 +25,7 @@ struct DiskInfo {
   uint64_t id = 0;  // Never reused.
   std::string name;
   uint64_t size = 0;
+  bool is_snapshot = false;  // It is read-only, and `name` is DISK@SNAPSHOT.
 };
 
 // `single_writer`: one client at a time can write, on all hosts together.

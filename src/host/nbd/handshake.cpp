@@ -355,13 +355,14 @@ Task<> Handshake::run_attachment_request() {
   control_.schedule_progress();
 }
 
-uint16_t Handshake::get_export_flags() const {
+uint16_t Handshake::get_export_flags(const DiskInfo& disk) const {
+  const uint16_t flags = export_flags | (disk.is_snapshot ? export_flag_read_only : 0);
   if (!option_->token) {
-    return export_flags | export_flag_can_multi_conn;
+    return flags | export_flag_can_multi_conn;
   }
   const AttachmentStatus status =
       option_->pair->get_attachments().get_status({*option_->token, option_->disk_name});
-  return export_flags | (status.state == AttachmentState::read_only ? export_flag_read_only : 0);
+  return flags | (status.state == AttachmentState::read_only ? export_flag_read_only : 0);
 }
 
 Task<> Handshake::list_exports() {
@@ -410,8 +411,8 @@ Task<> Handshake::describe_export(DiskManager& disks) {
     send_error(make_export_error(disk.error()));
     co_return;
   }
-  send_reply(reply_info,
-             get_wire_bytes(ExportInfo{.size = disk->size, .export_flags = get_export_flags()}));
+  send_reply(reply_info, get_wire_bytes(ExportInfo{.size = disk->size,
+                                                   .export_flags = get_export_flags(*disk)}));
   send_reply(reply_info, get_wire_bytes(BlockSizeInfo{
                              .minimum = 1, .preferred = block_size, .maximum = max_payload_size}));
   if (query->requests_name) {
@@ -430,7 +431,8 @@ Task<> Handshake::open_export_by_name(DiskManager& disks) {
     co_return;
   }
   static constexpr std::array<uint8_t, export_name_padding_size> padding{};
-  const ExportNameReply reply{session_.get_handle()->get_info().size, get_export_flags()};
+  const DiskInfo& disk = session_.get_handle()->get_info();
+  const ExportNameReply reply{disk.size, get_export_flags(disk)};
   socket_.send_bytes({get_wire_bytes(reply), omits_padding_ ? ByteView() : ByteView(padding)});
   enter_transmission(name);
 }
@@ -450,12 +452,14 @@ Task<Status> Handshake::open_disk(DiskManager& disks) {
 
 void Handshake::enter_transmission(const std::string& export_name) {
   state_ = State::ended;
-  result_ = NegotiatedFeatures{.disk_size = session_.get_handle()->get_info().size,
-                               .has_structured_replies = has_structured_replies_,
-                               .has_allocation_context = allocation_export_ == export_name,
-                               .has_application_commands = has_application_commands_,
-                               .is_read_only = (get_export_flags() & export_flag_read_only) != 0,
-                               .is_write_through = session_.needs_write_through()};
+  const DiskInfo& disk = session_.get_handle()->get_info();
+  result_ =
+      NegotiatedFeatures{.disk_size = disk.size,
+                         .has_structured_replies = has_structured_replies_,
+                         .has_allocation_context = allocation_export_ == export_name,
+                         .has_application_commands = has_application_commands_,
+                         .is_read_only = (get_export_flags(disk) & export_flag_read_only) != 0,
+                         .is_write_through = session_.needs_write_through()};
 }
 
 void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {

@@ -68,7 +68,7 @@ class Handshake {
   void negotiate_meta_contexts();
   Task<> run_disk_option(DiskManager& disks);
   Task<> run_attachment_request();
-  uint16_t get_export_flags() const;
+  uint16_t get_export_flags(const DiskInfo& disk) const;
   Task<> list_exports();
   Task<> send_export_names(DiskList disks);
   Task<> describe_export(DiskManager& disks);

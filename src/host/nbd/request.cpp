@@ -73,7 +73,8 @@ Status validate_request(const RequestHeader& header, const NegotiatedFeatures& f
   }
   const bool is_write = command == command_write || command == command_write_zeroes;
   if (features.is_read_only && (is_write || command == command_trim)) {
-    return make_error(ErrorCode::unauthenticated, "the disk is attached read-only");
+    return make_error(ErrorCode::unauthenticated,
+                      "the export is a snapshot, or is attached read-only");
   }
   // QEMU rounds the size up to whole sectors, and clips only its reads.
   const uint64_t rounded_size = divide_round_up(features.disk_size, sector_size) * sector_size;

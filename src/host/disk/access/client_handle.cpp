@@ -5,13 +5,19 @@
 #include "host/locks/advisory_client.h"
 
 namespace fencevol {
+namespace {
 
-ClientHandle::ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+bool is_in_one_extent(uint64_t offset, size_t length) {
+  return offset % extent_size + length <= extent_size;
+}
+
+}  // namespace
+
+ClientHandle::ClientHandle(Volume& volume, DiskIo& io, DiskInfo info,
                            std::unique_ptr<OpenDiskTable::Reference> reference,
                            std::shared_ptr<WriterGate> gate, uint64_t open_number,
                            Function<bool()> is_client_closed)
     : volume_(volume),
-      map_(map),
       io_(io),
       info_(std::move(info)),
       reference_(std::move(reference)),
@@ -57,9 +63,11 @@ void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status
     run_task(permit_.read_tracked(offset, output), std::move(done));
     return;
   }
-  PinnedExtent extent = permit_.is_stale() ? PinnedExtent{} : try_pin_range(offset, output.size());
+  PinnedExtent extent = !permit_.is_stale() && is_in_one_extent(offset, output.size())
+                            ? chain_.try_pin_for_read(offset, output.size())
+                            : PinnedExtent{};
   if (!extent.pin) {
-    run_task(io_.read(info_.id, offset, output), std::move(done));
+    run_task(chain_.read(offset, output), std::move(done));
     return;
   }
   Request& request = start_request(std::move(extent.pin), std::move(done));
@@ -73,37 +81,35 @@ void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status
 }
 
 void ClientHandle::verify_stored_range(uint64_t offset, uint64_t length, Callback<Status> done) {
-  run_task(io_.verify_stored_range(info_.id, offset, length), std::move(done));
+  run_task(chain_.verify_stored_range(offset, length), std::move(done));
 }
 
 void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
   const bool is_flush_expected = flush_predictor_.record_write();
   write_state_.discarded_ranges.remove_range(offset, offset + data.size());
   if (DiskIo::covers_partial_last_block(info_, offset, data.size())) {
-    run_modification(io_.write_to_end(write_state_, info_, data), std::move(done));
+    run_modification(chain_.write(info_, offset, data), std::move(done));
     return;
   }
   if (permit_.may_rewrite_flash(data.size())) {
     run_task(write_unless_equal(offset, data), std::move(done));
     return;
   }
-  PinnedExtent extent = permit_.may_write() ? try_pin_range(offset, data.size()) : PinnedExtent{};
-  if (extent.pin && !extent.address) {
-    extent.pin.unpin();
-    if (map_.try_map_hole(write_state_, offset / extent_size)) {
-      extent = try_pin_range(offset, data.size());
-    }
-  }
+  PinnedExtent extent = permit_.may_write() && is_in_one_extent(offset, data.size())
+                            ? chain_.try_pin_for_write(offset, data.size())
+                            : PinnedExtent{};
   if (!extent.address) {
-    run_modification(io_.write(write_state_, offset, data), std::move(done));
+    run_modification(chain_.write(info_, offset, data), std::move(done));
     return;
   }
   Request& request = start_request(std::move(extent.pin), std::move(done));
   request.is_flush_expected = is_flush_expected;
   request.generation = reference_->get_modifications().start_modification();
+  request.chain_generation = chain_.get_modifications().start_modification();
   permit_.start_write();
   volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
                 [this, &request](Status status) {
+                  chain_.get_modifications().finish_modification(request.chain_generation);
                   permit_.finish_write();
                   reference_->get_modifications().finish_modification(request.generation);
                   if (request.is_flush_expected) {
@@ -120,23 +126,20 @@ Task<Status> ClientHandle::write_unless_equal(uint64_t offset, ByteView data) {
   ModificationTracker& modifications = reference_->get_modifications();
   const uint64_t generation = modifications.start_modification();
   Bytes content(data.size());
-  Status status = co_await io_.read(info_.id, offset, content);
+  Status status = co_await chain_.read(offset, content);
   if (status && std::ranges::equal(content, data)) {
     status = co_await permit_.read_tracked(offset, content);
   }
   if (!status || !std::ranges::equal(content, data)) {
-    status = co_await run_with_permit(io_.write(write_state_, offset, data));
+    status = co_await run_with_permit(chain_.write(info_, offset, data));
   }
   modifications.finish_modification(generation);
   co_return status;
 }
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
-  run_modification(
-      DiskIo::covers_partial_last_block(info_, offset, length)
-          ? io_.zero_to_end(write_state_, info_, length, deallocate, zero_cancellation_)
-          : io_.zero(write_state_, offset, length, deallocate, zero_cancellation_),
-      std::move(done));
+  run_modification(chain_.zero(info_, offset, length, deallocate, zero_cancellation_),
+                   std::move(done));
 }
 
 void ClientHandle::flush(Callback<Status> done) {
@@ -172,12 +175,12 @@ Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t 
   if (const Status status = co_await permit_.track_block_status(offset, length); !status) {
     co_return forward_error(status);
   }
-  co_return co_await map_.get_allocation(info_.id, offset, length);
+  co_return co_await chain_.get_allocation(offset, length);
 }
 
 void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
                                   Callback<Result<uint64_t>> done) {
-  run_modification(io_.execute_atomic(write_state_, offset, std::move(operation)), std::move(done));
+  run_modification(chain_.execute_atomic(offset, std::move(operation)), std::move(done));
 }
 
 void ClientHandle::release_lock(RangeLockId id, Callback<Status> done) {
@@ -222,13 +225,6 @@ void ClientHandle::close(Callback<> done) {
   if (operation_count_ == 0) {
     finish_close();
   }
-}
-
-PinnedExtent ClientHandle::try_pin_range(uint64_t offset, size_t length) const {
-  if (offset % extent_size + length > extent_size) {
-    return {};
-  }
-  return map_.try_pin_extent(info_.id, offset / extent_size);
 }
 
 ClientHandle::Request& ClientHandle::start_request(BlockPin map_pin, Callback<Status> done) {

@@ -1,5 +1,5 @@
 // The DiskHandle implementation. A read or write within one extent whose map block is cached runs
-// without a coroutine or an allocation; every other request goes to DiskIo.
+// without a coroutine or an allocation; every other request is a task of OpenChain.
 #pragma once
 
 #include <deque>
@@ -13,7 +13,7 @@ namespace fencevol {
 
 class ClientHandle final : public DiskHandle {
  public:
-  ClientHandle(Volume& volume, ExtentMap& map, DiskIo& io, DiskInfo info,
+  ClientHandle(Volume& volume, DiskIo& io, DiskInfo info,
                std::unique_ptr<OpenDiskTable::Reference> reference,
                std::shared_ptr<WriterGate> gate, uint64_t open_number,
                Function<bool()> is_client_closed);
@@ -78,10 +78,9 @@ class ClientHandle final : public DiskHandle {
     // Of a write.
     bool is_flush_expected = false;
     uint64_t generation = 0;
+    uint64_t chain_generation = 0;
   };
 
-  // Returns an empty pin unless the range lies in one extent whose map block is available.
-  PinnedExtent try_pin_range(uint64_t offset, size_t length) const;
   Request& start_request(BlockPin map_pin, Callback<Status> done);
   void finish_request(Request& request, Status status);
   template <class Value>
@@ -106,11 +105,11 @@ class ClientHandle final : public DiskHandle {
   void flush_and_release();
 
   Volume& volume_;
-  ExtentMap& map_;
   DiskIo& io_;
   DiskInfo info_;
   std::unique_ptr<OpenDiskTable::Reference> reference_;
   DiskWriteState& write_state_;
+  OpenChain& chain_ = reference_->get_chain();
   WriterPermit permit_;
   RangeLocks locks_{volume_, io_, write_state_, reference_->get_table()};
   std::optional<AdvisoryResource> nesting_resource_;

@@ -1,28 +1,13 @@
 #include "host/disk/access/disk_io.h"
 
+#include "host/disk/access/extent_parts.h"
 #include "host/disk/repair/lost_data.h"
-#include "runtime/loop/concurrency.h"
 
 namespace fencevol {
 namespace {
 
-constexpr size_t transfer_concurrency = 8;
 constexpr size_t zero_concurrency = 64;
 constexpr std::array<uint8_t, block_size> zero_block{};
-
-// Runs `create_task(offset, length)` for the part of [begin, end) in each extent (I11).
-template <class Factory>
-Task<Status> for_each_part(uint64_t begin, uint64_t end, size_t concurrency, Factory create_task) {
-  const uint64_t first_extent = begin / extent_size;
-  const uint64_t count = begin < end ? divide_round_up(end, extent_size) - first_extent : 0;
-  const auto create_part_task = [=](uint64_t index) {
-    const uint64_t extent_begin = (first_extent + index) * extent_size;
-    const uint64_t offset = std::max(begin, extent_begin);
-    return create_task(offset,
-                       static_cast<uint32_t>(std::min(end, extent_begin + extent_size) - offset));
-  };
-  return count == 1 ? create_part_task(0) : for_each_index(count, concurrency, create_part_task);
-}
 
 }  // namespace
 
@@ -107,9 +92,7 @@ Task<Status> DiskIo::check_not_lost(const PinnedExtent& extent, uint64_t disk_id
                                     BlockMask blocks) {
   const auto lost = co_await read_lost_blocks(store_, extent.pin, disk_id, offset / extent_size);
   if (lost && lost->intersects(blocks)) {
-    co_return make_error(ErrorCode::corruption,
-                         "the data of disk {} at offset {} is lost; see `fencevol check`", disk_id,
-                         offset);
+    co_return make_lost_data_error(disk_id, offset);
   }
   co_return lost ? Status{} : forward_error(lost);
 }
@@ -134,9 +117,22 @@ Task<Status> DiskIo::overwrite_lost_range(DiskWriteState& disk, PinnedExtent& ex
   }
   co_await await_callback([&](auto done) { volume_.flush(*disk.group, std::move(done)); });
   const BlockMask overwritten = range.get_blocks() - partial;
-  const Result<JournalPosition> position =
-      co_await record_overwrite(store_, disk.disk_id, offset / extent_size, overwritten);
+  const Result<JournalPosition> position = co_await record_overwrite(
+      store_, disk.disk_id, offset / extent_size, overwritten, disk.has_parent);
   co_return position.map([&disk](JournalPosition end) { disk.mapping_position = end; });
+}
+
+Task<Status> DiskIo::write(DiskWriteState& disk, const DiskInfo& info, uint64_t offset,
+                           ByteView data) {
+  return covers_partial_last_block(info, offset, data.size()) ? write_to_end(disk, info, data)
+                                                              : write(disk, offset, data);
+}
+
+Task<Status> DiskIo::zero(DiskWriteState& disk, const DiskInfo& info, uint64_t offset,
+                          uint64_t length, bool deallocate, const Cancellation& cancellation) {
+  return covers_partial_last_block(info, offset, length)
+             ? zero_to_end(disk, info, length, deallocate, cancellation)
+             : zero(disk, offset, length, deallocate, cancellation);
 }
 
 Task<Status> DiskIo::write_to_end(DiskWriteState& disk, const DiskInfo& info, ByteView data) {
@@ -235,7 +231,7 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
   }
   const Status status = co_await task;
   extent->pin.unpin();
-  if (status && extent->address && !allocate && !disk.is_truncating) {
+  if (status && extent->address && !allocate && !disk.is_truncating && !disk.has_parent) {
     const uint64_t generation =
         volume_.get_lock_generation(*extent->address, BlockMask::make_covering(begin, length));
     disk.discarded_ranges.add_range(offset, offset + length, generation);

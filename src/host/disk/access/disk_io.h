@@ -1,5 +1,5 @@
-// The general form of each request to a disk. A request is split by extent, and each part holds one
-// map pin and waits for no other part (I11). The disk and the buffers outlive the tasks.
+// The general form of each request to one layer. A request is split by extent, and each part holds
+// one map pin and waits for no other part (I11). The disk and the buffers outlive the tasks.
 #pragma once
 
 #include "host/disk/allocation/extent_map.h"
@@ -13,6 +13,8 @@ class DiskIo {
   DiskIo(MetadataStore& store, Catalog& catalog, ExtentMap& map)
       : store_(store), volume_(store.get_volume()), catalog_(catalog), map_(map) {}
 
+  MetadataStore& get_store() const { return store_; }
+  ExtentMap& get_map() const { return map_; }
   DiskWriteState create_write_state(uint64_t disk_id) {
     return {disk_id, volume_.create_write_group(nullptr)};
   }
@@ -33,12 +35,17 @@ class DiskIo {
     return offset + length == info.size && info.size % block_size != 0 &&
            length >= info.size % block_size;
   }
-  // As write() and zero(), for such a range. They also replace a last block that is unreadable.
+  // As write() and zero(). For such a range, they also replace a last block that is unreadable.
+  Task<Status> write(DiskWriteState& disk, const DiskInfo& info, uint64_t offset, ByteView data);
+  Task<Status> zero(DiskWriteState& disk, const DiskInfo& info, uint64_t offset, uint64_t length,
+                    bool deallocate, const Cancellation& cancellation);
+
+ private:
+  friend class LayerWriter;
+
   Task<Status> write_to_end(DiskWriteState& disk, const DiskInfo& info, ByteView data);
   Task<Status> zero_to_end(DiskWriteState& disk, const DiskInfo& info, uint64_t length,
                            bool deallocate, const Cancellation& cancellation);
-
- private:
   // Runs `partial`, which modifies the last block up to `info.size`. If that cannot read the block,
   // runs `whole`, which also zeroes the rest.
   Task<Status> modify_last_block(const DiskInfo& info, Task<Status> partial, Task<Status> whole);

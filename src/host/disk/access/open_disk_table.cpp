@@ -25,6 +25,7 @@ OpenDiskTable::Reference::Reference(OpenDiskTable& table, const DiskInfo& info)
       client_(disk_->clients.emplace(disk_->clients.end())) {
   if (disk_->clients.size() == 1) {
     disk_->write_state = table.io_.create_write_state(info.id);
+    disk_->chain.emplace(table.io_, disk_->write_state);
   }
   disk_->info = info;
 }
@@ -37,10 +38,23 @@ Task<> OpenDiskTable::Reference::wait_for_open_lock() {
     co_await disk_->locked.wait();
     co_return;
   }
-  co_await disk_->open_lock.acquire(table_.volume_, get_open_resource(disk_->write_state.disk_id),
-                                    LockMode::shared, true);
+  const uint64_t host = to_integer(table_.volume_.get_identity().host);
+  const AdvisoryLock lock{get_open_resource(disk_->info.id), host, host + 1, LockMode::shared};
+  co_await disk_->open_lock.acquire(table_.volume_, lock, true);
   disk_->is_locked = true;
   disk_->locked.notify_all();
+}
+
+// Each host locks only the byte at its own id.
+Task<bool> OpenDiskTable::Reference::exclude_other_hosts(std::array<AdvisoryLockGuard, 2>& guards) {
+  const uint64_t host = to_integer(table_.volume_.get_identity().host);
+  const AdvisoryResource resource = get_open_resource(disk_->info.id);
+  const AdvisoryLock lower{resource, 0, host, LockMode::exclusive};
+  const AdvisoryLock upper{resource, host + 1, UINT64_MAX, LockMode::exclusive};
+  if (host != 0 && !co_await guards[0].acquire(table_.volume_, lower, false)) {
+    co_return false;
+  }
+  co_return co_await guards[1].acquire(table_.volume_, upper, false);
 }
 
 void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {

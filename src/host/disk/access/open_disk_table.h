@@ -5,8 +5,7 @@
 #include <map>
 #include <set>
 
-#include "host/disk/access/disk_io.h"
-#include "host/disk/access/modification_tracker.h"
+#include "host/disk/layers/open_chain.h"
 
 namespace fencevol {
 
@@ -25,6 +24,7 @@ class OpenDiskTable {
   struct OpenDisk {
     DiskInfo info;  // As of the latest open.
     DiskWriteState write_state;
+    std::optional<OpenChain> chain;  // Set by the first Reference.
     ModificationTracker modifications;
     AdvisoryLockGuard open_lock;
     bool is_locked = false;
@@ -43,6 +43,10 @@ class OpenDiskTable {
 
     // Call it once, immediately after construction.
     Task<> wait_for_open_lock();
+    // Requires the open lock. Unless another host has the disk open, it takes locks that delay the
+    // opens of all other hosts, and returns true.
+    Task<bool> exclude_other_hosts(std::array<AdvisoryLockGuard, 2>& guards);
+    OpenChain& get_chain() const { return *disk_->chain; }
     OpenDiskTable& get_table() const { return table_; }
     DiskWriteState& get_write_state() const { return disk_->write_state; }
     ModificationTracker& get_modifications() const { return disk_->modifications; }

@@ -19,7 +19,7 @@ bool WriterPermit::is_reading_attached_disk() const {
 Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
   // QEMU reads the guest's first sector before the guest runs, wherever the format stores it.
   if (output.size() == ReadSet::sector_size && std::exchange(is_geometry_probe_expected_, false)) {
-    co_return co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
+    co_return co_await reference_.get_chain().read(offset, output);
   }
   if (traits_.is_copy || is_reading_attached_disk()) {
     if (Status status = co_await ensure_read_barrier(); !status) {
@@ -29,7 +29,7 @@ Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output)
   while (true) {
     const bool is_tracked = is_read_tracked(offset, output.size());
     const bool has_barrier = state_->reads.barrier_revision != 0;
-    Status status = co_await gate_->table_.io_.read(gate_->disk_id_, offset, output);
+    Status status = co_await reference_.get_chain().read(offset, output);
     if (!status || !is_tracked ||
         (state_->has_written == 0 && (try_record_read(offset, output) || has_barrier))) {
       co_return status;
@@ -142,7 +142,7 @@ Task<Result<bool>> WriterPermit::are_reads_current(const ReadSet& reads) {
 Task<Result<bool>> WriterPermit::are_entries_current(const ReadSet& reads) {
   for (const ReadSet::Entry& entry : reads.get_entries()) {
     Bytes content(entry.length);
-    const Status status = co_await gate_->table_.io_.read(gate_->disk_id_, entry.offset, content);
+    const Status status = co_await reference_.get_chain().read(entry.offset, content);
     if (!status) {
       co_return forward_error(status);
     }

@@ -13,7 +13,6 @@ namespace {
 constexpr uint64_t extents_per_home_shard = 4 * gibibyte / extent_size;
 constexpr size_t extents_per_free_transaction = 64;
 constexpr size_t free_concurrency = 8;
-constexpr uint64_t max_allocation_query_size = 4 * gibibyte;
 
 // Each extent changes a map entry, two bytes of a bitmap and at worst that bitmap's free count.
 constexpr uint32_t get_free_transaction_size(uint64_t extent_count) {
@@ -23,12 +22,30 @@ constexpr uint32_t get_free_transaction_size(uint64_t extent_count) {
 }
 static_assert(get_free_transaction_size(UINT64_MAX) <= max_transaction_size);
 
-// The hole's lost_entry_flag remains.
+// The hole's flags remain.
 void write_mapping(Transaction& transaction, BlockPin& pin, uint64_t disk_extent,
                    VolumeExtent extent) {
   transaction.write_value(pin, get_map_entry(pin.get_bytes(), disk_extent) | (extent + 1),
                           get_map_entry_offset(disk_extent));
 }
+
+// P8: a freed extent goes on hiding the parent's blocks.
+MapEntry get_freed_entry(const DiskWriteState& disk, MapEntry entry) {
+  const bool hides_parent = is_entry_opaque(entry) || (is_entry_lost(entry) && disk.has_parent);
+  return hides_parent && !disk.is_truncating ? opaque_entry_flag : 0;
+}
+
+uint64_t skip_holes(const DiskWriteState& disk, const BlockPin& pin, uint64_t begin, uint64_t end) {
+  for (; begin < end; ++begin) {
+    const MapEntry entry = get_map_entry(pin.get_bytes(), begin);
+    if (entry != get_freed_entry(disk, entry)) {
+      break;
+    }
+  }
+  return begin;
+}
+
+}  // namespace
 
 Result<MapEntry> read_map_entry(const BlockPin& pin, uint64_t disk_extent) {
   const MapEntry entry = get_map_entry(pin.get_bytes(), disk_extent);
@@ -38,15 +55,6 @@ Result<MapEntry> read_map_entry(const BlockPin& pin, uint64_t disk_extent) {
   }
   return entry;
 }
-
-uint64_t skip_holes(const BlockPin& pin, uint64_t begin, uint64_t end) {
-  while (begin < end && get_map_entry(pin.get_bytes(), begin) == 0) {
-    ++begin;
-  }
-  return begin;
-}
-
-}  // namespace
 
 DataShardIndex ExtentMap::get_home_shard(uint64_t disk_id, uint64_t disk_extent) const {
   return (get_disk_slot(disk_id) + disk_extent / extents_per_home_shard) % geometry_.shard_count;
@@ -163,7 +171,7 @@ Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, u
     // The extents whose entries are lost stay leaked until a repair.
     store_.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
   }
-  begin = skip_holes(*pin, begin, end);
+  begin = skip_holes(disk, *pin, begin, end);
   pin->unpin();
   while (begin < end) {
     const Result<uint64_t> next = co_await free_next_extents(disk, begin, end);
@@ -197,20 +205,19 @@ Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_exte
     co_return;
   }
   const Result<MapEntry> entry = read_map_entry(*pin, disk_extent);
-  if (!entry || *entry == 0 || is_entry_lost(*entry)) {
+  if (!entry || get_mapping(*entry) == 0 || is_entry_lost(*entry)) {
     co_return;
   }
-  const uint64_t generation =
-      volume_.get_lock_generation(geometry_.get_address(*entry - 1), BlockMask::make_full());
+  const ExtentAddress address = geometry_.get_address(get_mapping(*entry) - 1);
+  const uint64_t generation = volume_.get_lock_generation(address, BlockMask::make_full());
   if (!disk.discarded_ranges.contains_extent(disk_extent, generation)) {
     co_return;
   }
   disk.discarded_ranges.remove_range(disk_extent * extent_size, (disk_extent + 1) * extent_size);
   // P6: no host can write to the extent between this read and its unmapping.
   Bytes data(extent_size);
-  const Status status = co_await await_callback<Status>([&](auto done) {
-    volume_.read(geometry_.get_address(*entry - 1), 0, data, std::move(done));
-  });
+  const Status status = co_await await_callback<Status>(
+      [&](auto done) { volume_.read(address, 0, data, std::move(done)); });
   if (status && std::ranges::count(data, 0) == std::ssize(data)) {
     increment_counter<"disk.discarded_extent_freed">();
     static_cast<void>(
@@ -225,9 +232,9 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
                                                       uint64_t begin, uint64_t end) {
   std::vector<VolumeExtent> extents;
   std::map<GroupIndex, Pinned<GroupBitmap>> bitmaps;
-  uint64_t next = skip_holes(pin, begin, end);
+  uint64_t next = skip_holes(disk, pin, begin, end);
   for (size_t count = 0; next < end && count < extents_per_free_transaction;
-       ++count, next = skip_holes(pin, next + 1, end)) {
+       ++count, next = skip_holes(disk, pin, next + 1, end)) {
     const Result<MapEntry> entry = read_map_entry(pin, next);
     if (!entry) {
       co_return forward_error(entry);
@@ -253,43 +260,14 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
   for (auto& [group, bitmap] : bitmaps) {
     transaction.write_value(bitmap.pin, bitmap.value);
   }
-  const Bytes holes((next - begin) * sizeof(MapEntry));
+  Bytes holes((next - begin) * sizeof(MapEntry));
+  for (uint64_t extent = begin; extent < next; ++extent) {
+    const MapEntry entry = get_freed_entry(disk, get_map_entry(pin.get_bytes(), extent));
+    std::memcpy(&holes[(extent - begin) * sizeof(MapEntry)], &entry, sizeof(entry));
+  }
   transaction.write_bytes(pin, get_map_entry_offset(begin), holes);
   disk.mapping_position = transaction.finish();
   co_return next;
-}
-
-Task<Result<std::vector<AllocationRun>>> ExtentMap::get_allocation(uint64_t disk_id,
-                                                                   uint64_t offset,
-                                                                   uint64_t length) {
-  const uint64_t end = offset + std::min(length, max_allocation_query_size);
-  std::vector<AllocationRun> runs;
-  while (offset < end) {
-    const BlockIndex block = get_map_block(disk_id, offset / extent_size);
-    const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
-    if (!pin && !is_unavailable(pin)) {
-      co_return forward_error(pin);
-    }
-    while (offset < end && get_map_block(disk_id, offset / extent_size) == block) {
-      bool is_allocated = true;
-      bool is_lost = true;
-      if (pin) {
-        const MapEntry entry = get_map_entry(pin->get_bytes(), offset / extent_size);
-        is_allocated = entry != 0;
-        is_lost = is_entry_lost(entry) &&
-                  co_await read_lost_blocks(store_, *pin, disk_id, offset / extent_size) ==
-                      BlockMask::make_full();
-      }
-      if (runs.empty() || runs.back().is_allocated != is_allocated ||
-          runs.back().is_lost != is_lost) {
-        runs.push_back({0, is_allocated, is_lost});
-      }
-      const uint64_t run_length = std::min(end - offset, extent_size - offset % extent_size);
-      runs.back().length += run_length;
-      offset += run_length;
-    }
-  }
-  co_return runs;
 }
 
 Task<Result<uint64_t>> ExtentMap::count_allocated_bytes(uint64_t disk_id, uint64_t size,
@@ -319,7 +297,7 @@ Task<Status> ExtentMap::add_allocated_bytes(BlockIndex block, uint64_t length,
     co_return {};
   }
   for (uint64_t offset = 0; offset < length; offset += extent_size) {
-    if (get_map_entry(pin->get_bytes(), offset / extent_size) != 0) {
+    if ((get_map_entry(pin->get_bytes(), offset / extent_size) & ~opaque_entry_flag) != 0) {
       sum += std::min<uint64_t>(extent_size, length - offset);
     }
   }

@@ -17,10 +17,11 @@ struct DiskWriteState {
   static constexpr size_t max_allocation_count = 256;
 
   uint64_t disk_id = 0;
-  std::unique_ptr<WriteGroup> group;
+  std::shared_ptr<WriteGroup> group;     // The same for all layers of an open disk.
   JournalPosition mapping_position = 0;  // The end of the disk's last map transaction.
   // Only zeroes ranges beyond the disk's size, so it may discard a damaged map block or lost data.
   bool is_truncating = false;
+  bool has_parent = false;  // `disk_id` is a layer in which an absent block may be inherited.
   TaskLimiter large_zero_limiter{max_large_zero_count};
   TaskLimiter allocation_limiter{max_allocation_count};
   DiscardedRanges discarded_ranges;
@@ -32,6 +33,9 @@ struct PinnedExtent {
   std::optional<ExtentAddress> address;  // Empty for a hole.
   bool has_lost_blocks = false;          // See host/disk/repair/lost_data.h.
 };
+
+// As get_map_entry(), but fails for an invalid entry.
+Result<MapEntry> read_map_entry(const BlockPin& pin, uint64_t disk_extent);
 
 class ExtentMap {
  public:
@@ -47,26 +51,30 @@ class ExtentMap {
   PinnedExtent try_pin_extent(uint64_t disk_id, uint64_t disk_extent) const {
     BlockPin pin = volume_.try_pin_block(get_map_block(disk_id, disk_extent), LockMode::shared);
     const MapEntry entry = pin ? get_map_entry(pin.get_bytes(), disk_extent) : 0;
-    if (entry > max_volume_extent_count) {
+    if (is_entry_lost(entry)) {
       return {};
     }
-    return {std::move(pin), get_address(entry)};
+    return {std::move(pin), get_address(get_mapping(entry))};
   }
-
-  // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
-  bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
+  // The same for pin_mapped_extent().
+  PinnedExtent try_pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent) {
+    PinnedExtent extent = try_pin_extent(disk.disk_id, disk_extent);
+    if (!extent.pin || extent.address) {
+      return extent;
+    }
+    extent.pin.unpin();
+    return try_map_hole(disk, disk_extent) ? try_pin_extent(disk.disk_id, disk_extent)
+                                           : PinnedExtent{};
+  }
 
   Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent);
   // As pin_extent(), but first maps a zeroed extent in place of a hole.
   Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent);
-  // Zeroes and frees the mapped extents in [begin, end).
+  // Zeroes and frees the mapped extents in [begin, end). Only a truncation clears opaque flags.
   Task<Status> free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
                             const Cancellation& cancellation = no_cancellation);
   // Frees the extent if `disk.discarded_ranges` still covers it, and it reads as zeros.
   Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
-  // As DiskHandle::get_allocation().
-  Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t disk_id, uint64_t offset,
-                                                          uint64_t length);
   // Returns how many of the disk's first `size` bytes lie in mapped extents.
   Task<Result<uint64_t>> count_allocated_bytes(uint64_t disk_id, uint64_t size,
                                                Cancellation cancellation);
@@ -79,6 +87,8 @@ class ExtentMap {
     return entry == 0 ? std::nullopt : std::optional(geometry_.get_address(entry - 1));
   }
 
+  // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
+  bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
   // May leave the hole unmapped, if the extent that it waited for is gone.
   Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent);
   // These two take a range within one map block.

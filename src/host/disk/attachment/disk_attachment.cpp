@@ -356,7 +356,7 @@ Task<Status> DiskAttachment::refresh_record() {
 
 Task<Result<std::unique_ptr<DiskHandle>>> DiskAttachment::open_handle(
     Function<bool()> is_client_closed) {
-  const Result<CatalogEntry> entry = co_await context_.catalog.find_entry(info_.name);
+  const Result<CatalogEntry> entry = co_await context_.catalog.find_export(info_.name);
   if (!entry) {
     co_return forward_error(entry);
   }
@@ -367,7 +367,7 @@ Task<Result<std::unique_ptr<DiskHandle>>> DiskAttachment::open_handle(
   info.size = entry->size;  // The disk may have grown.
   auto reference = std::make_unique<OpenDiskTable::Reference>(context_.open_disks, info);
   auto handle =
-      std::make_unique<ClientHandle>(context_.volume, context_.map, context_.io, std::move(info),
+      std::make_unique<ClientHandle>(context_.volume, context_.io, std::move(info),
                                      std::move(reference), gate_, 0, std::move(is_client_closed));
   handle->track_attachment(shared_from_this(), writer_state_);
   has_handle_written_ = false;

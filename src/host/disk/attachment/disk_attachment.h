@@ -12,7 +12,6 @@ struct AttachmentContext {
   EventLoop& loop;
   Volume& volume;
   Catalog& catalog;
-  ExtentMap& map;
   DiskIo& io;
   OpenDiskTable& open_disks;
   WriterTable& writers;

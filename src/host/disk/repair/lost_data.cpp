@@ -15,7 +15,8 @@ Task<Result<BlockMask>> read_lost_blocks(MetadataStore& store, const BlockPin& m
 }
 
 Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t disk_id,
-                                               uint64_t disk_extent, BlockMask blocks) {
+                                               uint64_t disk_extent, BlockMask blocks,
+                                               bool has_parent) {
   Transaction transaction = co_await store.get_journal().start_transaction(
       get_transaction_size(2, sizeof(MapEntry) + sizeof(BlockMask)));
   Result<BlockPin> map_pin =
@@ -42,7 +43,8 @@ Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t di
   blocks |= masks->value.masks[index];
   const bool is_restored = blocks == BlockMask::make_full();
   if (is_restored) {
-    transaction.write_value(*map_pin, get_mapping(entry), get_map_entry_offset(disk_extent));
+    transaction.write_value(*map_pin, get_mapping(entry) | (has_parent ? opaque_entry_flag : 0),
+                            get_map_entry_offset(disk_extent));
   } else if (const Status status = co_await store.ensure_block_space(masks->pin); !status) {
     co_return forward_error(status);
   }

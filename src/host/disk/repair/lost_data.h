@@ -8,13 +8,21 @@
 
 namespace fencevol {
 
+inline tl::unexpected<Error> make_lost_data_error(uint64_t disk_id, uint64_t offset) {
+  return make_error(ErrorCode::corruption,
+                    "the data of disk {} at offset {} is lost; see `fencevol check`", disk_id,
+                    offset);
+}
+
 // Returns the lost blocks of `disk_extent`, whose entry in `map_pin` has lost_entry_flag.
 Task<Result<BlockMask>> read_lost_blocks(MetadataStore& store, const BlockPin& map_pin,
                                          uint64_t disk_id, uint64_t disk_extent);
 
-// Records that the new contents of `blocks` are committed. The caller holds no pin.
+// Records that the new contents of `blocks` are committed. The caller holds no pin. With
+// `has_parent`, an entry that is no longer lost becomes opaque, because zeroing leaves no block.
 Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t disk_id,
-                                               uint64_t disk_extent, BlockMask blocks);
+                                               uint64_t disk_extent, BlockMask blocks,
+                                               bool has_parent);
 // Whether record_overwrite() has failed because zero_lost_blocks() may have zeroed those contents.
 inline bool is_overwrite_undone(const Status& status) {
   return !status && status.error().code == ErrorCode::busy;

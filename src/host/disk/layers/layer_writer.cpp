@@ -1,0 +1,256 @@
+#include "host/disk/layers/layer_writer.h"
+
+#include "base/counters.h"
+#include "host/disk/access/extent_parts.h"
+#include "host/disk/layers/layer_reader.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t map_block_concurrency = 8;
+
+ByteView get_zeros(size_t length) {
+  static const Bytes zeros(extent_size);
+  return ByteView(zeros).first(length);
+}
+
+}  // namespace
+
+Task<Status> LayerWriter::write(const DiskInfo& info, uint64_t offset, ByteView data) {
+  if (Status status = co_await copy_up_edges(info, offset, data.size(), data); !status) {
+    co_return status;
+  }
+  co_return co_await io_.write(head_, info, offset, data);
+}
+
+Task<Result<uint64_t>> LayerWriter::execute_atomic(uint64_t offset, AtomicOperation operation) {
+  if (const Status status = co_await copy_up_block(offset); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await io_.execute_atomic(head_, offset, std::move(operation));
+}
+
+Task<Status> LayerWriter::copy_up_edges(const DiskInfo& info, uint64_t offset, uint64_t length,
+                                        ByteView data) {
+  const uint64_t end = offset + length;
+  const uint64_t last_block_offset = end - end % block_size;
+  std::vector<Task<Status>> tasks;
+  if (offset % block_size != 0) {
+    tasks.push_back(copy_up_block(offset));
+  }
+  Bytes last_block;
+  if (DiskIo::covers_partial_last_block(info, offset, length)) {
+    const ByteView tail = data.last(std::min<uint64_t>(data.size(), end - last_block_offset));
+    last_block.assign(tail.begin(), tail.end());
+    last_block.resize(block_size);
+    tasks.push_back(io_.modify_last_block(info, copy_up_block(last_block_offset),
+                                          io_.write(head_, last_block_offset, last_block)));
+  } else if (end != last_block_offset && last_block_offset >= offset) {
+    tasks.push_back(copy_up_block(last_block_offset));
+  }
+  co_return co_await run_concurrently(std::move(tasks));
+}
+
+// P6: another client may write the block after the lookup, so the copy must not replace it. The
+// head's pin keeps a trim from hiding the inherited block before the copy arrives.
+Task<Status> LayerWriter::copy_up_block(uint64_t offset) {
+  const ByteRange range{static_cast<uint32_t>(offset % extent_size / block_size * block_size),
+                        block_size};
+  for (Status status;; status = co_await map_head_extent(offset / extent_size)) {
+    if (!status) {
+      co_return status;
+    }
+    LayerLookup lookup(store_);
+    co_await lookup.find_blocks(layer_ids_, offset / extent_size, range.get_blocks(),
+                                LayerLookup::Precision::exact);
+    const std::span<const LayerLookup::Layer> layers = lookup.get_layers();
+    const auto provider =
+        std::ranges::find(layers, range.get_blocks(), &LayerLookup::Layer::blocks);
+    if (provider == layers.end() || provider == layers.begin()) {
+      co_return lookup.get_status();
+    }
+    if (!layers.front().address) {
+      continue;
+    }
+    Volume& volume = store_.get_volume();
+    WriteIfAbsent copy{Bytes(block_size)};
+    status = co_await await_callback<Status>([&](auto done) {
+      volume.read(*provider->address, range.offset, copy.data, std::move(done));
+    });
+    if (!status) {
+      co_return status;
+    }
+    increment_counter<"layers.block_copied_up">();
+    const Result<Bytes> result = co_await await_callback<Result<Bytes>>([&](auto done) {
+      volume.execute_direct(*layers.front().address, range, std::move(copy), std::move(done));
+    });
+    co_return result.map([](const Bytes&) {});
+  }
+}
+
+Task<Status> LayerWriter::map_head_extent(uint64_t disk_extent) {
+  const Result<PinnedExtent> extent = co_await io_.get_map().pin_mapped_extent(head_, disk_extent);
+  co_return extent.map([](const PinnedExtent&) {});
+}
+
+// The whole blocks come first: on a full store they release the space that the rest needs. After
+// the copies, an edge that the head lacks is zeros in every layer.
+Task<Status> LayerWriter::zero(const DiskInfo& info, uint64_t offset, uint64_t length,
+                               bool deallocate, const Cancellation& cancellation) {
+  const uint64_t end = offset + length;
+  const uint64_t blocks_begin = std::min(end, divide_round_up(offset, block_size) * block_size);
+  const uint64_t blocks_end = std::max(blocks_begin, end / block_size * block_size);
+  Status status = co_await zero_blocks(blocks_begin, blocks_end, deallocate, cancellation);
+  if (status) {
+    status = co_await copy_up_edges(info, offset, length, {});
+  }
+  if (status && offset != blocks_begin) {
+    status =
+        co_await io_.zero(head_, info, offset, blocks_begin - offset, deallocate, cancellation);
+  }
+  if (status && blocks_end != end) {
+    status = co_await io_.zero(head_, info, blocks_end, end - blocks_end, deallocate, cancellation);
+  }
+  co_return status;
+}
+
+Task<Status> LayerWriter::zero_blocks(uint64_t begin, uint64_t end, bool deallocate,
+                                      const Cancellation& cancellation) {
+  const auto zero_parts = [&](uint64_t parts_begin, uint64_t parts_end) {
+    return for_each_part(parts_begin, parts_end, transfer_concurrency,
+                         [=, this, &cancellation](uint64_t offset, uint32_t length) {
+                           return run_unless_cancelled(zero_part(offset, length, deallocate),
+                                                       cancellation);
+                         });
+  };
+  const uint64_t first_extent = divide_round_up(begin, extent_size);
+  const uint64_t end_extent = end / extent_size;
+  if (first_extent >= end_extent) {
+    return zero_parts(begin, end);
+  }
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(deallocate ? free_extents(first_extent, end_extent, cancellation)
+                             : zero_parts(first_extent * extent_size, end_extent * extent_size));
+  tasks.push_back(zero_parts(begin, first_extent * extent_size));
+  tasks.push_back(zero_parts(end_extent * extent_size, end));
+  return head_.large_zero_limiter.run_task(run_concurrently(std::move(tasks)));
+}
+
+// A merge can copy the head's blocks into its parent, so the pins last until the head is changed.
+Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, bool deallocate) {
+  const uint64_t disk_extent = offset / extent_size;
+  const ByteRange range{static_cast<uint32_t>(offset % extent_size), length};
+  for (Status status;; status = co_await map_head_extent(disk_extent)) {
+    if (!status) {
+      co_return status;
+    }
+    Result<PinnedExtent> head = co_await io_.get_map().pin_extent(head_.disk_id, disk_extent);
+    if (!head) {
+      co_return forward_error(head);
+    }
+    if (is_entry_terminal(get_map_entry(head->pin.get_bytes(), disk_extent))) {
+      head->pin.unpin();
+      // A concurrent trim may not have committed the opaque flag yet.
+      co_await store_.get_journal().commit(head_.mapping_position);
+      co_return co_await io_.zero_part(head_, offset, length, !deallocate);
+    }
+    LayerLookup ancestors(store_);
+    co_await ancestors.find_blocks(layer_ids_.subspan(1), disk_extent, range.get_blocks(),
+                                   LayerLookup::Precision::exact);
+    const BlockMask inherited = ancestors.get_occupied_blocks();
+    if (head->address) {
+      co_return co_await zero_pinned_part(*head->address, range, inherited, deallocate);
+    }
+    if (deallocate && inherited.is_empty()) {
+      co_return {};
+    }
+  }
+}
+
+// A reserved block may count as unmapped, so only a block of zeros hides an inherited one.
+Task<Status> LayerWriter::zero_pinned_part(ExtentAddress extent, ByteRange range,
+                                           BlockMask inherited, bool deallocate) {
+  std::vector<Task<Status>> tasks;
+  const BlockMask rest = range.get_blocks() - inherited;
+  if (deallocate && !rest.is_empty()) {
+    tasks.push_back(store_.zero_blocks(extent, rest));
+  } else {
+    for_each_block_run(rest, range,
+                       [&](ByteRange run) { tasks.push_back(io_.reserve_blocks(extent, run)); });
+  }
+  for_each_block_run(inherited, range, [&](ByteRange run) {
+    increment_counter<"layers.inherited_run_zeroed">();
+    tasks.push_back(io_.write_bytes(head_, extent, run.offset, get_zeros(run.length)));
+  });
+  return run_concurrently(std::move(tasks));
+}
+
+// P8: ExtentMap zeroes an extent before it changes the entry, which would expose the ancestors'
+// older blocks, at least after a crash.
+Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end,
+                                       const Cancellation& cancellation) {
+  const uint64_t first_block = begin / entries_per_map_block;
+  const uint64_t block_count = divide_round_up(end, entries_per_map_block) - first_block;
+  const auto hide_block = [&](uint64_t index) {
+    const uint64_t block_begin = (first_block + index) * entries_per_map_block;
+    return run_unless_cancelled(hide_ancestors(std::max(begin, block_begin),
+                                               std::min(end, block_begin + entries_per_map_block)),
+                                cancellation);
+  };
+  if (Status status = co_await for_each_index(block_count, map_block_concurrency, hide_block);
+      !status) {
+    co_return status;
+  }
+  co_return co_await io_.get_map().free_extents(head_, begin, end, cancellation);
+}
+
+Task<Result<std::vector<uint64_t>>> LayerWriter::list_inheriting_extents(uint64_t begin,
+                                                                         uint64_t end) {
+  ChainEntries entries;
+  const Status status = co_await entries.pin_blocks(store_, layer_ids_, begin);
+  std::vector<uint64_t> extents;
+  for (uint64_t extent = begin; status && extent < end; ++extent) {
+    // The head's map block may be readable again by the time that its extents are freed.
+    const bool is_hidden = entries.get_pin(0) && is_entry_terminal(entries.get_entry(0, extent));
+    if (!is_hidden && entries.find_occupied_layer(1, extent)) {
+      extents.push_back(extent);
+    }
+  }
+  co_return status.map([&] { return std::move(extents); });
+}
+
+Task<Status> LayerWriter::hide_ancestors(uint64_t begin, uint64_t end) {
+  const Result<std::vector<uint64_t>> extents = co_await list_inheriting_extents(begin, end);
+  if (!extents) {
+    co_return forward_error(extents);
+  }
+  if (!extents->empty()) {
+    const size_t size = (end - begin) * sizeof(MapEntry);
+    Transaction transaction =
+        co_await store_.get_journal().start_transaction(get_transaction_size(1, size));
+    Result<BlockPin> pin =
+        co_await store_.pin_intact_block(get_map_block(head_.disk_id, begin), LockMode::exclusive);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    if (Status status = co_await store_.ensure_block_space(*pin); !status) {
+      co_return status;
+    }
+    std::vector<MapEntry> entries(end - begin);
+    std::memcpy(entries.data(), &get_block_payload(pin->get_bytes())[get_map_entry_offset(begin)],
+                size);
+    for (const uint64_t extent : *extents) {
+      MapEntry& entry = entries[extent - begin];
+      entry |= is_entry_lost(entry) ? 0 : opaque_entry_flag;
+    }
+    increment_counter<"layers.opaque_entries_set">();
+    transaction.write_bytes(*pin, get_map_entry_offset(begin),
+                            {reinterpret_cast<const uint8_t*>(entries.data()), size});
+    head_.mapping_position = transaction.finish();
+  }
+  // This includes the flags that a concurrent trim has just set.
+  co_await store_.get_journal().commit(head_.mapping_position);
+  co_return {};
+}
+
+}  // namespace fencevol

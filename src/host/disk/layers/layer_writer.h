@@ -1,0 +1,49 @@
+// Modifies the head of a chain of layers. The head must never lack a block that it should hide, so
+// a partial write first copies the inherited block, and zeroing hides what the ancestors have.
+//
+// The ancestors must not be modified meanwhile, except by a merge.
+#pragma once
+
+#include "host/disk/access/disk_io.h"
+#include "host/disk/layers/layer_lookup.h"
+
+namespace fencevol {
+
+// Its tasks behave as those of DiskIo with the same names.
+class LayerWriter {
+ public:
+  // `head` belongs to the first of `layer_ids`.
+  LayerWriter(DiskIo& io, DiskWriteState& head, LayerIds layer_ids)
+      : io_(io), store_(io.get_store()), head_(head), layer_ids_(layer_ids) {}
+
+  Task<Status> write(const DiskInfo& info, uint64_t offset, ByteView data);
+  Task<Status> zero(const DiskInfo& info, uint64_t offset, uint64_t length, bool deallocate,
+                    const Cancellation& cancellation);
+  Task<Result<uint64_t>> execute_atomic(uint64_t offset, AtomicOperation operation);
+
+ private:
+  // Makes the head own the block at `offset`, unless no layer has it.
+  Task<Status> copy_up_block(uint64_t offset);
+  // Copies the blocks that a modification of the range covers in part. `data` is empty for zeros.
+  Task<Status> copy_up_edges(const DiskInfo& info, uint64_t offset, uint64_t length, ByteView data);
+  Task<Status> map_head_extent(uint64_t disk_extent);
+
+  // Takes a range of whole blocks.
+  Task<Status> zero_blocks(uint64_t begin, uint64_t end, bool deallocate,
+                           const Cancellation& cancellation);
+  // The same within one extent.
+  Task<Status> zero_part(uint64_t offset, uint32_t length, bool deallocate);
+  Task<Status> zero_pinned_part(ExtentAddress extent, ByteRange range, BlockMask inherited,
+                                bool deallocate);
+  Task<Status> free_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation);
+  // Takes extents of one map block. Completes when the head's entries durably hide the ancestors.
+  Task<Status> hide_ancestors(uint64_t begin, uint64_t end);
+  Task<Result<std::vector<uint64_t>>> list_inheriting_extents(uint64_t begin, uint64_t end);
+
+  DiskIo& io_;
+  MetadataStore& store_;
+  DiskWriteState& head_;
+  LayerIds layer_ids_;
+};
+
+}  // namespace fencevol
