@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/name_lookup_client.h"
 #include "monitor/cluster_health.h"
 
 namespace fencevol {
@@ -20,6 +21,33 @@ AdminContext PairSet::get_context(PairIndex pair) const {
 
 AdminContext PairSet::get_node_context(const std::string& node_name) const {
   return get_context(find_node_pair(cluster_, node_name));
+}
+
+Task<std::set<PairIndex>> PairSet::find_candidates(const std::vector<std::string>& names) const {
+  constexpr Duration lookup_timeout = 2s;
+  NameLookupClient::Scope scope{.pair_count = get_count()};
+  std::ranges::transform(cluster_.monitors, std::back_inserter(scope.monitor_addresses),
+                         &NodeConfig::address);
+  NameLookupClient client(loop_->get_pair_loop(PairIndex{}), cluster_.cluster_id, lookup_timeout,
+                          [&scope] { return scope; });
+  using Candidates = std::vector<std::vector<PairIndex>>;
+  const auto list_all_pairs = [this](Duration delay) -> Task<Candidates> {
+    co_await sleep_for(*loop_, delay);
+    Candidates all(1);
+    std::ranges::transform(configs_, std::back_inserter(all.front()), &ClusterConfig::pair);
+    co_return all;
+  };
+  std::vector<Task<Candidates>> tasks;
+  tasks.push_back(list_all_pairs(get_count() > 1 ? lookup_timeout : 0s));
+  if (get_count() > 1) {
+    tasks.push_back(client.find_candidates(names));
+  }
+  const Candidates found = co_await race_tasks(std::move(tasks));
+  std::set<PairIndex> candidates;
+  for (const std::vector<PairIndex>& pairs : found) {
+    candidates.insert(pairs.begin(), pairs.end());
+  }
+  co_return candidates;
 }
 
 std::string PairSet::label_text(size_t index, const std::string& text) const {

@@ -1,6 +1,8 @@
 // Runs a command on each pair of a cluster, and merges the results.
 #pragma once
 
+#include <set>
+
 #include "cli/admin_client.h"
 #include "cli/output.h"
 
@@ -24,6 +26,9 @@ class PairSet {
       return call(get_context(config.pair));
     });
   }
+
+  // Returns the pairs that may have one of `names`: all, if the monitors do not answer in time.
+  Task<std::set<PairIndex>> find_candidates(const std::vector<std::string>& names) const;
 
   // Prefixes `text` with "pair N: " if there are several pairs.
   std::string label_text(size_t index, const std::string& text) const;

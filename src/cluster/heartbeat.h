@@ -50,6 +50,7 @@ struct TargetHeartbeat {
   std::string address;
   BootId boot_id{};
   StoreReport store;
+  ViewId adopted_view_id;  // No shard of the process will act on an older view.
 };
 
 struct Heartbeat {

@@ -52,9 +52,10 @@ ReportedPairs HeartbeatClient::get_reported_pairs() {
   return reported_pairs_;
 }
 
-void HeartbeatClient::serve_loop(EventLoop& loop, Callback<ViewPointer> on_view) {
+void HeartbeatClient::serve_loop(EventLoop& loop, Callback<ViewPointer> on_view,
+                                 Function<bool(const View&)> is_usable) {
   const std::scoped_lock lock(mutex_);
-  ServedLoop& served = served_loops_.emplace_back(loop, std::move(on_view));
+  ServedLoop& served = served_loops_.emplace_back(loop, std::move(on_view), std::move(is_usable));
   if (is_view_fresh_) {
     post_view(served);
   }
@@ -68,9 +69,24 @@ void HeartbeatClient::post_view(ServedLoop& served) {
     std::unique_lock lock(mutex_);
     served.is_view_posted = false;
     ViewPointer view = view_;
+    if (served.is_usable && !served.is_usable(*view)) {
+      return;
+    }
+    const ViewId id = view->get_id();
+    served.adopted_view_id = served.adopted_view_id.value_or(id);
     lock.unlock();
     served.on_view(std::move(view));
+    lock.lock();
+    served.adopted_view_id = id;
   });
+}
+
+ViewId HeartbeatClient::get_adopted_view_id() const {
+  ViewId id = view_ ? view_->get_id() : ViewId{};
+  for (const ServedLoop& served : served_loops_) {
+    id = std::min(id, served.adopted_view_id.value_or(id));
+  }
+  return id;
 }
 
 Duration HeartbeatClient::get_tick_interval() const {
@@ -199,6 +215,9 @@ void HeartbeatClient::send_heartbeats() {
   {
     const std::scoped_lock lock(mutex_);
     heartbeat.member = content_.member;
+    if (auto* target = std::get_if<TargetHeartbeat>(&heartbeat.member)) {
+      target->adopted_view_id = get_adopted_view_id();
+    }
     heartbeat.is_urgent = std::exchange(is_urgent_, false);
     if (content_.lease) {
       heartbeat.lease_held_duration = content_.lease->get_held_duration(now);

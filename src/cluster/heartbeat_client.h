@@ -38,8 +38,9 @@ class HeartbeatClient {
   const Floors& get_initial_floors() const { return initial_floors_; }
 
   // Sends no heartbeats while `loop` is stuck. Calls `on_view`, unless it is null, on `loop` with
-  // the current view and with newer ones.
-  void serve_loop(EventLoop& loop, Callback<ViewPointer> on_view);
+  // the current view and with newer ones, except for those that `is_usable` rejects.
+  void serve_loop(EventLoop& loop, Callback<ViewPointer> on_view,
+                  Function<bool(const View&)> is_usable = nullptr);
 
   // Calls `edit` under a mutex. If it returns true, a heartbeat is sent at once.
   template <class Editor>
@@ -54,9 +55,11 @@ class HeartbeatClient {
   struct ServedLoop {
     EventLoop& loop;
     Callback<ViewPointer> on_view;
+    Function<bool(const View&)> is_usable;
     // Ticks since the loop was sent a probe that it has not run yet; zero if there is none.
     std::atomic<uint32_t> probe_tick_count = 0;
-    bool is_view_posted = false;  // Guarded by mutex_.
+    bool is_view_posted = false;            // Guarded by mutex_, like the next.
+    std::optional<ViewId> adopted_view_id;  // The oldest view that `on_view` may be using.
   };
 
   struct MonitorLink {
@@ -83,6 +86,7 @@ class HeartbeatClient {
   void handle_acknowledgement(MonitorId monitor, const HeartbeatAcknowledgement& acknowledgement);
   Status handle_view_update(ViewUpdate update);
   void post_view(ServedLoop& served);  // Requires mutex_.
+  ViewId get_adopted_view_id() const;  // Requires mutex_.
   void publish_view_if_fresh();        // Requires mutex_.
   // The shortest of this node's setting and the monitors', which differ during a rolling change.
   Duration get_tick_interval() const;

@@ -50,7 +50,8 @@ struct ReportedPairs {
   uint32_t pair_count = 1;  // The highest that a monitor has reported.
   // A majority has answered a heartbeat of this time, so every pair that served by then is counted.
   std::optional<TimePoint> confirmation_time;
-  // They need the hosts' records of moves (I22), so idle hosts must join them too.
+  // They need the hosts' records of moves (I22), or a rebuild of the name filter, so idle hosts
+  // must join them too.
   std::vector<PairIndex> pairs_awaiting_hosts;
 };
 

@@ -172,6 +172,7 @@ struct HostReport {
   uint64_t cached_bytes = 0;
   uint64_t journal_transaction_count = 0;  // Transactions that are not yet written in place.
   bool is_volume_full = false;  // A recent write has found every extent of the volume mapped.
+  uint64_t request_rate = 0;    // NBD requests per second, averaged over about a minute.
 };
 
 }  // namespace fencevol

@@ -52,11 +52,8 @@ class HeartbeatTargetMember final : public TargetMember {
   }
 
   void subscribe(EventLoop& loop, Callback<ViewPointer> on_view) override {
-    client_.serve_loop(loop, [this, on_view = std::move(on_view)](ViewPointer view) mutable {
-      if (is_named_in(*view)) {
-        on_view(std::move(view));
-      }
-    });
+    client_.serve_loop(loop, std::move(on_view),
+                       [this](const View& view) { return is_named_in(view); });
   }
 
   void subscribe_without_store(EventLoop& loop, Callback<ViewPointer> on_view) override {

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "base/wire_version.h"
 #include "cluster/generations.h"
+#include "cluster/name_filter.h"
 #include "protocol/record.h"
 
 namespace fencevol {
@@ -158,6 +159,17 @@ struct View {
   TargetId get_preferred_primary(ShardId shard) const;
   // Whether `target` is leaving and the primary of no shard, so that it is kept out of sync.
   bool is_out_of_service(TargetId target) const;
+  NameFilterVersion get_name_filter_version() const {
+    return {confirmed_cold_start, volume_epoch, name_filter.generation};
+  }
+  // Whether the name filter covers every disk. A forced shard may have restored deleted ones.
+  bool is_name_filter_complete() const {
+    return name_filter.rebuilt_version == get_name_filter_version() && unverified_shards.empty();
+  }
+  // For the view of `pair`. While a cluster has one pair, hosts add no names to its filter.
+  bool can_have_name_filter(PairIndex pair) const {
+    return (pair != PairIndex{} || !added_targets.empty()) && unverified_shards.empty();
+  }
 
   ClusterId cluster_id{};
   uint64_t version = 0;  // Members see committed views only, in ascending order, possibly not all.
@@ -204,6 +216,7 @@ struct View {
   // In pair 0: the targets of the other pairs, as of the last `config apply`. It never shrinks.
   std::vector<NodeAddress> added_targets;
   uint64_t checksum_key = 0;  // See BlockChecksum. Zero until a target has opened its store.
+  NameFilter name_filter;
 };
 
 struct HostIdentity {

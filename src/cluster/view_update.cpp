@@ -15,6 +15,7 @@ void ViewHistory::add_view(ViewPointer view) {
   common_fields_ = *view;
   common_fields_.hosts = {};
   common_fields_.events = {};
+  common_fields_.name_filter.hashes = {};
   common_fields_.host_lease_timeouts = {};
   view_ = std::move(view);
 }

@@ -145,7 +145,22 @@ HostAdminService::Answer HostAdminService::route_request(HostAdminCall call,
     const std::vector<std::string> names{rename->new_name};
     co_return co_await add_names(*pair, request, names, cancellation);
   }
+  if (std::holds_alternative<RepairMetadataRequest>(request)) {
+    cancellation.probe_caller = [this, pair = *pair, cancellation](Callback<Status> done) {
+      probes_.spawn(confirm_repair(pair, cancellation), std::move(done));
+    };
+  }
   co_return co_await run_in_pair(*pair, std::move(request), cancellation);
+}
+
+// A repair returns lost disks to the catalog, while it holds all creation locks.
+Task<Status> HostAdminService::confirm_repair(PairIndex pair, Cancellation cancellation) {
+  RequestRouter router(pairs_, cancellation);
+  if (Status status = co_await router.reset_name_filter(pair); !status) {
+    co_return status;
+  }
+  co_return co_await await_callback<Status>(
+      [&](auto done) { cancellation.probe_caller(std::move(done)); });
 }
 
 HostAdminService::Answer HostAdminService::delete_disks(std::vector<std::string> names,
@@ -214,7 +229,7 @@ Task<Status> HostAdminService::confirm_new_names(PairIndex pair, std::vector<std
                                                  Cancellation cancellation,
                                                  std::shared_ptr<bool> is_contended) {
   RequestRouter router(pairs_, cancellation);
-  const Result<bool> is_checked = co_await router.check_other_pairs(pair, std::move(names));
+  const Result<bool> is_checked = co_await router.claim_names(pair, std::move(names));
   if (!is_checked) {
     co_return forward_error(is_checked);
   }
@@ -235,9 +250,16 @@ HostAdminService::Answer HostAdminService::run_in_pair(PairIndex index, HostAdmi
   if (!pair) {
     co_return forward_error(pair);
   }
-  co_return co_await await_callback<Result<HostAdminResponse>>([&](auto done) {
+  const bool is_creation = std::holds_alternative<CreateDisksRequest>(request);
+  const bool removes_names = std::holds_alternative<DeleteDisksRequest>(request) ||
+                             std::holds_alternative<RenameDiskRequest>(request);
+  auto response = co_await await_callback<Result<HostAdminResponse>>([&](auto done) {
     start_disk_request(*pair, std::move(request), cancellation, std::move(done));
   });
+  if (removes_names || (is_creation && !response)) {
+    pairs_.get_filter_writer(index).request_rebuild();
+  }
+  co_return response;
 }
 
 void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAdminRequest request,

@@ -268,6 +268,7 @@ void Monitor::relay_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
 
 void Monitor::on_offered_view(View view) {
   if (!consensus_.is_current()) {
+    view.name_filter = {};  // Members have no hashes.
     member_views_.record_offer(std::move(view));
   }
 }
@@ -469,7 +470,9 @@ void Monitor::publish_committed_view() {
   server_.publish_view(view);
   if (process_state_ != nullptr) {
     process_state_->is_awaiting_hosts.at(to_integer(context_.cluster.pair)) =
-        view && (view->is_move_check_pending || !view->unrecorded_moves.empty());
+        view &&
+        (view->is_move_check_pending || !view->unrecorded_moves.empty() ||
+         (view->can_have_name_filter(context_.cluster.pair) && !view->is_name_filter_complete()));
   }
   is_policy_due_ = true;
 }
@@ -479,6 +482,7 @@ Observation Monitor::make_observation(TimePoint now) {
   const View& durable = *consensus_.get_durable_view();
   Observation observation = registry_.make_observation(durable, now);
   observation.expired_leases = grantor_.list_expired_leases(durable, now);
+  observation.leased_view_ids = grantor_.list_leased_view_ids(durable, now);
   observation.view_version = durable.version;
   observation.floors = floors_.get_floors();
   return observation;

@@ -102,9 +102,9 @@ Task<Result<LeaderStatus>> fetch_leader_status(EventLoop& loop, ClusterConfig cl
 
 // `host` is set by the first attempt that reaches the leader, so that a retry never fences the
 // next epoch. It is reset if the host has rejoined unrevoked, because its clients may have resumed.
-Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& cluster,
-                                      const std::string& name, TimePoint deadline,
-                                      std::optional<HostIdentity>& host) {
+Task<Result<FenceOutcome>> attempt_fence(EventLoop& loop, const ClusterConfig& cluster,
+                                         const std::string& name, TimePoint deadline,
+                                         bool accepts_outage, std::optional<HostIdentity>& host) {
   const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
   if (!leader) {
     co_return forward_error(leader);
@@ -123,12 +123,12 @@ Task<Result<HostEpoch>> attempt_fence(EventLoop& loop, const ClusterConfig& clus
     }
     host = {static_cast<HostId>(entry - hosts.begin()), entry->get_last_started_epoch()};
   }
-  const Result<HostEpoch> epoch = co_await call_monitor<HostEpoch>(
-      loop, leader->leader.address, FenceHostRequest{*host}, change_call_timeout);
-  if (!epoch && epoch.error().code == ErrorCode::stale) {
+  const Result<FenceOutcome> outcome = co_await call_monitor<FenceOutcome>(
+      loop, leader->leader.address, FenceHostRequest{*host, accepts_outage}, change_call_timeout);
+  if (!outcome && outcome.error().code == ErrorCode::stale) {
     host.reset();
   }
-  co_return epoch;
+  co_return outcome;
 }
 
 bool is_refusal(const Error& error) {
@@ -167,7 +167,7 @@ std::vector<std::string> list_config_changes(const View& earlier, const View& la
 // A change is idempotent, so it is repeated if its answer is lost.
 Task<Result<std::vector<std::string>>> request_change(
     EventLoop& loop, const ClusterConfig& cluster, OperatorChange change, Duration timeout,
-    std::function<Task<Status>()> check_precondition = {}) {
+    std::function<Task<Status>()> check_precondition = {}, bool accepts_outage = false) {
   const TimePoint deadline = loop.get_time() + timeout;
   std::optional<View> first_view;
   while (true) {
@@ -186,7 +186,8 @@ Task<Result<std::vector<std::string>>> request_change(
     if (status) {
       changes = co_await call_monitor<std::vector<std::string>>(
           loop, leader->leader.address,
-          ReconfigureRequest{leader->status.view.operator_revision, change}, change_call_timeout);
+          ReconfigureRequest{leader->status.view.operator_revision, change, accepts_outage},
+          change_call_timeout);
     } else {
       changes = forward_error(status);
     }
@@ -416,17 +417,26 @@ Task<Result<View>> fetch_current_view(EventLoop& loop, const ClusterConfig& clus
 
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
                                    std::string host_name, Duration timeout) {
+  const Result<FenceOutcome> outcome = co_await request_fence(loop, cluster, std::move(host_name),
+                                                              timeout, /*accepts_outage=*/false);
+  co_return outcome.map([](const FenceOutcome& value) { return value.epoch; });
+}
+
+Task<Result<FenceOutcome>> request_fence(EventLoop& loop, const ClusterConfig& cluster,
+                                         std::string host_name, Duration timeout,
+                                         bool accepts_outage) {
   const TimePoint deadline = loop.get_time() + timeout;
   std::optional<HostIdentity> host;
   while (true) {
-    Result<HostEpoch> epoch = co_await attempt_fence(loop, cluster, host_name, deadline, host);
-    if (epoch || epoch.error().code == ErrorCode::not_found ||
-        epoch.error().code == ErrorCode::unauthenticated) {
-      co_return epoch;
+    Result<FenceOutcome> outcome =
+        co_await attempt_fence(loop, cluster, host_name, deadline, accepts_outage, host);
+    if (outcome || outcome.error().code == ErrorCode::not_found ||
+        outcome.error().code == ErrorCode::unauthenticated) {
+      co_return outcome;
     }
     if (loop.get_time() >= deadline) {
       co_return make_error(ErrorCode::timeout, "{} is not fenced after {} ms: {}", host_name,
-                           timeout / 1ms, epoch.error().message);
+                           timeout / 1ms, outcome.error().message);
     }
     co_await sleep_for(loop, retry_delay);
   }
@@ -448,8 +458,9 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
 
 Task<Result<std::vector<std::string>>> set_host_hold(
     EventLoop& loop, const ClusterConfig& cluster, HoldChange change, Duration timeout,
-    std::function<Task<Status>()> check_precondition) {
-  return request_change(loop, cluster, std::move(change), timeout, std::move(check_precondition));
+    std::function<Task<Status>()> check_precondition, bool accepts_outage) {
+  return request_change(loop, cluster, std::move(change), timeout, std::move(check_precondition),
+                        accepts_outage);
 }
 
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name,

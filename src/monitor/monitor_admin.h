@@ -88,10 +88,17 @@ struct GetClusterStatus {};
 // "unfence", "leader" and "monitor_recovery".
 struct GetMonitorEvents {};
 
-// To the leader. Response: the host's new epoch, once the view has ended `host.epoch`. Fails with
+// To the leader. Response: FenceOutcome, once the view has ended `host.epoch`. Fails with
 // ErrorCode::stale if that epoch's clients are not revoked, and the host has started another one.
 struct FenceHostRequest {
   HostIdentity host;
+  // While a shard does not serve, is_fence_in_effect() suffices, and no log needs to record it.
+  bool accepts_outage = false;
+};
+
+struct FenceOutcome {
+  HostEpoch epoch{};        // The host's next one.
+  bool is_recorded = true;  // False only with FenceHostRequest::accepts_outage.
 };
 
 // I23: limits an override to one process of a monitor, and to the time for which its command waits.
@@ -158,6 +165,7 @@ using OperatorChange = std::variant<ConfigChange, DrainChange, HoldChange>;
 struct ReconfigureRequest {
   uint64_t operator_revision = 0;  // The request is void unless the view has this value.
   OperatorChange change;
+  bool accepts_outage = false;  // While a shard does not serve, no log needs to record the change.
 };
 
 // To every monitor, in pair 0, before a ConfigChange adds pairs. The monitor writes their first
@@ -171,8 +179,9 @@ struct FormatPairsRequest {
 using MonitorRequest = std::variant<GetClusterStatus, GetMonitorEvents, FenceHostRequest,
                                     ForceMonitorRequest, ForcePrimaryRequest, ReconfigureRequest,
                                     GetOverrideTicket, FormatPairsRequest, ConfirmOverrideRequest>;
-using MonitorResponse = std::variant<std::monostate, ClusterStatus, std::vector<Event>, HostEpoch,
-                                     ForcedShards, std::vector<std::string>, OverrideTicket>;
+using MonitorResponse =
+    std::variant<std::monostate, ClusterStatus, std::vector<Event>, FenceOutcome, ForcedShards,
+                 std::vector<std::string>, OverrideTicket>;
 
 template <class Response>
 Task<Result<Response>> call_monitor(EventLoop& loop, std::string address, MonitorRequest request,
@@ -199,6 +208,10 @@ Task<Result<View>> fetch_current_view(EventLoop& loop, const ClusterConfig& clus
 // `fenced` is committed. It revokes the host's clients, also if the host has no epoch.
 Task<Result<HostEpoch>> fence_host(EventLoop& loop, const ClusterConfig& cluster,
                                    std::string host_name, Duration timeout = 60s);
+// The same, with a choice of FenceHostRequest::accepts_outage.
+Task<Result<FenceOutcome>> request_fence(EventLoop& loop, const ClusterConfig& cluster,
+                                         std::string host_name, Duration timeout,
+                                         bool accepts_outage);
 
 // These retry across leader changes, and return a description of each change that they made.
 // Commits the values of `desired` that the view holds. `cluster` only locates the monitors.
@@ -214,7 +227,7 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
 // An attempt is void if another change is committed after the start of its `check_precondition`.
 Task<Result<std::vector<std::string>>> set_host_hold(
     EventLoop& loop, const ClusterConfig& cluster, HoldChange change, Duration timeout,
-    std::function<Task<Status>()> check_precondition = {});
+    std::function<Task<Status>()> check_precondition = {}, bool accepts_outage = false);
 
 struct OverrideCallbacks {
   // Once it returns true, the task ends as soon as no request can still take effect.

@@ -1,6 +1,7 @@
 #include "monitor/monitor_admin_service.h"
 
 #include "monitor/monitor_status.h"
+#include "monitor/policy/name_filter_rules.h"
 #include "monitor/policy/view_proof.h"
 
 namespace fencevol {
@@ -32,6 +33,18 @@ class RequestHandler {
 
   Response dispatch_request(const MonitorRequest& request) {
     return std::visit([this](auto body) { return handle_request(body); }, request);
+  }
+
+  Task<Status> change_name_filter(const NameFilterRequest& request) {
+    if (Status status = co_await wait_for_confirmed_view(); !status) {
+      co_return status;
+    }
+    Result<Decision> decision =
+        decide_filter_change(monitor_->get_view(), context_.cluster.pair, request);
+    if (!decision) {
+      co_return forward_error(decision);
+    }
+    co_return co_await commit_decision(std::move(*decision));
   }
 
  private:
@@ -70,11 +83,33 @@ class RequestHandler {
     co_return status;
   }
 
+  // A failover does not count: either no target is heard, or a shard has not served for long.
+  bool is_outage(const Evidence& evidence) const {
+    const View& view = monitor_->get_view();
+    const auto is_absent = [this](const TargetEvidence& target) {
+      return target.presence.is_disconnected ||
+             target.presence.silence >= context_.node.settings.target_timeout;
+    };
+    for (uint32_t index = 0; index < view.shards.size(); ++index) {
+      if (!is_shard_serving(view, evidence, ShardId{index})) {
+        return std::ranges::all_of(evidence.targets, is_absent) ||
+               evidence.now - start_time_ >= monitor_request_timeout * 9 / 10;
+      }
+    }
+    return false;
+  }
+
+  bool are_settings_logged(uint64_t revision) const {
+    return monitor_->get_view().logged_settings_revision >= revision;
+  }
+
   // I22: a command succeeds only once old disks of the monitors cannot undo it unnoticed.
-  Task<Status> wait_for_logged_settings() {
+  Task<Status> wait_for_logged_settings(bool accepts_outage) {
     const uint64_t revision = monitor_->get_view().settings_revision;
-    const Status status = co_await wait_as_leader(
-        [this, revision] { return monitor_->get_view().logged_settings_revision >= revision; });
+    const Status status = co_await wait_as_leader([this, revision, accepts_outage] {
+      return are_settings_logged(revision) ||
+             (accepts_outage && is_outage(monitor_->collect_current_evidence()));
+    });
     if (!status && status.error().code == ErrorCode::timeout) {
       co_return make_error(ErrorCode::timeout,
                            "the change is in effect, but shard {} has not recorded it",
@@ -123,15 +158,26 @@ class RequestHandler {
       co_return forward_error(revoked);
     }
     const HostIdentity host = *revoked;
-    Status status = co_await wait_as_leader([this, host] {
-      monitor_->request_fence(host);
+    const auto has_epoch_ended = [this, host] {
       const HostEntry* entry = monitor_->get_view().find_host(host.host);
       return entry != nullptr && entry->epoch > host.epoch;
+    };
+    const auto is_in_effect_despite_outage = [this, host] {
+      const Evidence evidence = monitor_->collect_current_evidence();
+      return is_outage(evidence) && is_fence_in_effect(monitor_->get_view(), evidence, host.host);
+    };
+    Status status = co_await wait_as_leader([&] {
+      monitor_->request_fence(host);
+      return has_epoch_ended() || (request.accepts_outage && is_in_effect_despite_outage());
     });
+    const uint64_t revision = monitor_->get_view().settings_revision;
     if (status) {
-      status = co_await wait_for_logged_settings();
+      status = co_await wait_for_logged_settings(request.accepts_outage);
     }
-    co_return status.map([host] { return MonitorResponse{get_next(host.epoch)}; });
+    co_return status.map([&] {
+      return MonitorResponse{
+          FenceOutcome{get_next(host.epoch), has_epoch_ended() && are_settings_logged(revision)}};
+    });
   }
 
   Response handle_request(GetOverrideTicket /*request*/) {
@@ -266,7 +312,7 @@ class RequestHandler {
     }
     status = co_await commit_decision(std::move(*decision));
     if (status) {
-      status = co_await wait_for_logged_settings();
+      status = co_await wait_for_logged_settings(request.accepts_outage);
     }
     co_return status.map([&changes] { return MonitorResponse{std::move(changes)}; });
   }
@@ -308,6 +354,7 @@ class RequestHandler {
 
   const NodeContext context_;
   Monitor* const monitor_;
+  const TimePoint start_time_ = context_.loop.get_time();
 };
 
 }  // namespace
@@ -316,6 +363,12 @@ Task<Result<MonitorResponse>> answer_monitor_request(NodeContext context, Monito
                                                      MonitorRequest request) {
   RequestHandler handler(context, monitor);
   co_return co_await handler.dispatch_request(request);
+}
+
+Task<Result<std::monostate>> answer_filter_request(NodeContext context, Monitor& monitor,
+                                                   NameFilterRequest request) {
+  RequestHandler handler(context, monitor);
+  co_return (co_await handler.change_name_filter(request)).map([] { return std::monostate{}; });
 }
 
 }  // namespace fencevol

@@ -2,6 +2,7 @@
 #include "cluster/node.h"
 #include "monitor/monitor_admin_service.h"
 #include "monitor/monitor_status.h"
+#include "monitor/name_directory.h"
 #include "monitor/pair_formatter.h"
 #include "runtime/pair_context.h"
 
@@ -43,6 +44,7 @@ class MonitorNode final : public Node {
     const PairContext pair;
     std::unique_ptr<Monitor> monitor;
     std::optional<AdminServer> admin_server;
+    std::optional<RpcServer<NameFilterRequest, std::monostate>> filter_server;
     TaskScope tasks;
   };
 
@@ -69,9 +71,16 @@ class MonitorNode final : public Node {
     instance.monitor = std::move(*monitor);
     instance.monitor->set_process_state(process_state_);
     const bool is_first_pair = context.cluster.pair == PairIndex{};
-    if (is_first_pair) {
-      instance.monitor->set_step_handler([this] { track_pairs(); });
-    }
+    instance.monitor->set_step_handler([this, &instance, pair = context.cluster.pair] {
+      names_.publish_pair(pair, instance.monitor->get_consensus());
+      if (pair == PairIndex{}) {
+        track_pairs();
+      }
+    });
+    instance.filter_server.emplace([&instance](NameFilterRequest request) {
+      return answer_filter_request(instance.pair.get_context(), *instance.monitor,
+                                   std::move(request));
+    });
     instance.admin_server.emplace([this, &instance, is_first_pair](MonitorRequest request) {
       if (auto* format = std::get_if<FormatPairsRequest>(&request);
           format != nullptr && is_first_pair) {
@@ -80,7 +89,26 @@ class MonitorNode final : public Node {
       return answer_monitor_request(instance.pair.get_context(), *instance.monitor,
                                     std::move(request));
     });
-    co_return instance.admin_server->listen(context.loop, {context.node.address, admin_channel});
+    const std::string& address = context.node.address;
+    Status status = instance.filter_server->listen(context.loop, {address, name_change_channel});
+    if (status && is_first_pair) {
+      status = lookup_server_.listen(context.loop, {address, name_lookup_channel});
+    }
+    co_return status.and_then([&] {
+      return instance.admin_server->listen(context.loop, {address, admin_channel});
+    });
+  }
+
+  Task<Result<NameLookupReply>> answer_lookup(NameLookup lookup) {
+    const MonitorIdentity identity{cluster_.cluster_id, instances_.front()->monitor->get_id(),
+                                   static_cast<uint32_t>(cluster_.monitors.size())};
+    if (lookup.receiver != identity) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "the lookup is for monitor {} of cluster {:x}", lookup.receiver.monitor,
+                           to_integer(lookup.receiver.cluster_id));
+    }
+    co_return names_.answer_lookup(lookup,
+                                   std::min<uint32_t>(process_state_.pair_count, max_pair_count));
   }
 
   const Consensus& get_first_consensus() const {
@@ -134,6 +162,9 @@ class MonitorNode final : public Node {
   const NodeContext context_;
   ClusterConfig cluster_;  // With the targets that were added after the file was read.
   MonitorProcessState process_state_;
+  NameDirectory names_;
+  RpcServer<NameLookup, NameLookupReply> lookup_server_{
+      [this](NameLookup lookup) { return answer_lookup(std::move(lookup)); }};
   bool is_formatting_ = false;
   std::vector<std::unique_ptr<Instance>> instances_;  // Indexed by PairIndex.
 };

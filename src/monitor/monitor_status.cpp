@@ -170,6 +170,7 @@ ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) 
                        .has_quorum = monitor.get_consensus().has_quorum(evidence.now),
                        .view = view,
                        .warnings = list_warnings(view, evidence)};
+  status.view.name_filter.hashes = {};
   status.is_view_unconfirmed = monitor.get_consensus().is_view_unconfirmed();
   status.is_view_old = find_lost_view(view, evidence).has_value();
   std::ranges::copy(monitor.list_conflicts(evidence.now), std::back_inserter(status.warnings));

@@ -11,6 +11,8 @@ inline constexpr uint32_t consensus_channel = 2;     // Monitors: from monitors.
 inline constexpr uint32_t transfer_channel = 3;      // Hosts: imports and exports of the CLI.
 inline constexpr uint32_t announcement_channel = 4;  // Every role: from a monitor that has moved.
 inline constexpr uint32_t floor_channel = 5;  // Monitors: from primaries without an in-sync peer.
+inline constexpr uint32_t name_lookup_channel = 6;  // Monitors: from hosts and the CLI.
+inline constexpr uint32_t name_change_channel = 7;  // Monitors: from hosts.
 
 // Targets: from hosts. Only the shard's serving primary answers.
 constexpr uint32_t get_shard_channel(ShardId shard) {

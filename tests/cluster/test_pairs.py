@@ -19,7 +19,16 @@ def cluster(unstarted_cluster):
     unstarted_cluster.start_cluster(pair_count=2)
     for pair in range(2):
         create_written_disk(unstarted_cluster, pair)
+    wait_for_name_filters(unstarted_cluster, [1, 1])
     return unstarted_cluster
+
+
+def wait_for_name_filters(cluster, disk_counts):
+    expected = [{"is_complete": True, "name_count": count} for count in disk_counts]
+    wait_until(
+        lambda: [pair["name_filter"] for pair in cluster.get_status()["pairs"]] == expected,
+        "the name filters are current",
+    )
 
 
 def create_written_disk(cluster, pair):
@@ -81,6 +90,13 @@ def test_one_pair_serves_while_both_targets_of_another_are_dead(cluster, lost):
             "disk", "create", f"vm-{lost}", "--size", "1M", "--pair", kept
         )
         assert f"pair {lost}: it is unavailable" in error
+        image = cluster.scratch_directory / "image"
+        image.write_bytes(bytes([5]) * 4096)
+        cluster.run_cli("disk", "create", "a", "b", "--size", "1M")
+        cluster.run_cli("disk", "import", "c", image)
+        cluster.run_cli("disk", "rename", "c", "d")
+        run_qemu_io(cluster.hosts[1], "d", "read -P 5 0 4k")
+        assert "does not exist" in cluster.run_failing_cli("disk", "info", "absent")
 
         assert not waiting_write.done()
         for target in get_targets(cluster, lost):
@@ -109,7 +125,7 @@ def test_cold_start_and_force_concern_one_pair(cluster, lost):
 
 @pytest.mark.parametrize("lost", [0, 1])
 @pytest.mark.parametrize("options", [[], ["--hold"]])
-def test_fence_is_not_reported_before_every_pair_has_completed_it(cluster, lost, options):
+def test_host_is_fenced_while_a_pair_is_dead(cluster, lost, options):
     host = cluster.hosts[0]
     with QemuClient(host, "vm-0", 0) as first, QemuClient(host, "vm-1", 0) as second:
         clients = [first, second]
@@ -117,19 +133,19 @@ def test_fence_is_not_reported_before_every_pair_has_completed_it(cluster, lost,
         epoch = list_memberships(cluster, host.name)[1 - lost]["epoch"]
         for target in get_targets(cluster, lost):
             target.kill_process()
-
-        def is_fenced_in_the_serving_pair():
-            error = cluster.run_failing_cli("host", "fence", host.name, *options, "--timeout", "2s")
-            assert f"pair {lost}: " in error
-            return list_memberships(cluster, host.name)[1 - lost]["epoch"] > epoch
-
-        wait_until(is_fenced_in_the_serving_pair, "the serving pair has fenced the host")
-        assert cluster.get_node_status(host)["state"] in ("active", "fencing")
+        result = cluster.try_cli("host", "fence", host.name, *options)
+        assert result.returncode == 0 and f"pair {lost} is unavailable" in result.stderr, result
+        assert list_memberships(cluster, host.name)[1 - lost]["epoch"] > epoch
+        assert list_memberships(cluster, host.name)[lost]["state"] == "fencing"
+        assert not any(client.run_request("write -f -P 9 0 4k") for client in clients)
+        verify_disks(cluster, 1 - lost)
         for target in get_targets(cluster, lost):
             target.start_process()
-        cluster.run_cli("host", "fence", host.name, *options)
+        verify_disks(cluster, lost)
         assert not any(client.run_request("write -f -P 9 0 4k") for client in clients)
     verify_disks(cluster, 0, 1)
+    memberships = list_memberships(cluster, host.name)
+    assert [membership["is_held"] for membership in memberships] == [bool(options)] * 2
 
 
 def test_mutual_fences_have_the_same_winner_in_every_pair(cluster):
@@ -271,6 +287,7 @@ def test_names_are_unique_across_pairs(cluster):
 
 def test_disk_commands_reach_the_pair_of_the_disk(cluster):
     cluster.run_cli("disk", "delete", "vm-0")
+    wait_for_name_filters(cluster, [0, 1])
     cluster.run_cli("disk", "create", *"abcde", "--size", "1M")
     assert [pair for _, pair in list_disk_pairs(cluster)] == [0, 0, 0, 1, 1, 1]
     image = cluster.scratch_directory / "image"

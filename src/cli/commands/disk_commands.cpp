@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/disk_placement.h"
 #include "cli/pair_set.h"
 #include "host/disk/catalog/disk_name.h"
 
@@ -63,52 +64,68 @@ Task<Result<std::vector<DiskInfo>>> fetch_disks_if_serving(AdminContext pair, Du
   co_return co_await query_host(pair, ListDisksRequest{}, timeout);
 }
 
-// An unavailable pair fails early, unless it is the only one.
-Task<DiskLists> fetch_disk_lists(const PairSet& pairs, Duration timeout) {
-  return pairs.call_each_pair<std::vector<DiskInfo>>([&pairs, timeout](AdminContext pair) {
-    return pairs.get_count() > 1 ? fetch_disks_if_serving(pair, timeout)
-                                 : query_host(pair, ListDisksRequest{}, timeout);
-  });
+Task<Result<std::vector<DiskInfo>>> make_empty_list() {
+  co_return std::vector<DiskInfo>();
 }
 
-// Each pair creates all of its disks or none, but no transaction spans pairs.
-Status check_new_names(const DiskLists& lists, const std::vector<std::string>& names) {
+// An unavailable pair fails early, unless it is the only one. If `selection` is given, the lists of
+// the other pairs are empty.
+Task<DiskLists> fetch_disk_lists(const PairSet& pairs, Duration timeout,
+                                 const std::set<PairIndex>* selection = nullptr) {
+  return pairs.call_each_pair<std::vector<DiskInfo>>(
+      [&pairs, timeout, selection](AdminContext pair) {
+        if (selection != nullptr && !selection->contains(pair.cluster.pair)) {
+          return make_empty_list();
+        }
+        return pairs.get_count() > 1 ? fetch_disks_if_serving(pair, timeout)
+                                     : query_host(pair, ListDisksRequest{}, timeout);
+      });
+}
+
+// Lists only the pairs that may have one of `names`.
+Task<Status> check_names_are_free(const PairSet& pairs, const std::vector<std::string>& names,
+                                  Duration timeout) {
   std::set<std::string_view> new_names;
   for (const std::string& name : names) {
     if (Status status = validate_disk_name(name); !status) {
-      return status;
+      co_return status;
     }
     if (!new_names.insert(name).second) {
-      return make_error(ErrorCode::already_exists, "disk '{}' is named twice", name);
+      co_return make_error(ErrorCode::already_exists, "disk '{}' is named twice", name);
     }
   }
+  const std::set<PairIndex> candidates = co_await pairs.find_candidates(names);
+  const DiskLists lists = co_await fetch_disk_lists(pairs, timeout, &candidates);
   for (size_t index = 0; index < lists.size(); ++index) {
-    for (const DiskInfo& disk : *lists[index]) {
+    for (const DiskInfo& disk : lists[index].value_or(std::vector<DiskInfo>())) {
       if (new_names.contains(disk.name)) {
-        return make_error(ErrorCode::already_exists, "disk '{}' already exists in pair {}",
-                          disk.name, index);
+        co_return make_error(ErrorCode::already_exists, "disk '{}' already exists{}", disk.name,
+                             lists.size() > 1 ? fmt::format(" in pair {}", index) : "");
       }
     }
   }
-  return {};
+  co_return add_error_context("cannot verify that the names are free", pairs.combine_errors(lists));
 }
 
-// Returns how many new disks each pair receives, so that the disk counts become most equal.
-std::vector<size_t> distribute_disks(const DiskLists& lists, size_t new_disk_count) {
-  std::vector<size_t> totals;
-  for (const auto& list : lists) {
-    totals.push_back(list->size());
+// Returns the number of new disks for each pair.
+Task<std::vector<size_t>> place_disks(const PairSet& pairs, size_t disk_count) {
+  const auto statuses = co_await pairs.call_each_pair<ClusterStatus>(
+      [](AdminContext pair) { return fetch_quorum_status(pair.loop, pair.cluster); });
+  std::vector<PairUsage> usages;
+  usages.reserve(statuses.size());
+  for (const Result<ClusterStatus>& status : statuses) {
+    usages.push_back(status ? get_pair_usage(*status) : PairUsage{});
   }
-  std::vector<size_t> counts(lists.size());
-  for (; new_disk_count > 0; --new_disk_count) {
-    const auto lowest = std::ranges::min_element(totals);
-    ++*lowest;
-    ++counts[lowest - totals.begin()];
-  }
-  return counts;
+  co_return distribute_disks(usages, disk_count);
 }
 
 }  // namespace
+
+Task<Status> check_name_is_free(AdminContext context, std::string name, Duration timeout) {
+  const PairSet pairs = co_await discover_pairs(context);
+  const std::vector<std::string> names{std::move(name)};
+  co_return co_await check_names_are_free(pairs, names, timeout);
+}
 
 Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
                           DiskPolicy policy, Duration timeout) {
@@ -121,15 +138,12 @@ Task<Status> create_disks(AdminContext context, std::vector<std::string> names, 
   }
   counts[requested_index] = names.size();
   if (counts.size() > 1) {
-    const DiskLists lists = co_await fetch_disk_lists(pairs, timeout);
-    Status status =
-        add_error_context("cannot verify that the names are free", pairs.combine_errors(lists))
-            .and_then([&] { return check_new_names(lists, names); });
-    if (!status) {
+    // Each pair creates all of its disks or none, but no transaction spans pairs.
+    if (Status status = co_await check_names_are_free(pairs, names, timeout); !status) {
       co_return status;
     }
     if (!context.pair) {
-      counts = distribute_disks(lists, names.size());
+      counts = co_await place_disks(pairs, names.size());
     }
   }
   auto next = names.begin();
@@ -202,18 +216,6 @@ Task<Status> release_disk(AdminContext context, std::string name, Duration timeo
     fmt::print("no host that answered keeps disk '{}' open for a disconnected client\n", name);
   }
   co_return {};
-}
-
-Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout) {
-  const PairSet pairs = co_await discover_pairs(context);
-  DiskLists lists = co_await fetch_disk_lists(pairs, timeout);
-  co_return pairs.combine_errors(lists).map([&lists] {
-    std::vector<DiskInfo> disks;
-    for (auto& list : lists) {
-      std::ranges::move(*list, std::back_inserter(disks));
-    }
-    return disks;
-  });
 }
 
 Task<Result<PairIndex>> find_disk_pair(AdminContext context, std::string name, Duration timeout) {

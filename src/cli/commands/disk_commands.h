@@ -7,7 +7,7 @@
 namespace fencevol {
 
 // `timeout` bounds the wait for the host's answer. A change is sent once and never repeated.
-// Without context.pair, new disks go to the pairs with the fewest disks.
+// Without context.pair, distribute_disks() chooses the pairs.
 Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,
                           DiskPolicy policy, Duration timeout);
 Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout);
@@ -22,7 +22,8 @@ Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> name
 // Sends a ReleaseDiskRequest to every host. An unreachable host causes only a warning.
 Task<Status> release_disk(AdminContext context, std::string name, Duration timeout);
 
-Task<Result<std::vector<DiskInfo>>> fetch_disks(AdminContext context, Duration timeout);
+// Fails unless `name` is valid, and no disk has it.
+Task<Status> check_name_is_free(AdminContext context, std::string name, Duration timeout);
 Task<Result<PairIndex>> find_disk_pair(AdminContext context, std::string name, Duration timeout);
 Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout);
 Task<Status> print_disk_description(AdminContext context, std::string name, OutputFormat format,

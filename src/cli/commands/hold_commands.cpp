@@ -43,16 +43,20 @@ Duration get_remaining_time(const EventLoop& loop, TimePoint deadline) {
   return std::max(deadline - loop.get_time(), Duration{});
 }
 
-// Succeeds only if `action` has succeeded for every pair that the cluster has afterwards.
+// Succeeds only if `action` has succeeded for every pair that the cluster has afterwards. Its
+// second argument is FenceHostRequest::accepts_outage: one pair must not keep the VMs of the others
+// from restarting elsewhere.
 Task<Status> run_on_every_pair(AdminContext context, TimePoint deadline,
-                               std::function<Task<Status>(AdminContext)> action) {
+                               std::function<Task<Status>(AdminContext, bool)> action) {
   PairSet pairs = co_await discover_pairs(context);
   uint32_t completed_count = 0;
   while (completed_count < pairs.get_count()) {
     std::vector<Status> results(pairs.get_count());
     co_await for_each_index(results.size() - completed_count, max_pair_count, [&](uint64_t offset) {
       const size_t index = completed_count + offset;
-      return store_result(action(pairs.get_context(static_cast<PairIndex>(index))), results[index]);
+      return store_result(
+          action(pairs.get_context(static_cast<PairIndex>(index)), pairs.get_count() > 1),
+          results[index]);
     });
     if (Status status = pairs.combine_errors(results); !status) {
       co_return status;
@@ -73,14 +77,22 @@ Task<Status> run_on_every_pair(AdminContext context, TimePoint deadline,
 
 // Adds the host's new epoch to `epoch_sum`, which has an error while no pair knows the host.
 Task<Status> fence_in_pair(AdminContext pair, std::string name, Duration timeout,
-                           Result<uint64_t>& epoch_sum) {
-  const Result<HostEpoch> epoch = co_await fence_host(pair.loop, pair.cluster, name, timeout);
-  if (!epoch && epoch.error().code == ErrorCode::not_found) {
-    epoch_sum = epoch_sum ? epoch_sum : forward_error(epoch);
+                           bool accepts_outage, Result<uint64_t>& epoch_sum) {
+  const Result<FenceOutcome> outcome =
+      co_await request_fence(pair.loop, pair.cluster, name, timeout, accepts_outage);
+  if (!outcome && outcome.error().code == ErrorCode::not_found) {
+    epoch_sum = epoch_sum ? epoch_sum : forward_error(outcome);
     co_return {};
   }
-  co_return epoch.map(
-      [&](HostEpoch value) { epoch_sum = epoch_sum.value_or(0) + to_integer(value); });
+  if (outcome && !outcome->is_recorded) {
+    print_note(fmt::format(
+        "pair {} is unavailable. It accepts nothing more from {}, and records the fence when it "
+        "returns",
+        pair.cluster.pair, name));
+  }
+  co_return outcome.map([&](const FenceOutcome& value) {
+    epoch_sum = epoch_sum.value_or(0) + to_integer(value.epoch);
+  });
 }
 
 // Returns the sum of the host's new epochs in the pairs that it has joined, as `status` does.
@@ -88,8 +100,9 @@ Task<Result<uint64_t>> fence_in_every_pair(AdminContext context, std::string nam
                                            Duration timeout) {
   Result<uint64_t> epoch_sum = tl::unexpected(Error{ErrorCode::not_found});
   const Status status = co_await run_on_every_pair(
-      context, context.loop.get_time() + timeout,
-      [&](AdminContext pair) { return fence_in_pair(pair, name, timeout, epoch_sum); });
+      context, context.loop.get_time() + timeout, [&](AdminContext pair, bool accepts_outage) {
+        return fence_in_pair(pair, name, timeout, accepts_outage, epoch_sum);
+      });
   co_return status ? epoch_sum : forward_error(status);
 }
 
@@ -108,24 +121,25 @@ Task<Status> check_hold_decision(AdminContext context, HoldChange change, const 
 // its committed value, and a copy is void if another command has changed that pair since the value
 // was read (models/pair_holds.pml). `decision` receives the result of pair 0.
 Task<Status> set_hold_in_pair(AdminContext context, AdminContext pair, HoldChange change,
-                              Duration timeout, Status& decision) {
+                              Duration timeout, bool accepts_outage, Status& decision) {
   if (pair.cluster.pair == PairIndex{}) {
     decision =
-        (co_await set_host_hold(pair.loop, pair.cluster, change, timeout)).map([](const auto&) {});
+        (co_await set_host_hold(pair.loop, pair.cluster, change, timeout, {}, accepts_outage))
+            .map([](const auto&) {});
     co_return decision;
   }
   change.requester_name.clear();
-  const auto changes = co_await set_host_hold(pair.loop, pair.cluster, change, timeout, [&] {
-    return check_hold_decision(context, change, decision);
-  });
+  const auto check_decision = [&] { return check_hold_decision(context, change, decision); };
+  const auto changes = co_await set_host_hold(pair.loop, pair.cluster, change, timeout,
+                                              check_decision, accepts_outage);
   co_return changes.map([](const auto&) {});
 }
 
 Task<Status> set_hold_in_every_pair(AdminContext context, HoldChange change, Duration timeout) {
   Status decision;
   co_return co_await run_on_every_pair(
-      context, context.loop.get_time() + timeout, [&](AdminContext pair) {
-        return set_hold_in_pair(context, pair, change, timeout, decision);
+      context, context.loop.get_time() + timeout, [&](AdminContext pair, bool accepts_outage) {
+        return set_hold_in_pair(context, pair, change, timeout, accepts_outage, decision);
       });
 }
 

@@ -10,7 +10,6 @@
 #include "cli/commands/image_file.h"
 #include "cli/commands/image_format.h"
 #include "cli/transfer_client.h"
-#include "host/disk/catalog/disk_name.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/loop/reactor.h"
 
@@ -439,17 +438,6 @@ Result<SourceImage> open_raw_image(const ImageOptions& options) {
         options.path, **format);
   }
   return image;
-}
-
-Task<Status> check_name_is_free(AdminContext context, std::string name, Duration timeout) {
-  if (Status status = validate_disk_name(name); !status) {
-    co_return status;
-  }
-  const auto disks = co_await fetch_disks(context, timeout);
-  if (disks && std::ranges::count(*disks, name, &DiskInfo::name) != 0) {
-    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists", name);
-  }
-  co_return disks.map([](const std::vector<DiskInfo>&) {});
 }
 
 // The deletion is refused until the host has noticed that the transfer's connection is closed.

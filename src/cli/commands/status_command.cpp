@@ -245,6 +245,13 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
     entries[index].erase("shards");
     entries[index]["targets"] = Json::array();
     entry.update(entries[index]);
+    const View& view = statuses[index].view;
+    if (statuses.size() > 1) {
+      entry["name_filter"] = {
+          {"is_complete", !statuses[index].is_view_unconfirmed && view.is_name_filter_complete() &&
+                              !view.name_filter.is_saturated},
+          {"name_count", view.name_filter.count_names()}};
+    }
     for (const NodeConfig& target : pairs.get_context(PairIndex{index}).cluster.targets) {
       entry["targets"].push_back(target.name);
     }

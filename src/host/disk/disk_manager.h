@@ -252,6 +252,7 @@ class DiskManager {
   virtual void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) = 0;
   // Searches under the creation locks, and fails with ErrorCode::already_exists if it finds one of
   // `names`. Fails with ErrorCode::busy if such a lock is taken, unless `may_wait` is set.
+  // Without names, it takes all creation locks. It commits every earlier deletion and rename.
   virtual void check_names_are_free(std::vector<std::string> names, bool may_wait,
                                     Callback<Status> done) = 0;
 

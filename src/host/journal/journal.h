@@ -82,6 +82,7 @@ class Journal {
   // Completes when every record that ends at or before `position` is committed.
   void commit(JournalPosition position, Callback<> done);
   Task<> commit(JournalPosition position);
+  JournalPosition get_end_position() const { return end_position_; }
   bool is_committed(JournalPosition position) const { return position <= committed_position_; }
 
   // Completes when every finished transaction is committed in place.

@@ -5,34 +5,8 @@
 namespace fencevol::nbd {
 namespace {
 
-using SearchResult = std::optional<Result<PairReference>>;
-
-Task<SearchResult> search_pairs(std::vector<PairReference> pairs, std::string name,
-                                bool is_passive) {
-  PairReference found_pair;
-  std::optional<Error> error;
-  Condition answered;
-  TaskScope lookups;
-  for (const PairReference& pair : pairs) {
-    lookups.spawn(pair->find_disk(name, is_passive), [&](const Result<DiskInfo>& disk) {
-      if (disk) {
-        found_pair = found_pair ? found_pair : pair;
-      } else if (!error || error->code == ErrorCode::not_found) {
-        error = disk.error();  // A pair that has failed otherwise may have the disk.
-      }
-      answered.notify_all();
-    });
-  }
-  while (!found_pair && !lookups.is_empty()) {
-    co_await answered.wait();
-  }
-  co_return found_pair ? Result<PairReference>(found_pair) : tl::unexpected(*error);
-}
-
-Task<SearchResult> interrupt_search(ChangeNotifier& notifier) {
-  co_await notifier.wait_for_change();
-  co_return std::nullopt;
-}
+// A pair that a search waits for may have been a candidate only because a monitor was recovering.
+constexpr Duration lookup_interval = 1s;
 
 }  // namespace
 
@@ -46,18 +20,78 @@ PairServer& PairRouter::add_pair(std::unique_ptr<PairServer> pair) {
   return *pairs_.emplace_back(std::move(pair));
 }
 
-Task<Result<PairReference>> PairRouter::find_pair(std::string name, bool is_passive) {
+Task<Result<PairReference>> PairRouter::find_pair(std::string name, bool is_passive,
+                                                  std::vector<PairIndex>* awaited_pairs) {
   if (const Status status = co_await wait_for_pair_count(); pairs_.size() == 1) {
     co_return status.map([this] { return pairs_.front()->acquire_reference(); });
   }
+  std::vector<PairIndex> unreported_pairs;
+  std::vector<PairIndex>& awaited = awaited_pairs != nullptr ? *awaited_pairs : unreported_pairs;
+  Result<PairReference> pair = co_await find_literal_name(name, is_passive, awaited);
+  const size_t separator = name.rfind('@');
+  if (pair || pair.error().code != ErrorCode::not_found || separator == std::string::npos) {
+    co_return pair;
+  }
+  Result<PairReference> disk_pair =
+      co_await find_literal_name(name.substr(0, separator), is_passive, awaited);
+  co_return disk_pair || disk_pair.error().code != ErrorCode::not_found ? disk_pair : pair;
+}
+
+Task<Result<PairReference>> PairRouter::find_literal_name(std::string name, bool is_passive,
+                                                          std::vector<PairIndex>& awaited_pairs) {
   while (true) {
-    const size_t pair_count = pairs_.size();
+    awaited_pairs.clear();
+    const std::vector<PairIndex> candidates = co_await find_candidates(name);
     std::vector<Task<SearchResult>> tasks;
-    tasks.push_back(search_pairs(acquire_all_pairs(), name, is_passive));
-    tasks.push_back(interrupt_search(pair_added_));
-    SearchResult result = co_await race_tasks(std::move(tasks));
-    if (result && (*result || pairs_.size() == pair_count)) {
+    tasks.push_back(search_pairs(candidates, name, is_passive, awaited_pairs));
+    tasks.push_back(wait_for_other_candidates(name, candidates));
+    if (SearchResult result = co_await race_tasks(std::move(tasks))) {
       co_return std::move(*result);
+    }
+  }
+}
+
+Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> candidates,
+                                                        std::string name, bool is_passive,
+                                                        std::vector<PairIndex>& awaited_pairs) {
+  // The monitors that have named a new pair also report it with their next heartbeat.
+  while (!candidates.empty() && to_integer(candidates.back()) >= pairs_.size()) {
+    co_await pair_added_.wait_for_change();
+  }
+  awaited_pairs = candidates;
+  Result<PairReference> result = make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+  Condition answered;
+  TaskScope lookups;
+  for (const PairIndex index : candidates) {
+    const PairReference pair = get_pair(index).acquire_reference();
+    lookups.spawn(pair->find_disk(name, is_passive), [&, pair](const Result<DiskInfo>& disk) {
+      std::erase(awaited_pairs, pair->get_index());
+      // A pair that has failed otherwise may have the disk.
+      if (!result && (disk || result.error().code == ErrorCode::not_found)) {
+        result = disk.map([&pair](const DiskInfo&) { return pair; });
+      }
+      answered.notify_all();
+    });
+  }
+  while (!result && !lookups.is_empty()) {
+    co_await answered.wait();
+  }
+  co_return result;
+}
+
+Task<std::vector<PairIndex>> PairRouter::find_candidates(std::string name) {
+  const std::vector<std::string> names{std::move(name)};
+  std::vector<std::vector<PairIndex>> candidates = co_await find_candidates_(names);
+  co_return std::move(candidates.front());
+}
+
+Task<PairRouter::SearchResult> PairRouter::wait_for_other_candidates(
+    std::string name, std::vector<PairIndex> candidates) {
+  while (true) {
+    co_await sleep_for(loop_, lookup_interval);
+    if (const std::vector<PairIndex> current = co_await find_candidates(name);
+        current != candidates) {
+      co_return std::nullopt;
     }
   }
 }

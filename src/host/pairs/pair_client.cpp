@@ -1,5 +1,7 @@
 #include "host/pairs/pair_client.h"
 
+#include <cmath>
+
 #include "base/counters.h"
 #include "base/log.h"
 
@@ -166,8 +168,24 @@ void PairClient::publish_report() {
   server_.set_reachable(report.shards.at(to_integer(metadata_shard)).is_reachable);
   report.journal_transaction_count = disks_->get_journal_transaction_count();
   report.is_volume_full = disks_->is_volume_full();
+  report.request_rate = update_request_rate();
   member_->set_report(std::move(report));
   report_timer_->start(context_.node.settings.heartbeat_interval / 2);
+}
+
+// Each request's contribution decays exponentially.
+uint64_t PairClient::update_request_rate() {
+  constexpr std::chrono::duration<double> decay_time = 30s;
+  uint64_t request_count = 0;
+  for (const RequestStatistics& statistics : server_.get_traffic().total) {
+    request_count += statistics.count;
+  }
+  const TimePoint now = context_.loop.get_time();
+  request_rate_ *= std::exp((std::exchange(rate_time_, now) - now) / decay_time);
+  request_rate_ +=
+      static_cast<double>(request_count - std::exchange(request_count_, request_count)) /
+      decay_time.count();
+  return static_cast<uint64_t>(request_rate_);
 }
 
 HostReadiness PairClient::get_readiness() const {

@@ -59,6 +59,7 @@ class PairClient final : private HostMemberObserver {
 
   void destroy_epoch();
   void publish_report();
+  uint64_t update_request_rate();
   Task<> leave_idle_pair();
   Task<> leave_pair();
 
@@ -71,6 +72,9 @@ class PairClient final : private HostMemberObserver {
   std::unique_ptr<DiskManager> disks_;  // Set together with `volume_`.
   const std::unique_ptr<Timer> report_timer_;
   TimePoint last_use_time_;
+  TimePoint rate_time_;  // Of the next two.
+  uint64_t request_count_ = 0;
+  double request_rate_ = 0;
   bool is_held_ = false;
   bool is_leaving_ = false;
   bool is_stopping_ = false;

@@ -33,6 +33,8 @@ PairTable::PairTable(const NodeContext& context, Callback<PairIndex> on_epoch_en
     : context_(context),
       on_epoch_end_(std::move(on_epoch_end)),
       heartbeat_loop_(context.runtime.create_loop("heartbeat")),
+      name_lookup_(context.loop, context.cluster.cluster_id, context.node.settings.lease_timeout,
+                   [this] { return get_lookup_scope(); }),
       maintenance_timer_(context.loop.create_timer([this] { run_maintenance(); })) {}
 
 Status PairTable::start_serving(MarkerReader read_markers, RegionReader read_region) {
@@ -41,6 +43,9 @@ Status PairTable::start_serving(MarkerReader read_markers, RegionReader read_reg
     return forward_error(server);
   }
   server_ = std::move(*server);
+  server_->get_router().set_candidate_finder([this](std::vector<std::string> names) {
+    return name_lookup_.find_candidates(std::move(names));
+  });
   add_pair_client(server_->get_router().get_pair(PairIndex{}));
   maintenance_timer_->start(maintenance_interval);
   return {};
@@ -66,6 +71,7 @@ void PairTable::add_pair_client(nbd::PairServer& server) {
   PairClient::Delegate& delegate = *this;
   pairs_.push_back(
       std::make_unique<PairClient>(pair_contexts_.back()->get_context(), server, delegate));
+  filter_writers_.emplace_back(pair_contexts_.back()->get_context(), *pairs_.back());
   if (!has_confirmed_pair_count_ && !is_stopping_) {
     pairs_.back()->join_pair();
   }
@@ -115,16 +121,39 @@ void PairTable::run_maintenance() {
         }
       }
     }
+    get_filter_writer(pair->get_index()).run_maintenance();
     pair->leave_if_idle(idle_timeout);
   }
   divide_host_budget(context_.node.settings.host, server_->get_limits(), pairs_);
 }
 
+const View* PairTable::find_current_view() const {
+  const View* view = nullptr;
+  for (const auto& pair : pairs_) {
+    if (const Volume* volume = pair->get_volume()) {
+      view = &volume->get_view();
+      if (volume->is_lease_held()) {
+        break;
+      }
+    }
+  }
+  return view;
+}
+
 // The monitors may have moved since the process read its configuration.
 HostMemberOptions PairTable::get_member_options() {
-  const auto pair = std::ranges::find_if(pairs_, &PairClient::get_volume);
-  return {&heartbeat_loop_, pair == pairs_.end() ? std::vector<MonitorEntry>()
-                                                 : (*pair)->get_volume()->get_view().monitors};
+  const View* view = find_current_view();
+  return {&heartbeat_loop_, view != nullptr ? view->monitors : std::vector<MonitorEntry>()};
+}
+
+NameLookupClient::Scope PairTable::get_lookup_scope() const {
+  NameLookupClient::Scope scope{.pair_count = static_cast<uint32_t>(pairs_.size())};
+  const View* view = find_current_view();
+  for (size_t index = 0; index < context_.cluster.monitors.size(); ++index) {
+    scope.monitor_addresses.push_back(view != nullptr ? view->monitors.at(index).address
+                                                      : context_.cluster.monitors[index].address);
+  }
+  return scope;
 }
 
 bool PairTable::on_fence() {
@@ -144,6 +173,7 @@ Task<Status> PairTable::shut_down() {
   std::vector<Task<Status>> tasks;
   tasks.reserve(pairs_.size());
   for (const auto& pair : pairs_) {
+    get_filter_writer(pair->get_index()).cancel_rebuild();
     if (DiskManager* disks = pair->get_disks()) {
       disks->cancel_cleanups();
     }

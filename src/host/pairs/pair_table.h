@@ -5,7 +5,9 @@
 // pair knows whether an earlier process has left an epoch or reserved disks there.
 #pragma once
 
+#include "cluster/name_lookup_client.h"
 #include "host/nbd/server.h"
+#include "host/pairs/name_filter_writer.h"
 #include "host/pairs/pair_client.h"
 #include "runtime/pair_context.h"
 
@@ -30,6 +32,10 @@ class PairTable final : private PairClient::Delegate {
   // Indexed by PairIndex. No pair is ever removed.
   const std::vector<std::unique_ptr<PairClient>>& list_pairs() const { return pairs_; }
   PairClient& get_pair(PairIndex index) const { return *pairs_.at(to_integer(index)); }
+  NameFilterWriter& get_filter_writer(PairIndex index) {
+    return filter_writers_.at(to_integer(index));
+  }
+  NameLookupClient& get_name_lookup() { return name_lookup_; }
   // Adds the pairs that the monitors have reported. Every pair that served before the returned time
   // is known afterwards.
   std::optional<TimePoint> add_reported_pairs();
@@ -50,6 +56,9 @@ class PairTable final : private PairClient::Delegate {
   Status add_pairs(uint32_t pair_count);
   void add_pair_client(nbd::PairServer& server);
   PairClient& get_home_pair() const;
+  // Returns null unless the host has an epoch in some pair.
+  const View* find_current_view() const;
+  NameLookupClient::Scope get_lookup_scope() const;
   void run_maintenance();
 
   const NodeContext context_;
@@ -58,7 +67,9 @@ class PairTable final : private PairClient::Delegate {
   const TimePoint start_time_ = context_.loop.get_time();
   std::vector<std::unique_ptr<PairContext>> pair_contexts_;
   std::vector<std::unique_ptr<PairClient>> pairs_;
+  NameLookupClient name_lookup_;
   std::unique_ptr<nbd::Server> server_;  // Its handles are destroyed before their DiskManager.
+  std::deque<NameFilterWriter> filter_writers_;  // Indexed by PairIndex.
   const std::unique_ptr<Timer> maintenance_timer_;
   bool has_confirmed_pair_count_ = false;
   bool is_stopping_ = false;

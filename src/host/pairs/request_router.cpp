@@ -38,31 +38,38 @@ Task<std::vector<Result<PairIndex>>> RequestRouter::find_pairs(std::vector<std::
   const auto is_count_known = [this] {
     return pairs_.list_pairs().size() > 1 || pairs_.get_pair(PairIndex{}).get_disks() != nullptr;
   };
-  Status status = co_await run_with_timeout(wait_until(is_count_known, poll_interval));
-  std::vector<std::optional<Result<PairIndex>>> found(names.size());
+  const Status status = co_await run_with_timeout(wait_until(is_count_known, poll_interval));
+  std::vector<Result<PairIndex>> results(names.size(), status.map([] { return PairIndex{}; }));
   if (status && pairs_.list_pairs().size() > 1) {
     const auto search = [&](uint64_t index) {
-      return store_pair(names[index], is_passive, found[index]);
+      return store_pair(names[index], is_passive, results[index]);
     };
-    status = co_await run_with_timeout(for_each_index(names.size(), search_concurrency, search));
-  }
-  std::vector<Result<PairIndex>> results;
-  results.reserve(found.size());
-  for (const auto& result : found) {
-    results.push_back(result.value_or(status.map([] { return PairIndex{}; })));
+    co_await for_each_index(names.size(), search_concurrency, search);
   }
   co_return results;
 }
 
 Task<Status> RequestRouter::store_pair(std::string name, bool is_passive,
-                                       std::optional<Result<PairIndex>>& result) {
-  const auto pair =
-      co_await pairs_.get_server().get_router().find_pair(std::move(name), is_passive);
-  if (!pair && pair.error().code == ErrorCode::stale) {
-    result = make_refusal(pair.error().message);  // This host is held, but another may serve.
-  } else {
-    result = pair.map([](const nbd::PairReference& server) { return server->get_index(); });
+                                       Result<PairIndex>& result) {
+  std::vector<PairIndex> awaited_pairs;
+  const PairList list_awaited_pairs = [&awaited_pairs] { return awaited_pairs; };
+  const Status status = co_await run_with_timeout(
+      search_pair(std::move(name), is_passive, awaited_pairs, result), list_awaited_pairs);
+  if (!status) {
+    result = forward_error(status);
   }
+  co_return Status();
+}
+
+Task<Status> RequestRouter::search_pair(std::string name, bool is_passive,
+                                        std::vector<PairIndex>& awaited_pairs,
+                                        Result<PairIndex>& result) {
+  const auto pair = co_await pairs_.get_server().get_router().find_pair(std::move(name), is_passive,
+                                                                        &awaited_pairs);
+  if (!pair && pair.error().code == ErrorCode::stale) {
+    co_return make_refusal(pair.error().message);  // This host is held, but another may serve.
+  }
+  result = pair.map([](const nbd::PairReference& server) { return server->get_index(); });
   co_return Status();
 }
 
@@ -72,17 +79,21 @@ Task<Result<PairIndex>> RequestRouter::find_pair(std::string name, bool is_passi
   co_return pairs.front();
 }
 
-Task<Result<bool>> RequestRouter::check_other_pairs(PairIndex own_pair,
-                                                    std::vector<std::string> names) {
-  // A creator in a pair that is added later needs the caller's locks.
-  Status status = co_await run_with_timeout(confirm_pair_count(), own_pair, /*ends_at_stop=*/false);
+Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, std::vector<std::string> names) {
+  Status status = co_await run_with_timeout(
+      change_name_filter(pairs_.get_filter_writer(own_pair).add_names(names)), own_pair,
+      /*ends_at_stop=*/false);
+  std::map<PairIndex, std::vector<std::string>> candidates;
+  if (status && pairs_.list_pairs().size() > 1) {
+    status = co_await run_with_timeout(find_other_candidates(own_pair, names, candidates), own_pair,
+                                       /*ends_at_stop=*/false);
+  }
   if (status) {
     std::vector<Task<Status>> checks;
-    for (const auto& pair : pairs_.list_pairs()) {
+    checks.reserve(candidates.size());
+    for (const auto& [pair, matching_names] : candidates) {
       // Waiting only for locks of higher pairs prevents deadlocks.
-      if (const PairIndex index = pair->get_index(); index != own_pair) {
-        checks.push_back(check_names(index, names, /*may_wait=*/index > own_pair));
-      }
+      checks.push_back(check_names(pair, matching_names, /*may_wait=*/pair > own_pair));
     }
     status = co_await run_concurrently(std::move(checks));
   }
@@ -90,6 +101,36 @@ Task<Result<bool>> RequestRouter::check_other_pairs(PairIndex own_pair,
     co_return false;
   }
   co_return status.map([] { return true; });
+}
+
+Task<Status> RequestRouter::reset_name_filter(PairIndex pair) {
+  return run_with_timeout(change_name_filter(pairs_.get_filter_writer(pair).reset_filter()), pair);
+}
+
+// The first rebuild follows the addition of a second pair, and needs the caller's locks.
+Task<Status> RequestRouter::change_name_filter(Task<Status> change) {
+  if (pairs_.list_pairs().size() == 1) {
+    co_await confirm_pair_count();
+  }
+  if (pairs_.list_pairs().size() == 1) {
+    co_return Status();
+  }
+  co_return co_await change;
+}
+
+Task<Status> RequestRouter::find_other_candidates(
+    PairIndex own_pair, const std::vector<std::string>& names,
+    std::map<PairIndex, std::vector<std::string>>& candidates) {
+  // A creator in a pair that is added later finds the caller's hashes.
+  co_await confirm_pair_count();
+  const auto found = co_await pairs_.get_name_lookup().find_candidates(names);
+  for (size_t index = 0; index < names.size(); ++index) {
+    for (const PairIndex pair : found[index]) {
+      candidates[pair].push_back(names[index]);
+    }
+  }
+  candidates.erase(own_pair);
+  co_return Status();
 }
 
 Task<Status> RequestRouter::check_names(PairIndex index, const std::vector<std::string>& names,
@@ -102,9 +143,9 @@ Task<Status> RequestRouter::check_names(PairIndex index, const std::vector<std::
 }
 
 Task<Status> RequestRouter::confirm_pair_count() {
-  const TimePoint start_time = loop_.get_time();
+  const TimePoint request_time = loop_.get_time();
   pairs_.request_pair_count();
-  return wait_until([this, start_time] { return pairs_.add_reported_pairs() >= start_time; },
+  return wait_until([this, request_time] { return pairs_.add_reported_pairs() >= request_time; },
                     heartbeat_poll_interval);
 }
 
@@ -115,22 +156,28 @@ Task<Status> RequestRouter::wait_until(Function<bool()> predicate, Duration inte
   co_return Status();
 }
 
-Task<Status> RequestRouter::run_with_timeout(Task<Status> task, std::optional<PairIndex> pair,
+Task<Status> RequestRouter::run_with_timeout(Task<Status> task, PairList list_needed_pairs,
                                              bool ends_at_stop) {
   std::vector<Task<Status>> tasks;
   tasks.push_back(std::move(task));
-  tasks.push_back(wait_for_failure(pair, ends_at_stop));
+  tasks.push_back(wait_for_failure(std::move(list_needed_pairs), ends_at_stop));
   return race_tasks(std::move(tasks));
 }
 
-Task<Status> RequestRouter::wait_for_failure(std::optional<PairIndex> pair, bool ends_at_stop) {
-  const TimePoint deadline = loop_.get_time() + outage_timeout;
+Task<Status> RequestRouter::run_with_timeout(Task<Status> task, std::optional<PairIndex> pair,
+                                             bool ends_at_stop) {
+  return run_with_timeout(
+      std::move(task), [pair] { return pair ? std::vector{*pair} : std::vector<PairIndex>(); },
+      ends_at_stop);
+}
+
+Task<Status> RequestRouter::wait_for_failure(PairList list_needed_pairs, bool ends_at_stop) {
   while (!ends_at_stop || !pairs_.is_stopping()) {
     if (Status status = cancellation_.check_caller(); !status) {
       co_return status;
     }
-    if (loop_.get_time() >= deadline) {
-      if (const std::string outage = describe_outage(pair); !outage.empty()) {
+    if (loop_.get_time() - start_time_ >= outage_timeout) {
+      if (const std::string outage = describe_outage(list_needed_pairs()); !outage.empty()) {
         co_return make_refusal(outage);
       }
     }
@@ -139,10 +186,19 @@ Task<Status> RequestRouter::wait_for_failure(std::optional<PairIndex> pair, bool
   co_return make_refusal("the host is stopping");
 }
 
-std::string RequestRouter::describe_outage(std::optional<PairIndex> pair) const {
+std::string RequestRouter::describe_outage(const std::vector<PairIndex>& needed_pairs) const {
+  const auto has_lease = [](const auto& client) {
+    return client->get_volume() != nullptr && client->get_volume()->is_lease_held();
+  };
+  if (needed_pairs.empty() && pairs_.list_pairs().size() > 1) {
+    return std::ranges::any_of(pairs_.list_pairs(), has_lease)
+               ? ""
+               : pairs_.get_readiness().waiting_reason;
+  }
   std::vector<std::string> reasons;
   for (const auto& client : pairs_.list_pairs()) {
-    if (pair.value_or(client->get_index()) != client->get_index() || client->is_reachable()) {
+    if ((!needed_pairs.empty() && std::ranges::count(needed_pairs, client->get_index()) == 0) ||
+        client->is_reachable()) {
       continue;
     }
     const std::string reason = client->get_disks() == nullptr

@@ -1,5 +1,5 @@
 // Finds the pairs for one request of the CLI. Its waits end when the host stops, when the caller
-// has gone, or when a pair has been unavailable for 10 s.
+// has gone, or when a pair that it needs is unavailable 10 s after its start.
 #pragma once
 
 #include "host/pairs/pair_table.h"
@@ -20,30 +20,43 @@ class RequestRouter {
                                                   bool is_passive = false);
   Task<Result<PairIndex>> find_pair(std::string name, bool is_passive = false);
 
-  // Fails with ErrorCode::already_exists if a pair other than `own_pair` has one of `names`. The
-  // caller holds their creation locks in `own_pair` until it has inserted them, so of two
-  // concurrent creators at least one sees the other (models/names.pml). If it returns false, the
-  // caller must release those locks and try again.
-  Task<Result<bool>> check_other_pairs(PairIndex own_pair, std::vector<std::string> names);
+  // Adds `names` to the filter of `own_pair`, and fails with ErrorCode::already_exists if another
+  // pair has one of them. The caller holds their creation locks in `own_pair` until it has inserted
+  // them, so of two concurrent creators at least one sees the other (models/names.pml,
+  // models/name_filter.pml). If it returns false, the caller must release those locks and try
+  // again.
+  Task<Result<bool>> claim_names(PairIndex own_pair, std::vector<std::string> names);
+  // For a caller that holds all creation locks of `pair`, and may insert any name.
+  Task<Status> reset_name_filter(PairIndex pair);
 
  private:
-  // Runs `task` until one of the conditions above ends the wait. `pair` is the one that it needs;
-  // by default it needs all.
+  using PairList = std::function<std::vector<PairIndex>()>;
+
+  // Runs `task` until one of the conditions above ends the wait. `list_needed_pairs` is called once
+  // the timeout has passed. If it returns none, the task needs only the monitors.
+  Task<Status> run_with_timeout(Task<Status> task, PairList list_needed_pairs,
+                                bool ends_at_stop = true);
   Task<Status> run_with_timeout(Task<Status> task, std::optional<PairIndex> pair = {},
                                 bool ends_at_stop = true);
-  Task<Status> wait_for_failure(std::optional<PairIndex> pair, bool ends_at_stop);
+  Task<Status> wait_for_failure(PairList list_needed_pairs, bool ends_at_stop);
   Task<Status> wait_until(Function<bool()> predicate, Duration interval);
   Task<Status> confirm_pair_count();
-  Task<Status> store_pair(std::string name, bool is_passive,
-                          std::optional<Result<PairIndex>>& result);
+  // Runs `change` unless the cluster has only one pair.
+  Task<Status> change_name_filter(Task<Status> change);
+  Task<Status> find_other_candidates(PairIndex own_pair, const std::vector<std::string>& names,
+                                     std::map<PairIndex, std::vector<std::string>>& candidates);
+  Task<Status> store_pair(std::string name, bool is_passive, Result<PairIndex>& result);
+  Task<Status> search_pair(std::string name, bool is_passive, std::vector<PairIndex>& awaited_pairs,
+                           Result<PairIndex>& result);
   Task<Status> check_names(PairIndex index, const std::vector<std::string>& names, bool may_wait);
-  // Returns an empty string if `pair`, or every pair, is available.
-  std::string describe_outage(std::optional<PairIndex> pair) const;
+  // Returns an empty string if all of `needed_pairs` are available, or without any, the monitors.
+  std::string describe_outage(const std::vector<PairIndex>& needed_pairs) const;
   tl::unexpected<Error> make_refusal(std::string_view reason) const;
 
   PairTable& pairs_;
   EventLoop& loop_;
   const Cancellation cancellation_;
+  const TimePoint start_time_ = loop_.get_time();
 };
 
 }  // namespace fencevol

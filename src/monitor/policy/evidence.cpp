@@ -36,6 +36,14 @@ class MajorityEvaluator {
     return count >= majority_;
   }
 
+  bool is_view_required(uint32_t target_index, ViewId id) const {
+    const size_t count = std::ranges::count_if(observations_, [&](const Observation* observation) {
+      const std::vector<ViewId>& ids = observation->leased_view_ids;
+      return target_index < ids.size() && ids[target_index] >= id;
+    });
+    return count >= majority_;
+  }
+
  private:
   template <class Getter>
   Presence evaluate_presence(Getter get_presence) {
@@ -120,6 +128,7 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
     evidence.targets.push_back(
         {describe_member(incarnation, evaluator.evaluate_target(index, incarnation))});
     TargetEvidence& target = evidence.targets.back();
+    target.rejects_fencing_hosts = evaluator.is_view_required(index, view.get_id());
     target.has_foreign_store =
         std::ranges::any_of(target.get_reports(), [&view](const ShardReport& report) {
           return report.has_records() && view.is_foreign_volume(report.logged_view.volume_id);
@@ -156,6 +165,19 @@ const ShardReport* find_serving_report(const View& view, const Evidence& evidenc
 bool is_shard_serving(const View& view, const Evidence& evidence, ShardId shard) {
   return find_serving_report(view, evidence, shard) != nullptr &&
          evidence.get_target(view.get_shard(shard).primary).is_recent;
+}
+
+bool is_end_confirmed(const View& view, const Evidence& evidence, HostId host) {
+  const HostHeartbeat* heartbeat = evidence.hosts.at(to_integer(host)).find_heartbeat();
+  return heartbeat != nullptr && heartbeat->ended_epoch >= view.find_host(host)->epoch &&
+         !heartbeat->has_promised_lease;
+}
+
+bool is_fence_in_effect(const View& view, const Evidence& evidence, HostId host) {
+  return view.find_host(host)->state == HostState::fencing &&
+         (evidence.hosts.at(to_integer(host)).is_lease_over ||
+          is_end_confirmed(view, evidence, host)) &&
+         std::ranges::all_of(evidence.targets, &TargetEvidence::rejects_fencing_hosts);
 }
 
 }  // namespace fencevol

@@ -55,6 +55,8 @@ struct TargetEvidence : MemberEvidence {
   bool has_unknown_address = false;
   // Its store belongs to another volume. Its logs are no evidence, so get_reports() is empty.
   bool has_foreign_store = false;
+  // Without this view it gets no lease, so it handles no request of a host that is `fencing`.
+  bool rejects_fencing_hosts = false;
 };
 
 // Its pointers are valid until the registry changes.
@@ -96,5 +98,10 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
 const ShardReport* find_serving_report(const View& view, const Evidence& evidence, ShardId shard);
 // Whether there is such a report and it is recent.
 bool is_shard_serving(const View& view, const Evidence& evidence, ShardId shard);
+// I2: whether the `fencing` host has confirmed that neither it nor a client relies on its lease.
+bool is_end_confirmed(const View& view, const Evidence& evidence, HostId host);
+// P3: whether the host is `fencing`, has stopped its I/O, and is rejected by every target that can
+// handle requests. No client can then tell that the shards have yet to record the fence.
+bool is_fence_in_effect(const View& view, const Evidence& evidence, HostId host);
 
 }  // namespace fencevol

@@ -218,9 +218,7 @@ class HostRules {
       return;
     }
     const HostEvidence& host = evidence_.hosts[index];
-    const HostHeartbeat* heartbeat = host.find_heartbeat();
-    if (heartbeat != nullptr && heartbeat->ended_epoch >= view_.hosts[index].epoch &&
-        !heartbeat->has_promised_lease) {
+    if (is_end_confirmed(view_, evidence_, HostId{index})) {
       increment_counter<"membership.fenced_by_confirmation">();
       end_epoch(index, HostState::fenced, "fenced", "the host confirmed");
     } else if (host.is_lease_over) {

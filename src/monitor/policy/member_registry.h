@@ -32,6 +32,7 @@ struct Observation {
   std::vector<HostIdentity> expired_leases;
   uint64_t view_version = 0;  // Of its durable view.
   Floors floors;
+  std::vector<ViewId> leased_view_ids;  // Indexed by TargetId; see LeaseGrantor.
 };
 
 struct MemberRecord {

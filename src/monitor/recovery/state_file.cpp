@@ -63,6 +63,7 @@ bool is_well_formed(const View& view) {
            std::ranges::all_of(shard.unconfirmed_exclusions, is_replica);
   };
   return view.max_lease_timeout >= 0s && view.max_lease_timeout <= max_stored_lease_timeout &&
+         view.name_filter.addition_count <= view.name_filter.hashes.size() &&
          std::ranges::all_of(view.shards, is_valid_shard) &&
          std::ranges::all_of(
              view.hosts, [](const HostEntry& host) { return host.state <= HostState::stopped; });

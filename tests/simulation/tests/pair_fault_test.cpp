@@ -2,6 +2,7 @@
 // FENCEVOL_PAIR_SEED_COUNT sets the number of seeds.
 #include <fmt/ranges.h>
 
+#include "host/host_admin.h"
 #include "simulation/faults.h"
 #include "simulation/final_checks.h"
 #include "simulation/simulator/environment.h"
@@ -35,7 +36,59 @@ class PairFaults : public testing::WithParamInterface<uint64_t>, public PairScen
     }
   }
 
+  template <class Request>
+  auto send_request(Request request, std::optional<PairIndex> pair = {}) {
+    return call_host(cluster.get_controller_loop(),
+                     cluster.get_random().draw_element(cluster.get_config().hosts).address,
+                     std::move(request), 3s, pair);
+  }
+
+  std::string draw_name() { return fmt::format("name-{}", cluster.get_random().draw_index(6)); }
+
+  // Contends for a few names, and creates permanent disks, which every later search must find.
+  Task<> change_names(Duration deadline) {
+    Random& random = cluster.get_random();
+    while (cluster.get_time() < deadline) {
+      co_await cluster.sleep(random.draw_duration(0ms, 300ms));
+      const auto pair = static_cast<PairIndex>(random.draw_index(pair_count));
+      const bool is_permanent = random.draw_chance(0.3);
+      const std::string name =
+          is_permanent ? fmt::format("permanent-{}", permanent_count++) : draw_name();
+      const CreateDisksRequest creation{{name}, mebibyte};
+      if (const auto created = co_await send_request(creation, pair); created && is_permanent) {
+        permanent_disks.emplace_back(name, pair);
+      }
+      const RenameDiskRequest rename{draw_name(), draw_name()};
+      std::ignore = co_await send_request(rename);
+      const DeleteDisksRequest deletion{{draw_name()}};
+      std::ignore = co_await send_request(deletion);
+      if (!permanent_disks.empty()) {
+        const auto [disk_name, disk_pair] = random.draw_element(permanent_disks);
+        const FindDiskPairRequest search{disk_name};
+        const Result<PairIndex> found = co_await send_request(search);
+        EXPECT_TRUE(found ? *found == disk_pair : found.error().code != ErrorCode::not_found)
+            << disk_name;
+      }
+    }
+  }
+
+  // Each name is in one pair, and the search finds it there.
+  void check_names() {
+    for (uint32_t index = 0; index < pair_count; ++index) {
+      const auto disks = simulator.run_task(send_request(ListDisksRequest{}, PairIndex{index}));
+      ASSERT_TRUE(disks) << disks.error().message;
+      EXPECT_TRUE(cluster.get_pair(index).get_observer().get_view().is_name_filter_complete());
+      for (const DiskInfo& disk : *disks) {
+        EXPECT_EQ(simulator.run_task(send_request(FindDiskPairRequest{disk.name})),
+                  PairIndex{index})
+            << disk.name;
+      }
+    }
+  }
+
   std::deque<Workload> workloads;
+  std::vector<std::pair<std::string, PairIndex>> permanent_disks;
+  size_t permanent_count = 0;
 };
 
 TEST_P(PairFaults, EveryPairKeepsItsPromises) {
@@ -46,6 +99,7 @@ TEST_P(PairFaults, EveryPairKeepsItsPromises) {
   TaskScope sequences;
   for (int count = 0; count < 2; ++count) {
     sequences.spawn(inject_fault_sequence(faults), [](const Status&) {});
+    sequences.spawn(change_names(cluster.get_time() + 20s));
   }
   ASSERT_TRUE(simulator.run_until([&] { return sequences.is_empty(); }, 120s));
   SCOPED_TRACE(fmt::format("faults:\n{}", fmt::join(faults.fault_log, "\n")));
@@ -54,6 +108,7 @@ TEST_P(PairFaults, EveryPairKeepsItsPromises) {
     run_step(workload.stop_clients(50s));
   }
   simulator.run_for(20s);  // The remaining fences and resyncs end.
+  check_names();
   for (size_t pair = 0; pair < pair_count; ++pair) {
     run_step(read_back_disks(cluster.get_pair(pair), pair));
     run_step(check_metadata(cluster.get_pair(pair)));

@@ -18,12 +18,36 @@ class PairRouting : public PairScenario {
     for (size_t pair = 0; pair < pair_count; ++pair) {
       simulator.run_task(cluster.get_pair(pair).create_disk(0, 16 * mebibyte, 10s));
     }
+    wait_for_name_filters();
+  }
+
+  void wait_for_name_filters() {
+    for (size_t pair = 0; pair < pair_count; ++pair) {
+      const MembershipObserver& observer = cluster.get_pair(pair).get_observer();
+      ASSERT_TRUE(
+          simulator.run_until([&] { return observer.get_view().is_name_filter_complete(); }));
+    }
   }
 
   template <class Request>
   auto send_request(size_t host, Request request, std::optional<PairIndex> pair = {}) {
     return call_host(cluster.get_controller_loop(), cluster.get_config().hosts[host].address,
                      std::move(request), 30s, pair);
+  }
+
+  Result<std::monostate> create_disk(std::string name, uint32_t pair) {
+    const CreateDisksRequest request{{std::move(name)}, mebibyte};
+    return simulator.run_task(send_request(1, request, PairIndex{pair}));
+  }
+
+  Result<PairIndex> find_disk_pair(std::string name, size_t host = 0) {
+    return simulator.run_task(send_request(host, FindDiskPairRequest{std::move(name)}));
+  }
+
+  Result<FenceOutcome> fence_in_pair(size_t pair, Duration timeout = 10s) {
+    SimulatedCluster& fencing_pair = cluster.get_pair(pair);
+    return simulator.run_task(request_fence(fencing_pair.get_controller_loop(),
+                                            fencing_pair.get_config(), "host-0", timeout, true));
   }
 
   Client& open_client(size_t host, size_t pair) {
@@ -99,7 +123,7 @@ TEST_F(PairRouting, ExactlyOneOfConcurrentCreationsAndRenamesGetsAName) {
 TEST_F(PairRouting, RequestsThatNeedADeadPairNameIt) {
   kill_pair(1);
   simulator.run_for(1s);
-  const auto created = simulator.run_task(send_request(1, CreateDisksRequest{{"new"}, mebibyte}));
+  const auto created = create_disk("pair-1-disk-0", 0);
   ASSERT_FALSE(created);
   EXPECT_THAT(created.error().message, HasSubstr("pair 1 is unavailable"));
   const auto deleted =
@@ -111,6 +135,141 @@ TEST_F(PairRouting, RequestsThatNeedADeadPairNameIt) {
             1);
   EXPECT_EQ(simulator.run_task(send_request(1, ListDisksRequest{}, PairIndex{2})).value().size(),
             0);
+}
+
+TEST_F(PairRouting, OtherNamesAreCreatedRenamedAndFoundBesideDeadPairs) {
+  for (const size_t dead_pair : {0, 1}) {
+    kill_pair(dead_pair);
+    simulator.run_for(1s);
+    const Duration start_time = simulator.get_time();
+    ASSERT_TRUE(create_disk("new", 2));
+    ASSERT_TRUE(simulator.run_task(send_request(2, RenameDiskRequest{"new", "renamed"})));
+    EXPECT_EQ(find_disk_pair("renamed"), PairIndex{2});
+    EXPECT_EQ(find_disk_pair("renamed@snapshot"), PairIndex{2});
+    EXPECT_EQ(find_disk_pair("new").error().code, ErrorCode::not_found);
+    EXPECT_EQ(find_disk_pair("absent@snapshot").error().code, ErrorCode::not_found);
+    ASSERT_TRUE(simulator.run_task(send_request(2, DeleteDisksRequest{{"renamed"}})));
+    EXPECT_LT(simulator.get_time() - start_time, 500ms);
+  }
+}
+
+TEST_F(PairRouting, DeletedAndRefusedNamesLeaveTheFilter) {
+  ASSERT_TRUE(simulator.run_task(send_request(0, RenameDiskRequest{"pair-1-disk-0", "deleted"})));
+  ASSERT_TRUE(simulator.run_task(send_request(0, DeleteDisksRequest{{"deleted"}})));
+  ASSERT_FALSE(create_disk("pair-0-disk-0", 1));
+  simulator.run_for(2s);
+  kill_pair(1);
+  ASSERT_TRUE(simulator.run_task(send_request(0, DeleteDisksRequest{{"pair-0-disk-0"}})));
+  for (const char* name : {"pair-1-disk-0", "deleted", "pair-0-disk-0"}) {
+    EXPECT_TRUE(create_disk(name, 2)) << name;
+  }
+}
+
+TEST_F(PairRouting, OpenJoinsOnlyThePairOfItsDisk) {
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    simulator.run_for(62s);
+    ASSERT_EQ(count_memberships(0, HostState::active), 1);
+    const bool is_home = fetch_statistics(0, pair).readiness.is_ready;
+    Client& client = open_client(0, pair);
+    EXPECT_EQ(find_disk_pair("absent").error().code, ErrorCode::not_found);
+    simulator.run_for(1s);
+    EXPECT_EQ(count_memberships(0, HostState::active), is_home ? 1 : 2);
+    client.get_process().kill_process();
+  }
+}
+
+TEST_F(PairRouting, OldDisksOfTheMonitorsHideNoName) {
+  simulator.run_for(10s);
+  std::map<ClusterNode*, DiskSnapshot> snapshots;
+  for (ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
+    snapshots[monitor] = monitor->machine.get_disk().take_snapshot();
+  }
+  ASSERT_TRUE(create_disk("new", 1));
+  // No log records the view with the addition, and no running member has it afterwards.
+  for (ClusterNode& node : cluster.get_all_nodes()) {
+    node.machine.cut_power();
+    if (node.role == Role::monitor) {
+      node.machine.get_disk().restore_snapshot(snapshots.at(&node));
+    } else if (node.role == Role::host) {
+      allow_fence(node.index);
+    }
+  }
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    cluster.get_pair(pair).get_observer().set_views_may_be_lost(true);
+  }
+  for (ClusterNode& node : cluster.get_all_nodes()) {
+    cluster.start_node(node);
+  }
+  simulator.run_for(100ms);
+  EXPECT_EQ(find_disk_pair("new"), PairIndex{1});
+  EXPECT_EQ(create_disk("new", 2).error().code, ErrorCode::already_exists);
+  simulator.run_for(3s);
+  wait_for_name_filters();
+  EXPECT_EQ(find_disk_pair("new", 2), PairIndex{1});
+}
+
+TEST_F(PairRouting, LookupNeedsOnlyAMajorityOfTheMonitors) {
+  kill_pair(0);
+  for (ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
+    monitor->process->pause_process();
+    const Duration start_time = simulator.get_time();
+    EXPECT_EQ(find_disk_pair("absent").error().code, ErrorCode::not_found);
+    EXPECT_LT(simulator.get_time() - start_time, 10ms);
+    EXPECT_TRUE(create_disk(monitor->get_name(), 1));
+    monitor->process->resume_process();
+    simulator.run_for(1s);
+  }
+}
+
+TEST_F(PairRouting, RepairResetsTheFilterBeforeItRestoresDisks) {
+  const MembershipObserver& observer = cluster.get_pair(1).get_observer();
+  const uint64_t generation = observer.get_view().name_filter.generation;
+  ASSERT_TRUE(simulator.run_task(send_request(0, RepairMetadataRequest{}, PairIndex{1})));
+  EXPECT_GT(observer.get_view().name_filter.generation, generation);
+  wait_for_name_filters();
+  EXPECT_EQ(find_disk_pair("pair-1-disk-0"), PairIndex{1});
+}
+
+TEST_F(PairRouting, FenceTakesEffectInADeadPair) {
+  Client& client = open_client(0, 1);
+  ASSERT_EQ(save_blocks(client), Outcome::success);
+  kill_pair(1);
+  simulator.run_for(2s);
+  allow_fence(0);
+  const Duration start_time = simulator.get_time();
+  EXPECT_FALSE(fence_in_pair(1).value().is_recorded);
+  EXPECT_TRUE(fence_in_pair(2).value().is_recorded);
+  EXPECT_LT(simulator.get_time() - start_time, 300ms);
+  for (ClusterNode* target : cluster.get_nodes(Role::target)) {
+    cluster.start_node(*target);
+  }
+  run_step(cluster.get_pair(1).wait_until_healthy(10s));
+  EXPECT_EQ(save_blocks(client), Outcome::failure);
+  EXPECT_EQ(save_blocks(open_client(0, 1)), Outcome::success);
+}
+
+TEST_F(PairRouting, FenceAwaitsTheLeasesOfAPausedHostAndPair) {
+  Client& client = open_client(0, 1);
+  const uint64_t initial_count = named_counter<"membership.target_lease_awaits_view">;
+  const std::array targets{&cluster.get_node(Role::target, 2), &cluster.get_node(Role::target, 3)};
+  allow_fence(0);
+  for (const bool is_host_paused : {false, true}) {
+    if (is_host_paused) {
+      get_host(0).process->pause_process();
+    } else {
+      std::ranges::for_each(targets, [](ClusterNode* node) { node->process->pause_process(); });
+    }
+    const Duration start_time = simulator.get_time();
+    EXPECT_EQ(fence_in_pair(1).value().is_recorded, is_host_paused);
+    EXPECT_GT(simulator.get_time() - start_time, 1s);
+    EXPECT_LT(simulator.get_time() - start_time, 1500ms);
+    for (ClusterNode& node : cluster.get_all_nodes()) {
+      node.process->resume_process();
+    }
+    run_step(cluster.get_pair(1).wait_until_healthy(20s));
+  }
+  EXPECT_GT(named_counter<"membership.target_lease_awaits_view">, initial_count);
+  EXPECT_EQ(save_blocks(client), Outcome::failure);
 }
 
 TEST_F(PairRouting, UnknownPairsAndDisksAreNotFound) {

@@ -56,6 +56,57 @@ TEST(LeaseGrantorTest, AssumesTheLongestGrantThatEachHostCanHaveAskedFor) {
   }
 }
 
+class TargetLeaseTest : public testing::Test {
+ protected:
+  TargetLeaseTest() {
+    view.targets.resize(1);
+    view.version = 5;
+  }
+
+  bool is_granted(uint64_t adopted_version, Duration time, Incarnation process = incarnation) {
+    const Heartbeat heartbeat{.incarnation = process,
+                              .lease_timeout = 1s,
+                              .member = TargetHeartbeat{.adopted_view_id = {{}, adopted_version}}};
+    return grantor.grant_lease(heartbeat, view, view, start_time + time) != 0s;
+  }
+
+  uint64_t get_leased_version(Duration time) const {
+    return grantor.list_leased_view_ids(view, start_time + time).at(0).version;
+  }
+
+  void start_fencing() {
+    view.hosts[0].state = HostState::fencing;
+    ++view.version;
+  }
+
+  LeaseGrantor grantor{1s, start_time};
+  View view = make_view(HostState::active, 2);
+};
+
+TEST_F(TargetLeaseTest, OnlyALapsedLeaseAwaitsTheViewThatFencesAHost) {
+  EXPECT_TRUE(is_granted(4, 10s));
+  start_fencing();
+  EXPECT_TRUE(is_granted(5, 11s));
+  EXPECT_EQ(get_leased_version(12100ms), 5);
+  EXPECT_EQ(get_leased_version(12125ms), 6);
+  EXPECT_FALSE(is_granted(5, 13s));
+  EXPECT_FALSE(is_granted(5, 13100ms));
+  ++view.version;
+  EXPECT_TRUE(is_granted(6, 13200ms));
+}
+
+TEST_F(TargetLeaseTest, AccountsForEarlierProcessesOfTheMonitorAndOfTheTarget) {
+  start_fencing();
+  EXPECT_EQ(get_leased_version(1s), 0);
+  EXPECT_FALSE(is_granted(5, 1s));
+  EXPECT_TRUE(is_granted(6, 1100ms));
+  EXPECT_EQ(get_leased_version(1200ms), 6);
+  EXPECT_FALSE(is_granted(5, 1300ms, Incarnation{8}));
+  EXPECT_TRUE(is_granted(6, 1400ms, Incarnation{8}));
+  EXPECT_EQ(get_leased_version(2200ms), 0);
+  EXPECT_EQ(get_leased_version(2300ms), 6);
+}
+
 TEST(RenewableLeaseTest, RunsUntilTheGrantsOfAMajorityExpire) {
   RenewableLease lease(identity.epoch, 3);
   lease.add_grant(MonitorId{0}, start_time + 5s, {}, start_time);

@@ -121,7 +121,8 @@ TEST_F(MonitorAdminTest, DelayedFenceRequestEndsNoLaterEpoch) {
   const HostEntry expected = get_entry("host-1");
   ASSERT_EQ(expected.get_last_started_epoch(), HostEpoch{2});
   for (const NodeConfig& monitor : config.monitors) {
-    EXPECT_FALSE(simulator.run_task(call_monitor<HostEpoch>(loop, monitor.address, request, 2s)));
+    EXPECT_FALSE(
+        simulator.run_task(call_monitor<FenceOutcome>(loop, monitor.address, request, 2s)));
   }
   simulator.run_for(5s);
   EXPECT_EQ(get_entry("host-1"), expected);

@@ -101,14 +101,18 @@ Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint6
 }
 
 Task<Status> DiskMaintenance::check_names_are_free(std::vector<std::string> names, bool may_wait) {
-  AdvisoryLock shared_lock = make_creation_lock(names);
+  AdvisoryLock shared_lock =
+      names.empty() ? AdvisoryLock{.resource = creation_resource} : make_creation_lock(names);
   shared_lock.mode = LockMode::shared;
   AdvisoryLockGuard lock;
   if (!co_await lock.acquire(store_.get_volume(), shared_lock, may_wait)) {
-    co_return make_error(ErrorCode::busy, "the creation lock of disk '{}' is taken", names.front());
+    co_return make_error(ErrorCode::busy, "another request holds a creation lock");
   }
   const auto check_name = [&](uint64_t index) { return check_name_is_free(names[index]); };
-  co_return co_await for_each_index(names.size(), scan_concurrency, check_name);
+  const Status status = co_await for_each_index(names.size(), scan_concurrency, check_name);
+  // A crash could otherwise undo a deletion or a rename that this host has seen in its cache.
+  co_await store_.get_journal().commit(store_.get_journal().get_end_position());
+  co_return status;
 }
 
 Task<Status> DiskMaintenance::check_name_is_free(std::string name) {

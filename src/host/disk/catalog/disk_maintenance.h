@@ -26,7 +26,7 @@ class DiskMaintenance {
   Task<Status> resize_disk(std::string name, uint64_t size, bool may_shrink,
                            Cancellation cancellation);
   Task<Status> rename_disk(std::string name, std::string new_name, Cancellation cancellation);
-  // As DiskManager::check_names_are_free(). Requires at least one name.
+  // As DiskManager::check_names_are_free().
   Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
   Task<Status> set_policy(std::string name, DiskPolicy policy, Cancellation cancellation);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.

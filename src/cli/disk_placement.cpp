@@ -1,0 +1,97 @@
+#include "cli/disk_placement.h"
+
+#include <limits>
+
+namespace fencevol {
+namespace {
+
+constexpr double max_fill_fraction = 0.85;
+// An average disk counts as at least this much, so that the noise of an idle cluster decides
+// nothing.
+constexpr double min_bytes_per_disk = gibibyte;
+constexpr double min_requests_per_disk = 100;
+
+double get_fill_fraction(const PairUsage& pair) {
+  return static_cast<double>(pair.live_bytes) /
+         static_cast<double>(std::max<uint64_t>(pair.capacity_bytes, 1));
+}
+
+// Only the pairs with the lowest value receive disks.
+int rank_condition(const PairUsage& pair) {
+  if (pair.health == HealthState::unavailable || pair.health == HealthState::writes_wait) {
+    return 3;
+  }
+  if (get_fill_fraction(pair) >= max_fill_fraction) {
+    return 2;
+  }
+  return pair.health == HealthState::degraded || pair.is_draining ? 1 : 0;
+}
+
+// Returns the burden of each pair as a number of average disks: the highest of its disk count, its
+// use of space relative to its capacity, and its load.
+std::vector<double> compute_burdens(const std::vector<PairUsage>& pairs) {
+  double disk_count = 0;
+  double live_bytes = 0;
+  double capacity_bytes = 0;
+  double request_rate = 0;
+  for (const PairUsage& pair : pairs) {
+    disk_count += static_cast<double>(pair.disk_count);
+    live_bytes += static_cast<double>(pair.live_bytes);
+    capacity_bytes += static_cast<double>(pair.capacity_bytes);
+    request_rate += static_cast<double>(pair.request_rate);
+  }
+  disk_count = std::max(disk_count, 1.0);
+  const double bytes_per_disk = std::max(live_bytes / disk_count, min_bytes_per_disk);
+  const double requests_per_disk = std::max(request_rate / disk_count, min_requests_per_disk);
+  const double mean_capacity = capacity_bytes / static_cast<double>(pairs.size());
+  std::vector<double> burdens;
+  burdens.reserve(pairs.size());
+  for (const PairUsage& pair : pairs) {
+    burdens.push_back(std::max({static_cast<double>(pair.disk_count),
+                                get_fill_fraction(pair) * mean_capacity / bytes_per_disk,
+                                static_cast<double>(pair.request_rate) / requests_per_disk}));
+  }
+  return burdens;
+}
+
+}  // namespace
+
+PairUsage get_pair_usage(const ClusterStatus& status) {
+  PairUsage usage{.health = assess_health(status).state,
+                  .is_draining = std::ranges::any_of(status.view.targets, &TargetEntry::is_drained),
+                  .disk_count = status.view.name_filter.count_names()};
+  for (const TargetStatus& target : status.targets) {
+    uint64_t live_bytes = 0;
+    for (const ShardReport& report : target.shards) {
+      live_bytes += report.live_bytes;
+      if (report.data_capacity_bytes != 0 &&
+          (usage.capacity_bytes == 0 || report.data_capacity_bytes < usage.capacity_bytes)) {
+        usage.capacity_bytes = report.data_capacity_bytes;
+      }
+    }
+    usage.live_bytes = std::max(usage.live_bytes, live_bytes);
+  }
+  for (const HostStatus& host : status.hosts) {
+    usage.request_rate += host.report.request_rate;
+  }
+  return usage;
+}
+
+std::vector<size_t> distribute_disks(const std::vector<PairUsage>& pairs, size_t new_disk_count) {
+  std::vector<double> burdens = compute_burdens(pairs);
+  const int best_rank = rank_condition(std::ranges::min(pairs, {}, rank_condition));
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    if (rank_condition(pairs[index]) != best_rank) {
+      burdens[index] = std::numeric_limits<double>::infinity();
+    }
+  }
+  std::vector<size_t> counts(pairs.size());
+  for (; new_disk_count > 0; --new_disk_count) {
+    const auto lowest = std::ranges::min_element(burdens);
+    ++*lowest;
+    ++counts[lowest - burdens.begin()];
+  }
+  return counts;
+}
+
+}  // namespace fencevol

@@ -1,0 +1,41 @@
+// A host's changes of one pair's name filter (models/name_filter.pml).
+#pragma once
+
+#include "cluster/name_messages.h"
+#include "host/pairs/pair_client.h"
+
+namespace fencevol {
+
+class NameFilterWriter {
+ public:
+  // `context` is that of `pair`.
+  NameFilterWriter(const NodeContext& context, const PairClient& pair)
+      : context_(context), pair_(pair) {}
+
+  // These two wait without a limit for the commit, and may be cancelled. They fail if the host has
+  // no epoch in the pair. See NameAddition and NameFilterReset for the locks that they require.
+  Task<Status> add_names(const std::vector<std::string>& names);
+  Task<Status> reset_filter();
+
+  // The filter may have hashes of names that no longer exist.
+  void request_rebuild() { is_rebuild_requested_ = true; }
+  // Rebuilds the filter if that is requested, or if it is incomplete. Call it periodically.
+  void run_maintenance();
+  void cancel_rebuild() { rebuild_.cancel_all(); }
+
+ private:
+  Task<Status> commit_change(NameFilterRequest request);
+  Task<Status> call_monitors(NameFilterRequest request);
+  Task<Status> wait_for_name_changes();
+  Task<Status> rebuild_filter();
+  Duration draw_rebuild_delay(const View& view) const;
+
+  const NodeContext context_;
+  const PairClient& pair_;
+  bool is_rebuild_requested_ = false;
+  std::optional<TimePoint> rebuild_time_;
+  uint64_t failure_count_ = 0;
+  TaskScope rebuild_;
+};
+
+}  // namespace fencevol
