@@ -93,6 +93,22 @@ class Connection final : public FramedConnection {
       append_large_message(bytes, layout.version);
     }
   }
+
+  // `message` ends with an empty ByteView, which arrives as the concatenation of `parts`. The whole
+  // must fit into one frame.
+  void send_gathered(const Outgoing& message, std::span<const ByteView> parts) {
+    const MessageLayout layout = get_message_layout(message);
+    uint32_t length = 0;
+    for (const ByteView part : parts) {
+      length += part.size();
+    }
+    uint8_t* output = append_frame({layout.version, layout.size + length});
+    encode_message(output, message, layout);
+    output = encode_into(output + layout.size - sizeof(length), length);
+    for (const ByteView part : parts) {
+      output = copy_bytes(part, output);
+    }
+  }
 };
 
 }  // namespace fencevol

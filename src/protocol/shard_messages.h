@@ -160,7 +160,7 @@ inline constexpr uint32_t cached_write_slot = 0;
 struct WriteRequest {
   uint64_t sequence = 0;
   std::vector<BlockIndex> blocks;
-  ByteView data;
+  ByteView data;  // The last field, for Connection::send_gathered().
 };
 
 struct ZeroRequest {
@@ -282,6 +282,9 @@ inline bool is_acknowledgement(const PrimaryMessage& message) {
 class PrimarySender {
  public:
   virtual void send_message(HostMessageBody body) = 0;
+  // Sends a WriteRequest whose data is the concatenation of `data`.
+  virtual void send_write(uint64_t sequence, std::span<const BlockIndex> blocks,
+                          std::span<const ByteView> data) = 0;
 
  protected:
   ~PrimarySender() = default;

@@ -5,24 +5,35 @@
 namespace fencevol {
 namespace {
 
-// The allocator's header and the block's share of the hash table.
+// The allocator's header, and the block's share of the hash table and of the pool's tables.
 constexpr size_t bookkeeping_size = 64;
-constexpr size_t block_memory = sizeof(CachedBlock) + bookkeeping_size;
+constexpr size_t block_memory = block_size + sizeof(CachedBlock) + bookkeeping_size;
 constexpr size_t extent_memory = sizeof(BlockCache::ExtentContents) + 48;
 constexpr size_t protected_percent = 80;
+// Addresses for pinned metadata beyond the cache's size: ten times the requests that a host admits.
+constexpr uint64_t pinned_reserve = 4 * gibibyte;
+// The free buffers that the pool keeps beside a full cache, for the versions in flight.
+constexpr size_t max_spare_buffer_count = 2048;
 
 }  // namespace
 
-BlockCache::BlockCache(uint64_t size) : size_(size) {}
+BlockCache::BlockCache(uint64_t size, uint64_t dirty_limit)
+    : pool_(size + dirty_limit + pinned_reserve), size_(size) {}
 
 void BlockCache::set_size(uint64_t size) {
   size_ = size;
-  evict_blocks(0);
+  shrink_to_capacity();
 }
 
 void BlockCache::set_lock_memory(uint64_t byte_count) {
   lock_memory_ = byte_count;
+  shrink_to_capacity();
+}
+
+void BlockCache::shrink_to_capacity() {
   evict_blocks(0);
+  const size_t capacity = get_capacity();
+  pool_.limit_resident_count(capacity + std::min(capacity / 8, max_spare_buffer_count));
 }
 
 // Blocks keep at least half of a small cache.
@@ -68,10 +79,11 @@ std::unique_ptr<CachedBlock> BlockCache::evict_blocks(size_t free_count) {
 CachedBlock& BlockCache::insert_pinned_block(ShardId shard, BlockIndex block) {
   std::unique_ptr<CachedBlock> entry = evict_blocks(1);
   if (!entry) {
-    entry = std::make_unique_for_overwrite<CachedBlock>();
+    entry = std::make_unique<CachedBlock>();
   }
   entry->shard = shard;
   entry->block = block;
+  entry->buffer = pool_.allocate_buffer();
   entry->pin_count = 1;
   entry->is_evicted_first = false;
   ExtentContents& contents = get_or_create_contents(shard, block / blocks_per_extent);
@@ -136,6 +148,7 @@ std::unique_ptr<CachedBlock> BlockCache::extract_block(CachedBlock& block) {
   FENCEVOL_CHECK(block.pin_count == 0, "block {} of shard {} is dropped while it is in use",
                  block.block, block.shard);
   block.eviction_hook.unlink();
+  block.buffer = {};
   protected_count_ -= std::exchange(block.is_protected, false) ? 1 : 0;
   const auto extent = extents_.find(make_key(block.shard, block.block / blocks_per_extent));
   extent->second->cached.reset(block.block % blocks_per_extent);

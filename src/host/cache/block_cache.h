@@ -12,7 +12,7 @@
 #include <memory>
 
 #include "base/time.h"
-#include "protocol/geometry.h"
+#include "host/cache/block_pool.h"
 
 namespace fencevol {
 
@@ -29,6 +29,8 @@ struct CachedBlock {
   BlockIndex block = 0;
   bool is_protected = false;
   bool is_evicted_first = false;  // Set while the block is pinned; cleared by its next use.
+  // Replaced by each write to a data block. A metadata block is modified in place, under its pin.
+  BlockBuffer buffer;
   Hook eviction_hook;
 
   // Owned by WritePipeline.
@@ -38,8 +40,6 @@ struct CachedBlock {
   uint64_t sequence = 0;  // Of the newest uncommitted write that carries the block, or 0.
   Hook group_hook;
   Hook age_hook;
-
-  std::array<uint8_t, block_size> data;
 };
 
 template <CachedBlock::Hook CachedBlock::*hook>
@@ -58,8 +58,11 @@ class BlockCache {
     BlockMask listed;  // Each of these is mapped unless it is in `zero`, even after an eviction.
   };
 
-  // Pinned blocks can exceed `size`, which includes the cache's own bookkeeping.
-  explicit BlockCache(uint64_t size);
+  // Pinned blocks can exceed `size`, which includes the cache's own bookkeeping. The dirty
+  // and uncommitted versions of blocks take at most `dirty_limit` bytes.
+  BlockCache(uint64_t size, uint64_t dirty_limit);
+
+  BlockPool& get_pool() { return pool_; }
 
   // Evicts the blocks that no longer fit.
   void set_size(uint64_t size);
@@ -68,7 +71,7 @@ class BlockCache {
 
   ExtentContents get_contents(ShardId shard, ExtentIndex extent) const;
   CachedBlock* find_block(ShardId shard, BlockIndex block) const;
-  // Adds a block that is not cached, with one pin and unspecified data.
+  // Adds a block that is not cached, with one pin and a new buffer.
   CachedBlock& insert_pinned_block(ShardId shard, BlockIndex block);
   // The blocks are not cached.
   void add_zero_blocks(ShardId shard, const BlockSet& blocks);
@@ -96,16 +99,17 @@ class BlockCache {
   ExtentContents& get_or_create_contents(ShardId shard, ExtentIndex extent);
   // Evicts until `free_count` more blocks fit. Returns the last evicted block, if any, for reuse.
   std::unique_ptr<CachedBlock> evict_blocks(size_t free_count);
+  void shrink_to_capacity();
   std::unique_ptr<CachedBlock> extract_block(CachedBlock& block);
   void link_block(CachedBlock& block);
 
+  BlockPool pool_;
   uint64_t size_;
   uint64_t lock_memory_ = 0;
   size_t protected_count_ = 0;
   CachedBlockList<&CachedBlock::eviction_hook> probation_;  // Least recently used first.
   CachedBlockList<&CachedBlock::eviction_hook> protected_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<CachedBlock>> blocks_;
-  // The values are separate allocations, so that they can use the memory of evicted blocks.
   boost::unordered_flat_map<uint64_t, std::unique_ptr<ExtentContents>> extents_;
 };
 

@@ -12,7 +12,7 @@ CachedBlock& BlockLoader::pin_cached_block(BlockIndex block, const uint8_t* cont
   CachedBlock* cached = cache_.find_block(shard_, block);
   if (cached == nullptr) {
     cached = &cache_.insert_pinned_block(shard_, block);
-    copy_block(contents_if_absent, cached->data.data());
+    copy_block(contents_if_absent, cached->buffer.get_data());
   } else {
     cache_.pin_block(*cached);
   }

@@ -17,14 +17,14 @@ void MetadataPins::pin_block(BlockIndex block, LockMode mode, Callback<Result<Bl
       block, mode, is_passive,
       [this, mode, done = std::move(done)](const Result<CachedBlock*>& pinned) mutable {
         done(pinned.map([&](CachedBlock* cached) {
-          return BlockPin(*this, cached->block, mode, cached->data.data());
+          return BlockPin(*this, cached->block, mode, cached->buffer.get_data());
         }));
       });
 }
 
 BlockPin MetadataPins::try_pin_block(BlockIndex block, LockMode mode) {
   CachedBlock* cached = get_metadata_shard().try_pin_block(block, mode);
-  return cached == nullptr ? BlockPin{} : BlockPin(*this, block, mode, cached->data.data());
+  return cached == nullptr ? BlockPin{} : BlockPin(*this, block, mode, cached->buffer.get_data());
 }
 
 void MetadataPins::write_through(std::span<const BlockIndex> blocks) {

@@ -1,5 +1,7 @@
 #include "host/cache/sent_writes.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/check.h"
 #include "base/counters.h"
 
@@ -7,17 +9,18 @@ namespace fencevol {
 
 uint64_t SentWrites::send_blocks(std::span<CachedBlock* const> blocks, bool is_recalled) {
   sent_sequence_ += shard_ != metadata_shard ? blocks.size() : 1;
-  Write write{.sequence = sent_sequence_, .is_recalled = is_recalled};
+  Write& write = append_write(sent_sequence_);
+  write.is_recalled = is_recalled;
   write.blocks.reserve(blocks.size());
-  write.data.reserve(blocks.size() * block_size);
+  write.buffers.reserve(blocks.size());
   for (CachedBlock* block : blocks) {
     write.blocks.push_back(block->block);
-    write.data.insert(write.data.end(), block->data.begin(), block->data.end());
+    write.buffers.push_back(get_snapshot(*block));
     if (std::exchange(block->sequence, write.sequence) == 0) {
       cache_.pin_block(*block);
     }
   }
-  start_write(std::move(write));
+  start_write(write);
   return sent_sequence_;
 }
 
@@ -31,7 +34,9 @@ void SentWrites::send_zero(const BlockSet& blocks) {
       });
   cache_.drop_blocks(shard_, blocks);
   cache_.add_zero_blocks(shard_, blocks);
-  start_write({.sequence = ++sent_sequence_, .zeroed = blocks});
+  Write& write = append_write(++sent_sequence_);
+  write.zeroed = blocks;
+  start_write(write);
 }
 
 uint64_t SentWrites::handle_commit(uint64_t sequence) {
@@ -76,45 +81,67 @@ void SentWrites::resend_writes() {
 // therefore recognizes every part as a duplicate.
 void SentWrites::split_writes(size_t max_block_count) {
   increment_counter<"volume.writes_split">();
-  for (Write& write : std::exchange(writes_, {})) {
+  boost::circular_buffer<Write> whole_writes;
+  whole_writes.swap(writes_);
+  for (Write& write : whole_writes) {
     const size_t block_count = write.blocks.size();
     if (block_count <= max_block_count) {
-      writes_.push_back(std::move(write));
+      Write& kept = append_write(write.sequence);
+      kept = std::move(write);
       continue;
     }
     for (size_t begin = 0; begin < block_count; begin += max_block_count) {
-      const size_t count = std::min(max_block_count, block_count - begin);
-      const auto blocks = std::span(write.blocks).subspan(begin, count);
-      const ByteView data = ByteView(write.data).subspan(begin * block_size, count * block_size);
-      const uint64_t sequence = write.sequence - (block_count - begin - count);
-      for (const BlockIndex index : blocks) {
-        CachedBlock* block = cache_.find_block(shard_, index);
+      const size_t end = std::min(begin + max_block_count, block_count);
+      Write& part = append_write(write.sequence - (block_count - end));
+      part.send_time = write.send_time;
+      part.is_recalled = write.is_recalled;
+      for (size_t index = begin; index < end; ++index) {
+        part.blocks.push_back(write.blocks[index]);
+        part.buffers.push_back(std::move(write.buffers[index]));
+        CachedBlock* block = cache_.find_block(shard_, write.blocks[index]);
         if (block != nullptr && block->sequence == write.sequence) {
-          block->sequence = sequence;
+          block->sequence = part.sequence;
         }
       }
-      writes_.push_back({.sequence = sequence,
-                         .blocks = {blocks.begin(), blocks.end()},
-                         .data = {data.begin(), data.end()},
-                         .send_time = write.send_time,
-                         .is_recalled = write.is_recalled});
     }
   }
 }
 
-void SentWrites::start_write(Write write) {
+SentWrites::Write& SentWrites::append_write(uint64_t sequence) {
+  if (writes_.full()) {
+    writes_.set_capacity(2 * writes_.size() + 2);
+  }
+  writes_.push_back({.sequence = sequence});
+  return writes_.back();
+}
+
+BlockBuffer SentWrites::get_snapshot(const CachedBlock& block) {
+  if (shard_ != metadata_shard) {
+    return block.buffer;
+  }
+  BlockBuffer copy = cache_.get_pool().allocate_buffer();
+  copy_block(block.buffer.get_data(), copy.get_data());
+  return copy;
+}
+
+void SentWrites::start_write(Write& write) {
   write.send_time = loop_.get_time();
   block_count_ += write.blocks.size();
   recalled_block_count_ += write.is_recalled ? write.blocks.size() : 0;
-  send_write(writes_.emplace_back(std::move(write)));
+  send_write(write);
 }
 
 void SentWrites::send_write(const Write& write) {
   if (write.blocks.empty()) {
     sender_.send_message(ZeroRequest{write.sequence, write.zeroed});
-  } else {
-    sender_.send_message(WriteRequest{write.sequence, write.blocks, write.data});
+    return;
   }
+  boost::container::static_vector<ByteView, blocks_per_extent> data;
+  for (const BlockBuffer& buffer : write.buffers) {
+    data.push_back(buffer.get_bytes());
+  }
+  sender_.send_write(write.sequence, {write.blocks.data(), write.blocks.size()},
+                     {data.data(), data.size()});
 }
 
 }  // namespace fencevol

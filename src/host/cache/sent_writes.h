@@ -2,10 +2,11 @@
 //
 // Writes are numbered in the order in which they are sent, commit in that order, and are kept for
 // resending until they have (I13). A data write takes one number for each block and has the last of
-// them, so that it can be split.
+// them, so that it can be split. It refers to the buffers of the cache, and copies only metadata.
 #pragma once
 
-#include <deque>
+#include <boost/circular_buffer.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "host/cache/block_cache.h"
 #include "protocol/shard_messages.h"
@@ -37,16 +38,21 @@ class SentWrites {
   TimePoint get_oldest_send_time() const { return writes_.front().send_time; }
 
  private:
+  // Most flushes carry no more, and then allocate nothing.
+  static constexpr size_t inline_block_count = 8;
+
   struct Write {
     uint64_t sequence = 0;
-    std::vector<BlockIndex> blocks;
-    Bytes data;
+    boost::container::small_vector<BlockIndex, inline_block_count> blocks;
+    boost::container::small_vector<BlockBuffer, inline_block_count> buffers;
     BlockSet zeroed;  // Used if `blocks` is empty.
     TimePoint send_time;
     bool is_recalled = false;
   };
 
-  void start_write(Write write);
+  Write& append_write(uint64_t sequence);
+  BlockBuffer get_snapshot(const CachedBlock& block);
+  void start_write(Write& write);
   void send_write(const Write& write);
   void split_writes(size_t max_block_count);
 
@@ -57,7 +63,7 @@ class SentWrites {
   uint64_t sent_sequence_ = 0;
   uint64_t committed_sequence_ = 0;
   uint64_t first_resent_sequence_ = 0;  // Of the previous resend_writes().
-  std::deque<Write> writes_;
+  boost::circular_buffer<Write> writes_;
   uint64_t block_count_ = 0;
   uint64_t recalled_block_count_ = 0;
 };

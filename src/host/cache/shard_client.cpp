@@ -111,7 +111,14 @@ void ShardClient::copy_to_cache(const WriteOperation& write) {
       cache_.touch_block(*block);
     }
     unused_count += pipeline_.mark_dirty(*block, *write.group) ? 0 : 1;
-    write.range.copy_to_block(offset, write.data, block->data.data());
+    if (!is_new) {
+      const BlockBuffer previous =
+          std::exchange(block->buffer, cache_.get_pool().allocate_buffer());
+      if (write.range.get_overlap(offset).length != block_size) {
+        copy_block(previous.get_data(), block->buffer.get_data());
+      }
+    }
+    write.range.copy_to_block(offset, write.data, block->buffer.get_data());
     if (is_new) {
       cache_.unpin_block(*block);
     }

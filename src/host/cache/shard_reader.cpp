@@ -68,7 +68,7 @@ BlockMask ShardReader::copy_cached_blocks(const ReadOperation& read) {
   read.blocks.mask.for_each_block([&](uint32_t offset) {
     if (CachedBlock* block = cache_.find_block(shard_, read.blocks.get_block(offset))) {
       cache_.touch_block(*block);
-      read.range.copy_from_block(offset, block->data.data(), read.output);
+      read.range.copy_from_block(offset, block->buffer.get_data(), read.output);
     } else if (cache_.get_contents(shard_, read.blocks.extent).zero.test(offset)) {
       read.range.copy_from_block(offset, nullptr, read.output);
     } else {

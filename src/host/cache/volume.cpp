@@ -17,7 +17,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
       : Volume(context.loop, std::move(lease)),
         context_(context),
         identity_(identity),
-        cache_(context.node.settings.host.cache_size),
+        cache_(context.node.settings.host.cache_size, context.node.settings.host.dirty_limit),
         flood_detector_(context.loop),
         budget_(
             std::in_place, context.loop, context.node.settings.host.dirty_limit / block_size,

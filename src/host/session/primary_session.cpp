@@ -104,6 +104,17 @@ void PrimarySession::send_message(HostMessageBody body) {
   }
 }
 
+void PrimarySession::send_write(uint64_t sequence, std::span<const BlockIndex> blocks,
+                                std::span<const ByteView> data) {
+  if (is_established_) {
+    auto& request = std::get<WriteRequest>(write_message_.body);
+    request.sequence = sequence;
+    request.blocks.assign(blocks.begin(), blocks.end());
+    write_message_.shard_epoch = epoch_;
+    connection_->send_gathered(write_message_, data);
+  }
+}
+
 void PrimarySession::record_committed_position(const LogPosition& position) {
   committed_position_ = std::max(committed_position_, position);
 }

@@ -31,6 +31,8 @@ class PrimarySession final : public PrimarySender {
   // Adopts a newer shard epoch, and from then on ignores every message of older ones (I10).
   void set_view(const View& view);
   void send_message(HostMessageBody body) override;
+  void send_write(uint64_t sequence, std::span<const BlockIndex> blocks,
+                  std::span<const ByteView> data) override;
   void record_committed_position(const LogPosition& position);
   void stop();
 
@@ -80,6 +82,7 @@ class PrimarySession final : public PrimarySender {
   // By address, while a LargePing is due or unanswered: the sessions that fell silent with one.
   std::map<std::string, int> lost_large_ping_counts_;
   std::unique_ptr<Connection<PrimaryMessage, HostMessage>> connection_;
+  HostMessage write_message_{identity_.epoch, {}, WriteRequest{}};  // Keeps its vector allocated.
   // By address: an idle stream to each in-sync backup, so that its promotion needs no handshake.
   std::map<std::string, std::unique_ptr<IdleStream>> standby_streams_;
   SpareStreams spare_streams_;

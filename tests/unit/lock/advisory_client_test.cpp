@@ -8,6 +8,9 @@ namespace {
 class MessageLog final : public PrimarySender {
  public:
   void send_message(HostMessageBody body) override { messages.push_back(std::move(body)); }
+  void send_write(uint64_t, std::span<const BlockIndex>, std::span<const ByteView>) override {
+    ADD_FAILURE();
+  }
 
   std::vector<HostMessageBody> messages;
 };

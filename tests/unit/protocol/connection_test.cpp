@@ -48,6 +48,17 @@ TEST_F(ConnectionTest, MessagesArriveUntilTheHandlerDestroysTheConnection) {
   EXPECT_TRUE(errors.empty());
 }
 
+TEST_F(ConnectionTest, GatheredPartsArriveAsOneField) {
+  Connection<Bytes, ByteView> client(
+      loop->connect(endpoint), [](Bytes&) {}, [](const Error&) {});
+  const Bytes first{1, 2};
+  const Bytes second{3};
+  client.send_gathered({}, std::array<ByteView, 3>{first, {}, second});
+  client.send(second);
+  wait_until([&] { return messages.size() == 2; });
+  EXPECT_EQ(messages, (std::vector<Bytes>{{1, 2, 3}, {3}}));
+}
+
 TEST_F(ConnectionTest, MalformedFramesAreProtocolViolations) {
   using Header = std::pair<uint16_t, uint32_t>;
   for (const Header& header :

@@ -15,7 +15,7 @@ void scan_blocks(BlockCache& cache, BlockIndex begin, BlockIndex end) {
 }
 
 TEST(BlockCache, StaysWithinItsSize) {
-  BlockCache cache(cache_size);
+  BlockCache cache(cache_size, 0);
   scan_blocks(cache, 0, 1000);
   EXPECT_LE(cache.get_cached_bytes(), cache_size);
   EXPECT_GT(cache.get_cached_bytes(), cache_size * 9 / 10);
@@ -23,7 +23,7 @@ TEST(BlockCache, StaysWithinItsSize) {
 }
 
 TEST(BlockCache, MakesRoomForLocksAndExtentsInUpToHalfOfItsSize) {
-  BlockCache cache(cache_size);
+  BlockCache cache(cache_size, 0);
   scan_blocks(cache, 0, 1000);
   cache.set_lock_memory(cache_size / 4);
   EXPECT_LE(cache.get_cached_bytes(), cache_size * 3 / 4);
@@ -36,8 +36,16 @@ TEST(BlockCache, MakesRoomForLocksAndExtentsInUpToHalfOfItsSize) {
   EXPECT_GT(cache.get_cached_bytes(), cache_size * 4 / 10);
 }
 
+TEST(BlockCache, ReturnsTheMemoryOfEvictedBlocksWhenItShrinks) {
+  BlockCache cache(10 * cache_size, 0);
+  scan_blocks(cache, 0, 2000);
+  EXPECT_LE(cache.get_pool().get_resident_count() * block_size, 10 * cache_size);
+  cache.set_size(cache_size);
+  EXPECT_LE(cache.get_pool().get_resident_count() * block_size, cache_size * 9 / 8);
+}
+
 TEST(BlockCache, KeepsReusedAndPinnedBlocksDuringAScan) {
-  BlockCache cache(cache_size);
+  BlockCache cache(cache_size, 0);
   scan_blocks(cache, 0, 2);
   cache.touch_block(*cache.find_block(shard, 0));
   cache.insert_pinned_block(shard, 2);
@@ -48,7 +56,7 @@ TEST(BlockCache, KeepsReusedAndPinnedBlocksDuringAScan) {
 }
 
 TEST(BlockCache, DropsKnownZerosWithTheBlocks) {
-  BlockCache cache(cache_size);
+  BlockCache cache(cache_size, 0);
   cache.add_zero_blocks(shard, {0, BlockMask::make_range(0, 4)});
   scan_blocks(cache, 1, 2);
   cache.drop_blocks(shard, {0, BlockMask::make_range(0, 3)});
