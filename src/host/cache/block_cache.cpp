@@ -10,6 +10,8 @@ constexpr size_t bookkeeping_size = 64;
 constexpr size_t block_memory = block_size + sizeof(CachedBlock) + bookkeeping_size;
 constexpr size_t extent_memory = sizeof(BlockCache::ExtentContents) + 48;
 constexpr size_t protected_percent = 80;
+// Bounds the work of one eviction when nearly every protected block is in use.
+constexpr int max_second_chance_count = 16;
 // Addresses for pinned metadata beyond the cache's size: ten times the requests that a host admits.
 constexpr uint64_t pinned_reserve = 4 * gibibyte;
 // The free buffers that the pool keeps beside a full cache, for the versions in flight.
@@ -71,7 +73,12 @@ std::unique_ptr<CachedBlock> BlockCache::evict_blocks(size_t free_count) {
   std::unique_ptr<CachedBlock> entry;
   while (blocks_.size() + free_count > get_capacity() &&
          !(probation_.empty() && protected_.empty())) {
-    entry = extract_block(probation_.empty() ? protected_.front() : probation_.front());
+    CachedBlock& victim = probation_.empty() ? select_protected_victim() : probation_.front();
+    if (victim.pin_count == 0) {
+      entry = extract_block(victim);
+    } else {
+      victim.eviction_hook.unlink();
+    }
   }
   return entry;
 }
@@ -85,6 +92,7 @@ CachedBlock& BlockCache::insert_pinned_block(ShardId shard, BlockIndex block) {
   entry->block = block;
   entry->buffer = pool_.allocate_buffer();
   entry->pin_count = 1;
+  entry->is_referenced = false;
   entry->is_evicted_first = false;
   ExtentContents& contents = get_or_create_contents(shard, block / blocks_per_extent);
   contents.cached.set(block % blocks_per_extent);
@@ -123,25 +131,23 @@ void BlockCache::drop_blocks(ShardId shard, const BlockSet& blocks) {
       [&](uint32_t offset) { extract_block(*find_block(shard, blocks.get_block(offset))); });
 }
 
-void BlockCache::pin_block(CachedBlock& block) {
-  if (block.pin_count++ == 0) {
-    block.eviction_hook.unlink();
-  }
-}
-
-void BlockCache::unpin_block(CachedBlock& block) {
-  if (--block.pin_count == 0) {
-    link_block(block);
-  }
-}
-
-void BlockCache::touch_block(CachedBlock& block) {
+void BlockCache::protect_block(CachedBlock& block) {
   block.is_evicted_first = false;
-  protected_count_ += std::exchange(block.is_protected, true) ? 0 : 1;
-  if (block.pin_count == 0) {
+  block.is_protected = true;
+  ++protected_count_;
+  if (block.eviction_hook.is_linked()) {
     block.eviction_hook.unlink();
     link_block(block);
   }
+}
+
+CachedBlock& BlockCache::select_protected_victim() {
+  for (int count = 0;
+       count < max_second_chance_count && std::exchange(protected_.front().is_referenced, false);
+       ++count) {
+    protected_.splice(protected_.end(), protected_, protected_.begin());
+  }
+  return protected_.front();
 }
 
 std::unique_ptr<CachedBlock> BlockCache::extract_block(CachedBlock& block) {
@@ -168,7 +174,7 @@ void BlockCache::link_block(CachedBlock& block) {
   }
   (block.is_protected ? protected_ : probation_).push_back(block);
   if (protected_count_ * 100 > get_capacity() * protected_percent && !protected_.empty()) {
-    CachedBlock& demoted = protected_.front();
+    CachedBlock& demoted = select_protected_victim();
     protected_.pop_front();
     demoted.is_protected = false;
     --protected_count_;

@@ -4,6 +4,10 @@
 // Eviction is segmented LRU: a block enters the probation list and moves to the protected list when
 // it is used again, so a scan evicts only other blocks that were used once. The blocks of
 // a flood enter at the eviction end of the probation list, so they replace each other.
+//
+// A hit writes only the block's own entry, because its neighbours in a list are rarely in the
+// processor's cache: the protected list gives used blocks a second chance instead of moving them,
+// and a pinned block leaves its list only when eviction reaches it.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -28,6 +32,7 @@ struct CachedBlock {
   uint32_t pin_count = 0;  // Pinned blocks are not evicted. Dirty and uncommitted ones are pinned.
   BlockIndex block = 0;
   bool is_protected = false;
+  bool is_referenced = false;     // Used since it was last at the front of the protected list.
   bool is_evicted_first = false;  // Set while the block is pinned; cleared by its next use.
   // Replaced by each write to a data block. A metadata block is modified in place, under its pin.
   BlockBuffer buffer;
@@ -79,10 +84,19 @@ class BlockCache {
   void add_listed_blocks(ShardId shard, const BlockSet& blocks, const BlockMask& unmapped);
   void drop_blocks(ShardId shard, const BlockSet& blocks);
 
-  void pin_block(CachedBlock& block);
-  void unpin_block(CachedBlock& block);
+  void pin_block(CachedBlock& block) { ++block.pin_count; }
+  void unpin_block(CachedBlock& block) {
+    if (--block.pin_count == 0 && !block.eviction_hook.is_linked()) {
+      link_block(block);
+    }
+  }
   // Records a use of a block that was already cached.
-  void touch_block(CachedBlock& block);
+  void touch_block(CachedBlock& block) {
+    block.is_referenced = block.is_protected;
+    if (!block.is_protected) {
+      protect_block(block);
+    }
+  }
 
   bool is_full() const { return blocks_.size() >= get_capacity(); }
   uint64_t get_cached_bytes() const { return blocks_.size() * block_size; }
@@ -102,6 +116,9 @@ class BlockCache {
   void shrink_to_capacity();
   std::unique_ptr<CachedBlock> extract_block(CachedBlock& block);
   void link_block(CachedBlock& block);
+  void protect_block(CachedBlock& block);
+  // Requires that the protected list is not empty.
+  CachedBlock& select_protected_victim();
 
   BlockPool pool_;
   uint64_t size_;

@@ -127,6 +127,7 @@ void LockClient::handle_grant(const LockGrant& grant) {
   extent->activity->overdue_upgrades -= extent->rights.exclusive;
   if (!extent->is_linked()) {
     recency_.push_back(*extent);
+    extent->append_index = ++append_count_;
   }
   // The waiters run before the next message is read, so a grant is used before any recall.
   process_extent(extent->index, grant.id);
@@ -245,9 +246,12 @@ LockClient::Activity& LockClient::get_activity(Extent& extent) {
   return *extent.activity;
 }
 
+// A lock in the newer half of the list is far from eviction. It stays there, which saves two cache
+// misses on its neighbours.
 void LockClient::mark_used(Extent& extent) {
   extent.last_use = ++use_count_;
-  if (extent.is_linked()) {
+  if (append_count_ - extent.append_index >= recency_.size() / 2 && extent.is_linked()) {
+    extent.append_index = ++append_count_;
     recency_.splice(recency_.end(), recency_, recency_.iterator_to(extent));
   }
 }

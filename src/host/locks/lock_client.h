@@ -130,10 +130,12 @@ class LockClient {
 
   struct Extent : boost::intrusive::list_base_hook<> {
     ExtentIndex index = 0;
-    LockRights rights;
     TimePoint grant_time;
-    uint64_t last_use = 0;
     uint64_t generation = 0;  // Changes with each release.
+    // Each use of the lock accesses the remaining fields.
+    LockRights rights;
+    uint64_t last_use = 0;
+    uint64_t append_index = 0;  // The value of append_count_ when it last became the newest.
     std::unique_ptr<Activity> activity;
   };
 
@@ -170,7 +172,8 @@ class LockClient {
   Delegate& delegate_;
   LockClientOptions options_;
   boost::unordered_flat_map<ExtentIndex, std::unique_ptr<Extent>> extents_;
-  boost::intrusive::list<Extent> recency_;  // Least recently used first.
+  boost::intrusive::list<Extent> recency_;  // Least recently used first; see mark_used().
+  uint64_t append_count_ = 0;
   boost::unordered_flat_map<ExtentIndex, BlockMask> direct_blocks_;
   absl::btree_set<std::pair<uint64_t, ExtentIndex>> awaited_commits_;
   std::vector<std::unique_ptr<Activity>> activity_pool_;

@@ -55,6 +55,29 @@ TEST(BlockCache, KeepsReusedAndPinnedBlocksDuringAScan) {
   EXPECT_NE(cache.find_block(shard, 2), nullptr);
 }
 
+TEST(BlockCache, KeepsABlockInUseWhileOtherReusedBlocksPass) {
+  BlockCache cache(cache_size, 0);
+  for (BlockIndex block = 0; block < 1000; ++block) {
+    scan_blocks(cache, block, block + 1);
+    cache.touch_block(*cache.find_block(shard, block));
+    ASSERT_NE(cache.find_block(shard, 0), nullptr);
+    cache.touch_block(*cache.find_block(shard, 0));
+  }
+  EXPECT_EQ(cache.find_block(shard, 1), nullptr);
+}
+
+TEST(BlockCache, EvictsABlockOnlyAfterItsLastPin) {
+  BlockCache cache(cache_size, 0);
+  scan_blocks(cache, 0, 1);
+  CachedBlock& block = *cache.find_block(shard, 0);
+  cache.pin_block(block);
+  scan_blocks(cache, 1000, 2000);
+  ASSERT_EQ(cache.find_block(shard, 0), &block);
+  cache.unpin_block(block);
+  scan_blocks(cache, 2000, 3000);
+  EXPECT_EQ(cache.find_block(shard, 0), nullptr);
+}
+
 TEST(BlockCache, DropsKnownZerosWithTheBlocks) {
   BlockCache cache(cache_size, 0);
   cache.add_zero_blocks(shard, {0, BlockMask::make_range(0, 4)});
