@@ -6,6 +6,7 @@
 
 #include "base/callback.h"
 #include "base/codec.h"
+#include "base/gather.h"
 #include "runtime/net/stream.h"
 
 namespace fencevol {
@@ -98,16 +99,10 @@ class Connection final : public FramedConnection {
   // must fit into one frame.
   void send_gathered(const Outgoing& message, std::span<const ByteView> parts) {
     const MessageLayout layout = get_message_layout(message);
-    uint32_t length = 0;
-    for (const ByteView part : parts) {
-      length += part.size();
-    }
+    const auto length = static_cast<uint32_t>(get_total_size(parts));
     uint8_t* output = append_frame({layout.version, layout.size + length});
     encode_message(output, message, layout);
-    output = encode_into(output + layout.size - sizeof(length), length);
-    for (const ByteView part : parts) {
-      output = copy_bytes(part, output);
-    }
+    copy_parts(parts, encode_into(output + layout.size - sizeof(length), length));
   }
 };
 

@@ -19,9 +19,10 @@ CachedBlock& BlockLoader::pin_cached_block(BlockIndex block, const uint8_t* cont
   return *cached;
 }
 
-// The caller has pinned the lock. After a failure no cached block stays pinned.
-void BlockLoader::load_and_pin_blocks(const BlockSet& blocks, const CarriedRead& carried,
-                                      Callback<Status> done) {
+BlockMask BlockLoader::pin_available_blocks(const BlockSet& blocks) {
+  if (blocks.mask.is_empty()) {
+    return {};
+  }
   const BlockCache::ExtentContents contents = cache_.get_contents(shard_, blocks.extent);
   // The cached blocks come first, because adding a block may evict another.
   for (const BlockMask& available : {contents.cached, contents.zero}) {
@@ -29,7 +30,13 @@ void BlockLoader::load_and_pin_blocks(const BlockSet& blocks, const CarriedRead&
       pin_cached_block(blocks.get_block(offset), nullptr);
     });
   }
-  const BlockMask missing = blocks.mask - contents.cached - contents.zero;
+  return blocks.mask - contents.cached - contents.zero;
+}
+
+// The caller has pinned the lock. After a failure no cached block stays pinned.
+void BlockLoader::load_and_pin_blocks(const BlockSet& blocks, const CarriedRead& carried,
+                                      Callback<Status> done) {
+  const BlockMask missing = pin_available_blocks(blocks);
   if (missing.is_empty()) {
     done({});
     return;

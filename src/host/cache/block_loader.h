@@ -29,6 +29,8 @@ class BlockLoader {
   void fetch_blocks(const BlockSet& blocks, const CarriedRead& carried,
                     Callback<const Result<BlockData>&> done);
   CachedBlock& pin_cached_block(BlockIndex block, const uint8_t* contents_if_absent);
+  // Pins those of `blocks` that are cached or known to be zeros, and returns the others.
+  BlockMask pin_available_blocks(const BlockSet& blocks);
   void load_and_pin_blocks(const BlockSet& blocks, const CarriedRead& carried,
                            Callback<Status> done);
   void unpin_cached_blocks(const BlockSet& blocks);

@@ -27,6 +27,10 @@ BlockPin MetadataPins::try_pin_block(BlockIndex block, LockMode mode) {
   return cached == nullptr ? BlockPin{} : BlockPin(*this, block, mode, cached->buffer.get_data());
 }
 
+ByteView MetadataPins::find_block_bytes(BlockIndex block) {
+  return get_metadata_shard().find_block_bytes(block);
+}
+
 void MetadataPins::write_through(std::span<const BlockIndex> blocks) {
   get_metadata_shard().get_pipeline().write_through(blocks);
 }

@@ -59,6 +59,9 @@ class MetadataPins {
                  bool is_passive = false);
   // Returns an empty pin unless pin_block() would complete at once.
   BlockPin try_pin_block(BlockIndex block, LockMode mode);
+  // Returns what a shared try_pin_block() would, or nothing. The bytes stay current, and locked,
+  // until the caller returns to the event loop; they are valid until its next call of the volume.
+  ByteView find_block_bytes(BlockIndex block);
   // Sends the dirty `blocks` at once, as one atomic write. They belong to a group with a journal,
   // and a flush of that journal also waits for this write.
   void write_through(std::span<const BlockIndex> blocks);

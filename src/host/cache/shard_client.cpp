@@ -25,6 +25,28 @@ ShardClient::ShardClient(const NodeContext& context, HostIdentity identity, Shar
       loader_(shard, cache, session_),
       reader_(shard, cache, locks_, loader_, direct_) {}
 
+// I8: a block is dirtied only under an exclusive lock.
+bool ShardClient::try_write(GroupWrites& group, ExtentIndex extent, uint32_t offset,
+                            ByteView data) {
+  const ByteRange range{offset, static_cast<uint32_t>(data.size())};
+  const BlockSet blocks{extent, range.get_blocks()};
+  const BlockMask partial = range.get_partial_blocks();
+  const uint32_t block_count = blocks.mask.count_blocks();
+  if (!locks_.try_use(blocks, LockMode::exclusive) ||
+      (!partial.is_empty() && !loader_.get_missing_blocks({extent, partial}).is_empty()) ||
+      !budget_.try_reserve(block_count, group.get_dirty_count())) {
+    return false;
+  }
+  if (!credit_.try_acquire_credit(block_count)) {
+    budget_.release(block_count);
+    return false;
+  }
+  loader_.pin_available_blocks({extent, partial});
+  copy_to_cache({&group, blocks, range, data.data()});
+  loader_.unpin_cached_blocks({extent, partial});
+  return true;
+}
+
 // A cached write reserves, in this order, dirty budget, space credit and its lock. It holds no lock
 // while it waits for the first two, so neither can delay a callback.
 void ShardClient::write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data,
@@ -196,6 +218,15 @@ CachedBlock* ShardClient::try_pin_block(BlockIndex block, LockMode mode) {
   cache_.pin_block(*cached);
   cache_.touch_block(*cached);
   return cached;
+}
+
+ByteView ShardClient::find_block_bytes(BlockIndex block) {
+  CachedBlock* cached = cache_.find_block(shard_, block);
+  if (cached == nullptr || !locks_.try_use(BlockSet::make_single(block), LockMode::shared)) {
+    return {};
+  }
+  cache_.touch_block(*cached);
+  return cached->buffer.get_bytes();
 }
 
 void ShardClient::unpin_block(BlockIndex block, LockMode mode) {

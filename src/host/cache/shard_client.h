@@ -28,6 +28,10 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   ShardClient(const NodeContext& context, HostIdentity identity, ShardId shard, BlockCache& cache,
               DirtyBudget& budget, Delegate& delegate);
 
+  std::span<const ByteView> try_read(ExtentIndex extent, ByteRange range) {
+    return reader_.try_read(extent, range);
+  }
+  bool try_write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data);
   void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done) {
     reader_.read(extent, offset, output, std::move(done));
   }
@@ -46,6 +50,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   void pin_block(BlockIndex block, LockMode mode, bool is_passive,
                  Callback<Result<CachedBlock*>> done);
   CachedBlock* try_pin_block(BlockIndex block, LockMode mode);
+  ByteView find_block_bytes(BlockIndex block);
   void unpin_block(BlockIndex block, LockMode mode);
   void mark_dirty(BlockIndex block, GroupWrites& group);
   void request_block_space(BlockIndex block, Callback<bool> done);

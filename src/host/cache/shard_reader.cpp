@@ -12,8 +12,30 @@ constexpr uint32_t read_ahead_factor = 8;
 // Per shard. No client's memory limit covers a read-ahead, so this bounds its size on the primary.
 constexpr size_t max_read_ahead_count = 8;
 constexpr size_t max_failed_extent_count = 64;
+constexpr std::array<uint8_t, block_size> zero_block{};
 
 }  // namespace
+
+std::span<const ByteView> ShardReader::try_read(ExtentIndex extent, ByteRange range) {
+  const BlockSet blocks{extent, range.get_blocks()};
+  if (!locks_.try_use(blocks, LockMode::shared)) {
+    return {};
+  }
+  views_.clear();
+  for (uint32_t offset = range.offset / block_size;
+       offset * block_size < range.offset + range.length; ++offset) {
+    ByteView bytes = zero_block;
+    if (CachedBlock* block = cache_.find_block(shard_, blocks.get_block(offset))) {
+      cache_.touch_block(*block);
+      bytes = block->buffer.get_bytes();
+    } else if (!cache_.get_contents(shard_, extent).zero.test(offset)) {
+      return {};
+    }
+    const ByteRange::Overlap overlap = range.get_overlap(offset);
+    views_.push_back(bytes.subspan(overlap.in_block, overlap.length));
+  }
+  return views_;
+}
 
 void ShardReader::read(ExtentIndex extent, uint32_t offset, MutableByteView output,
                        Callback<Status> done) {

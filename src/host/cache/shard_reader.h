@@ -16,6 +16,8 @@ class ShardReader {
               DirectClient& direct)
       : shard_(shard), cache_(cache), locks_(locks), loader_(loader), direct_(direct) {}
 
+  // See Volume::try_read().
+  std::span<const ByteView> try_read(ExtentIndex extent, ByteRange range);
   // See Volume::read().
   void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done);
   // See Volume::verify_stored_blocks().
@@ -41,6 +43,7 @@ class ShardReader {
   LockClient& locks_;
   BlockLoader& loader_;
   DirectClient& direct_;
+  std::vector<ByteView> views_;               // The result of try_read().
   std::set<ExtentIndex> read_ahead_extents_;  // Those with a read-ahead in flight.
   // The last extents whose read-ahead failed. The next one would wait for the same block.
   std::deque<ExtentIndex> failed_extents_;

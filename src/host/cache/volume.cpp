@@ -1,9 +1,12 @@
 #include "host/cache/volume.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include <algorithm>
 
 #include "base/check.h"
 #include "host/cache/sharded_write_group.h"
+#include "runtime/loop/concurrency.h"
 
 namespace fencevol {
 namespace {
@@ -102,29 +105,24 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   }
 
   void flush(WriteGroup& group, Callback<> done) override {
-    struct Join {
-      size_t remaining = 0;
-      Callback<> done;
-    };
-    std::shared_ptr<Join> join;
     const auto& group_shards = static_cast<ShardedWriteGroup&>(group).shards;
+    boost::container::small_vector<size_t, 8> shards;
     for (size_t shard = 0; shard < group_shards.size(); ++shard) {
-      WritePipeline& pipeline = shards_[shard]->get_pipeline();
-      if (!group_shards[shard] || pipeline.is_committed(*group_shards[shard])) {
-        continue;
+      if (group_shards[shard] &&
+          !shards_[shard]->get_pipeline().is_committed(*group_shards[shard])) {
+        shards.push_back(shard);
       }
-      if (!join) {
-        join = std::make_shared<Join>();
-      }
-      ++join->remaining;
-      pipeline.flush(*group_shards[shard], [join] {
-        if (--join->remaining == 0) {
-          join->done();
-        }
-      });
     }
-    if (join) {
-      join->done = std::move(done);
+    const auto flush_shard = [&](size_t shard, Callback<> on_commit) {
+      shards_[shard]->get_pipeline().flush(*group_shards[shard], std::move(on_commit));
+    };
+    if (shards.size() == 1) {
+      flush_shard(shards.front(), std::move(done));
+    } else if (!shards.empty()) {
+      const Countdown countdown(shards.size(), std::move(done));
+      for (const size_t shard : shards) {
+        flush_shard(shard, countdown);
+      }
     } else if (!is_closed_) {
       done();
     }
@@ -139,6 +137,20 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   void read(ExtentAddress extent, uint32_t offset, MutableByteView output,
             Callback<Status> done) override {
     get_shard(extent.shard).read(extent.extent, offset, output, std::move(done));
+  }
+
+  std::span<const ByteView> try_read(ExtentAddress extent, ByteRange range) override {
+    return get_shard(extent.shard).try_read(extent.extent, range);
+  }
+
+  bool try_write(WriteGroup& group, ExtentAddress extent, uint32_t offset, ByteView data) override {
+    auto& sharded = static_cast<ShardedWriteGroup&>(group);
+    ShardClient& shard = get_shard(extent.shard);
+    if (!shard.try_write(sharded.get_writes(shard), extent.extent, offset, data)) {
+      return false;
+    }
+    sharded.disk.record_request(divide_round_up(data.size(), block_size));
+    return true;
   }
 
   void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,

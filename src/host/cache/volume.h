@@ -57,6 +57,12 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   // Data shards. Each operation is atomic, and covers 1 or more bytes of one extent.
   virtual void read(ExtentAddress extent, uint32_t offset, MutableByteView output,
                     Callback<Status> done) = 0;
+  // These two are read() and write() for the case that needs no wait, and otherwise have no effect.
+  // They run no callback. The first returns the consecutive parts of the range, which are valid
+  // until the next call of the volume, or else none.
+  virtual std::span<const ByteView> try_read(ExtentAddress extent, ByteRange range) = 0;
+  virtual bool try_write(WriteGroup& group, ExtentAddress extent, uint32_t offset,
+                         ByteView data) = 0;
   // Fails as a read without the cache would. Skips the blocks that have an uncommitted write, and
   // leaves the cache unchanged.
   virtual void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,

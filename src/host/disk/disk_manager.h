@@ -125,6 +125,11 @@ class DiskHandle {
     done({});
   }
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
+  // These two complete a read or write within the call if it needs no wait, and otherwise have no
+  // effect. The first returns the consecutive parts of the data, which are
+  // valid until the next call of any handle, or else none.
+  virtual std::span<const ByteView> try_read(uint64_t /*offset*/, size_t /*length*/) { return {}; }
+  virtual bool try_write(uint64_t /*offset*/, ByteView /*data*/) { return false; }
   // Call it before the first of the writes that replace the whole disk.
   virtual void prepare_full_overwrite() {}
   // A write that waits for the disk's connected writer fails once `is_cancelled` returns true.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/gather.h"
+
 namespace fencevol::nbd {
 
 ClientSocket::ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits,
@@ -44,18 +46,13 @@ void ClientSocket::set_input_paused(bool is_paused) {
   }
 }
 
-void ClientSocket::send_bytes(std::initializer_list<ByteView> parts) {
+void ClientSocket::send_bytes(std::initializer_list<ByteView> parts,
+                              std::span<const ByteView> data) {
   if (!stream_) {
     return;
   }
-  size_t size = 0;
-  for (const ByteView part : parts) {
-    size += part.size();
-  }
-  uint8_t* output = stream_->append_output(size).data();
-  for (const ByteView part : parts) {
-    output = copy_bytes(part, output);
-  }
+  const size_t size = get_total_size(parts) + get_total_size(data);
+  copy_parts(data, copy_parts(parts, stream_->append_output(size).data()));
   output_usage_ += size;
   charge_memory(size);
 }

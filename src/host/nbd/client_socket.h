@@ -32,8 +32,9 @@ class ClientSocket {
   bool has_unread_output() const { return stream_ && stream_->has_unread_output(); }
   void set_input_paused(bool is_paused);
 
-  // Appends the concatenation of `parts` to the output, and charges for it until it is sent.
-  void send_bytes(std::initializer_list<ByteView> parts);
+  // Appends the concatenation of `parts` and `data` to the output, and charges for it until it is
+  // sent.
+  void send_bytes(std::initializer_list<ByteView> parts, std::span<const ByteView> data = {});
   size_t get_queued_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
   bool has_queued_output() const { return get_queued_bytes() > 0; }
   bool has_output_backlog() const;

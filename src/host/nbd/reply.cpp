@@ -1,5 +1,6 @@
 #include "host/nbd/reply.h"
 
+#include "base/gather.h"
 #include "host/nbd/message_text.h"
 #include "protocol/application_wire.h"
 
@@ -24,12 +25,12 @@ uint32_t get_error_value(ErrorCode code, const NegotiatedFeatures& features) {
 }
 
 void send_chunk(ClientSocket& socket, uint64_t cookie, uint16_t type, bool is_last, ByteView head,
-                ByteView tail) {
+                std::span<const ByteView> tail) {
   const ChunkHeader header{.flags = is_last ? chunk_flag_done : uint16_t{0},
                            .type = type,
                            .cookie = cookie,
-                           .length = static_cast<uint32_t>(head.size() + tail.size())};
-  socket.send_bytes({get_wire_bytes(header), head, tail});
+                           .length = static_cast<uint32_t>(head.size() + get_total_size(tail))};
+  socket.send_bytes({get_wire_bytes(header), head}, tail);
 }
 
 }  // namespace
@@ -39,8 +40,8 @@ tl::unexpected<Error> make_stale_error() {
                     "the host was fenced, and unflushed writes may be lost; restart the client");
 }
 
-void send_success_reply(ClientSocket& socket, uint64_t cookie, ByteView data) {
-  socket.send_bytes({get_wire_bytes(SimpleReply{.cookie = cookie}), data});
+void send_success_reply(ClientSocket& socket, uint64_t cookie, std::span<const ByteView> data) {
+  socket.send_bytes({get_wire_bytes(SimpleReply{.cookie = cookie})}, data);
 }
 
 void send_error_reply(ClientSocket& socket, uint64_t cookie, const Error& error,
@@ -52,11 +53,12 @@ void send_error_reply(ClientSocket& socket, uint64_t cookie, const Error& error,
   }
   const std::string message = make_printable(error.message);
   const ErrorChunk chunk{value, static_cast<uint16_t>(message.size())};
-  send_chunk(socket, cookie, chunk_error, true, get_wire_bytes(chunk), get_string_bytes(message));
+  send_chunk(socket, cookie, chunk_error, true, get_wire_bytes(chunk),
+             std::array{get_string_bytes(message)});
 }
 
-void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset, ByteView data,
-                     bool is_last) {
+void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset,
+                     std::span<const ByteView> data, bool is_last) {
   send_chunk(socket, cookie, chunk_offset_data, is_last, get_wire_bytes(Big64{offset}), data);
 }
 
@@ -74,8 +76,8 @@ void send_allocation_chunk(ClientSocket& socket, uint64_t cookie,
     descriptors.back().length += static_cast<uint32_t>(run.length);
   }
   send_chunk(socket, cookie, chunk_block_status, true, get_wire_bytes(Big32{allocation_context_id}),
-             {reinterpret_cast<const uint8_t*>(descriptors.data()),
-              descriptors.size() * sizeof(BlockDescriptor)});
+             std::array{ByteView(reinterpret_cast<const uint8_t*>(descriptors.data()),
+                                 descriptors.size() * sizeof(BlockDescriptor))});
 }
 
 void send_result_chunk(ClientSocket& socket, uint64_t cookie, uint64_t value) {

@@ -14,11 +14,11 @@ inline constexpr uint32_t allocation_context_id = 1;
 // The answer to every request of a connection whose epoch has ended (I6).
 tl::unexpected<Error> make_stale_error();
 
-void send_success_reply(ClientSocket& socket, uint64_t cookie, ByteView data = {});
+void send_success_reply(ClientSocket& socket, uint64_t cookie, std::span<const ByteView> data = {});
 void send_error_reply(ClientSocket& socket, uint64_t cookie, const Error& error,
                       const NegotiatedFeatures& features);
-void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset, ByteView data,
-                     bool is_last);
+void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset,
+                     std::span<const ByteView> data, bool is_last);
 // Merges adjacent runs of one status. If `is_single` is set, sends only the first of the results.
 void send_allocation_chunk(ClientSocket& socket, uint64_t cookie,
                            std::span<const AllocationRun> runs, bool is_single);

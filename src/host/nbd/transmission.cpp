@@ -216,33 +216,80 @@ bool Transmission::start_request(ByteView& input) {
     return false;
   }
 
+  const TimePoint start_time = recorder_.get_time();
+  const bool is_modification = modifies_disk(header.command);
+  const bool has_fua = features_.is_write_through || (header.flags & command_flag_fua) != 0;
+  has_received_modification_ |= is_modification;
+  Status status = check_request(header);
+  if (status && may_start_full_overwrite(header, features_.disk_size)) {
+    disk_->prepare_full_overwrite();
+  }
+  if (status && header.command == command_read && try_read_at_once(header)) {
+    recorder_.record_request(RequestKind::read, header.length, start_time, false);
+    return true;
+  }
+  const bool is_written =
+      status && header.command == command_write && try_write_at_once(header, input);
+  if (is_written && !has_fua) {
+    ++acknowledged_count_;
+    has_queued_modification_reply_ = true;
+    send_success_reply(socket_, header.cookie);
+    recorder_.record_request(RequestKind::write, header.length, start_time, false);
+    return true;
+  }
+
   const auto request = pools_.requests.acquire_node(requests_);
   request->cookie = header.cookie;
   request->offset = header.offset;
-  request->length = header.length;
+  request->length = is_written ? 0 : header.length.value();
   request->total_length = header.length;
-  request->start_time = recorder_.get_time();
+  request->start_time = start_time;
   request->command = header.command;
   request->flags = header.flags;
-  has_received_modification_ |= modifies_disk(request->command);
-  const bool has_fua = features_.is_write_through || (request->flags & command_flag_fua) != 0;
-  request->needs_flush =
-      request->command == command_flush || (modifies_disk(request->command) && has_fua);
-  if (disk_ == nullptr) {
-    request->error = make_stale_error().value();
-  } else if (Status status = validate_request(header, features_).and_then([&] {
-               return modifies_disk(request->command) ? control_.check_lock_pair() : Status{};
-             });
-             !status) {
+  request->needs_flush = header.command == command_flush || (is_modification && has_fua);
+  if (!status) {
     request->error = std::move(status.error());
-  } else if (may_start_full_overwrite(header, features_.disk_size)) {
-    disk_->prepare_full_overwrite();
   }
   if (request->length == 0) {
     finish_request_if_complete(request);
   } else {
     current_request_ = request;
   }
+  return true;
+}
+
+Status Transmission::check_request(const RequestHeader& header) {
+  if (disk_ == nullptr) {
+    return make_stale_error();
+  }
+  Status status = validate_request(header, features_);
+  return status && modifies_disk(header.command) ? control_.check_lock_pair() : std::move(status);
+}
+
+bool Transmission::try_read_at_once(const RequestHeader& header) {
+  if (header.length > get_operation_length_limit(socket_) || socket_.has_output_backlog() ||
+      !socket_.can_charge(header.length)) {
+    return false;
+  }
+  const std::span<const ByteView> data = disk_->try_read(header.offset, header.length);
+  if (data.empty()) {
+    return false;
+  }
+  if (features_.has_structured_replies) {
+    send_data_chunk(socket_, header.cookie, header.offset, data, true);
+  } else {
+    send_success_reply(socket_, header.cookie, data);
+  }
+  return true;
+}
+
+// A write may extend beyond the disk, to the end of its last sector.
+bool Transmission::try_write_at_once(const RequestHeader& header, ByteView& input) {
+  if (input.size() < header.length || header.offset + header.length > features_.disk_size ||
+      !disk_->try_write(header.offset, input.first(header.length))) {
+    return false;
+  }
+  input = input.subspan(header.length);
   return true;
 }
 
@@ -499,12 +546,12 @@ void Transmission::submit_flush(RequestIterator request) {
 void Transmission::finish_read(OperationIterator operation, Status status) {
   Request& request = *operation->request;
   if (status && !request.error && request.needs_reply) {
-    const ByteView data = operation->buffer.get_bytes().first(operation->length);
+    const std::array<ByteView, 1> data{operation->buffer.get_bytes().first(operation->length)};
     const bool is_last = request.length == 0 && request.operation_count == 1;
     if (features_.has_structured_replies) {
       send_data_chunk(socket_, request.cookie, operation->offset, data, is_last);
     } else if (exclusive_read_ == ExclusiveRead::after_header) {
-      socket_.send_bytes({data});
+      socket_.send_bytes({}, data);
     } else {
       send_success_reply(socket_, request.cookie, data);
       if (exclusive_read_ == ExclusiveRead::before_header) {

@@ -3,6 +3,9 @@
 // Requests start in the order received and run concurrently. A read or write is split, at aligned
 // offsets, into operations of at most 1 MiB, and each operation starts once the connection can be
 // charged for its buffer. A request of any size therefore needs a bounded amount of memory.
+//
+// A read or write that needs no wait ends while its header is parsed. It has no Request, operation
+// or buffer: its data is copied once, between the socket's buffer and the cache.
 #pragma once
 
 #include <list>
@@ -111,6 +114,11 @@ class Transmission {
   bool receive_payload(ByteView& input);
   bool skip_failed_request(ByteView& input);
   bool block_input();
+
+  Status check_request(const RequestHeader& header);
+  // These take a valid request, and return false if it needs operations.
+  bool try_read_at_once(const RequestHeader& header);
+  bool try_write_at_once(const RequestHeader& header, ByteView& input);
 
   bool has_unsubmitted_modification() const;
   uint32_t get_remaining_length() const;  // Of the current request, and not yet received.

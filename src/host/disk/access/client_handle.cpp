@@ -57,6 +57,46 @@ bool ClientHandle::check_writes_committed() {
   return *is_committed;
 }
 
+// I1, I6: the operation takes effect in the same call, so no later check is needed.
+std::optional<ExtentAddress> ClientHandle::find_ready_extent(uint64_t offset, size_t length) const {
+  FENCEVOL_CHECK(!is_closing_);
+  if (!is_in_one_extent(offset, length) || permit_.is_stale() || permit_.is_awaiting_record() ||
+      !volume_.is_lease_held()) {
+    return std::nullopt;
+  }
+  return chain_.find_address(offset);
+}
+
+std::span<const ByteView> ClientHandle::try_read(uint64_t offset, size_t length) {
+  const std::optional<ExtentAddress> extent = find_ready_extent(offset, length);
+  if (!extent || permit_.is_read_tracked(offset, length)) {
+    return {};
+  }
+  volume_.record_read(*write_state_.group);
+  return volume_.try_read(
+      *extent, {static_cast<uint32_t>(offset % extent_size), static_cast<uint32_t>(length)});
+}
+
+bool ClientHandle::try_write(uint64_t offset, ByteView data) {
+  if (!permit_.may_write() || permit_.may_rewrite_flash(data.size())) {
+    return false;
+  }
+  const std::optional<ExtentAddress> extent = find_ready_extent(offset, data.size());
+  if (!extent || !volume_.try_write(*write_state_.group, *extent, offset % extent_size, data)) {
+    return false;
+  }
+  write_state_.discarded_ranges.remove_range(offset, offset + data.size());
+  if (flush_predictor_.record_write()) {
+    start_early_write_back();
+  }
+  return true;
+}
+
+void ClientHandle::start_early_write_back() {
+  increment_counter<"disk.early_write_back">();
+  io_.flush(write_state_, [] {});
+}
+
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
   volume_.record_read(*write_state_.group);
   if (permit_.is_read_tracked(offset, output.size())) {
@@ -113,8 +153,7 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
                   permit_.finish_write();
                   reference_->get_modifications().finish_modification(request.generation);
                   if (request.is_flush_expected) {
-                    increment_counter<"disk.early_write_back">();
-                    io_.flush(write_state_, [] {});
+                    start_early_write_back();
                   }
                   finish_request(request, std::move(status));
                 });

@@ -1,5 +1,6 @@
-// The DiskHandle implementation. A read or write within one extent whose map block is cached runs
-// without a coroutine or an allocation; every other request is a task of OpenChain.
+// The DiskHandle implementation. A read or write takes the first of three paths that applies:
+// try_read() or try_write() if everything is cached and locked; a pooled Request if it lies in one
+// extent whose map block is cached; or else a task of OpenChain.
 #pragma once
 
 #include <deque>
@@ -41,6 +42,8 @@ class ClientHandle final : public DiskHandle {
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
   void verify_stored_range(uint64_t offset, uint64_t length, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
+  std::span<const ByteView> try_read(uint64_t offset, size_t length) override;
+  bool try_write(uint64_t offset, ByteView data) override;
   void prepare_full_overwrite() override { permit_.prepare_full_overwrite(); }
   void set_wait_cancellation(Function<bool()> is_cancelled) override {
     permit_.set_wait_cancellation(std::move(is_cancelled));
@@ -81,6 +84,9 @@ class ClientHandle final : public DiskHandle {
     uint64_t chain_generation = 0;
   };
 
+  // Returns nothing unless the range lies in one mapped extent, and an operation may complete now.
+  std::optional<ExtentAddress> find_ready_extent(uint64_t offset, size_t length) const;
+  void start_early_write_back();
   Request& start_request(BlockPin map_pin, Callback<Status> done);
   void finish_request(Request& request, Status status);
   template <class Value>

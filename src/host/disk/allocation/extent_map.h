@@ -66,6 +66,13 @@ class ExtentMap {
     return try_map_hole(disk, disk_extent) ? try_pin_extent(disk.disk_id, disk_extent)
                                            : PinnedExtent{};
   }
+  // As try_pin_extent(), for a caller that is finished before it returns to the event loop (I21).
+  // Returns nothing for a hole too.
+  std::optional<ExtentAddress> find_address(uint64_t disk_id, uint64_t disk_extent) const {
+    const ByteView bytes = volume_.find_block_bytes(get_map_block(disk_id, disk_extent));
+    const MapEntry entry = bytes.empty() ? 0 : get_map_entry(bytes, disk_extent);
+    return get_address(is_entry_lost(entry) ? 0 : get_mapping(entry));
+  }
 
   Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent);
   // As pin_extent(), but first maps a zeroed extent in place of a hole.

@@ -40,6 +40,10 @@ class OpenChain {
     }
     return try_pin_head(offset, length);
   }
+  // As ExtentMap::find_address(). Returns nothing for a disk with layers.
+  std::optional<ExtentAddress> find_address(uint64_t offset) const {
+    return is_plain_ ? map_.find_address(disk_.disk_id, offset / extent_size) : std::nullopt;
+  }
   // A write after try_pin_for_write() is counted here.
   ModificationTracker& get_modifications() { return modifications_; }
 
