@@ -22,6 +22,8 @@ install_node_unit(host [[
 # At shutdown, the VMs stop before the host.
 Before=libvirtd.service libvirt-guests.service pacemaker.service virt-guest-shutdown.target]] [[
 PrivateDevices=yes
+# Huge pages for the heap save processor time.
+Environment=GLIBC_TUNABLES=glibc.malloc.hugetlb=1
 # The NBD socket is writable by its group. The host reads /proc/PID/stat of its clients, so
 # ProtectProc= and a PID namespace of its own would make it refuse them.
 UMask=0007]])

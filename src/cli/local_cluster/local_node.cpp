@@ -39,15 +39,17 @@ std::vector<char*> list_pointers(std::vector<std::string>& strings) {
   return pointers;
 }
 
-// A target's heap gets huge pages, as under its systemd unit. The kernel closes the sockets of a
-// killed process only after it has freed the memory, which takes 0.2 s for each GiB of small pages.
+// The heaps of targets and hosts get huge pages, as under their systemd units. The kernel closes
+// the sockets of a killed target only after it has freed the memory, which takes 0.2 s for each GiB
+// of small pages. A host misses the TLB on most objects of a request (journal/host-data-path.md).
 std::vector<std::string> make_environment(NodeRole role) {
   std::vector<std::string> environment;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     environment.emplace_back(*entry);
   }
-  if (role == NodeRole::target && std::getenv("GLIBC_TUNABLES") == nullptr) {
-    environment.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864");
+  if (role != NodeRole::monitor && std::getenv("GLIBC_TUNABLES") == nullptr) {
+    environment.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
+    environment.back() += role == NodeRole::target ? ":glibc.malloc.top_pad=67108864" : "";
   }
   return environment;
 }
