@@ -109,6 +109,8 @@ class History:
     sessions: list[Session] = field(default_factory=list)
     # The host was fenced at some time in the interval.
     fences: list[HostInterval] = field(default_factory=list)
+    # `host fence` ran during the interval.
+    revocations: list[HostInterval] = field(default_factory=list)
     # The host's process was killed at some time in the interval.
     crashes: list[HostInterval] = field(default_factory=list)
     # The host left cleanly at some time in the interval.

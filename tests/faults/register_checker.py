@@ -106,7 +106,8 @@ def get_deadline(write: Access) -> float:
     if request.result in (SUCCESS, NO_SPACE, NOT_APPLIED):
         return request.end
     error_time = request.end if request.result == "EIO" else math.inf
-    return min(error_time, facts.fence_time, facts.reopen_time, facts.takeover_time)
+    reconnect_time = facts.find_reconnect_time(request.start)
+    return min(error_time, reconnect_time, facts.fence_time, facts.reopen_time, facts.takeover_time)
 
 
 def complete_version(version: Version) -> Version:

@@ -207,7 +207,9 @@ class Scenario:
 
     def fence_host(self, host: Node) -> None:
         self.record_fault("fence", [host])
+        start = time.monotonic()
         self.cluster.run_cli("host", "fence", host.name)
+        self.history.revocations.append(HostInterval(host.name, start, time.monotonic()))
         self.observer.poll_status()
 
     def retry_command(self, *arguments: str) -> str:

@@ -3,7 +3,7 @@
 import bisect
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from history import (
     ATTACH_KINDS,
@@ -38,7 +38,7 @@ class SessionFacts:
     # The start of the first request of TAKEOVER_KINDS, and the end of the first successful one.
     write_start: float
     write_end: float
-    # By this time the epoch in which the session opened the disk had certainly been fenced.
+    # By this time the session had certainly been fenced, and did not resume afterwards.
     fence_time: float
     # The epoch had not been fenced when the last successful request started.
     last_success_time: float
@@ -54,9 +54,16 @@ class SessionFacts:
     foreign_open_time: float = math.inf
     # The process may still have the disk from another host, so this one may refuse its first open.
     may_have_foreign_record: bool = False
+    # The successful opens of an attachment.
+    reconnects: list[Request] = field(default_factory=list)
 
     def is_attached(self) -> bool:
         return self.session.requests[0].kind in ATTACH_KINDS
+
+    def find_reconnect_time(self, time: float) -> float:
+        """Returns the end of the first successful open that started after `time`."""
+        index = bisect.bisect(self.reconnects, time, key=lambda request: request.start)
+        return self.reconnects[index].end if index < len(self.reconnects) else math.inf
 
     def add_commit(self, save_time: float, completion_time: float) -> None:
         """The host committed the earlier writes by `completion_time`, unless it was fenced."""
@@ -90,6 +97,8 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
         earlier = sessions_by_client[session.name, session.host, disk_name]
         first_use_time = earlier[0].open_start if earlier else session.requests[0].start
         facts = collect_own_facts(history, session, first_use_time)
+        if facts.is_attached():
+            add_resumptions(facts, history)
         host_use_time = host_use_times.setdefault((session.name, session.host), first_use_time)
         add_registry_losses(facts, host_use_time, history)
         if previous := previous_facts.get((session.name, disk_name)):
@@ -168,6 +177,28 @@ def find_fence_time(
             if not any(connected_time < stop.end <= fence.end for stop in stops):
                 return fence.end
     return math.inf
+
+
+def add_resumptions(facts: SessionFacts, history: History) -> None:
+    """An attachment can resume through a new connection, unless `host fence` has revoked it."""
+    successes = [request for request in facts.session.requests if request.result == SUCCESS]
+    facts.reconnects = [request for request in successes if request.kind == "open"]
+
+    def is_resumed(fence: HostInterval) -> bool:
+        first_start = next((r.start for r in successes if r.start > fence.end), math.inf)
+        return any(fence.start < r.end and r.start <= first_start for r in facts.reconnects)
+
+    final_fences = [fence for fence in facts.fences if not is_resumed(fence)]
+    revocation_times = (
+        revocation.end
+        for revocation in history.revocations
+        if revocation.host == facts.session.host and facts.open_end < revocation.start
+    )
+    fence_time = find_fence_time(successes, final_fences, facts.stops)
+    facts.fence_time = min([fence_time, *revocation_times])
+    if facts.reconnects:
+        # P7: a successful open promises that no earlier acknowledged write is lost.
+        facts.save_time = max(facts.save_time, facts.reconnects[-1].start)
 
 
 def add_registry_losses(facts: SessionFacts, host_use_time: float, history: History) -> None:

@@ -8,6 +8,7 @@ import pytest
 from checker import check_history
 from history import (
     CORRUPT_VALUE,
+    DISCONNECTED,
     NO_REPLY,
     NOT_APPLIED,
     REFUSED,
@@ -347,6 +348,40 @@ def test_takeover_by_an_attachment_ends_the_owner_and_saves_its_writes(kind):
     assert find_owner_promises(make_flush(11)) == {"single-writer"}
     assert find_owner_promises(make_flush(7, result="EIO")) == {"availability"}
     assert find_owner_promises(make_read(7, 1), read_value=0) == {"P1"}
+
+
+def find_resumption_promises(*later_requests, reader_values=(), **faults):
+    """The owner has an unflushed write of 1, and an unanswered one of 2, when it is fenced."""
+    requests = [make_request("open", 1), make_write(2, 1), make_write(48, 2, result=DISCONNECTED)]
+    owner = make_attachment("a", "force_attach", 0, *requests, *later_requests)
+    reads = [make_read(70 + index, value) for index, value in enumerate(reader_values)]
+    readers = [make_session("b", *reads, disk="single-writer")] if reads else []
+    return find_promises(owner, *readers, fences=[FENCE], **faults)
+
+
+@pytest.mark.parametrize("value", [1, 2])
+def test_attachment_resumes_with_its_acknowledged_writes(value):
+    requests = [make_request("open", 55), make_read(56, value), make_write(57, 3), make_flush(58)]
+    assert not find_resumption_promises(*requests, reader_values=[3])
+
+
+def test_attachment_resumes_after_a_lost_write():
+    assert not find_resumption_promises(reader_values=[0])
+    assert find_resumption_promises(make_request("open", 55), make_read(56, 0)) == {"P1"}
+    assert find_resumption_promises(make_request("open", 55), reader_values=[0]) == {"P1"}
+
+
+def test_attachment_succeeds_after_a_fence_without_a_new_connection():
+    assert find_resumption_promises(make_flush(55)) == {"P7"}
+    assert find_resumption_promises(make_flush(55), make_request("open", 56)) == {"P7"}
+
+
+def test_attachment_resumes_after_host_fence():
+    assert find_resumption_promises(make_request("open", 55), revocations=[FENCE]) == {"P7"}
+
+
+def test_unanswered_write_lands_after_the_resumption():
+    assert find_resumption_promises(make_request("open", 55), make_read(56, 1), make_read(57, 2))
 
 
 def test_successor_is_stale_only_if_its_predecessor_is_fenced_before_the_handover():

@@ -67,7 +67,10 @@ Task<Status> AttachmentWorkload::stop_vm() {
 Task<> AttachmentWorkload::run_vm() {
   while (!is_stopping_) {
     co_await workload_.wait_for_turn(cluster_.get_controller_loop());
-    const size_t action = random_.draw_index(10);
+    // An instance that may have resumed mostly stays, so that its reads test the resumption.
+    const bool stays =
+        instance_ && was_fenced(*instance_, cluster_.get_time()) && random_.draw_chance(0.7);
+    const size_t action = stays ? 9 : random_.draw_index(10);
     if (!instance_ || action == 0) {
       co_await start_instance(random_.draw_one_of({AttachMode::start, AttachMode::force}));
       continue;
@@ -216,6 +219,36 @@ Task<> AttachmentWorkload::check_former_instances() {
   }
 }
 
+bool AttachmentWorkload::was_fenced(const Instance& instance, Duration time) const {
+  return std::ranges::any_of(cluster_.get_history().epochs, [&](const EpochRecord& epoch) {
+    return epoch.host == instance.host && epoch.is_fenced &&
+           instance.attach_time < epoch.end_time && epoch.end_time < time;
+  });
+}
+
+// A revocation covers every epoch that has started, and takes effect when the last of them ends.
+void AttachmentWorkload::check_host_epochs(const Instance& instance, Duration start_time) {
+  if (was_fenced(instance, start_time)) {
+    increment_counter<"workload.success_after_fence">();
+  }
+  const EpochRecord* revoked_epoch = nullptr;
+  for (const EpochRecord& epoch : cluster_.get_history().epochs) {
+    if (epoch.host != instance.host) {
+      continue;
+    }
+    if (instance.attach_time < epoch.revocation_time && epoch.revocation_time < start_time &&
+        (revoked_epoch == nullptr || epoch.revocation_time <= revoked_epoch->revocation_time)) {
+      revoked_epoch = &epoch;
+    }
+  }
+  if (revoked_epoch != nullptr && revoked_epoch->end_time < start_time) {
+    cluster_.report_violation(
+        {"revocation", fmt::format("a request of token {} has succeeded after the revocation of "
+                                   "epoch {}",
+                                   format_client_token(instance.token), revoked_epoch->epoch)});
+  }
+}
+
 Task<std::optional<AttachmentWorkload::Instance>> AttachmentWorkload::attach_instance(
     AttachMode mode, ClientToken predecessor) {
   const size_t host = workload_.draw_host();
@@ -225,7 +258,10 @@ Task<std::optional<AttachmentWorkload::Instance>> AttachmentWorkload::attach_ins
     co_return std::nullopt;
   }
   SimulatedProcess& process = machine.start_process("vm");
-  Instance instance{&process, &process.create_object<Connections>(process.get_main_loop()),
+  Instance instance{&process,
+                    &process.create_object<Connections>(process.get_main_loop()),
+                    host,
+                    {},
                     cluster_.get_config().hosts[host].nbd_socket};
   const AttachRequest request{disk_names_, mode, predecessor};
   const AttachmentReply reply = co_await send_command(instance, request);
@@ -234,6 +270,7 @@ Task<std::optional<AttachmentWorkload::Instance>> AttachmentWorkload::attach_ins
     co_return std::nullopt;
   }
   instance.token = reply->at(0).token;
+  instance.attach_time = cluster_.get_time();
   log_info("token {} on host-{}: mode {}, predecessor {}", format_client_token(instance.token),
            host, to_integer(mode), format_client_token(predecessor));
   co_return instance;
@@ -294,7 +331,12 @@ Task<NbdReply> AttachmentWorkload::send_request(Instance instance, size_t disk, 
       done(NbdReply{});
     }
   };
-  co_return co_await run_in_process(instance, disk, send);
+  const Duration start_time = cluster_.get_time();
+  reply = co_await run_in_process(instance, disk, send);
+  if (reply.outcome == Outcome::success) {
+    check_host_epochs(instance, start_time);
+  }
+  co_return reply;
 }
 
 Task<NbdReply> AttachmentWorkload::run_in_process(Instance instance, size_t client,

@@ -4,6 +4,7 @@
 //   P7   an instance reads the last write that was acknowledged to it or to its predecessors
 //   P1   a new instance reads at least the last flushed write
 //   I6   once an instance owns the disks, every request of an earlier one fails
+//   I6   an instance may resume after a fence of its host, but not after a revocation
 #pragma once
 
 #include "protocol/attachment_wire.h"
@@ -41,6 +42,8 @@ class AttachmentWorkload {
   struct Instance {
     SimulatedProcess* process = nullptr;
     Connections* connections = nullptr;  // Valid while the process is alive.
+    size_t host = 0;
+    Duration attach_time{};  // Of the command's reply.
     std::string socket_path;
     ClientToken token{};
     std::array<ValueRange, disk_count> values;
@@ -54,8 +57,12 @@ class AttachmentWorkload {
   Task<bool> migrate_vm();
   Task<bool> restore_vm();
   void retire_instance();
+  // Whether an epoch of the instance's host has ended by a fence between its attach and `time`.
+  bool was_fenced(const Instance& instance, Duration time) const;
   // Requires that a newer instance has become the owner.
   Task<> check_former_instances();
+  // For a successful request that was sent at `start_time`.
+  void check_host_epochs(const Instance& instance, Duration start_time);
 
   Task<std::optional<Instance>> attach_instance(AttachMode mode, ClientToken predecessor = {});
   Task<bool> detach_instance(Instance instance);

@@ -43,6 +43,42 @@ void AttachmentTable::on_epoch_start(DiskManager& disks) {
   }
 }
 
+// I6, P7: the close of each earlier connection has committed its writes.
+void AttachmentTable::suspend_after_fence(
+    const std::map<const DiskHandle*, std::string_view>& obstacles) {
+  for (const auto& [key, entry] : entries_) {
+    if (!entry->is_confirmed || !entry->attachment || records_.at(key).state != ClientState::open ||
+        entry->attachment->get_position().state == AttachmentState::stale) {
+      continue;
+    }
+    std::string_view obstacle = entry->attachment->find_resumption_obstacle();
+    if (obstacle.empty() && entry->handle != nullptr) {
+      const auto found = obstacles.find(entry->handle);
+      obstacle = found != obstacles.end() ? found->second : "its connection was opening or closing";
+    }
+    save_record(*entry, ClientState::suspended);
+    SavedAttachment& record = records_.at(key);
+    record.position.was_fenced = true;
+    if (!obstacle.empty()) {
+      record.mark_stale(fmt::format("its host was fenced while {}", obstacle));
+    }
+  }
+}
+
+void AttachmentTable::revoke_suspended_attachments() {
+  for (auto& [key, record] : records_) {
+    if (record.state == ClientState::suspended && record.position.was_fenced) {
+      record.mark_stale("`fencevol host fence` has revoked the clients of its host");
+      committer_.schedule_commit();
+    }
+  }
+}
+
+bool AttachmentTable::is_suspended(const AttachmentKey& key) const {
+  const auto record = records_.find(key);
+  return record != records_.end() && record->second.state == ClientState::suspended;
+}
+
 void AttachmentTable::on_epoch_end() {
   disks_ = nullptr;
   ++ended_epoch_count_;
@@ -275,14 +311,18 @@ Task<Status> AttachmentTable::resume_entry(Entry& entry) {
       save_record(entry, ClientState::open);
       entry.needs_commit = true;
     } else if (status.error().code == ErrorCode::not_found) {
-      record.mark_stale("the disk was deleted or renamed while its host was stopped");
+      record.mark_stale("the disk was deleted or renamed while its host was stopped or fenced");
       committer_.schedule_commit();
       co_await remove_entry(entry);
       status = make_missing_entry_error(entry.key);
     }
   }
   if (status && entry.needs_commit) {
+    status = co_await entry.attachment->reclaim_disk();
+  }
+  if (status && entry.needs_commit) {
     increment_counter<"attachment.resumed">();
+    save_record(entry, ClientState::open);
     status = co_await committer_.commit_changes();
     entry.needs_commit = !status;
   }

@@ -1,7 +1,8 @@
 // The attachments of one host in one pair. Their records are in the client registry:
 //
 //   (none) --confirm_attach--> open --clean stop--> suspended --next epoch--> open
-//                              open --displacement, fencing or crash--> stale
+//                              open --fence without a lost write--> suspended
+//                              open --displacement, other fence or crash--> stale
 //                         suspended --displacement or revocation--> stale
 //
 // Only a detach or the loss of its token removes a record. An attachment whose record is lost
@@ -25,8 +26,14 @@ class AttachmentTable {
   void remove_unknown_records(const std::function<bool(const AttachmentKey&)>& is_known);
   // Resumes the suspended attachments.
   void on_epoch_start(DiskManager& disks);
+  // For a fence, before Volume::close(). `obstacles` has a result of
+  // ClientConnection::find_resumption_obstacle() for each handle. No reply may follow.
+  void suspend_after_fence(const std::map<const DiskHandle*, std::string_view>& obstacles);
   // Call it after Volume::close().
   void on_epoch_end();
+  // For a host that is held: it starts no epoch, which would find that its clients are revoked.
+  void revoke_suspended_attachments();
+  bool is_suspended(const AttachmentKey& key) const;
 
   // These five fail if the epoch ends, and continue if they are cancelled. An attach consists of
   // prepare_attach(), commit_attach(), and either confirm_attach() or undo_attach().
@@ -46,6 +53,10 @@ class AttachmentTable {
   // it only when the epoch ends.
   Task<Result<std::unique_ptr<DiskHandle>>> open_handle(AttachmentKey key,
                                                         std::function<bool()> is_client_closed);
+  // Requires that open_handle() has just succeeded. The result is valid as long as the handle.
+  Attachment& get_attachment(const AttachmentKey& key) const {
+    return *entries_.at(key)->attachment;
+  }
   // Call it after the close of `handle`. `is_broken` says that the client may lack replies.
   void remove_handle(const AttachmentKey& key, const DiskHandle& handle, bool is_broken);
 

@@ -59,14 +59,54 @@ void ClientConnection::bind_pair(const PairReference& pair) {
   }
 }
 
+// P7: an unanswered write may be lost, because the client cannot rely on it.
+std::string_view ClientConnection::find_resumption_obstacle(const LockHolders& holders) const {
+  if (is_under_lock(holders)) {
+    return "its client ran under an application lock";
+  }
+  const bool has_lost_write = transmission_ && transmission_->has_unflushed_modification() &&
+                              !session_->get_attachment()->check_writes_committed();
+  return has_lost_write ? "it had unsaved writes" : "";
+}
+
+bool ClientConnection::is_under_lock(const LockHolders& holders) const {
+  const auto is_holder = [&](const ProcessIdentity& process) { return holders.contains(process); };
+  return !holders.empty() && (std::ranges::any_of(holders_at_open_, is_holder) ||
+                              pair_->get_registry().is_under_lock(session_->get_client(), holders));
+}
+
+// The requests that arrive now get no reply, and may never commit. At a fence, their dirty data
+// must not hide that the acknowledged writes are committed.
+void ClientConnection::commit_if_lease_lapsed() {
+  const Attachment* attachment = session_->get_attachment();
+  if (attachment != nullptr && transmission_->has_unflushed_modification() &&
+      commit_task_.is_empty() && !attachment->is_lease_held()) {
+    commit_task_.spawn(commit_acknowledged_writes());
+  }
+}
+
+Task<> ClientConnection::commit_acknowledged_writes() {
+  const uint64_t count = transmission_->get_acknowledged_count();
+  co_await session_->get_attachment()->commit_writes();
+  transmission_->record_commit(count);
+}
+
 void ClientConnection::on_epoch_end() {
   close_task_.cancel_all();
+  commit_task_.cancel_all();
+  if (session_->is_attachment_suspended()) {
+    is_suspended_by_fence_ = true;
+    socket_.close_stream();
+  }
   if (handshake_) {
     handshake_->cancel_running_option();
   } else {
     transmission_->fail_requests();
   }
   session_->drop_handle();
+  if (is_suspended_by_fence_) {
+    abort_connection();
+  }
   schedule_progress();
 }
 
@@ -97,17 +137,11 @@ void ClientConnection::add_lock_holder(LockHolders& holders) const {
 }
 
 void ClientConnection::forbid_resume_if_under_lock(const LockHolders& holders) {
-  const DiskHandle* disk = session_->get_handle();
-  if (disk == nullptr || !transmission_ || holders.empty()) {
-    return;
-  }
-  if (std::ranges::any_of(holders_at_open_, [&](const ProcessIdentity& holder) {
-        return holders.contains(holder);
-      })) {
+  if (const DiskHandle* disk = session_->get_handle();
+      disk != nullptr && transmission_ && is_under_lock(holders)) {
+    increment_counter<"nbd.stale_after_lost_lock">();
     pair_->get_registry().forbid_resume(session_->get_client(), disk->get_info().id);
   }
-  pair_->get_registry().forbid_resume_if_under_lock(session_->get_client(), disk->get_info().id,
-                                                    holders);
 }
 
 void ClientConnection::abandon_shutdown() {
@@ -228,7 +262,9 @@ uint64_t ClientConnection::get_marker_offset() const {
 }
 
 void ClientConnection::log_client_error(const Error& error) {
-  log_warning("NBD client with pid {}: {}", client_pid_, make_printable(error.message));
+  if (!is_suspended_by_fence_) {
+    log_warning("NBD client with pid {}: {}", client_pid_, make_printable(error.message));
+  }
 }
 
 size_t ClientConnection::consume_input(ByteView data) {
@@ -242,6 +278,7 @@ size_t ClientConnection::consume_input(ByteView data) {
   }
   enter_transmission_if_negotiated();
   if (transmission_) {
+    commit_if_lease_lapsed();
     consumed += transmission_->consume_input(data.subspan(consumed));
     if (!has_reported_reconnect_) {
       report_reconnect();

@@ -59,7 +59,15 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   }
   uint32_t get_client_pid() const { return client_pid_; }
   const PairServer& get_pair() const { return *pair_; }
-  // Called after Volume::close(). An open disk stays attached, and fails every request (I6).
+  // Null unless the connection has an attachment open.
+  const DiskHandle* get_attachment_handle() const {
+    return session_->get_attachment() != nullptr ? session_->get_handle() : nullptr;
+  }
+  // For a fence, which takes the locks of `holders`. Returns why the client must not reconnect to
+  // its attachment, or an empty text. Call it before Volume::close().
+  std::string_view find_resumption_obstacle(const LockHolders& holders) const;
+  // Called after Volume::close(). The connection of a suspended attachment closes without a reply.
+  // Any other stays open, and fails every request (I6).
   void on_epoch_end();
   // As Transmission::finish_fence().
   void on_fence_end();
@@ -101,6 +109,9 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void log_client_error(const Error& error) override;
 
   void create_session();
+  bool is_under_lock(const LockHolders& holders) const;
+  void commit_if_lease_lapsed();
+  Task<> commit_acknowledged_writes();
   size_t consume_input(ByteView data);
   void enter_transmission_if_negotiated();
   void report_reconnect();
@@ -128,6 +139,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   State state_ = State::serving;
   bool has_reported_reconnect_ = false;
   bool has_exited_with_locks_ = false;
+  bool is_suspended_by_fence_ = false;
   bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
   // The rest of Limits::close_timeout, as of the time when `timeout_timer_` was last started.
   Duration remaining_close_time_;
@@ -142,6 +154,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   std::optional<Handshake> handshake_;
   std::optional<Transmission> transmission_;
   TaskScope close_task_;
+  TaskScope commit_task_;
 };
 
 }  // namespace fencevol::nbd

@@ -461,13 +461,18 @@ void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_
   }
 }
 
-void ClientRegistry::forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
-                                                 const std::set<ProcessIdentity>& holders) {
+bool ClientRegistry::is_under_lock(const ProcessIdentity& client,
+                                   const std::set<ProcessIdentity>& holders) const {
   std::optional<ProcessIdentity> process = client;
   while (process && !holders.contains(*process)) {
     process = find_parent_process(*process);
   }
-  if (process) {
+  return process.has_value();
+}
+
+void ClientRegistry::forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
+                                                 const std::set<ProcessIdentity>& holders) {
+  if (is_under_lock(client, holders)) {
     increment_counter<"nbd.stale_after_lost_lock">();
     forbid_resume(client, disk_id);
   }
@@ -526,7 +531,7 @@ std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
     }
   }
   for (const auto& [key, attachment] : attachments_) {
-    if (attachment.state == ClientState::suspended) {
+    if (attachment.state == ClientState::suspended && !attachment.position.was_fenced) {
       disk_ids.insert(get_attached_disk_key(attachment.position.disk_id));
       disk_ids.insert(get_attachment_key(attachment.position.id));
     }
@@ -553,10 +558,10 @@ size_t ClientRegistry::mark_clients_stale(ClientState state) {
   }
   for (auto& [key, attachment] : attachments_) {
     if (attachment.state == state) {
-      attachment.mark_stale(
-          state == ClientState::open
-              ? "its host was fenced or has crashed"
-              : "its stopped host was fenced, or has an outdated client registry");
+      attachment.mark_stale(state == ClientState::open
+                                ? "its host was fenced or has crashed"
+                                : "`fencevol host fence` or `force` has revoked it, or its host "
+                                  "has an outdated client registry");
       ++count;
     }
   }

@@ -114,7 +114,9 @@ class ClientRegistry {
 
   // Makes the client stale where a clean stop would suspend it.
   void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);
-  // As forbid_resume(), if `client` or one of its ancestors is among the lock holders `holders`.
+  // Whether `client` or one of its ancestors is among the lock holders `holders`.
+  bool is_under_lock(const ProcessIdentity& client, const std::set<ProcessIdentity>& holders) const;
+  // As forbid_resume(), if is_under_lock().
   void forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
                                    const std::set<ProcessIdentity>& holders);
 

@@ -86,6 +86,7 @@ Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, Attachme
   }
   handle_ = std::move(*handle);
   attachments_ = &attachments;
+  attachment_ = &attachments.get_attachment(key);
   attachment_key_ = std::move(key);
   recorder_.attach_disk(handle_->get_info());
   co_return {};

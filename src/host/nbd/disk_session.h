@@ -33,6 +33,12 @@ class DiskSession {
   Task<Status> open_attachment(AttachmentTable& attachments, AttachmentKey key,
                                std::optional<uint64_t> min_start_time);
   bool has_attachment() const { return attachments_ != nullptr; }
+  // Null unless the handle of an attachment is open.
+  Attachment* get_attachment() const { return attachment_; }
+  // Whether a fence has suspended the attachment of the open handle.
+  bool is_attachment_suspended() const {
+    return attachment_ != nullptr && attachments_->is_suspended(attachment_key_);
+  }
   // The connection has ended without NBD_CMD_DISC, and not by a clean stop.
   void mark_connection_broken() { is_connection_broken_ = true; }
   // Null unless a disk is open.
@@ -61,6 +67,7 @@ class DiskSession {
   bool is_reopening() const { return is_reopening_; }
   // Destroys the handle of an epoch that has ended. The record stays.
   void drop_handle() {
+    attachment_ = nullptr;
     handle_.reset();
     is_suspendable_ = is_reopening_ = false;
     recorder_.detach_disk();
@@ -93,6 +100,7 @@ class DiskSession {
   DiskManager* disks_ = nullptr;  // That of handle_.
   AttachmentTable* attachments_ = nullptr;
   AttachmentKey attachment_key_;
+  Attachment* attachment_ = nullptr;
   bool is_connection_broken_ = false;
   std::unique_ptr<DiskHandle> handle_;
 };

@@ -92,6 +92,9 @@ void PairServer::on_epoch_end() {
 
 void PairServer::set_refusal(std::optional<Error> refusal) {
   refusal_ = std::move(refusal);
+  if (refusal_) {
+    attachments_.revoke_suspended_attachments();
+  }
   changes_.notify_waiters();
   observer_.on_pair_change(*this);
 }

@@ -23,6 +23,8 @@ class PairObserver {
  public:
   // Handshakes that have waited for `pair` may continue or fail now.
   virtual void on_pair_change(PairServer& pair) = 0;
+  // Calls AttachmentTable::suspend_after_fence().
+  virtual void on_pair_fence(PairServer& pair) = 0;
   // Destroys every DiskHandle of `pair`.
   virtual void on_pair_epoch_end(PairServer& pair) = 0;
   virtual void on_pair_fence_end(PairServer& pair) = 0;
@@ -47,8 +49,10 @@ class PairServer {
   bool is_in_use() const;
 
   void on_epoch_start(DiskManager& disks);
+  // For a fence that has not revoked the clients, directly before Volume::close().
+  void suspend_attachments() { observer_.on_pair_fence(*this); }
   // Call it after Volume::close(), or while !is_in_use(). Destroys every DiskHandle; their clients
-  // become stale (I6).
+  // become stale (I6), unless they are suspended.
   void on_epoch_end();
   // As HostMemberObserver::on_fence_end().
   void on_fence_end() { observer_.on_pair_fence_end(*this); }

@@ -65,6 +65,18 @@ void Server::on_pair_change(PairServer& /*pair*/) {
   }
 }
 
+void Server::on_pair_fence(PairServer& pair) {
+  const LockHolders holders = list_lock_holders();
+  std::map<const DiskHandle*, std::string_view> obstacles;
+  for (const auto& [id, connection] : connections_) {
+    if (&connection->get_pair() == &pair && connection->get_attachment_handle() != nullptr) {
+      obstacles[connection->get_attachment_handle()] =
+          connection->find_resumption_obstacle(holders);
+    }
+  }
+  pair.get_attachments().suspend_after_fence(obstacles);
+}
+
 void Server::on_pair_epoch_end(PairServer& pair) {
   for (const auto& [id, connection] : connections_) {
     if (&connection->get_pair() == &pair) {

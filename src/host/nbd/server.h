@@ -42,6 +42,7 @@ class Server final : private PairObserver {
   Server(const NodeContext& context, const Limits& limits);
 
   void on_pair_change(PairServer& pair) override;
+  void on_pair_fence(PairServer& pair) override;
   void on_pair_epoch_end(PairServer& pair) override;
   void on_pair_fence_end(PairServer& pair) override;
   void on_pair_idle() override { finish_shutdown_if_idle(); }

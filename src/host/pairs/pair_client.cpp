@@ -135,6 +135,11 @@ void PairClient::on_epoch_end() {
   log_warning("{} is being fenced under epoch {} and drops {} dirty bytes", log_name_,
               volume_->get_identity().epoch, volume_->get_report().dirty_bytes);
   if (delegate_.on_fence()) {
+    // The next epoch finds a revocation that this view lacks.
+    const auto [host, epoch] = volume_->get_identity();
+    if (!is_held_ && volume_->get_view().find_host(host)->revoked_epoch < epoch) {
+      server_.suspend_attachments();
+    }
     destroy_epoch();
     member_->set_report({});
   } else {

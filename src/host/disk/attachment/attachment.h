@@ -21,6 +21,7 @@ struct AttachmentPosition {
   uint64_t reset_count = 0;  // That of the AttachmentRecord.
   bool has_written = false;
   std::string stale_reason;
+  bool was_fenced = false;  // It has been without a claim and a reservation, and has yet to resume.
 };
 
 enum class DetachMode : uint8_t {
@@ -47,6 +48,9 @@ class Attachment {
   virtual Task<Status> commit_attach() = 0;
   // Instead of the two above, for an attachment whose acknowledged writes are all committed.
   virtual Task<Status> resume_attachment(AttachmentPosition position) = 0;
+  // Follows resume_attachment(), and may be repeated after an error. No request may precede its
+  // success.
+  virtual Task<Status> reclaim_disk() = 0;
   // Makes a successor the owner. Any other attachment stays as it is.
   virtual Task<Status> hand_over_disk() = 0;
   // Makes the attachment stale, commits its writes, and updates the header.
@@ -63,6 +67,11 @@ class Attachment {
   virtual Task<Status> flush_writes() = 0;
   // As DiskHandle::check_writes_committed().
   virtual bool check_writes_committed() = 0;
+  virtual bool is_lease_held() const = 0;
+  // Unlike flush_writes(), it needs no lease.
+  virtual Task<> commit_writes() = 0;
+  // Returns why it cannot resume after a fence even without a lost write, or an empty text.
+  virtual std::string_view find_resumption_obstacle() const = 0;
   // Closes the disk and releases the claim.
   virtual Task<> close_attachment() = 0;
 };

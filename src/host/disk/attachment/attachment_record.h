@@ -99,6 +99,7 @@ struct AttachmentRecord {
   // The plain source may have uncommitted writes, which are lost if it has no writer's claim.
   bool has_source_writer = false;
   std::vector<SharedMigration> shared_migrations;
+  uint64_t resumption_count = 0;  // Of `owner`, after fences.
 };
 
 }  // namespace fencevol

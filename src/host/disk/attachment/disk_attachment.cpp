@@ -117,18 +117,6 @@ Task<Status> DiskAttachment::commit_attach() {
   co_return check_staleness();
 }
 
-// The first test keeps an outdated reader from holding a claim, which `attach --from` relies on.
-Task<Status> DiskAttachment::resume_attachment(AttachmentPosition position) {
-  position.epoch = position_.epoch;
-  position_ = std::move(position);
-  is_recorded_ = true;
-  update_state();
-  if (!is_stale()) {
-    co_await context_.claims.acquire_claim(claim_, token_, position_);
-  }
-  co_return check_staleness();
-}
-
 Task<Status> DiskAttachment::hand_over_disk() {
   if (Status status = co_await refresh_record(); !status) {
     co_return status;

@@ -30,14 +30,20 @@ class DiskAttachment final : public Attachment,
   void set_stale_handler(Callback<> on_stale) override { on_stale_ = std::move(on_stale); }
   Task<Status> prepare_attach(AttachMode mode, ClientToken predecessor) override;
   Task<Status> commit_attach() override;
-  Task<Status> resume_attachment(AttachmentPosition position) override;
   Task<Status> hand_over_disk() override;
   Task<Status> detach_disk(DetachMode mode) override;
   Task<Result<std::unique_ptr<DiskHandle>>> open_handle(Function<bool()> is_client_closed) override;
   void record_handle_close(bool is_broken) override;
   Task<Status> flush_writes() override;
   bool check_writes_committed() override { return own_handle_->check_writes_committed(); }
+  bool is_lease_held() const override { return context_.volume.is_lease_held(); }
   Task<> close_attachment() override;
+
+  // In resumption.cpp.
+  Task<Status> resume_attachment(AttachmentPosition position) override;
+  Task<Status> reclaim_disk() override;
+  Task<> commit_writes() override;
+  std::string_view find_resumption_obstacle() const override;
 
   // The rest is for the attachment's handles.
   Status check_staleness() const;

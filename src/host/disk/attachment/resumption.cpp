@@ -1,0 +1,59 @@
+// The part of DiskAttachment that continues it in a later epoch. models/resumption.pml checks it.
+#include "base/counters.h"
+#include "host/disk/attachment/disk_attachment.h"
+
+namespace fencevol {
+
+// Since the fence, a successor's migration may have been aborted, and the VM of a shared disk may
+// have been started on another host. The header need not show either.
+std::string_view DiskAttachment::find_resumption_obstacle() const {
+  if (gate_->get_record().policy == DiskPolicy::shared) {
+    return "its disk is shared";
+  }
+  return is_successor() ? "its migration had had no handover" : "";
+}
+
+Task<> DiskAttachment::commit_writes() {
+  co_await await_callback(
+      [this](auto done) { context_.open_disks.commit_writes(info_.id, std::move(done)); });
+}
+
+// The first test keeps an outdated reader from holding a claim, which `attach --from` relies on.
+Task<Status> DiskAttachment::resume_attachment(AttachmentPosition position) {
+  position.epoch = position_.epoch;
+  position_ = std::move(position);
+  is_recorded_ = true;
+  update_state();
+  if (!is_stale()) {
+    co_await context_.claims.acquire_claim(claim_, token_, position_);
+  }
+  co_return check_staleness();
+}
+
+// I6: since the fence, other clients may have found the owner dead. The update of the header makes
+// their conditional updates fail, and they then find the claim.
+Task<Status> DiskAttachment::reclaim_disk() {
+  while (position_.was_fenced && position_.state == AttachmentState::owner) {
+    const AttachmentRecord record = gate_->get_attachments();
+    if (const Status status = co_await context_.claims.check_no_plain_vm(info_.id); !status) {
+      mark_stale("its host was fenced, and a VM without a token has opened the disk");
+      break;
+    }
+    const Result<bool> is_applied = co_await update_header(record, [](DiskHeader& header) {
+      ++header.attachments.resumption_count;
+      ++header.writer.revision;
+    });
+    if (!is_applied) {
+      co_return forward_error(is_applied);
+    }
+    if (*is_applied) {
+      break;
+    }
+  }
+  if (!is_stale() && std::exchange(position_.was_fenced, false)) {
+    increment_counter<"attachment.resumed_after_fence">();
+  }
+  co_return check_staleness();
+}
+
+}  // namespace fencevol
