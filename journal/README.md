@@ -45,6 +45,7 @@ are history; [docs/](../docs/) describes the present.
 - [extent-allocation](extent-allocation.md): Reservations, the catalog and the online check
 - [metadata-repair](metadata-repair.md): Lost metadata blocks, write intents and the online repair
 - [metadata-contention](metadata-contention.md): Contention on the volume's metadata
+- [snapshot-catalog](snapshot-catalog.md): Snapshots and clones in the catalog, and merging layers
 - [disk-images](disk-images.md): Import, export and rename
 - [stale-clients](stale-clients.md): Recognizing the clients that lost writes
 - [client-guards](client-guards.md): A lost client registry, the disks of a stopped host, and commands against node states

@@ -83,6 +83,24 @@ void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
 }
 
+void print_json_outcome(const Status& status) {
+  // Indexed by ErrorCode. Programs rely on these names.
+  constexpr std::array code_names{"invalid_argument",   "not_found",
+                                  "already_exists",     "busy",
+                                  "no_space",           "io_error",
+                                  "corruption",         "timeout",
+                                  "connection_refused", "connection_closed",
+                                  "unauthenticated",    "protocol_violation",
+                                  "unavailable",        "stale"};
+  Json outcome{{"ok", status.has_value()}};
+  if (!status) {
+    const auto index = static_cast<size_t>(status.error().code);
+    outcome["error"] = {{"code", index < code_names.size() ? code_names[index] : "unknown"},
+                        {"message", status.error().message}};
+  }
+  print_json(outcome);
+}
+
 void print_note(const std::string& message) {
   print_to_standard_error(fmt::format("fencevol: {}\n", message));
 }

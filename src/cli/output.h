@@ -27,6 +27,8 @@ struct Column {
 void print_json_table(const Json& entries, const std::vector<Column>& columns);
 
 void print_json(const Json& value);
+// Prints {"ok": true}, or {"ok": false, "error": {"code": ..., "message": ...}}.
+void print_json_outcome(const Status& status);
 // These two ignore errors, so that a closed terminal does not end a command.
 void print_note(const std::string& message);
 void print_to_standard_error(std::string_view text);

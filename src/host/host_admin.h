@@ -17,7 +17,8 @@
 
 namespace fencevol {
 
-// Each request names the alternative of HostAdminResponse that answers it.
+// Each request names the alternative of HostAdminResponse that answers it. Those for snapshots are
+// in host/disk/catalog/snapshot_requests.h.
 
 struct CreateDisksRequest {
   using Response = std::monostate;
@@ -126,11 +127,13 @@ using HostAdminRequest =
                  CheckMetadataRequest, HostReadinessRequest, HostEventsRequest,
                  LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
                  HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest,
-                 FindDiskPairRequest>;
+                 FindDiskPairRequest, CreateSnapshotsRequest, DeleteSnapshotsRequest,
+                 RollBackRequest, CloneRequest, ListSnapshotsRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
-                 ReleaseDiskRequest::Response, RepairReport, RpcProbe, PairIndex>;
+                 ReleaseDiskRequest::Response, RepairReport, RpcProbe, PairIndex, SnapshotCreation,
+                 std::vector<SnapshotInfo>>;
 
 struct HostAdminCall {
   Duration

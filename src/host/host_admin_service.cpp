@@ -3,6 +3,7 @@
 #include "base/backoff.h"
 #include "base/counters.h"
 #include "base/overloaded.h"
+#include "host/disk/catalog/disk_name.h"
 
 namespace fencevol {
 namespace {
@@ -48,6 +49,57 @@ const std::string* find_disk_name(const HostAdminRequest& request) {
         return nullptr;
       },
       request);
+}
+
+// Returns the snapshots of a request that runs in one pair.
+std::vector<std::string> list_snapshot_names(const HostAdminRequest& request) {
+  return std::visit(
+      [](const auto& alternative) -> std::vector<std::string> {
+        if constexpr (requires { alternative.snapshots; }) {
+          return alternative.snapshots;
+        } else if constexpr (requires { alternative.snapshot; }) {
+          return {alternative.snapshot};
+        }
+        return {};
+      },
+      request);
+}
+
+using SnapshotsByPair = std::map<PairIndex, std::vector<std::string>>;
+
+Task<Result<SnapshotsByPair>> group_by_pair(RequestRouter& router,
+                                            std::vector<std::string> snapshots,
+                                            bool may_be_missing) {
+  std::vector<std::string> disk_names;
+  for (const std::string& text : snapshots) {
+    const Result<SnapshotName> name = parse_snapshot_name(text);
+    if (!name) {
+      co_return forward_error(name);
+    }
+    disk_names.push_back(name->disk);
+  }
+  const std::vector<Result<PairIndex>> pairs = co_await router.find_pairs(disk_names);
+  SnapshotsByPair groups;
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    if (pairs[index]) {
+      groups[*pairs[index]].push_back(snapshots[index]);
+    } else if (!may_be_missing || pairs[index].error().code != ErrorCode::not_found) {
+      co_return forward_error(pairs[index]);
+    }
+  }
+  co_return groups;
+}
+
+Result<PairIndex> get_only_pair(const SnapshotsByPair& groups) {
+  if (groups.size() == 1) {
+    return groups.begin()->first;
+  }
+  const auto& [first_pair, first_names] = *groups.begin();
+  const auto& [last_pair, last_names] = *groups.rbegin();
+  return make_error(ErrorCode::invalid_argument,
+                    "'{}' is in pair {} and '{}' in pair {}, and pairs share no instant; run the "
+                    "command once for each pair",
+                    first_names.front(), first_pair, last_names.front(), last_pair);
 }
 
 }  // namespace
@@ -127,19 +179,31 @@ HostAdminService::Answer HostAdminService::route_request(HostAdminCall call,
   if (auto* remove = std::get_if<DeleteDisksRequest>(&request); remove != nullptr && !call.pair) {
     co_return co_await delete_disks(std::move(remove->names), cancellation);
   }
+  if (auto* remove = std::get_if<DeleteSnapshotsRequest>(&request)) {
+    co_return co_await delete_snapshots(std::move(*remove), cancellation);
+  }
   Result<PairIndex> pair = call.pair.value_or(PairIndex{});
+  if (const std::vector<std::string> snapshots = list_snapshot_names(request); !snapshots.empty()) {
+    RequestRouter router(pairs_, cancellation);
+    pair = (co_await group_by_pair(router, snapshots, /*may_be_missing=*/false))
+               .and_then(get_only_pair);
+  }
   const bool is_search = std::holds_alternative<FindDiskPairRequest>(request);
   if (const std::string* name = find_disk_name(request);
       name != nullptr && (!call.pair || is_search)) {
     RequestRouter router(pairs_, cancellation);
     pair = co_await router.find_pair(
-        *name, is_search || std::holds_alternative<DescribeDiskRequest>(request));
+        *name, is_search || std::holds_alternative<DescribeDiskRequest>(request) ||
+                   std::holds_alternative<ListSnapshotsRequest>(request));
   }
   if (!pair || is_search) {
     co_return make_response(pair);
   }
   if (const auto* create = std::get_if<CreateDisksRequest>(&request)) {
     co_return co_await add_names(*pair, request, create->names, cancellation);
+  }
+  if (const auto* clone = std::get_if<CloneRequest>(&request)) {
+    co_return co_await add_names(*pair, request, clone->names, cancellation);
   }
   if (const auto* rename = std::get_if<RenameDiskRequest>(&request)) {
     const std::vector<std::string> names{rename->new_name};
@@ -204,6 +268,27 @@ HostAdminService::Answer HostAdminService::delete_disks(std::vector<std::string>
   co_return error ? tl::unexpected(*error) : Result<HostAdminResponse>();
 }
 
+HostAdminService::Answer HostAdminService::delete_snapshots(DeleteSnapshotsRequest request,
+                                                            Cancellation cancellation) {
+  RequestRouter router(pairs_, cancellation);
+  const auto groups = co_await group_by_pair(router, request.snapshots, request.may_be_missing);
+  if (!groups) {
+    co_return forward_error(groups);
+  }
+  for (const auto& [pair, snapshots] : *groups) {
+    request.snapshots = snapshots;
+    Result<HostAdminResponse> response = co_await run_in_pair(pair, request, cancellation);
+    if (!response) {
+      co_return pair == groups->begin()->first
+          ? response
+          : add_error_context(
+                fmt::format("only the snapshots of the pairs before pair {} are deleted", pair),
+                response);
+    }
+  }
+  co_return HostAdminResponse();
+}
+
 // The DiskManager probes the caller while it holds the creation locks, directly before the change.
 HostAdminService::Answer HostAdminService::add_names(PairIndex pair, HostAdminRequest request,
                                                      std::vector<std::string> names,
@@ -250,7 +335,8 @@ HostAdminService::Answer HostAdminService::run_in_pair(PairIndex index, HostAdmi
   if (!pair) {
     co_return forward_error(pair);
   }
-  const bool is_creation = std::holds_alternative<CreateDisksRequest>(request);
+  const bool is_creation = std::holds_alternative<CreateDisksRequest>(request) ||
+                           std::holds_alternative<CloneRequest>(request);
   const bool removes_names = std::holds_alternative<DeleteDisksRequest>(request) ||
                              std::holds_alternative<RenameDiskRequest>(request);
   auto response = co_await await_callback<Result<HostAdminResponse>>([&](auto done) {
@@ -311,6 +397,21 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
           },
           [&](LocateExtentsRequest& locate) {
             disks.locate_extents(std::move(locate.extents), finish);
+          },
+          [&](CreateSnapshotsRequest& create) {
+            disks.create_snapshots(std::move(create), finish, cancellation);
+          },
+          [&](DeleteSnapshotsRequest& remove) {
+            disks.delete_snapshots(std::move(remove), finish, cancellation);
+          },
+          [&](RollBackRequest& roll_back) {
+            disks.roll_back_disks(std::move(roll_back), finish, cancellation);
+          },
+          [&](CloneRequest& clone) {
+            disks.clone_snapshot(std::move(clone), finish, cancellation);
+          },
+          [&](ListSnapshotsRequest& list) {
+            disks.list_snapshots(std::move(list), finish_scan, scan_cancellation);
           },
           [](FindDiskPairRequest&) {},
           [](HostReadinessRequest&) {},

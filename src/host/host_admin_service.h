@@ -29,6 +29,7 @@ class HostAdminService {
   Answer route_request(HostAdminCall call, Cancellation cancellation);
   Answer release_disk(std::string name, Cancellation cancellation);
   Answer delete_disks(std::vector<std::string> names, Cancellation cancellation);
+  Answer delete_snapshots(DeleteSnapshotsRequest request, Cancellation cancellation);
   // Runs `request`, which adds `names` to the catalog of `pair`, unless another pair has one.
   Answer add_names(PairIndex pair, HostAdminRequest request, std::vector<std::string> names,
                    Cancellation cancellation);

@@ -108,6 +108,29 @@ def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, 
     check_file_system(cluster, disk)
 
 
+def test_snapshot_of_a_running_guest_boots_as_a_clone(cluster, guests, initramfs, disk):
+    load = start_load(guests.boot_guest(initramfs, get_disk_options(cluster.hosts[1], disk)))
+    cluster.run_cli("snapshot", "create", f"{disk}@old")
+    load.wait_for_progress()
+    saved_count = load.get_file_count()
+    cluster.run_cli("snapshot", "create", f"{disk}@new")
+    cluster.run_cli("snapshot", "delete", f"{disk}@old")
+    cluster.run_cli("disk", "clone", f"{disk}@new", "clone")
+    clone = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], "clone"))
+    clone.run_command(f"{MOUNT_COMMAND} && file_load verify /mnt/load 0 {saved_count}")
+    clone.run_command("umount /mnt")
+    check_file_system(cluster, "clone")
+    clone.kill_process()
+    cluster.run_cli("disk", "delete", "clone")
+    cluster.run_cli("snapshot", "delete", f"{disk}@new")
+    load.wait_for_progress()
+    load.stop_process()
+    load.guest.run_command(f"umount /mnt && {MOUNT_COMMAND}")
+    load.verify_files(load.guest)
+    load.guest.run_command("umount /mnt")
+    check_file_system(cluster, disk)
+
+
 def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, initramfs, disk):
     old_host, new_host, third_host = cluster.hosts
     old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk, reconnect_delay=1))

@@ -7,53 +7,12 @@
 
 #include "base/units.h"
 #include "cli/disk_placement.h"
+#include "cli/host_requests.h"
 #include "cli/pair_set.h"
 #include "host/disk/catalog/disk_name.h"
 
 namespace fencevol {
 namespace {
-
-constexpr int max_query_attempt_count = 3;
-
-// True if the host may have stopped in the middle of the request.
-bool is_interruption(const Error& error) {
-  return error.code == ErrorCode::timeout || error.code == ErrorCode::connection_closed ||
-         error.code == ErrorCode::unavailable;
-}
-
-template <class Request>
-Task<Result<typename Request::Response>> query_host(AdminContext context, Request request,
-                                                    Duration timeout) {
-  for (int attempt = 1;; ++attempt) {
-    const Result<const NodeConfig*> host = co_await find_ready_host(context);
-    if (!host) {
-      co_return forward_error(host);
-    }
-    auto response =
-        co_await call_host(context.loop, (*host)->address, request, timeout, context.pair);
-    if (response || !is_interruption(response.error()) ||
-        response.error().code == ErrorCode::timeout || attempt == max_query_attempt_count) {
-      co_return add_error_context((*host)->name, std::move(response));
-    }
-  }
-}
-
-template <class Request>
-Task<Status> send_change(AdminContext context, Request request, Duration timeout) {
-  const Result<const NodeConfig*> host = co_await find_ready_host(context);
-  if (!host) {
-    co_return forward_error(host);
-  }
-  const auto response =
-      co_await call_host(context.loop, (*host)->address, std::move(request), timeout, context.pair);
-  if (!response && is_interruption(response.error())) {
-    co_return make_error(response.error().code,
-                         "{}: {}; the change may have taken effect or may still do so, see "
-                         "`fencevol disk list`",
-                         (*host)->name, response.error().message);
-  }
-  co_return response.map([](std::monostate) {});
-}
 
 using DiskLists = std::vector<Result<std::vector<DiskInfo>>>;  // Indexed by PairIndex.
 
@@ -266,6 +225,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
                 {"id", disk->info.id},
                 {"pair", *pair},
                 {"allocated_size", disk->allocated_size},
+                {"layer_count", disk->layer_count},
                 {"policy", policy},
                 {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
                 {"open_hosts", users.hosts},
@@ -288,6 +248,9 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
     table.push_back(
         {"attachment", fmt::format("{} on {}: {}", attachment.value("token", ""),
                                    attachment.value("host", ""), attachment.value("state", ""))});
+  }
+  if (disk->layer_count > 1) {
+    table.push_back({"layers", std::to_string(disk->layer_count)});
   }
   if (!disk->suspended_hosts.empty()) {
     table.push_back({"suspended on", fmt::to_string(fmt::join(disk->suspended_hosts, ", "))});

@@ -89,6 +89,26 @@ class Transfer {
     co_return co_await finish_transfer(status);
   }
 
+  // `source` has a snapshot of the disk's size open.
+  Task<Status> import_snapshot(TransferClient& source) {
+    Status status;
+    while (status && position_ < size_) {
+      const auto runs = co_await source.run_command(TransferAllocation{position_});
+      if (!runs) {
+        status = forward_error(runs);
+        break;
+      }
+      const auto pieces = split_runs(*runs, /*includes_holes=*/false);
+      status = co_await for_each_index(pieces.size(), worker_count, [&](uint64_t index) {
+        return copy_piece(source, pieces[index].first);
+      });
+    }
+    if (status) {
+      status = co_await run_command(TransferFlush{});
+    }
+    co_return co_await finish_transfer(status);
+  }
+
   Task<Status> export_image(DestinationImage& image, bool allows_changes) {
     Task<Status> copy = allows_changes ? read_disk(&image) : read_unchanged_disk(image);
     Status status = co_await copy;
@@ -217,14 +237,30 @@ class Transfer {
     }
     const std::vector<ImageRange> runs = find_nonzero_runs(*data);
     add_to_digest(piece.offset, *data, runs);
-    if (runs.empty() || is_verifying_) {
+    if (is_verifying_) {
+      co_return co_await keep_session_alive();
+    }
+    co_return co_await write_runs(piece.offset, *data, runs);
+  }
+
+  Task<Status> copy_piece(TransferClient& source, ImageRange piece) {
+    const Result<Bytes> data = co_await source.run_command(
+        TransferRead{piece.offset, static_cast<uint32_t>(piece.length)});
+    if (!data) {
+      co_return forward_error(data);
+    }
+    co_return co_await write_runs(piece.offset, *data, find_nonzero_runs(*data));
+  }
+
+  // `runs` are relative to `data`, which belongs at `offset`.
+  Task<Status> write_runs(uint64_t offset, ByteView data, std::vector<ImageRange> runs) {
+    if (runs.empty()) {
       co_return co_await keep_session_alive();
     }
     Status status = co_await for_each_index(runs.size(), runs.size(), [&](uint64_t index) {
-      const ByteView bytes = ByteView(*data).subspan(runs[index].offset, runs[index].length);
+      const ByteView bytes = data.subspan(runs[index].offset, runs[index].length);
       data_bytes_ += bytes.size();
-      return run_command(
-          TransferWrite{piece.offset + runs[index].offset, {bytes.begin(), bytes.end()}});
+      return run_command(TransferWrite{offset + runs[index].offset, {bytes.begin(), bytes.end()}});
     });
     if (status && data_bytes_ >= next_flush_bytes_) {
       next_flush_bytes_ = data_bytes_ + flush_interval_bytes;
@@ -243,17 +279,25 @@ class Transfer {
     co_return check_interruption();
   }
 
-  Task<Status> export_runs(const DestinationImage* image, const std::vector<AllocationRun>& runs) {
-    const bool reads_holes = image != nullptr && !image->is_sparse();
+  // Advances position_ past `runs`. Returns their pieces, each with AllocationRun::is_lost.
+  std::vector<std::pair<ImageRange, bool>> split_runs(const std::vector<AllocationRun>& runs,
+                                                      bool includes_holes) {
     std::vector<std::pair<ImageRange, bool>> pieces;
-    uint64_t end = position_;
     for (const AllocationRun& run : runs) {
-      uint64_t offset = std::exchange(end, end + run.length);
-      for (; offset < end && (run.is_allocated || reads_holes); offset += max_transfer_length) {
+      uint64_t offset = std::exchange(position_, position_ + run.length);
+      for (; offset < position_ && (run.is_allocated || includes_holes);
+           offset += max_transfer_length) {
         pieces.emplace_back(
-            ImageRange{offset, std::min<uint64_t>(max_transfer_length, end - offset)}, run.is_lost);
+            ImageRange{offset, std::min<uint64_t>(max_transfer_length, position_ - offset)},
+            run.is_lost);
       }
     }
+    return pieces;
+  }
+
+  Task<Status> export_runs(const DestinationImage* image, const std::vector<AllocationRun>& runs) {
+    const auto pieces = split_runs(runs, image != nullptr && !image->is_sparse());
+    const uint64_t end = position_;
     Status status = co_await for_each_index(pieces.size(), worker_count, [&](uint64_t index) {
       const auto [piece, is_lost] = pieces[index];
       position_ = piece.offset;
@@ -457,6 +501,58 @@ Task<> delete_incomplete_disk(AdminContext context, std::string name, Duration t
   }
 }
 
+// Creates a disk under a temporary name, runs `fill` on it, and renames it to `options.disk_name`.
+Task<Status> create_filled_disk(AdminContext context, const NodeConfig& host, ImageOptions options,
+                                uint64_t size, DiskPolicy policy, Duration timeout,
+                                Function<Task<Status>(Transfer&)> fill) {
+  const std::string temporary_name =
+      fmt::format("incomplete-import-{:016x}", context.loop.get_random());
+  Transfer transfer(context.loop, host, options, timeout);
+  Status status =
+      co_await create_disks(context, std::vector{temporary_name}, size, policy, timeout);
+  if (status) {
+    status = (co_await transfer.open_disk(temporary_name, true)).map([](const DiskInfo&) {});
+  }
+  if (status) {
+    status = co_await fill(transfer);
+  }
+  if (status) {
+    status = co_await rename_disk(context, temporary_name, options.disk_name, timeout);
+  }
+  if (!status) {
+    co_await delete_incomplete_disk(context, temporary_name, timeout);
+  }
+  co_return status;
+}
+
+Task<Status> import_unchanged_image(Transfer& transfer, const SourceImage& image) {
+  co_return (co_await transfer.import_image(image)).and_then([&] {
+    return image.check_unchanged();
+  });
+}
+
+Task<Status> copy_to_disk(AdminContext context, std::string snapshot, ImageOptions options,
+                          DiskPolicy policy, Duration timeout) {
+  const Result<const NodeConfig*> host = co_await select_host(context, options.host_name);
+  if (!host) {
+    co_return forward_error(host);
+  }
+  TransferClient source(context.loop, **host, timeout);
+  const TransferOpen open{snapshot};
+  const Result<DiskInfo> info = co_await source.run_command(open);
+  if (!info) {
+    co_return forward_error(info);
+  }
+  if (!info->is_snapshot) {
+    co_return make_error(ErrorCode::invalid_argument, "'{}' is a disk, not a snapshot", snapshot);
+  }
+  const Status status = co_await create_filled_disk(
+      context, **host, options, info->size, policy, timeout,
+      [&source](Transfer& transfer) { return transfer.import_snapshot(source); });
+  co_return add_error_context(fmt::format("cannot copy '{}' to '{}'", snapshot, options.disk_name),
+                              status);
+}
+
 }  // namespace
 
 Task<Status> import_disk(AdminContext context, ImageOptions options, DiskPolicy policy,
@@ -473,25 +569,36 @@ Task<Status> import_disk(AdminContext context, ImageOptions options, DiskPolicy 
   if (!host) {
     co_return forward_error(host);
   }
-  const std::string temporary_name =
-      fmt::format("incomplete-import-{:016x}", context.loop.get_random());
-  Transfer transfer(context.loop, **host, options, timeout);
-  status = co_await create_disks(context, std::vector{temporary_name}, image->get_size(), policy,
-                                 timeout);
-  if (status) {
-    status = (co_await transfer.open_disk(temporary_name, true)).map([](const DiskInfo&) {});
-  }
-  if (status) {
-    status =
-        (co_await transfer.import_image(*image)).and_then([&] { return image->check_unchanged(); });
-  }
-  if (status) {
-    status = co_await rename_disk(context, temporary_name, options.disk_name, timeout);
-  }
-  if (!status) {
-    co_await delete_incomplete_disk(context, temporary_name, timeout);
-  }
+  status = co_await create_filled_disk(
+      context, **host, options, image->get_size(), policy, timeout,
+      [&image](Transfer& transfer) { return import_unchanged_image(transfer, *image); });
   co_return add_error_context(fmt::format("cannot import {}", options.path), status);
+}
+
+Task<Status> copy_snapshot(AdminContext context, CloneRequest request, Duration timeout) {
+  if (request.may_exist) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "--if-not-exists cannot recognize a copy in another pair");
+  }
+  for (const std::string& name : request.names) {
+    if (std::ranges::count(request.names, name) > 1) {
+      co_return make_error(ErrorCode::invalid_argument, "disk name '{}' is repeated", name);
+    }
+    if (Status status = co_await check_name_is_free(context, name, timeout); !status) {
+      co_return status;
+    }
+  }
+  for (const std::string& name : request.names) {
+    const ImageOptions options{.disk_name = name};
+    const Status status =
+        co_await copy_to_disk(context, request.snapshot, options, request.policy, timeout);
+    if (!status) {
+      co_return name == request.names.front()
+          ? status
+          : add_error_context(fmt::format("the disks before '{}' were created", name), status);
+    }
+  }
+  co_return {};
 }
 
 Task<Status> export_disk(AdminContext context, ImageOptions options, Duration timeout) {
@@ -509,12 +616,12 @@ Task<Status> export_disk(AdminContext context, ImageOptions options, Duration ti
   if (!status) {
     co_return status;
   }
-  if (!users.hosts.empty()) {
+  if (!users.hosts.empty() && !disk->is_snapshot) {
     print_note(fmt::format(
         "warning: disk '{}' is open on {}; the image is not a snapshot if a client writes",
         options.disk_name, users.hosts.front()));
   }
-  status = co_await transfer.export_image(image, options.allows_changes);
+  status = co_await transfer.export_image(image, options.allows_changes || disk->is_snapshot);
   co_return add_error_context(fmt::format("cannot export disk '{}'", options.disk_name), status);
 }
 

@@ -1,4 +1,4 @@
-// `disk import` and `disk export`. The data travels over a host's TLS port.
+// `disk import`, `disk export` and `disk clone --full`. The data travels over a host's TLS port.
 #pragma once
 
 #include "cli/admin_client.h"
@@ -21,6 +21,8 @@ struct ImageOptions {
 // or file under the requested name.
 Task<Status> import_disk(AdminContext context, ImageOptions options, DiskPolicy policy,
                          Duration timeout);
+// Creates the disks one after another in context.pair, as copies that share no data.
+Task<Status> copy_snapshot(AdminContext context, CloneRequest request, Duration timeout);
 Task<Status> export_disk(AdminContext context, ImageOptions options, Duration timeout);
 
 }  // namespace fencevol

@@ -64,6 +64,9 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     return usage_exit_status;
   }
   Status status = actions_.at(command)();
+  if (status ? prints_json_success_ : prints_json_error_) {
+    print_json_outcome(status);
+  }
   if (Status output_status = flush_output(); status) {
     status = std::move(output_status);
   }
@@ -116,6 +119,15 @@ Result<std::string> CommandLine::find_socket_path() const {
 void CommandLine::add_json_flag(CLI::App& command) {
   command.add_flag_callback(
       "--json", [this] { format_ = OutputFormat::json; }, "Print JSON");
+}
+
+void CommandLine::add_json_outcome_flag(CLI::App& command, bool is_change) {
+  const auto enable_json = [this, is_change] {
+    format_ = OutputFormat::json;
+    prints_json_error_ = true;
+    prints_json_success_ = is_change;
+  };
+  command.add_flag_callback("--json", enable_json, "Print JSON, with a stable code for an error");
 }
 
 void CommandLine::add_set_option(CLI::App& command) {

@@ -26,6 +26,8 @@ class CommandLine {
   // For a command that uses the NBD socket of one host.
   void add_socket_options(CLI::App& command);
   void add_json_flag(CLI::App& command);
+  // With --json, the command prints its error as JSON. If `is_change`, it prints its success too.
+  void add_json_outcome_flag(CLI::App& command, bool is_change = true);
   void add_set_option(CLI::App& command);
 
   // These are for actions, which run after the parsing.
@@ -49,6 +51,8 @@ class CommandLine {
   std::string socket_path_;
   Duration timeout_{};
   OutputFormat format_ = OutputFormat::text;
+  bool prints_json_error_ = false;
+  bool prints_json_success_ = false;
   int exit_status_ = EXIT_SUCCESS;
 };
 
@@ -60,6 +64,7 @@ class CommandGroup {
 
 std::unique_ptr<CommandGroup> add_cluster_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_disk_group(CommandLine& line);
+std::unique_ptr<CommandGroup> add_snapshot_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_inspection_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_application_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_attachment_group(CommandLine& line);

@@ -1,6 +1,7 @@
 // The options of `disk ...`.
 #include "cli/commands/disk_commands.h"
 #include "cli/commands/image_commands.h"
+#include "cli/commands/snapshot_commands.h"
 #include "cli/program/command_line.h"
 
 namespace fencevol {
@@ -80,7 +81,37 @@ class DiskGroup final : public CommandGroup {
     for (CLI::App* command : {&create, &list, &resize, &remove, &info, &rename, &set, &release}) {
       line_.add_timeout_option(*command, 2min);
     }
+    for (CLI::App* command : {&create, &resize, &remove, &rename, &set}) {
+      line_.add_json_outcome_flag(*command);
+    }
+    add_clone_command(disk);
     add_image_commands(disk);
+  }
+
+  void add_clone_command(CLI::App& disk) {
+    CLI::App& clone = line_.add_admin_command(
+        disk, "clone", "Create disks with the content of a snapshot, without copying it",
+        [this](AdminContext context) {
+          context.pair = pair_;
+          clone_request_.policy = get_policy();
+          return clone_snapshot(context, clone_request_, is_full_copy_, line_.get_timeout());
+        });
+    clone.add_option("SNAPSHOT", clone_request_.snapshot, "The template")
+        ->required()
+        ->type_name("DISK@SNAPSHOT");
+    clone.add_option("NAME", clone_request_.names, "The new disks")->required();
+    CLI::Option* full =
+        clone.add_flag("--full", is_full_copy_, "Copy the data, so that the disks share none");
+    clone
+        .add_flag("--if-not-exists", clone_request_.may_exist,
+                  "Skip the names that are already clones of this snapshot")
+        ->excludes(full);
+    add_policy_flags(clone);
+    add_pair_option(clone);
+    clone.get_option("--pair")->description(
+        "Default the snapshot's pair; another one implies --full");
+    line_.add_timeout_option(clone, 2min);
+    line_.add_json_outcome_flag(clone);
   }
 
   void add_image_commands(CLI::App& disk) {
@@ -91,7 +122,8 @@ class DiskGroup final : public CommandGroup {
           return import_disk(context, image_options_, get_policy(), line_.get_timeout());
         });
     CLI::App& exporter = line_.add_admin_command(
-        disk, "export", "Copy a disk to a raw image; convert to other formats with qemu-img",
+        disk, "export",
+        "Copy a disk or a snapshot to a raw image; convert to other formats with qemu-img",
         [this](AdminContext context) {
           return export_disk(context, image_options_, line_.get_timeout());
         });
@@ -107,6 +139,7 @@ class DiskGroup final : public CommandGroup {
                        "The host that carries the data; default the first ready one")
           ->type_name("NODE");
       command->add_flag("--quiet", image_options_.is_quiet, "Print no progress");
+      line_.add_json_outcome_flag(*command);
       line_.add_timeout_option(*command, 2min);
     }
     add_policy_flags(importer);
@@ -162,6 +195,8 @@ class DiskGroup final : public CommandGroup {
   bool may_shrink_ = false;
   bool is_single_writer_ = false;
   bool is_shared_ = false;
+  bool is_full_copy_ = false;
+  CloneRequest clone_request_;
   ImageOptions image_options_;
 };
 

@@ -5,6 +5,8 @@
 #include "host/disk/allocation/extent_search.h"
 #include "host/disk/allocation/recovery_cleanup.h"
 #include "host/disk/attachment/disk_attachment.h"
+#include "host/disk/catalog/layer_usage.h"
+#include "host/disk/catalog/snapshot_maintenance.h"
 #include "host/disk/repair/foreign_data.h"
 #include "host/disk/repair/metadata_check.h"
 #include "host/disk/repair/metadata_repair.h"
@@ -118,6 +120,38 @@ class DiskManagerImpl final : public DiskManager {
     start_request(maintenance_.check_names_are_free(std::move(names), may_wait), std::move(done));
   }
 
+  void create_snapshots(CreateSnapshotsRequest request, Callback<Result<SnapshotCreation>> done,
+                        Cancellation cancellation) override {
+    start_request(snapshots_.create_snapshots(std::move(request), std::move(cancellation)),
+                  std::move(done));
+  }
+
+  void delete_snapshots(DeleteSnapshotsRequest request, Callback<Status> done,
+                        Cancellation cancellation) override {
+    start_request(snapshots_.delete_snapshots(std::move(request), std::move(cancellation)),
+                  std::move(done));
+  }
+
+  void roll_back_disks(RollBackRequest request, Callback<Status> done,
+                       Cancellation cancellation) override {
+    start_request(snapshots_.roll_back_disks(std::move(request), std::move(cancellation)),
+                  std::move(done));
+  }
+
+  void clone_snapshot(CloneRequest request, Callback<Status> done,
+                      Cancellation cancellation) override {
+    start_request(snapshots_.clone_snapshot(std::move(request), std::move(cancellation)),
+                  std::move(done));
+  }
+
+  void list_snapshots(ListSnapshotsRequest request,
+                      Callback<Result<std::vector<SnapshotInfo>>> done,
+                      Cancellation cancellation) override {
+    start_request(describe_snapshots(inspection_.store, inspection_.catalog, std::move(request),
+                                     std::move(cancellation)),
+                  std::move(done));
+  }
+
   void open_disk(std::string name, Function<bool()> is_client_closed,
                  Callback<Result<std::unique_ptr<DiskHandle>>> done) override {
     start_request(open_disk(std::move(name), std::nullopt, std::move(is_client_closed)),
@@ -185,7 +219,9 @@ class DiskManagerImpl final : public DiskManager {
 
   bool is_volume_full() const override { return allocator_.is_volume_full(); }
 
-  void cancel_cleanups() override { maintenance_.cancel_cleanups(); }
+  void cancel_cleanups() override {
+    cleanup_cancellation_.is_requested = [] { return true; };
+  }
 
   void shut_down(Callback<> done) override {
     is_shutting_down_ = true;
@@ -336,12 +372,16 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   Task<Result<DiskDescription>> describe_disk(std::string name, Cancellation cancellation) {
-    const Result<CatalogEntry> disk = co_await inspection_.catalog.find_entry(std::move(name));
+    const Result<CatalogEntry> disk = co_await inspection_.catalog.find_export(name);
     if (!disk) {
       co_return forward_error(disk);
     }
-    const Result<uint64_t> allocated_size = co_await inspection_.map.count_allocated_bytes(
-        disk->id, disk->size, std::move(cancellation));
+    const Result<LayerChain> chain = co_await inspection_.catalog.read_chain(*disk);
+    if (!chain) {
+      co_return forward_error(chain);
+    }
+    const Result<uint64_t> allocated_size = co_await count_allocated_bytes(
+        inspection_.store, chain->layer_ids, disk->size, std::move(cancellation));
     if (!allocated_size) {
       co_return forward_error(allocated_size);
     }
@@ -357,9 +397,12 @@ class DiskManagerImpl final : public DiskManager {
         get_header_block(disk->id), inspection_.catalog.read_header(disk->id));
     co_return last_header.map([&](const DiskHeader& header) {
       const HostEntry* host = volume_.get_view().find_host(header.writer.host);
-      return DiskDescription{get_disk_info(*disk), header.writer.policy, *allocated_size,
+      return DiskDescription{get_export_info(*disk, name),
+                             header.writer.policy,
+                             *allocated_size,
                              header.writer.open_number != 0 && host != nullptr ? host->name : "",
-                             suspended_hosts};
+                             suspended_hosts,
+                             static_cast<uint32_t>(chain->layer_ids.size())};
     });
   }
 
@@ -472,7 +515,12 @@ class DiskManagerImpl final : public DiskManager {
   AttachmentClaims attachment_claims_{store_.get_context().loop, volume_, summaries_};
   WriterTable writers_{store_.get_context().loop, volume_,   catalog_, io_,
                        attachment_claims_,        summaries_};
-  DiskMaintenance maintenance_{store_, catalog_, io_, open_disks_, summaries_};
+  Cancellation cleanup_cancellation_;
+  const LayerContext layer_context_{store_, catalog_,    map_,
+                                    io_,    open_disks_, cleanup_cancellation_};
+  LayerCollector collector_{layer_context_, foreign_data_};
+  DiskMaintenance maintenance_{layer_context_, summaries_, collector_};
+  SnapshotMaintenance snapshots_{layer_context_, maintenance_, collector_, foreign_data_};
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
                          foreign_data_, summaries_, maintenance_,  writers_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};

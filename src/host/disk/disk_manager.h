@@ -14,6 +14,7 @@
 #include "host/disk/access/client_summary.h"
 #include "host/disk/access/client_traits.h"
 #include "host/disk/access/read_set.h"
+#include "host/disk/catalog/snapshot_requests.h"
 #include "host/disk/disk_range.h"
 #include "protocol/export_name.h"
 
@@ -37,6 +38,7 @@ struct DiskDescription {
   uint64_t allocated_size = 0;  // Of the mapped extents, within the disk's size.
   std::string writer_host;      // Of the newest writer under the policy; empty if there is none.
   std::vector<std::string> suspended_hosts;  // Their clients of the disk wait for their restart.
+  uint32_t layer_count = 1;
 };
 
 // What the single-writer policy knows about one client process and one disk. It is part of the
@@ -252,6 +254,7 @@ class DiskManager {
   virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
                              Cancellation cancellation = {}) = 0;
   virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
+  // This, describe_disk() and the opens also take a snapshot's name.
   virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
   // I24: the same for an inspection, whose wait for a lock gets no host fenced.
   virtual void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) = 0;
@@ -260,6 +263,21 @@ class DiskManager {
   // Without names, it takes all creation locks. It commits every earlier deletion and rename.
   virtual void check_names_are_free(std::vector<std::string> names, bool may_wait,
                                     Callback<Status> done) = 0;
+
+  virtual void create_snapshots(CreateSnapshotsRequest request,
+                                Callback<Result<SnapshotCreation>> done,
+                                Cancellation cancellation = {}) = 0;
+  // These two complete when the layers that no name needs any more are freed or merged.
+  virtual void delete_snapshots(DeleteSnapshotsRequest request, Callback<Status> done,
+                                Cancellation cancellation = {}) = 0;
+  virtual void roll_back_disks(RollBackRequest request, Callback<Status> done,
+                               Cancellation cancellation = {}) = 0;
+  // Creates the clones as create_disks() does.
+  virtual void clone_snapshot(CloneRequest request, Callback<Status> done,
+                              Cancellation cancellation = {}) = 0;
+  virtual void list_snapshots(ListSnapshotsRequest request,
+                              Callback<Result<std::vector<SnapshotInfo>>> done,
+                              Cancellation cancellation = {}) = 0;
 
   // Completes once every other host that has the disk open has answered a probe or been fenced, and
   // this host's handles whose client has disconnected are closed (I7). `is_client_closed` is asked

@@ -81,6 +81,19 @@ class MemoryDiskManager final : public DiskManager {
                     Cancellation) override {
     abort();
   }
+  void create_snapshots(CreateSnapshotsRequest, Callback<Result<SnapshotCreation>>,
+                        Cancellation) override {
+    abort();
+  }
+  void delete_snapshots(DeleteSnapshotsRequest, Callback<Status>, Cancellation) override {
+    abort();
+  }
+  void roll_back_disks(RollBackRequest, Callback<Status>, Cancellation) override { abort(); }
+  void clone_snapshot(CloneRequest, Callback<Status>, Cancellation) override { abort(); }
+  void list_snapshots(ListSnapshotsRequest, Callback<Result<std::vector<SnapshotInfo>>>,
+                      Cancellation) override {
+    abort();
+  }
   void rename_disk(std::string, std::string, Callback<Status>, Cancellation) override { abort(); }
   void set_policy(std::string, DiskPolicy, Callback<Status>, Cancellation) override { abort(); }
   void get_write_revision(uint64_t, Callback<Result<uint64_t>>) override { abort(); }

@@ -270,38 +270,4 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
   co_return next;
 }
 
-Task<Result<uint64_t>> ExtentMap::count_allocated_bytes(uint64_t disk_id, uint64_t size,
-                                                        Cancellation cancellation) {
-  uint64_t sum = 0;
-  const Status status = co_await for_each_index(
-      divide_round_up(size, map_block_span), scan_concurrency, [&](uint64_t index) {
-        const BlockIndex block = get_map_block(disk_id, index * entries_per_map_block);
-        const uint64_t length = std::min(map_block_span, size - index * map_block_span);
-        return store_.run_with_transient_lock<void>(
-            block, add_allocated_bytes(block, length, cancellation, sum));
-      });
-  co_return status.map([&sum] { return sum; });
-}
-
-Task<Status> ExtentMap::add_allocated_bytes(BlockIndex block, uint64_t length,
-                                            const Cancellation& cancellation, uint64_t& sum) {
-  if (Status status = cancellation.check_caller(); !status) {
-    co_return status;
-  }
-  const Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::shared);
-  if (!pin) {
-    co_return forward_error(pin);
-  }
-  // Most map blocks of a large disk were never written.
-  if (get_block_version(pin->get_bytes()) == 0) {
-    co_return {};
-  }
-  for (uint64_t offset = 0; offset < length; offset += extent_size) {
-    if ((get_map_entry(pin->get_bytes(), offset / extent_size) & ~opaque_entry_flag) != 0) {
-      sum += std::min<uint64_t>(extent_size, length - offset);
-    }
-  }
-  co_return {};
-}
-
 }  // namespace fencevol

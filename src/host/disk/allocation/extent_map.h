@@ -82,14 +82,8 @@ class ExtentMap {
                             const Cancellation& cancellation = no_cancellation);
   // Frees the extent if `disk.discarded_ranges` still covers it, and it reads as zeros.
   Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
-  // Returns how many of the disk's first `size` bytes lie in mapped extents.
-  Task<Result<uint64_t>> count_allocated_bytes(uint64_t disk_id, uint64_t size,
-                                               Cancellation cancellation);
 
  private:
-  // Covers the first `length` bytes that the map block translates.
-  Task<Status> add_allocated_bytes(BlockIndex block, uint64_t length,
-                                   const Cancellation& cancellation, uint64_t& sum);
   std::optional<ExtentAddress> get_address(MapEntry entry) const {
     return entry == 0 ? std::nullopt : std::optional(geometry_.get_address(entry - 1));
   }

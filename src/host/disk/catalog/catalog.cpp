@@ -18,8 +18,8 @@ constexpr uint32_t page_transaction_size = get_transaction_size(
 constexpr uint32_t rename_transaction_size =
     get_transaction_size(4, metadata_payload_size + max_disk_header_size + 2 * max_entry_size);
 
-// Shared by scans of the catalog and exclusive to renames, which a scan could otherwise miss or see
-// twice. No disk has this id.
+// Shared by scans of the catalog and exclusive to moves of entries and references, which a scan
+// could otherwise miss or see twice. No disk has this id.
 constexpr AdvisoryResource scan_resource{AdvisoryNamespace::disk_maintenance, UINT64_MAX};
 // A scan is eight round trips.
 constexpr Duration min_passive_scan_timeout = 500ms;
@@ -151,8 +151,9 @@ Task<Status> Catalog::visit_bucket(uint32_t bucket, PageVisitor& visit) {
 }
 
 // The space remains available because only the holder of the bucket's creation lock adds entries.
-Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry) {
-  for (BlockIndex block = get_first_catalog_block(get_bucket(entry.name));;
+Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry,
+                                                       BlockIndex first_block) {
+  for (BlockIndex block = std::max(first_block, get_first_catalog_block(get_bucket(entry.name)));;
        block += catalog_bucket_count) {
     Transaction transaction =
         co_await store_.get_journal().start_transaction(page_transaction_size);
@@ -197,9 +198,7 @@ Task<Result<Pinned<SlotPool>>> Catalog::pin_pool_with_free_slot() {
                        slot_pool_count * slots_per_pool);
 }
 
-Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t size,
-                                                    DiskPolicy policy) {
-  CatalogEntry entry{.name = std::move(name), .size = size};
+Task<Result<JournalPosition>> Catalog::insert_entry(CatalogEntry& entry, DiskPolicy policy) {
   const Result<BlockIndex> block = co_await find_page_with_space(entry);
   if (!block) {
     co_return forward_error(block);
@@ -230,6 +229,9 @@ Task<Result<JournalPosition>> Catalog::insert_entry(std::string name, uint64_t s
     co_return forward_error(status);
   }
   entry.id = is_slot_reused ? header->value.id + disk_slot_count : slot;
+  if (entry.layer && entry.layer->owner_id == 0) {
+    entry.layer->owner_id = entry.layer->head_id = entry.id;
+  }
   pool->value.first_free_slot = header->value.next_free_slot;
   page->value.entries.push_back(entry);
   transaction.write_value(pool->pin, pool->value);
@@ -272,6 +274,24 @@ Task<Status> Catalog::update_entry(CatalogEntry entry) {
     co_return forward_error(location);
   }
   co_return co_await commit_change(move_entry(location->block, location->block, entry));
+}
+
+// A lookup reads the pages in order without the scan lock, so the entry moves to no earlier one.
+Task<Status> Catalog::grow_entry(CatalogEntry entry) {
+  const Result<Location> source = co_await locate_entry(entry.name, entry.id);
+  if (!source) {
+    co_return forward_error(source);
+  }
+  const Result<BlockIndex> destination = co_await find_page_with_space(entry, source->block);
+  if (!destination) {
+    co_return forward_error(destination);
+  }
+  AdvisoryLockGuard lock;
+  if (*destination != source->block) {
+    increment_counter<"disk.catalog_entry_relocated">();
+    co_await acquire_scan_lock(lock, LockMode::exclusive);
+  }
+  co_return co_await commit_change(move_entry(source->block, *destination, entry));
 }
 
 Task<Status> Catalog::rename_entry(CatalogEntry entry, std::string new_name) {
@@ -457,7 +477,7 @@ Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy, Cancellati
   co_return updated.and_then([&](const DiskHeader&) { return status; });
 }
 
-Task<Result<DiskHeader>> Catalog::record_shrink(uint64_t disk_id) {
+Task<Result<DiskHeader>> Catalog::record_data_removal(uint64_t disk_id) {
   return update_header(disk_id, [](DiskHeader& header) {
     header.last_foreign_open = ++header.open_count;
     header.attachments.reset_attachments();

@@ -10,7 +10,11 @@ namespace fencevol {
 // Its ranges are catalog buckets: the creation locks. No disk has this id.
 inline constexpr AdvisoryResource creation_resource{AdvisoryNamespace::disk_maintenance, 0};
 
-// Each LayerChain with several layers holds this lock of each of them shared. No disk has this id.
+constexpr AdvisoryResource get_maintenance_resource(uint64_t disk_id) {
+  return {AdvisoryNamespace::disk_maintenance, disk_id};
+}
+
+// The LayerChain of a layered entry holds this lock of each layer shared. No disk has this id.
 constexpr AdvisoryResource get_layer_resource(uint64_t layer_id) {
   return {AdvisoryNamespace::disk_maintenance, layer_id | uint64_t{1} << 62};
 }
@@ -51,24 +55,29 @@ class Catalog {
   // passive store.
   Task<Result<std::vector<ListedPage>>> list_pages();
   Task<Status> for_each_page(PageVisitor visit);
+  // Those scans hold it shared.
+  Task<bool> acquire_scan_lock(AdvisoryLockGuard& lock, LockMode mode);
 
-  // Requires the creation lock of the bucket, and that `name` is not taken. Does not commit.
-  Task<Result<JournalPosition>> insert_entry(std::string name, uint64_t size, DiskPolicy policy);
+  // Requires the creation lock of the bucket, and that the name is not taken. Does not commit. Sets
+  // the id, which also becomes the head and the owner of a LayerRecord without an owner.
+  Task<Result<JournalPosition>> insert_entry(CatalogEntry& entry, DiskPolicy policy);
   // The same for an entry whose header exists.
   Task<Status> restore_entry(CatalogEntry entry);
-  // These two require the disk's maintenance lock, and complete at commit.
+  // These two require the owner's maintenance lock, and complete at commit. The entry's encoded
+  // size stays the same.
   Task<Status> update_entry(CatalogEntry entry);
   Task<Status> remove_entry(CatalogEntry entry);
 
-  // Requires the locks of insert_entry() and of update_entry(), and completes at commit.
+  // These two require the locks of insert_entry() and of update_entry(), and complete at commit.
+  Task<Status> grow_entry(CatalogEntry entry);
   Task<Status> rename_entry(CatalogEntry entry, std::string new_name);
 
   Task<Result<DiskHeader>> read_header(uint64_t disk_id);
   // The changes complete at commit. `update` increments each counter at most once.
   Task<Result<DiskHeader>> update_header(uint64_t disk_id, Callback<DiskHeader&> update);
   Task<Result<DiskHeader>> record_open(uint64_t disk_id);
-  // Counts as an open that is foreign to every host.
-  Task<Result<DiskHeader>> record_shrink(uint64_t disk_id);
+  // For a shrink or a rollback. Counts as an open that is foreign to every host.
+  Task<Result<DiskHeader>> record_data_removal(uint64_t disk_id);
   // Changes nothing if the policy is `shared`, if the client is superseded, or if another
   // client has passed its read barrier or displaced its source, or unless the header has
   // `attachments`.
@@ -90,7 +99,8 @@ class Catalog {
   Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
   Task<Result<std::vector<uint64_t>>> list_layers(uint64_t head_id);
   Task<Result<CatalogEntry>> read_entry_copy(uint64_t disk_id);
-  Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry);
+  Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry,
+                                                BlockIndex first_block = 0);
   Task<Result<Pinned<SlotPool>>> pin_slot_pool(uint32_t index);
   // Starts at the pool of this host, and skips one whose next free header is damaged.
   Task<Result<Pinned<SlotPool>>> pin_pool_with_free_slot();
@@ -102,7 +112,6 @@ class Catalog {
   Task<Result<JournalPosition>> move_entry(BlockIndex source, BlockIndex destination,
                                            CatalogEntry entry);
   Task<Status> commit_change(Task<Result<JournalPosition>> change);
-  Task<bool> acquire_scan_lock(AdvisoryLockGuard& lock, LockMode mode);
 
   MetadataStore& store_;
 };

@@ -31,7 +31,7 @@ struct CatalogEntry {
 
   bool operator==(const CatalogEntry&) const = default;
   // The layers of deleted entries are left to LayerCollector.
-  bool needs_cleanup() const { return !layer && (is_deleted || cleanup_limit != 0); }
+  bool needs_cleanup() const { return cleanup_limit != 0 || (is_deleted && !layer); }
   bool is_disk() const { return !is_deleted && get_owner_id() == id; }
   bool is_snapshot() const { return !is_deleted && get_owner_id() != id; }
   uint64_t get_head_id() const { return layer ? layer->head_id : id; }
@@ -39,11 +39,18 @@ struct CatalogEntry {
   uint64_t get_owner_id() const { return layer ? layer->owner_id : id; }
   // Returns the offset up to which the entry's own layer holds data of a disk or a snapshot.
   uint64_t get_layer_size() const { return layer ? layer->size : size; }
+  // Requires `layer`. The entry's own layer stays, for the other names that may need it.
+  void delete_layered_name() {
+    is_deleted = true;
+    size = 0;
+    layer->head_id = 0;
+    layer->is_pending = false;
+  }
 
   std::string name;
   uint64_t id = 0;
   uint64_t size = 0;
-  // If not zero, the extents from `size` to this offset are still to be freed.
+  // If not zero, the extents of the head from `size` to this offset are still to be freed.
   uint64_t cleanup_limit = 0;
   bool is_deleted = false;  // The entry no longer owns its name, and `size` is zero.
   std::optional<LayerRecord> layer;
@@ -53,7 +60,7 @@ struct CatalogEntry {
 namespace codec_detail {
 
 template <class Sink>
-void write_value(Sink& sink, const CatalogEntry& entry) {
+void write_entry(Sink& sink, const CatalogEntry& entry) {
   write_value(sink, entry.name);
   write_value(sink, std::array{entry.id, entry.size, entry.cleanup_limit});
   write_value(sink, static_cast<uint8_t>((entry.is_deleted ? CatalogEntry::deleted_flag : 0) |
@@ -61,6 +68,16 @@ void write_value(Sink& sink, const CatalogEntry& entry) {
   if (entry.layer) {
     write_value(sink, *entry.layer);
   }
+}
+
+template <>
+inline void write_value(SizeSink& sink, const CatalogEntry& value) {
+  write_entry(sink, value);
+}
+
+template <>
+inline void write_value(MemorySink& sink, const CatalogEntry& value) {
+  write_entry(sink, value);
 }
 
 }  // namespace codec_detail

@@ -20,15 +20,6 @@ uint64_t round_up(uint64_t value, uint64_t alignment) {
   return divide_round_up(value, alignment) * alignment;
 }
 
-// Covers the catalog buckets of `names`, so creations in different buckets run concurrently.
-AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
-  const auto [first, last] = std::ranges::minmax_element(names, {}, Catalog::get_bucket);
-  return {.resource = creation_resource,
-          .begin = Catalog::get_bucket(*first),
-          .end = Catalog::get_bucket(*last) + 1,
-          .mode = LockMode::exclusive};
-}
-
 Status validate_names(const std::vector<std::string>& names) {
   std::set<std::string_view> seen_names;
   for (const std::string& name : names) {
@@ -43,6 +34,14 @@ Status validate_names(const std::vector<std::string>& names) {
 }
 
 }  // namespace
+
+AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
+  const auto [first, last] = std::ranges::minmax_element(names, {}, Catalog::get_bucket);
+  return {.resource = creation_resource,
+          .begin = Catalog::get_bucket(*first),
+          .end = Catalog::get_bucket(*last) + 1,
+          .mode = LockMode::exclusive};
+}
 
 Task<Status> confirm_change(Cancellation cancellation) {
   Status status = cancellation.check_caller();
@@ -65,7 +64,16 @@ Status DiskMaintenance::validate_size(uint64_t size) const {
 
 Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint64_t size,
                                            DiskPolicy policy, Cancellation cancellation) {
-  Status status = validate_size(size).and_then([&] { return validate_names(names); });
+  if (Status status = validate_size(size); !status) {
+    co_return status;
+  }
+  const CatalogEntry prototype{.size = size};
+  co_return co_await insert_disks(std::move(names), prototype, policy, std::move(cancellation));
+}
+
+Task<Status> DiskMaintenance::insert_disks(std::vector<std::string> names, CatalogEntry prototype,
+                                           DiskPolicy policy, Cancellation cancellation) {
+  Status status = validate_names(names);
   if (!status || names.empty()) {
     co_return status;
   }
@@ -83,8 +91,9 @@ Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint6
   JournalPosition position = 0;
   size_t created_count = 0;
   for (std::string& name : names) {
-    const Result<JournalPosition> inserted =
-        co_await catalog_.insert_entry(std::move(name), size, policy);
+    CatalogEntry entry = prototype;
+    entry.name = std::move(name);
+    const Result<JournalPosition> inserted = co_await catalog_.insert_entry(entry, policy);
     if (!inserted) {
       status = forward_error(inserted);
       break;
@@ -116,9 +125,10 @@ Task<Status> DiskMaintenance::check_names_are_free(std::vector<std::string> name
 }
 
 Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
-  const Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
+  const Result<CatalogEntry> entry = co_await catalog_.find_export(name);
   if (entry) {
-    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists", name);
+    co_return make_error(ErrorCode::already_exists, "{} '{}' already exists",
+                         entry->is_snapshot() ? "snapshot" : "disk", name);
   }
   co_return entry.error().code == ErrorCode::not_found ? Status{} : forward_error(entry);
 }
@@ -126,12 +136,15 @@ Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
 Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
                                            Cancellation cancellation) {
   std::vector<Status> results(names.size());
+  std::set<uint64_t> owner_ids;
   static_cast<void>(co_await for_each_index(names.size(), delete_concurrency, [&](uint64_t index) {
-    return store_result(delete_disk(names[index], cancellation), results[index]);
+    return store_result(delete_disk(names[index], cancellation, owner_ids), results[index]);
   }));
   std::erase_if(results, [](const Status& status) { return status.has_value(); });
+  const Status collection_status = co_await collector_.collect_layers(std::move(owner_ids));
   if (results.empty()) {
-    co_return {};
+    co_return add_error_context("the disks are deleted, but their space is not free yet",
+                                collection_status);
   }
   co_return names.size() == 1 ? results.front()
                               : add_error_context(fmt::format("{} of {} disks were not deleted",
@@ -139,13 +152,18 @@ Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
                                                   results.front());
 }
 
-Task<Status> DiskMaintenance::delete_disk(std::string name, Cancellation cancellation) {
+Task<Status> DiskMaintenance::delete_disk(std::string name, Cancellation cancellation,
+                                          std::set<uint64_t>& owner_ids) {
   AdvisoryLockGuard lock;
   const Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
   if (!entry) {
     co_return forward_error(entry);
   }
-  co_return co_await truncate_disk(*entry, 0, true, cancellation);
+  const Status status = co_await truncate_disk(*entry, 0, true, cancellation);
+  if (status && entry->layer) {
+    owner_ids.insert(entry->id);
+  }
+  co_return status;
 }
 
 Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool may_shrink,
@@ -171,17 +189,47 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool 
   if (Status status = co_await confirm_change(cancellation); !status) {
     co_return status;
   }
-  // I23: an override can keep a shrink and undo its zeroing of the last extent.
-  const Status status =
-      co_await discard_range(entry->id, entry->size, round_up(entry->size, extent_size));
+  co_return co_await grow_disk(*entry, size);
+}
+
+Task<Result<CatalogEntry>> DiskMaintenance::read_head(CatalogEntry entry) {
+  if (entry.get_head_id() == entry.id) {
+    co_return entry;
+  }
+  co_return co_await catalog_.read_layer_entry(entry.get_head_id());
+}
+
+// I23: an override can keep a shrink and undo its zeroing of the last extent. A disk with a parent
+// has not shrunk since it got that parent.
+Task<Status> DiskMaintenance::discard_tail(CatalogEntry entry) {
+  const Result<CatalogEntry> head = co_await read_head(entry);
+  if (!head || head->get_parent_id() != 0) {
+    co_return head ? Status{} : forward_error(head);
+  }
+  co_return co_await discard_layer_range(io_, head->id, entry.size,
+                                         round_up(entry.size, extent_size));
+}
+
+Task<Status> DiskMaintenance::grow_disk(CatalogEntry entry, uint64_t size) {
+  Status status = co_await discard_tail(entry);
+  if (status && entry.layer) {
+    // The head's bound commits first, so every scan covers what a client can write.
+    Result<CatalogEntry> head = co_await read_head(entry);
+    if (!head) {
+      co_return forward_error(head);
+    }
+    head->layer->size = std::max(head->layer->size, size);
+    status = co_await catalog_.update_entry(*head);
+    entry = head->id == entry.id ? *head : entry;
+  }
   if (!status) {
     co_return status;
   }
-  entry->size = size;
-  co_return co_await catalog_.update_entry(*entry);
+  entry.size = size;
+  co_return co_await catalog_.update_entry(entry);
 }
 
-// Clients reconnect by name, so a disk is not renamed while it is open.
+// Clients reconnect by name, so a disk is not renamed while it or a snapshot of it is open.
 Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name,
                                           Cancellation cancellation) {
   Status status = validate_disk_name(new_name);
@@ -194,7 +242,11 @@ Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name
     co_return forward_error(entry);
   }
   AdvisoryLockGuard open_lock;
-  if (status = co_await exclude_clients(open_lock, *entry); !status) {
+  if (status = co_await exclude_clients(open_lock, entry->id, entry->name); !status) {
+    co_return status;
+  }
+  std::list<AdvisoryLockGuard> snapshot_locks;
+  if (status = co_await exclude_snapshot_clients(snapshot_locks, *entry); !status) {
     co_return status;
   }
   AdvisoryLockGuard creation_lock;
@@ -221,7 +273,7 @@ Task<Status> DiskMaintenance::set_policy(std::string name, DiskPolicy policy,
     co_return header.map([](const DiskHeader&) {});
   }
   AdvisoryLockGuard open_lock;
-  if (Status status = co_await exclude_clients(open_lock, *entry); !status) {
+  if (Status status = co_await exclude_clients(open_lock, entry->id, entry->name); !status) {
     co_return status;
   }
   if (Status status = co_await confirm_change(cancellation); !status) {
@@ -255,12 +307,13 @@ Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
       result = status;
     }
   }
-  co_return result;
+  const Status collection_status = co_await collector_.collect_all_layers(*entries);
+  co_return result.and_then([&] { return collection_status; });
 }
 
 Task<bool> DiskMaintenance::acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait) {
-  return lock.acquire(store_.get_volume(), {AdvisoryNamespace::disk_maintenance, disk_id},
-                      LockMode::exclusive, wait);
+  return lock.acquire(store_.get_volume(), get_maintenance_resource(disk_id), LockMode::exclusive,
+                      wait);
 }
 
 Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, std::string name) {
@@ -268,8 +321,13 @@ Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, s
   if (!entry) {
     co_return entry;
   }
-  co_await acquire_lock(lock, entry->id, true);
-  entry = co_await catalog_.reload_entry(*entry);
+  co_return co_await lock_entry(lock, *entry);
+}
+
+Task<Result<CatalogEntry>> DiskMaintenance::lock_entry(AdvisoryLockGuard& lock,
+                                                       CatalogEntry listed) {
+  co_await acquire_lock(lock, listed.id, true);
+  Result<CatalogEntry> entry = co_await catalog_.reload_entry(listed);
   if (entry && entry->needs_cleanup()) {
     increment_counter<"disk.interrupted_cleanup_finished">();
     if (const Status status = co_await finish_cleanup(*entry); !status) {
@@ -277,28 +335,29 @@ Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, s
     }
   }
   if (entry && entry->is_deleted) {
-    co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+    co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", listed.name);
   }
   co_return entry;
 }
 
 // A host reserves a disk before it releases the open lock, and holds that lock again before it ends
 // the reservation. The reservations are therefore read under the exclusive lock.
-Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry) {
+Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, uint64_t id,
+                                              std::string name) {
   const NodeContext& context = store_.get_context();
   const TimePoint deadline = context.loop.get_time() + context.node.settings.idle_fence_timeout;
   while (true) {
     // The probe closes the handles of clients that have just exited, and fences silent hosts.
-    co_await open_disks_.probe_disk(entry.id);
-    if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(entry.id),
-                                    LockMode::exclusive, false)) {
+    co_await open_disks_.probe_disk(id);
+    if (!co_await open_lock.acquire(store_.get_volume(), get_open_resource(id), LockMode::exclusive,
+                                    false)) {
       co_return make_error(
           ErrorCode::busy,
           "disk '{}' is open; `fencevol disk info` lists its hosts and attachments. If it has no "
           "attachment and no client is connected, run `fencevol disk release`",
-          entry.name);
+          name);
     }
-    const auto hosts = co_await summaries_.list_reserving_hosts(entry.id);
+    const auto hosts = co_await summaries_.list_reserving_hosts(id);
     if (!hosts || hosts->empty()) {
       co_return hosts ? Status{} : forward_error(hosts);
     }
@@ -312,16 +371,64 @@ Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, Cata
           "disk '{0}' is open: {1} has stopped, and a client may wait to reconnect "
           "to it. Start {1}; or, if it is gone permanently, run `fencevol host "
           "fence {1}`, which makes all its clients stale",
-          entry.name, host.name);
+          name, host.name);
     }
     co_await sleep_for(context.loop, reservation_poll_interval);
   }
 }
 
+Task<Status> DiskMaintenance::exclude_snapshot_clients(std::list<AdvisoryLockGuard>& open_locks,
+                                                       CatalogEntry entry) {
+  if (!entry.layer) {
+    co_return {};
+  }
+  const Result<std::vector<CatalogEntry>> snapshots = co_await catalog_.list_snapshots(entry.id);
+  if (!snapshots) {
+    co_return forward_error(snapshots);
+  }
+  co_return co_await for_each_index(snapshots->size(), scan_concurrency, [&](uint64_t index) {
+    const CatalogEntry& snapshot = (*snapshots)[index];
+    return exclude_clients(open_locks.emplace_back(), snapshot.id,
+                           fmt::format("{}@{}", entry.name, get_snapshot_name(snapshot.name)));
+  });
+}
+
+// A growth after a shrink would show the data of the parent again.
+Task<Status> DiskMaintenance::check_may_truncate(CatalogEntry entry, bool is_deleted) {
+  if (!entry.layer) {
+    co_return {};
+  }
+  const Result<std::vector<CatalogEntry>> snapshots = co_await catalog_.list_snapshots(entry.id);
+  if (!snapshots) {
+    co_return forward_error(snapshots);
+  }
+  for (const CatalogEntry& snapshot : *snapshots) {
+    if (!snapshot.layer->is_pending) {
+      co_return make_error(ErrorCode::busy,
+                           "disk '{0}' has snapshots, such as '{0}@{1}'; delete them first",
+                           entry.name, get_snapshot_name(snapshot.name));
+    }
+  }
+  if (is_deleted) {
+    co_return {};
+  }
+  const Result<CatalogEntry> head = co_await read_head(entry);
+  if (head && head->get_parent_id() != 0) {
+    co_return make_error(ErrorCode::busy,
+                         "disk '{}' shares data with a clone or a template, so it cannot shrink; "
+                         "shrink a copy from `fencevol disk clone --full` instead",
+                         entry.name);
+  }
+  co_return head ? Status{} : forward_error(head);
+}
+
 Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted,
                                             Cancellation cancellation) {
+  if (Status status = co_await check_may_truncate(entry, is_deleted); !status) {
+    co_return status;
+  }
   AdvisoryLockGuard open_lock;
-  if (Status status = co_await exclude_clients(open_lock, entry); !status) {
+  if (Status status = co_await exclude_clients(open_lock, entry.id, entry.name); !status) {
     co_return status;
   }
   if (Status status = co_await confirm_change(cancellation); !status) {
@@ -329,9 +436,13 @@ Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, b
   }
   // P7: a client that `disk release` has suspended would otherwise resume without its data.
   if (!is_deleted) {
-    if (const auto header = co_await catalog_.record_shrink(entry.id); !header) {
+    if (const auto header = co_await catalog_.record_data_removal(entry.id); !header) {
       co_return forward_error(header);
     }
+  }
+  if (is_deleted && entry.layer) {
+    entry.delete_layered_name();
+    co_return co_await catalog_.update_entry(entry);
   }
   entry.cleanup_limit = std::exchange(entry.size, size);
   entry.is_deleted = is_deleted;
@@ -343,9 +454,9 @@ Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, b
 }
 
 Task<Status> DiskMaintenance::finish_cleanup(CatalogEntry& entry) {
-  const Status status =
-      co_await discard_range(entry.id, round_up(entry.size, block_size),
-                             round_up(entry.cleanup_limit, extent_size), cleanup_cancellation_);
+  const Status status = co_await discard_layer_range(
+      io_, entry.get_head_id(), round_up(entry.size, block_size),
+      round_up(entry.cleanup_limit, extent_size), cleanup_cancellation_);
   if (!status && !cleanup_cancellation_.check_caller()) {
     co_return make_error(ErrorCode::unavailable,
                          "{} is stopping; the space that disk '{}' has given up is freed later",
@@ -356,8 +467,8 @@ Task<Status> DiskMaintenance::finish_cleanup(CatalogEntry& entry) {
   }
   // P8: the rest of the last block. A full store refuses that only if the block holds no data.
   // An unreadable block must not block the cleanup; a growth tries again.
-  const Status tail_status =
-      co_await discard_range(entry.id, entry.size, round_up(entry.size, block_size));
+  const Status tail_status = co_await discard_layer_range(io_, entry.get_head_id(), entry.size,
+                                                          round_up(entry.size, block_size));
   if (!tail_status && tail_status.error().code != ErrorCode::no_space) {
     log_warning("cannot zero the end of disk '{}' after its shrink: {}", entry.name,
                 tail_status.error().message);
@@ -366,18 +477,6 @@ Task<Status> DiskMaintenance::finish_cleanup(CatalogEntry& entry) {
   Task<Status> task =
       entry.is_deleted ? catalog_.remove_entry(entry) : catalog_.update_entry(entry);
   co_return co_await task;
-}
-
-Task<Status> DiskMaintenance::discard_range(uint64_t disk_id, uint64_t begin, uint64_t end,
-                                            const Cancellation& cancellation) {
-  if (begin >= end) {
-    co_return {};
-  }
-  DiskWriteState disk = io_.create_write_state(disk_id);
-  disk.is_truncating = true;
-  const Status status = co_await io_.zero(disk, begin, end - begin, true, cancellation);
-  co_await await_callback([&](auto done) { io_.flush(disk, std::move(done)); });
-  co_return status;
 }
 
 }  // namespace fencevol

@@ -6,7 +6,7 @@
 
 #include "host/disk/access/client_summary_store.h"
 #include "host/disk/access/open_disk_table.h"
-#include "host/disk/catalog/catalog.h"
+#include "host/disk/catalog/layer_collector.h"
 
 namespace fencevol {
 
@@ -14,14 +14,26 @@ namespace fencevol {
 // precedes every change that the caller requests after its timeout or exit.
 Task<Status> confirm_change(Cancellation cancellation);
 
+// Covers the catalog buckets of `names`, so creations in different buckets run concurrently.
+AdvisoryLock make_creation_lock(const std::vector<std::string>& names);
+
 class DiskMaintenance {
  public:
-  DiskMaintenance(MetadataStore& store, Catalog& catalog, DiskIo& io, OpenDiskTable& open_disks,
-                  ClientSummaryStore& summaries)
-      : store_(store), catalog_(catalog), io_(io), open_disks_(open_disks), summaries_(summaries) {}
+  DiskMaintenance(const LayerContext& context, ClientSummaryStore& summaries,
+                  LayerCollector& collector)
+      : store_(context.store),
+        catalog_(context.catalog),
+        io_(context.io),
+        open_disks_(context.open_disks),
+        cleanup_cancellation_(context.cancellation),
+        summaries_(summaries),
+        collector_(collector) {}
 
   Task<Status> create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
                             Cancellation cancellation);
+  // As create_disks(), with the other fields of each entry from `prototype`.
+  Task<Status> insert_disks(std::vector<std::string> names, CatalogEntry prototype,
+                            DiskPolicy policy, Cancellation cancellation);
   Task<Status> delete_disks(std::vector<std::string> names, Cancellation cancellation);
   Task<Status> resize_disk(std::string name, uint64_t size, bool may_shrink,
                            Cancellation cancellation);
@@ -33,32 +45,39 @@ class DiskMaintenance {
   Task<Status> finish_interrupted_cleanups();
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
   Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
-  // As DiskManager::cancel_cleanups().
-  void cancel_cleanups() {
-    cleanup_cancellation_.is_requested = [] { return true; };
-  }
+  Task<Result<CatalogEntry>> lock_entry(AdvisoryLockGuard& lock, CatalogEntry listed);
+
+  // These two, and the private ones that take an entry, require the disk's maintenance lock.
+  // Takes the open lock of a disk or a snapshot exclusively, or fails with ErrorCode::busy if that
+  // is open or reserved.
+  Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, uint64_t id, std::string name);
+  // Zeroes the rest of the disk's last extent, before that becomes readable or immutable.
+  Task<Status> discard_tail(CatalogEntry entry);
 
  private:
-  Task<Status> delete_disk(std::string name, Cancellation cancellation);
+  // Adds the id of a layered disk to `owner_ids`, whose layers the caller then collects.
+  Task<Status> delete_disk(std::string name, Cancellation cancellation,
+                           std::set<uint64_t>& owner_ids);
   Status validate_size(uint64_t size) const;
   Task<Status> check_name_is_free(std::string name);
   Task<bool> acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait);
 
-  // These require the disk's maintenance lock.
-  // Takes the open lock exclusively, or fails with ErrorCode::busy if the disk is open or reserved.
-  Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, CatalogEntry entry);
+  Task<Result<CatalogEntry>> read_head(CatalogEntry entry);
+  Task<Status> grow_disk(CatalogEntry entry, uint64_t size);
+  Task<Status> check_may_truncate(CatalogEntry entry, bool is_deleted);
+  Task<Status> exclude_snapshot_clients(std::list<AdvisoryLockGuard>& open_locks,
+                                        CatalogEntry entry);
   Task<Status> truncate_disk(CatalogEntry entry, uint64_t size, bool is_deleted,
                              Cancellation cancellation);
   Task<Status> finish_cleanup(CatalogEntry& entry);
-  Task<Status> discard_range(uint64_t disk_id, uint64_t begin, uint64_t end,
-                             const Cancellation& cancellation = no_cancellation);
 
   MetadataStore& store_;
   Catalog& catalog_;
   DiskIo& io_;
   OpenDiskTable& open_disks_;
+  const Cancellation& cleanup_cancellation_;
   ClientSummaryStore& summaries_;
-  Cancellation cleanup_cancellation_;
+  LayerCollector& collector_;
 };
 
 }  // namespace fencevol

@@ -1,5 +1,6 @@
 #include "host/disk/repair/catalog_repair.h"
 
+#include "host/disk/repair/lost_data.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -127,6 +128,7 @@ Task<Status> CatalogRepair::scan_bucket(uint32_t bucket) {
     const auto page = decode_payload<CatalogPage>(*pin);
     for (const CatalogEntry& entry : page.entries) {
       listed_slots_.insert(get_disk_slot(entry.id));
+      has_layers_ |= entry.layer.has_value();
     }
     if (is_block_damaged(pin->get_bytes())) {
       damaged_pages_.push_back(block);
@@ -148,6 +150,7 @@ Task<Status> CatalogRepair::scan_pool(uint32_t pool) {
     }
     if (used.header.is_in_use && used.entry_copy.id == used.header.id) {
       missing_entries_[used.slot] = used.entry_copy;
+      has_layers_ |= used.entry_copy.layer.has_value();
       continue;
     }
     const Result<uint64_t> size = co_await measure_map_size(used.slot);
@@ -218,6 +221,11 @@ Task<Status> CatalogRepair::insert_missing_entry(CatalogEntry entry) {
       break;
     }
   }
+  if (is_name_lost && has_layers_) {
+    if (Status status = co_await mark_holes_lost(entry); !status) {
+      co_return status;
+    }
+  }
   // The slot of a lost header may be on the free list. repair_slot_pools() rebuilds the pool.
   if (is_name_lost) {
     auto pool = co_await store_.pin_value<SlotPool>(
@@ -231,6 +239,46 @@ Task<Status> CatalogRepair::insert_missing_entry(CatalogEntry entry) {
                                         entry.id, entry.name, entry.size,
                                         is_name_lost ? "; its name and exact size are lost" : ""));
   co_return co_await catalog_.restore_entry(entry);
+}
+
+// The lost entry may have had a parent, whose data its holes and absent blocks showed. So only the
+// blocks that its own layer holds stay readable.
+Task<Status> CatalogRepair::mark_holes_lost(CatalogEntry entry) {
+  for (uint64_t offset = 0; offset < entry.size; offset += map_block_span) {
+    const BlockIndex block = get_map_block(entry.id, offset / extent_size);
+    Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::exclusive);
+    if (!pin) {
+      co_return forward_error(pin);
+    }
+    auto entries = decode_payload<MapEntries>(*pin);
+    for (uint32_t index = 0; index < entries.size(); ++index) {
+      const uint64_t disk_extent = offset / extent_size + index;
+      const MapEntry mapping = get_mapping(entries[index]);
+      if (entries[index] != mapping || disk_extent * extent_size >= entry.size) {
+        continue;
+      }
+      BlockMask held_blocks;
+      if (mapping != 0) {
+        held_blocks = co_await await_callback<BlockMask>([&](auto done) {
+          store_.get_volume().get_mapped_blocks(store_.get_geometry().get_address(mapping - 1),
+                                                BlockMask::make_full(), false, std::move(done));
+        });
+      }
+      if (held_blocks != BlockMask::make_full()) {
+        entries[index] |= lost_entry_flag;
+        const Status status =
+            co_await reset_overwrite_mask(store_, entry.id, disk_extent, entry.size, held_blocks);
+        if (!status) {
+          co_return status;
+        }
+      }
+    }
+    if (Status status = co_await record_loss(store_, get_map_position(block)); !status) {
+      co_return status;
+    }
+    store_.get_journal().replace_block(*pin, encode(entries), get_block_state(pin->get_bytes()));
+  }
+  co_return {};
 }
 
 Task<Status> CatalogRepair::repair_headers() {

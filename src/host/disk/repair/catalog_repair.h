@@ -52,6 +52,7 @@ class CatalogRepair {
   Task<Status> measure_map_block(BlockIndex block, uint64_t& size);
   Task<Status> rebuild_page(BlockIndex block);
   Task<Status> insert_missing_entry(CatalogEntry entry);
+  Task<Status> mark_holes_lost(CatalogEntry entry);
 
   Task<Status> repair_header(const CatalogEntry& entry);
   Task<Status> repair_slot_pool(uint32_t index);
@@ -64,6 +65,7 @@ class CatalogRepair {
   RepairReport& report_;
   std::vector<uint64_t> rebuilt_disk_ids_;
   std::set<uint32_t> listed_slots_;
+  bool has_layers_ = false;  // An entry has a LayerRecord.
   std::vector<BlockIndex> damaged_pages_;
   std::map<uint32_t, CatalogEntry> missing_entries_;  // By slot. A name that is lost is empty.
 };

@@ -27,7 +27,8 @@ Task<Status> visit_map_block(MetadataStore& store, const CatalogEntry& disk, uin
     const MapEntry entry = get_mapping(get_map_entry(pin->get_bytes(), index));
     // P1: a hole of a damaged block may have mapped one of `extents`, whose data a repair would
     // need as evidence of that.
-    const bool is_unknown = is_block_damaged(pin->get_bytes()) && index * extent_size < disk.size &&
+    const bool is_unknown = is_block_damaged(pin->get_bytes()) &&
+                            index * extent_size < disk.get_layer_size() &&
                             get_stored_map_entry(pin->get_bytes(), index) == 0;
     if (is_unknown || (entry != 0 && extents.contains(entry - 1))) {
       disk_extents.push_back(index);
@@ -48,9 +49,10 @@ Task<Status> for_each_mapping(MetadataStore& store, Catalog& catalog,
   }
   co_return co_await for_each_index(entries->size(), scan_concurrency, [&](uint64_t disk_index) {
     const CatalogEntry& entry = (*entries)[disk_index];
-    return for_each_index(divide_round_up(entry.size, map_block_span), 1, [&](uint64_t index) {
-      return visit_map_block(store, entry, index * entries_per_map_block, extents, visit);
-    });
+    return for_each_index(
+        divide_round_up(entry.get_layer_size(), map_block_span), 1, [&](uint64_t index) {
+          return visit_map_block(store, entry, index * entries_per_map_block, extents, visit);
+        });
   });
 }
 
@@ -64,7 +66,8 @@ Task<Status> mark_mappings_lost(MetadataStore& store, const CatalogEntry& disk,
   const ByteView payload = get_block_payload(pin->get_bytes());
   Bytes entries(payload.begin(), payload.end());
   for (const uint64_t index : disk_extents) {
-    if (Status status = co_await reset_overwrite_mask(store, disk.id, index, disk.size); !status) {
+    if (Status status = co_await reset_overwrite_mask(store, disk.id, index, disk.get_layer_size());
+        !status) {
       co_return status;
     }
     encode_into(&entries[get_map_entry_offset(index)], lost_entry_flag);
@@ -76,9 +79,12 @@ Task<Status> mark_mappings_lost(MetadataStore& store, const CatalogEntry& disk,
   co_return {};
 }
 
-// No transaction changes a damaged map block.
+// No transaction changes a damaged map block. Above a parent, a hole would show the parent's data.
 Task<Status> free_mappings(MetadataStore& store, ExtentMap& map, const CatalogEntry& disk,
                            const std::vector<uint64_t>& disk_extents) {
+  if (disk.get_parent_id() != 0) {
+    co_return co_await mark_mappings_lost(store, disk, disk_extents);
+  }
   DiskWriteState state{.disk_id = disk.id};
   const Status status = co_await for_each_index(disk_extents.size(), 1, [&](uint64_t index) {
     return map.free_extents(state, disk_extents[index], disk_extents[index] + 1);

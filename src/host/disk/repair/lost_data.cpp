@@ -56,16 +56,17 @@ Task<Result<JournalPosition>> record_overwrite(MetadataStore& store, uint64_t di
 }
 
 Task<Status> reset_overwrite_mask(MetadataStore& store, uint64_t disk_id, uint64_t disk_extent,
-                                  uint64_t disk_size) {
+                                  uint64_t disk_size, BlockMask intact_blocks) {
   auto masks = co_await store.pin_value<OverwriteMasks>(get_mask_block(disk_id, disk_extent),
                                                         LockMode::exclusive);
   if (!masks) {
     co_return forward_error(masks);
   }
   const uint64_t length = std::min<uint64_t>(extent_size, disk_size - disk_extent * extent_size);
-  const BlockMask beyond_end = ~BlockMask::make_covering(0, length);
+  intact_blocks |= ~BlockMask::make_covering(0, length);
   // Without space the block stays empty, so a later growth of the disk adds lost blocks.
-  if (std::exchange(masks->value.masks[disk_extent % masks_per_block], beyond_end) != beyond_end) {
+  if (std::exchange(masks->value.masks[disk_extent % masks_per_block], intact_blocks) !=
+      intact_blocks) {
     if (const Status status = co_await store.ensure_block_space(masks->pin)) {
       store.replace_value(masks->pin, masks->value);
     }
@@ -89,8 +90,10 @@ Task<Result<bool>> has_recorded_loss(MetadataStore& store, MapPosition position)
       [](const BlockPin& mask_pin) { return get_block_version(mask_pin.get_bytes()) != 0; });
 }
 
-Task<Status> zero_lost_blocks(MetadataStore& store, uint64_t disk_id, uint64_t disk_size) {
-  for (uint64_t offset = 0; offset < disk_size; offset += map_block_span) {
+Task<Status> zero_lost_blocks(MetadataStore& store, CatalogEntry layer) {
+  const uint64_t disk_id = layer.id;
+  const MapEntry flag = layer.get_parent_id() != 0 ? opaque_entry_flag : 0;
+  for (uint64_t offset = 0; offset < layer.get_layer_size(); offset += map_block_span) {
     auto map = co_await store.pin_value<MapEntries>(get_map_block(disk_id, offset / extent_size),
                                                     LockMode::exclusive);
     if (!map) {
@@ -116,7 +119,9 @@ Task<Status> zero_lost_blocks(MetadataStore& store, uint64_t disk_id, uint64_t d
       }
     }
     if (std::ranges::any_of(map->value, is_entry_lost)) {
-      std::ranges::transform(map->value, map->value.begin(), get_mapping);
+      std::ranges::transform(map->value, map->value.begin(), [flag](MapEntry entry) {
+        return is_entry_lost(entry) ? get_mapping(entry) | flag : entry;
+      });
       store.replace_value(map->pin, map->value);
     }
   }

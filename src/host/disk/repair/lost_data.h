@@ -28,17 +28,17 @@ inline bool is_overwrite_undone(const Status& status) {
   return !status && status.error().code == ErrorCode::busy;
 }
 
-// Makes all blocks of `disk_extent` below `disk_size` lost once its entry has lost_entry_flag. The
-// caller has pinned the map block exclusively.
+// Makes the blocks of `disk_extent` below `disk_size`, except `intact_blocks`, lost once its entry
+// has lost_entry_flag. The caller has pinned the map block exclusively.
 Task<Status> reset_overwrite_mask(MetadataStore& store, uint64_t disk_id, uint64_t disk_extent,
-                                  uint64_t disk_size);
+                                  uint64_t disk_size, BlockMask intact_blocks = {});
 
 // These two keep, outside a map block, the fact that it has had a lost_entry_flag: its first mask
 // block is stored, if the store has space. The caller has pinned the map block exclusively.
 Task<Status> record_loss(MetadataStore& store, MapPosition position);
 Task<Result<bool>> has_recorded_loss(MetadataStore& store, MapPosition position);
 
-// Makes every lost block of the disk read as zeros.
-Task<Status> zero_lost_blocks(MetadataStore& store, uint64_t disk_id, uint64_t disk_size);
+// Makes every lost block of the entry's own layer read as zeros.
+Task<Status> zero_lost_blocks(MetadataStore& store, CatalogEntry layer);
 
 }  // namespace fencevol

@@ -11,6 +11,7 @@
 
 #include "base/counters.h"
 #include "host/disk/catalog/disk_name.h"
+#include "host/disk/catalog/layer_graph.h"
 #include "host/disk/repair/lost_data.h"
 #include "runtime/loop/concurrency.h"
 
@@ -101,14 +102,30 @@ class MetadataScan {
     co_return status;
   }
 
+  // A name has the lost ranges of all its layers, also those that a higher layer hides.
   MetadataFindings take_findings() {
-    for (auto& [slot, ranges] : lost_ranges_) {
+    MetadataFindings findings{.inconsistencies = list_inconsistencies(),
+                              .slot_sizes = std::move(slot_sizes_),
+                              .damaged_blocks = std::move(damaged_blocks_)};
+    for (const auto& [slot, entry] : entries_) {
+      if (entry.get_parent_id() != 0) {
+        findings.child_slots.insert(slot);
+      }
+      std::vector<DiskRange> ranges;
+      for (const uint64_t layer_id : graph_.list_chain(entry)) {
+        const auto lost = lost_ranges_.find(get_disk_slot(layer_id));
+        if (lost != lost_ranges_.end() && !lost->second.empty()) {
+          findings.lost_layers[layer_id].push_back(graph_.get_export_name(entry));
+          ranges.insert(ranges.end(), lost->second.begin(), lost->second.end());
+        }
+      }
       if (!ranges.empty()) {
-        report_.lost_data.push_back({entries_[slot].name, merge_ranges(std::move(ranges))});
+        report_.lost_data.push_back(
+            {graph_.get_export_name(entry), merge_ranges(std::move(ranges))});
       }
     }
-    return {std::move(report_), list_inconsistencies(), std::move(slot_sizes_),
-            std::move(damaged_blocks_)};
+    findings.report = std::move(report_);
+    return findings;
   }
 
  private:
@@ -208,13 +225,39 @@ class MetadataScan {
     for (const auto& [bucket, page] : *pages) {
       check_page(bucket, page);
     }
+    for (const auto& [id, entry] : graph_.get_entries()) {
+      if (entry.layer) {
+        co_await check_references(entry);
+      }
+    }
     co_return {};
+  }
+
+  // A layer is removed only after the references to it, so one that the entry has both before and
+  // after the layer is found missing is proof.
+  Task<> check_references(CatalogEntry entry) {
+    for (const uint64_t id : {entry.get_head_id(), entry.get_parent_id(), entry.get_owner_id()}) {
+      if (id == 0 || graph_.has_layer(id)) {
+        continue;
+      }
+      const Result<CatalogEntry> layer = co_await catalog_.read_layer_entry(id);
+      const Result<CatalogEntry> current = co_await catalog_.reload_entry(entry);
+      if ((!layer || !layer->layer) && current == entry) {
+        add_problem(report_, fmt::format("'{}' needs layer {}, whose entry is lost",
+                                         graph_.get_export_name(entry), id));
+        co_return;
+      }
+    }
   }
 
   void check_page(uint32_t bucket, const CatalogPage& page) {
     std::set<std::string_view> names;
     for (const CatalogEntry& entry : page.entries) {
-      if (!validate_stored_disk_name(entry.name) || Catalog::get_bucket(entry.name) != bucket ||
+      const bool is_name_valid =
+          entry.get_owner_id() == entry.id
+              ? validate_stored_disk_name(entry.name).has_value()
+              : entry.name.starts_with(make_snapshot_entry_name(entry.get_owner_id(), ""));
+      if (!is_name_valid || Catalog::get_bucket(entry.name) != bucket ||
           (!entry.is_deleted && !names.insert(entry.name).second)) {
         add_problem(report_, fmt::format("disk {} has an invalid or repeated name in bucket {}",
                                          entry.id, bucket));
@@ -222,9 +265,10 @@ class MetadataScan {
       check_header(entry);
       // A slot that is reused during the scan appears twice, and its map must be read once.
       uint64_t& size = slot_sizes_[get_disk_slot(entry.id)];
-      size = std::max({size, entry.size, entry.cleanup_limit});
+      size = std::max({size, entry.get_layer_size(), entry.layer ? 0 : entry.cleanup_limit});
+      graph_.set_entry(entry);
       entries_[get_disk_slot(entry.id)] = entry;
-      report_.disk_count += entry.is_deleted ? 0 : 1;
+      report_.disk_count += entry.is_disk() ? 1 : 0;
     }
   }
 
@@ -284,7 +328,7 @@ class MetadataScan {
   }
 
   Task<Status> add_lost_ranges(const BlockPin& pin, uint32_t slot, uint64_t disk_extent) {
-    const uint64_t size = entries_[slot].size;
+    const uint64_t size = entries_[slot].get_layer_size();
     if (disk_extent * extent_size >= size) {
       co_return {};
     }
@@ -312,6 +356,7 @@ class MetadataScan {
   std::map<uint32_t, uint64_t> slot_sizes_;
   std::map<uint32_t, CatalogEntry> entries_;                // By slot.
   std::map<uint32_t, std::vector<DiskRange>> lost_ranges_;  // By slot.
+  LayerGraph graph_;
   std::vector<BlockIndex> damaged_blocks_;
   DiskCheckReport report_;
 };

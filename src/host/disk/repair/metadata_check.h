@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "host/disk/allocation/reservations.h"
 #include "host/disk/catalog/catalog.h"
@@ -19,7 +20,10 @@ struct MetadataFindings {
   DiskCheckReport report;  // Without the inconsistencies.
   std::map<VolumeExtent, ExtentInconsistency> inconsistencies;
   std::map<uint32_t, uint64_t> slot_sizes;  // For each disk's slot, where its mappings end.
-  std::vector<BlockIndex> damaged_blocks;   // Bitmaps, batches, and maps within `slot_sizes`.
+  std::set<uint32_t> child_slots;           // Their layers have a parent.
+  // For each layer with lost data, the disks and snapshots that read it.
+  std::map<uint64_t, std::vector<std::string>> lost_layers;
+  std::vector<BlockIndex> damaged_blocks;  // Bitmaps, batches, and maps within `slot_sizes`.
 };
 
 Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog& catalog,

@@ -219,7 +219,7 @@ Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
     co_return pin ? Status{} : forward_error(pin);
   }
   pin->unpin();
-  for (uint64_t offset = 0; offset < entry.size; offset += map_block_span) {
+  for (uint64_t offset = 0; offset < entry.get_layer_size(); offset += map_block_span) {
     pin = co_await store_.pin_block(get_map_block(entry.id, offset / extent_size),
                                     LockMode::exclusive);
     if (!pin) {
@@ -237,27 +237,68 @@ Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
   co_return co_await mark_unverified_data(store_, stamps_, entry);
 }
 
+// The maintenance lock keeps the slots of the disk's layers from passing to another disk.
+Task<Result<std::vector<CatalogEntry>>> MetadataRepair::lock_layers(AdvisoryLockGuard& lock,
+                                                                    LayerChain& chain,
+                                                                    std::string name) {
+  Result<CatalogEntry> entry = co_await catalog_.find_export(name);
+  if (entry) {
+    const std::string disk_name = entry->is_disk() ? name : name.substr(0, name.rfind('@'));
+    entry = co_await maintenance_.lock_disk(lock, disk_name);
+  }
+  if (entry) {
+    entry = co_await catalog_.find_export(name);
+  }
+  if (!entry || !entry->layer) {
+    co_return entry.map([](const CatalogEntry& disk) { return std::vector{disk}; });
+  }
+  const Result<LayerChain> locked_chain = co_await catalog_.read_chain(*entry);
+  if (!locked_chain) {
+    co_return forward_error(locked_chain);
+  }
+  chain = *locked_chain;
+  std::vector<CatalogEntry> layers;
+  for (const uint64_t id : chain.layer_ids) {
+    if (entry = co_await catalog_.read_layer_entry(id); !entry) {
+      co_return forward_error(entry);
+    }
+    layers.push_back(*entry);
+  }
+  co_return layers;
+}
+
 Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancellation,
                                          RepairReport& report) {
   AdvisoryLockGuard lock;
-  const Result<CatalogEntry> entry = co_await maintenance_.lock_disk(lock, name);
-  if (!entry) {
-    co_return forward_error(entry);
+  LayerChain chain;
+  const Result<std::vector<CatalogEntry>> layers = co_await lock_layers(lock, chain, name);
+  if (!layers) {
+    co_return forward_error(layers);
   }
   if (Status status = co_await confirm_change(cancellation); !status) {
     co_return status;
   }
-  const Result<uint64_t> count = co_await accept_unverified_data(store_, stamps_, *entry);
-  co_return count.map([&](uint64_t extent_count) {
-    report.actions.push_back(
-        fmt::format("accepted {} unverified extents of disk '{}'", extent_count, name));
-  });
+  uint64_t extent_count = 0;
+  for (const CatalogEntry& layer : *layers) {
+    // Only the owner of a template can vouch for the data that all its clones read.
+    if (layer.get_owner_id() != layers->front().get_owner_id()) {
+      break;
+    }
+    const Result<uint64_t> count = co_await accept_unverified_data(store_, stamps_, layer);
+    if (!count) {
+      co_return forward_error(count);
+    }
+    extent_count += *count;
+  }
+  report.actions.push_back(
+      fmt::format("accepted {} unverified extents of disk '{}'", extent_count, name));
+  co_return {};
 }
 
 Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& names,
                                             Cancellation cancellation, RepairReport& report) {
   for (const std::string& name : names) {
-    if (const Result<CatalogEntry> entry = co_await catalog_.find_entry(name); !entry) {
+    if (const Result<CatalogEntry> entry = co_await catalog_.find_export(name); !entry) {
       co_return forward_error(entry);
     }
   }
@@ -265,21 +306,36 @@ Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& name
   if (!findings) {
     co_return forward_error(findings);
   }
+  const std::set<std::string> selected_names(names.begin(), names.end());
+  const auto is_selected = [&](const std::string& name) { return selected_names.contains(name); };
+  for (const auto& [layer_id, readers] : findings->lost_layers) {
+    const auto selected = std::ranges::find_if(readers, is_selected);
+    const auto other = std::ranges::find_if_not(readers, is_selected);
+    if (selected != readers.end() && other != readers.end()) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "'{}' shares lost data with {} other disks or snapshots, such as '{}'; "
+                           "name all of them, or delete those first",
+                           *selected, readers.size() - 1, *other);
+    }
+  }
   for (const LostData& lost : findings->report.lost_data) {
-    if (std::ranges::count(names, lost.disk_name) == 0) {
+    if (!is_selected(lost.disk_name)) {
       continue;
     }
-    // The maintenance lock keeps the disk's slot from passing to another disk.
     AdvisoryLockGuard lock;
-    const Result<CatalogEntry> entry = co_await maintenance_.lock_disk(lock, lost.disk_name);
-    if (!entry) {
-      co_return forward_error(entry);
+    LayerChain chain;
+    const auto layers = co_await lock_layers(lock, chain, lost.disk_name);
+    if (!layers) {
+      co_return forward_error(layers);
     }
     // The name may belong to another disk than when the request was sent.
-    if (Status status = co_await confirm_change(cancellation); !status) {
-      co_return status;
+    Status status = co_await confirm_change(cancellation);
+    for (auto layer = layers->begin(); status && layer != layers->end(); ++layer) {
+      if (!layer->layer || findings->lost_layers.contains(layer->id)) {
+        status = co_await zero_lost_blocks(store_, *layer);
+      }
     }
-    if (Status status = co_await zero_lost_blocks(store_, entry->id, entry->size); !status) {
+    if (!status) {
       co_return status;
     }
     report.actions.push_back(fmt::format("zeroed the lost data of disk '{}'", lost.disk_name));

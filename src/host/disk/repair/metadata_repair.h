@@ -37,6 +37,9 @@ class MetadataRepair {
   Task<Status> reset_block(BlockIndex block);
   Task<Status> mark_all_unwritten_maps(std::vector<BlockIndex>& map_blocks);
   Task<Status> mark_unwritten_maps(CatalogEntry entry, std::vector<BlockIndex>& map_blocks);
+  // Returns the layers of the disk or snapshot `name`, from its head.
+  Task<Result<std::vector<CatalogEntry>>> lock_layers(AdvisoryLockGuard& lock, LayerChain& chain,
+                                                      std::string name);
   Task<Status> accept_disk(std::string name, Cancellation cancellation, RepairReport& report);
   Task<Status> zero_lost_data(const std::vector<std::string>& names, Cancellation cancellation,
                               RepairReport& report);

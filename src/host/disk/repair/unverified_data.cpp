@@ -8,7 +8,7 @@ namespace {
 // Sets or clears lost_entry_flag in each mapping of one disk whose extent has no stamp.
 struct FlagUpdate {
   Task<Status> update_disk() {
-    for (uint64_t offset = 0; offset < disk.size; offset += map_block_span) {
+    for (uint64_t offset = 0; offset < disk.get_layer_size(); offset += map_block_span) {
       const BlockIndex block = get_map_block(disk.id, offset / extent_size);
       const Status status =
           co_await store.run_with_transient_lock<void>(block, update_block(block));
@@ -30,7 +30,7 @@ struct FlagUpdate {
     for (uint32_t index = 0; index < entries.size(); ++index) {
       const MapEntry entry = entries[index] = get_stored_map_entry(pin->get_bytes(), index);
       const uint64_t disk_extent = get_map_position(block).first_extent + index;
-      if (get_mapping(entry) == 0 || disk_extent * extent_size >= disk.size ||
+      if (get_mapping(entry) == 0 || disk_extent * extent_size >= disk.get_layer_size() ||
           (!sets_flag && !is_entry_lost(entry))) {
         continue;
       }
@@ -42,12 +42,13 @@ struct FlagUpdate {
         continue;
       }
       if (sets_flag) {
-        const Status status = co_await reset_overwrite_mask(store, disk.id, disk_extent, disk.size);
+        const Status status =
+            co_await reset_overwrite_mask(store, disk.id, disk_extent, disk.get_layer_size());
         if (!status) {
           co_return status;
         }
       }
-      entries[index] = sets_flag ? entry | lost_entry_flag : get_mapping(entry);
+      entries[index] = get_mapping(entry) | (sets_flag ? lost_entry_flag : 0);
       ++extent_count;
     }
     if (extent_count != previous_count) {

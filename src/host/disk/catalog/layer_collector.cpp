@@ -1,0 +1,203 @@
+#include "host/disk/catalog/layer_collector.h"
+
+#include <list>
+
+#include "base/counters.h"
+#include "base/log.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+// Concurrent owners share their commits.
+constexpr size_t owner_concurrency = 64;
+
+bool is_abandoned_snapshot(const CatalogEntry& entry) {
+  return entry.is_snapshot() && entry.layer->is_pending;
+}
+
+bool needs_truncation(const LayerGraph& graph, const CatalogEntry& entry) {
+  return !graph.is_needed(entry.id) && entry.layer->size != 0;
+}
+
+// A disk's entry is the last to go, so a layer without its owner is evidence of lost metadata.
+bool needs_removal(const LayerGraph& graph, const CatalogEntry& entry) {
+  return entry.is_deleted && entry.layer->size == 0 && !graph.is_needed(entry.id) &&
+         (entry.id != entry.get_owner_id() || graph.list_owned_layers(entry.id).size() == 1);
+}
+
+// A lost entry takes its references with it, so the layers below it only seem to be unneeded.
+bool has_lost_entry(const LayerGraph& graph, uint64_t owner_id) {
+  const auto is_chain_broken = [&graph](uint64_t id) {
+    const std::vector<uint64_t> chain = graph.list_chain(*graph.find_entry(id));
+    return !chain.empty() && !graph.has_layer(chain.back());
+  };
+  return !graph.has_layer(owner_id) ||
+         std::ranges::any_of(graph.list_owned_layers(owner_id), is_chain_broken);
+}
+
+template <class Predicate>
+std::optional<CatalogEntry> find_owned_layer(const LayerGraph& graph, uint64_t owner_id,
+                                             Predicate predicate) {
+  for (const uint64_t id : graph.list_owned_layers(owner_id)) {
+    if (predicate(*graph.find_entry(id))) {
+      return *graph.find_entry(id);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Task<Status> discard_layer_range(DiskIo& io, uint64_t layer_id, uint64_t begin, uint64_t end,
+                                 const Cancellation& cancellation) {
+  if (begin >= end) {
+    co_return {};
+  }
+  DiskWriteState disk = io.create_write_state(layer_id);
+  disk.is_truncating = true;
+  const Status status = co_await io.zero(disk, begin, end - begin, true, cancellation);
+  co_await await_callback([&](auto done) { io.flush(disk, std::move(done)); });
+  co_return status;
+}
+
+Task<Status> LayerCollector::collect_all_layers(const std::vector<CatalogEntry>& entries) {
+  const LayerGraph graph(entries);
+  std::set<uint64_t> owner_ids;
+  for (const CatalogEntry& entry : entries) {
+    if (entry.layer && (is_abandoned_snapshot(entry) || needs_truncation(graph, entry) ||
+                        needs_removal(graph, entry) || graph.find_merge_child(entry) != nullptr)) {
+      owner_ids.insert(entry.get_owner_id());
+    }
+  }
+  return collect_layers(std::move(owner_ids), /*may_wait=*/false);
+}
+
+// Only the holder of an owner's lock adds a reference to one of its layers, so the scan finds all.
+Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids, bool may_wait) {
+  Status result;
+  while (!owner_ids.empty()) {
+    std::list<AdvisoryLockGuard> locks;
+    std::vector<uint64_t> locked_ids;
+    for (const uint64_t id : std::exchange(owner_ids, {})) {
+      if (co_await locks.emplace_back().acquire(context_.store.get_volume(),
+                                                get_maintenance_resource(id), LockMode::exclusive,
+                                                may_wait)) {
+        locked_ids.push_back(id);
+      } else {
+        result = make_error(ErrorCode::busy, "another host is changing the layers of disk {}", id);
+      }
+    }
+    const Result<std::vector<CatalogEntry>> entries = co_await context_.catalog.list_entries();
+    if (!entries) {
+      co_return forward_error(entries);
+    }
+    LayerGraph graph(*entries);
+    std::vector<Status> statuses(locked_ids.size());
+    std::ignore = co_await for_each_index(statuses.size(), owner_concurrency, [&](uint64_t index) {
+      return store_result(collect_owner(graph, locked_ids[index], owner_ids), statuses[index]);
+    });
+    if (const auto failure = std::ranges::find_if(statuses, std::logical_not());
+        failure != statuses.end()) {
+      result = *failure;
+    }
+  }
+  co_return result;
+}
+
+Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id,
+                                           std::set<uint64_t>& template_ids) {
+  if (has_lost_entry(graph, owner_id)) {
+    co_return {};
+  }
+  Status status;
+  std::set<uint64_t> unmerged_ids;
+  const auto is_truncatable = [&](const auto& entry) { return needs_truncation(graph, entry); };
+  const auto is_mergeable = [&](const CatalogEntry& entry) {
+    return !unmerged_ids.contains(entry.id) && graph.find_merge_child(entry) != nullptr;
+  };
+  while (status) {
+    if (auto snapshot = find_owned_layer(graph, owner_id, is_abandoned_snapshot)) {
+      increment_counter<"snapshot.pending_deleted">();
+      snapshot->delete_layered_name();
+      status = co_await update_entry(graph, *snapshot);
+    } else if (const auto layer = find_owned_layer(graph, owner_id, is_truncatable)) {
+      const CatalogEntry* parent = graph.find_entry(layer->get_parent_id());
+      if (parent != nullptr && parent->get_owner_id() != owner_id) {
+        template_ids.insert(parent->get_owner_id());
+      }
+      status = co_await truncate_layer(graph, *layer);
+    } else if (const auto parent = find_owned_layer(graph, owner_id, is_mergeable)) {
+      const Status merge_status =
+          co_await merge_layer(graph, *parent, *graph.find_merge_child(*parent));
+      if (!merge_status) {
+        log_warning("layer {} of disk '{}' is merged later: {}", parent->id,
+                    graph.find_entry(owner_id)->name, merge_status.error().message);
+        unmerged_ids.insert(parent->id);
+      }
+    } else {
+      break;
+    }
+  }
+  std::vector<uint64_t> layer_ids = graph.list_owned_layers(owner_id);
+  std::ranges::partition(layer_ids, [owner_id](uint64_t id) { return id != owner_id; });
+  for (auto id = layer_ids.begin(); status && id != layer_ids.end(); ++id) {
+    if (needs_removal(graph, *graph.find_entry(*id))) {
+      status = co_await remove_layer(graph, *graph.find_entry(*id));
+    }
+  }
+  co_return status;
+}
+
+Task<Status> LayerCollector::truncate_layer(LayerGraph& graph, CatalogEntry entry) {
+  const uint64_t end = divide_round_up(entry.layer->size, extent_size) * extent_size;
+  const Status status =
+      co_await discard_layer_range(context_.io, entry.id, 0, end, context_.cancellation);
+  if (!status) {
+    co_return status;
+  }
+  increment_counter<"snapshot.layer_truncated">();
+  entry.layer->size = 0;
+  entry.layer->parent_id = 0;
+  co_return co_await update_entry(graph, entry);
+}
+
+Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent,
+                                         CatalogEntry child) {
+  // I23: foreign data must not be copied into an extent whose stamp is valid.
+  Status status = co_await foreign_data_.recover_volume();
+  if (status) {
+    const bool is_child_writable =
+        graph.find_entry(parent.get_owner_id())->get_head_id() == child.id;
+    status = co_await merge_into_child(context_, parent, child.id, is_child_writable);
+  }
+  if (!status) {
+    co_return status;
+  }
+  // A scan that read the child before this, and the parent after its truncation, would miss the
+  // reference to the grandparent, which can be another disk's template.
+  AdvisoryLockGuard scan_lock;
+  co_await context_.catalog.acquire_scan_lock(scan_lock, LockMode::exclusive);
+  increment_counter<"snapshot.layer_merged">();
+  child.layer->parent_id = parent.get_parent_id();
+  co_return co_await update_entry(graph, child);
+}
+
+// P8: a disk that was open during a merge still has the empty layer in its chain.
+Task<Status> LayerCollector::remove_layer(LayerGraph& graph, CatalogEntry entry) {
+  AdvisoryLockGuard lock;
+  if (!co_await lock.acquire(context_.store.get_volume(), get_layer_resource(entry.id),
+                             LockMode::exclusive, false)) {
+    increment_counter<"snapshot.layer_removal_deferred">();
+    co_return {};
+  }
+  const Status status = co_await context_.catalog.remove_entry(entry);
+  co_return status.map([&] { graph.remove_entry(entry.id); });
+}
+
+Task<Status> LayerCollector::update_entry(LayerGraph& graph, CatalogEntry entry) {
+  const Status status = co_await context_.catalog.update_entry(entry);
+  co_return status.map([&] { graph.set_entry(entry); });
+}
+
+}  // namespace fencevol

@@ -1,0 +1,43 @@
+// Frees the layers that no name needs, and merges those that only one other layer needs. It keeps
+// no state, so any host can continue after a crash.
+#pragma once
+
+#include "host/disk/catalog/layer_graph.h"
+#include "host/disk/catalog/layer_merge.h"
+#include "host/disk/repair/foreign_data.h"
+
+namespace fencevol {
+
+// Frees [begin, end) of one layer, which is beyond the end of every name that reads the layer.
+Task<Status> discard_layer_range(DiskIo& io, uint64_t layer_id, uint64_t begin, uint64_t end,
+                                 const Cancellation& cancellation = no_cancellation);
+
+class LayerCollector {
+ public:
+  LayerCollector(const LayerContext& context, ForeignData& foreign_data)
+      : context_(context), foreign_data_(foreign_data) {}
+
+  // Also collects the templates that the owners no longer need. The caller holds no maintenance
+  // lock. A merge that fails is only logged: it leaves every name intact, and is repeated later.
+  Task<Status> collect_layers(std::set<uint64_t> owner_ids) {
+    return collect_layers(std::move(owner_ids), /*may_wait=*/true);
+  }
+  // The same for every owner that `entries` shows to need it. Fails with ErrorCode::busy if the
+  // maintenance lock of one is taken.
+  Task<Status> collect_all_layers(const std::vector<CatalogEntry>& entries);
+
+ private:
+  Task<Status> collect_layers(std::set<uint64_t> owner_ids, bool may_wait);
+  // These require the owner's maintenance lock, and keep `graph` current.
+  Task<Status> collect_owner(LayerGraph& graph, uint64_t owner_id,
+                             std::set<uint64_t>& template_ids);
+  Task<Status> truncate_layer(LayerGraph& graph, CatalogEntry entry);
+  Task<Status> merge_layer(LayerGraph& graph, CatalogEntry parent, CatalogEntry child);
+  Task<Status> remove_layer(LayerGraph& graph, CatalogEntry entry);
+  Task<Status> update_entry(LayerGraph& graph, CatalogEntry entry);
+
+  const LayerContext context_;
+  ForeignData& foreign_data_;
+};
+
+}  // namespace fencevol

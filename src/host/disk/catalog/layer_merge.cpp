@@ -1,0 +1,333 @@
+// An extent that both layers map is merged downward: the child's blocks are copied into the
+// parent's extent, which then replaces the child's. So the cost is that of the child's writes.
+//
+// A layer that was cloned is merged upward, by copying it. `fencevol force` can restore a deleted
+// clone, which must not find its template's later data in the extents that it maps (P8).
+#include "host/disk/catalog/layer_merge.h"
+
+#include "base/counters.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+// The exclusive map pins of a batch stop the disk's requests to 1,020 MiB. A writable child needs
+// them during the copy too.
+constexpr size_t max_batch_extent_count = 32;
+constexpr size_t max_pinned_copy_count = 4;
+constexpr size_t copy_concurrency = 8;
+constexpr size_t run_concurrency = 16;
+// An extent changes two map entries, and twice a bit, a mark and a free count.
+constexpr uint32_t batch_transaction_size = get_transaction_size(
+    8 * max_batch_extent_count,
+    2 * (sizeof(MapEntry) + 2 + sizeof(GroupBitmap::free_count)) * max_batch_extent_count);
+static_assert(batch_transaction_size <= max_transaction_size);
+
+struct ExtentMerge {
+  bool needs_copy() const { return get_mapping(parent) != 0 && is_parent_visible(); }
+  bool is_parent_visible() const { return !is_entry_opaque(child); }
+
+  uint64_t disk_extent = 0;
+  MapEntry child = 0;
+  MapEntry parent = 0;
+  Status status;  // If it is an error, the entries stay as they are.
+};
+
+struct MapPins {
+  BlockPin child;
+  BlockPin parent;
+};
+
+class LayerMerge {
+ public:
+  LayerMerge(const LayerContext& context, CatalogEntry parent, uint64_t child_id,
+             bool is_child_writable)
+      : context_(context),
+        store_(context.store),
+        volume_(store_.get_volume()),
+        geometry_(store_.get_geometry()),
+        parent_(std::move(parent)),
+        is_upward_(parent_.layer->was_cloned),
+        is_child_writable_(is_child_writable),
+        child_(context.io.create_write_state(child_id)) {}
+
+  Task<Status> merge_layer() {
+    for (uint64_t offset = 0; offset < parent_.layer->size; offset += map_block_span) {
+      if (Status status = co_await merge_map_block(offset / extent_size); !status) {
+        co_return status;
+      }
+    }
+    co_return first_failure_;
+  }
+
+ private:
+  using Batch = std::vector<ExtentMerge>;
+
+  Task<Status> merge_map_block(uint64_t first_extent) {
+    for (uint64_t next = first_extent; next < first_extent + entries_per_map_block;) {
+      if (Status status = context_.cancellation.check_caller(); !status) {
+        co_return status;
+      }
+      Result<Batch> batch = co_await select_batch(next, first_extent + entries_per_map_block);
+      if (!batch || batch->empty()) {
+        co_return batch ? Status{} : forward_error(batch);
+      }
+      next = batch->back().disk_extent + 1;
+      if (Status status = co_await merge_batch(*batch); !status) {
+        co_return status;
+      }
+      for (const ExtentMerge& merge : *batch) {
+        first_failure_ = first_failure_.and_then([&] { return merge.status; });
+      }
+    }
+    co_return {};
+  }
+
+  // I11: requests pin the layers in the same order.
+  Task<Result<MapPins>> pin_maps(uint64_t disk_extent, LockMode mode) {
+    Result<BlockPin> child =
+        co_await store_.pin_intact_block(get_map_block(child_.disk_id, disk_extent), mode);
+    if (!child) {
+      co_return forward_error(child);
+    }
+    store_.schedule_lock_release(child->get_block());
+    Result<BlockPin> parent =
+        co_await store_.pin_intact_block(get_map_block(parent_.id, disk_extent), mode);
+    if (!parent) {
+      co_return forward_error(parent);
+    }
+    store_.schedule_lock_release(parent->get_block());
+    co_return MapPins{std::move(*child), std::move(*parent)};
+  }
+
+  static ExtentMerge read_entries(const MapPins& pins, uint64_t disk_extent) {
+    ExtentMerge merge{disk_extent, get_map_entry(pins.child.get_bytes(), disk_extent),
+                      get_map_entry(pins.parent.get_bytes(), disk_extent)};
+    if (is_entry_lost(merge.child) || (is_entry_lost(merge.parent) && merge.is_parent_visible())) {
+      merge.status = make_error(ErrorCode::corruption, "the data at offset {} is lost",
+                                disk_extent * extent_size);
+    }
+    return merge;
+  }
+
+  Task<Result<Batch>> select_batch(uint64_t begin, uint64_t end) {
+    const Result<MapPins> pins = co_await pin_maps(begin, LockMode::shared);
+    if (!pins) {
+      co_return forward_error(pins);
+    }
+    Batch batch;
+    size_t copy_count = 0;
+    for (; begin < end && batch.size() < max_batch_extent_count &&
+           (!is_child_writable_ || copy_count < max_pinned_copy_count);
+         ++begin) {
+      if (const ExtentMerge merge = read_entries(*pins, begin); merge.parent != 0) {
+        batch.push_back(merge);
+        copy_count += merge.needs_copy() && (is_upward_ || merge.child != 0) ? 1 : 0;
+      }
+    }
+    co_return batch;
+  }
+
+  Task<Status> merge_batch(Batch& batch) {
+    if (is_upward_) {
+      co_await for_each_merge(batch, &LayerMerge::map_child_extent);
+    }
+    const uint64_t first_extent = batch.front().disk_extent;
+    if (!is_child_writable_) {
+      const Result<MapPins> pins = co_await pin_maps(first_extent, LockMode::shared);
+      if (!pins) {
+        co_return forward_error(pins);
+      }
+      co_await copy_batch(*pins, batch);
+    }
+    Transaction transaction =
+        co_await store_.get_journal().start_transaction(batch_transaction_size);
+    Result<MapPins> pins = co_await pin_maps(first_extent, LockMode::exclusive);
+    if (!pins) {
+      co_return forward_error(pins);
+    }
+    if (is_child_writable_) {
+      co_await copy_batch(*pins, batch);
+    }
+    co_await for_each_merge(batch, &LayerMerge::reclaim_hidden_blocks, /*includes_failed=*/true);
+    co_return co_await replace_entries(transaction, *pins, batch);
+  }
+
+  // Stores the result of each `step` in its ExtentMerge.
+  Task<> for_each_merge(Batch& batch, Task<Status> (LayerMerge::*step)(ExtentMerge),
+                        bool includes_failed = false) {
+    Batch::iterator next = batch.begin();
+    const auto is_selected = [=](const ExtentMerge& merge) {
+      return merge.needs_copy() && (includes_failed || merge.status);
+    };
+    std::ignore = co_await for_each_index(
+        std::ranges::count_if(batch, is_selected), copy_concurrency, [&](uint64_t) {
+          ExtentMerge& merge = *(next = std::find_if(next, batch.end(), is_selected));
+          ++next;
+          return store_result((this->*step)(merge), merge.status);
+        });
+  }
+
+  Task<Status> map_child_extent(ExtentMerge merge) {
+    const auto extent = co_await context_.map.pin_mapped_extent(child_, merge.disk_extent);
+    co_return extent ? Status{} : forward_error(extent);
+  }
+
+  // Afterwards the child's data and mappings are committed, and so are the copies.
+  Task<> copy_batch(const MapPins& pins, Batch& batch) {
+    for (ExtentMerge& merge : batch) {
+      const Status status = std::exchange(merge, read_entries(pins, merge.disk_extent)).status;
+      merge.status = status.and_then([&] { return merge.status; });
+    }
+    co_await for_each_merge(batch, &LayerMerge::copy_extent);
+    // Another host has committed its writes when it gave up their locks.
+    co_await await_callback([this](auto done) {
+      context_.open_disks.commit_writes(parent_.get_owner_id(), std::move(done));
+    });
+    co_await await_callback([this](auto done) { context_.io.flush(child_, std::move(done)); });
+  }
+
+  ExtentAddress get_address(MapEntry entry) const {
+    return geometry_.get_address(get_mapping(entry) - 1);
+  }
+
+  Task<BlockMask> get_mapped_blocks(MapEntry entry) {
+    co_return co_await await_callback<BlockMask>([&](auto done) {
+      volume_.get_mapped_blocks(get_address(entry), BlockMask::make_full(), false, std::move(done));
+    });
+  }
+
+  Task<Status> copy_extent(ExtentMerge merge) {
+    if (get_mapping(merge.child) == 0) {
+      co_return is_upward_ ? make_error(ErrorCode::busy, "a trim has freed the copy's extent")
+                           : Status{};
+    }
+    BlockMask blocks = co_await get_mapped_blocks(merge.child);
+    if (is_upward_) {
+      blocks = co_await get_mapped_blocks(merge.parent) - blocks;
+    }
+    std::vector<ByteRange> runs;
+    blocks.for_each_block([&](uint32_t block) {
+      if (block == 0 || !blocks.test(block - 1)) {
+        runs.push_back({block * block_size, 0});
+      }
+      runs.back().length += block_size;
+    });
+    const ExtentAddress source = get_address(is_upward_ ? merge.parent : merge.child);
+    const ExtentAddress destination = get_address(is_upward_ ? merge.child : merge.parent);
+    co_return co_await for_each_index(runs.size(), run_concurrency, [&](uint64_t index) {
+      return copy_run(source, destination, runs[index]);
+    });
+  }
+
+  Task<Status> copy_run(ExtentAddress source, ExtentAddress destination, ByteRange run) {
+    Bytes data(run.length);
+    const Status status = co_await await_callback<Status>(
+        [&](auto done) { volume_.read(source, run.offset, data, std::move(done)); });
+    if (!status) {
+      co_return status;
+    }
+    co_return co_await await_callback<Status>([&](auto done) {
+      volume_.write(*child_.group, destination, run.offset, data, std::move(done));
+    });
+  }
+
+  // I18: this needs no space, and releases all that the copy would have released.
+  Task<Status> reclaim_hidden_blocks(ExtentMerge merge) {
+    if (!merge.status && merge.status.error().code == ErrorCode::no_space &&
+        get_mapping(merge.child) != 0 && !is_entry_lost(merge.child | merge.parent)) {
+      const BlockMask hidden = co_await get_mapped_blocks(merge.child);
+      if (!hidden.is_empty()) {
+        increment_counter<"snapshot.hidden_blocks_reclaimed">();
+        std::ignore = co_await store_.zero_blocks(get_address(merge.parent), hidden);
+      }
+    }
+    co_return merge.status;
+  }
+
+  // Returns the child's entry after the merge.
+  MapEntry get_merged_entry(const ExtentMerge& merge) const {
+    const MapEntry mapping =
+        get_mapping(merge.needs_copy() && !is_upward_ ? merge.parent : merge.child);
+    const bool is_opaque = is_entry_opaque(merge.child | merge.parent);
+    return mapping | (is_opaque && parent_.get_parent_id() != 0 ? opaque_entry_flag : 0);
+  }
+
+  // I21: the extent that is freed is zeroed first. Until the transaction, its blocks are hidden or
+  // have a copy in the other layer.
+  Task<Status> replace_entries(Transaction& transaction, MapPins& pins, Batch& batch) {
+    if (Status status = co_await store_.ensure_block_space(pins.child); !status) {
+      first_failure_ = status;
+      co_return {};
+    }
+    std::vector<VolumeExtent> freed_extents;
+    std::vector<VolumeExtent> moved_extents;
+    std::map<GroupIndex, Pinned<GroupBitmap>> bitmaps;
+    for (ExtentMerge& merge : batch) {
+      const ExtentMerge current = read_entries(pins, merge.disk_extent);
+      if (merge.status && (current.child != merge.child || current.parent != merge.parent)) {
+        merge.status = make_error(ErrorCode::busy, "a repair has changed the map");
+      }
+      for (const MapEntry mapping : {get_mapping(merge.child), get_mapping(merge.parent)}) {
+        const bool is_kept = mapping == get_mapping(get_merged_entry(merge));
+        if (merge.status && mapping != 0 && !(is_kept && mapping == get_mapping(merge.child))) {
+          (is_kept ? moved_extents : freed_extents).push_back(mapping - 1);
+          bitmaps.try_emplace(geometry_.get_group(mapping - 1));
+        }
+      }
+    }
+    co_await store_.zero_extents(freed_extents);
+    store_.release_extent_locks(freed_extents);
+    // I24: the disk's host must not wait for this one.
+    store_.release_extent_locks(moved_extents);
+    for (auto& [group, bitmap] : bitmaps) {
+      auto pinned = co_await store_.pin_bitmap(group, LockMode::exclusive);
+      if (!pinned) {
+        co_return forward_error(pinned);
+      }
+      bitmap = std::move(*pinned);
+    }
+    for (const VolumeExtent extent : freed_extents) {
+      bitmaps[geometry_.get_group(extent)].value.free(geometry_.get_bit(extent));
+    }
+    // A check or a repair can miss an entry that moves during its scan, as it can one that is
+    // freed.
+    for (const VolumeExtent extent : moved_extents) {
+      GroupBitmap& bitmap = bitmaps[geometry_.get_group(extent)].value;
+      bitmap.free(geometry_.get_bit(extent));
+      bitmap.set(geometry_.get_bit(extent));
+    }
+    for (auto& [group, bitmap] : bitmaps) {
+      transaction.write_value(bitmap.pin, bitmap.value);
+    }
+    for (const ExtentMerge& merge : batch) {
+      if (merge.status) {
+        const size_t offset = get_map_entry_offset(merge.disk_extent);
+        transaction.write_value(pins.child, get_merged_entry(merge), offset);
+        transaction.write_value(pins.parent, MapEntry{0}, offset);
+      }
+    }
+    transaction.finish();
+    co_return {};
+  }
+
+  const LayerContext& context_;
+  MetadataStore& store_;
+  Volume& volume_;
+  const VolumeGeometry geometry_;  // For addresses only; growth does not change them.
+  const CatalogEntry parent_;
+  const bool is_upward_;
+  const bool is_child_writable_;
+  DiskWriteState child_;
+  Status first_failure_;
+};
+
+}  // namespace
+
+Task<Status> merge_into_child(const LayerContext& context, CatalogEntry parent, uint64_t child_id,
+                              bool is_child_writable) {
+  LayerMerge merge(context, std::move(parent), child_id, is_child_writable);
+  co_return co_await merge.merge_layer();
+}
+
+}  // namespace fencevol

@@ -1,0 +1,24 @@
+// Moves the content of a layer into its only child, while any host reads or writes their chain.
+// Every committed prefix leaves the content and the changed blocks of each name as they were.
+#pragma once
+
+#include "host/disk/access/open_disk_table.h"
+
+namespace fencevol {
+
+struct LayerContext {
+  MetadataStore& store;
+  Catalog& catalog;
+  ExtentMap& map;
+  DiskIo& io;
+  OpenDiskTable& open_disks;
+  const Cancellation& cancellation;  // Of the host's clean stop.
+};
+
+// Requires the owner's maintenance lock, and that `parent` is no head. On success `parent` is
+// empty. An extent with lost or unreadable data stays, and so does one for which the store has no
+// space, except for its blocks that the child hides; the other extents are still merged.
+Task<Status> merge_into_child(const LayerContext& context, CatalogEntry parent, uint64_t child_id,
+                              bool is_child_writable);
+
+}  // namespace fencevol

@@ -1,0 +1,183 @@
+#include "host/disk/catalog/layer_usage.h"
+
+#include "host/disk/catalog/disk_name.h"
+#include "host/disk/catalog/layer_graph.h"
+#include "runtime/loop/concurrency.h"
+
+namespace fencevol {
+namespace {
+
+constexpr size_t snapshot_concurrency = 8;
+constexpr size_t mask_concurrency = 64;
+
+Task<Result<MapEntries>> read_map_entries(MetadataStore& store, BlockIndex block) {
+  const Result<BlockPin> pin = co_await store.pin_block(block, LockMode::shared);
+  co_return pin.map([](const BlockPin& pinned) {
+    MapEntries entries{};
+    for (uint32_t index = 0; index < entries.size(); ++index) {
+      entries[index] = get_map_entry(pinned.get_bytes(), index);
+    }
+    return entries;
+  });
+}
+
+Task<Result<MapEntries>> scan_map(MetadataStore& store, uint64_t layer_id, uint64_t offset) {
+  const BlockIndex block = get_map_block(layer_id, offset / extent_size);
+  return store.run_with_transient_lock(block, read_map_entries(store, block));
+}
+
+// It recalls no lock, so it omits the blocks that are only in a host's cache.
+Task<Result<BlockMask>> list_stored_blocks(MetadataStore& store, MapEntry entry) {
+  if (get_mapping(entry) == 0) {
+    co_return BlockMask{};
+  }
+  const ExtentAddress extent = store.get_geometry().get_address(get_mapping(entry) - 1);
+  const Result<Bytes> bytes = co_await await_callback<Result<Bytes>>([&](auto done) {
+    store.get_volume().execute_direct(extent, {0, 1}, ReadBlockMask{}, std::move(done));
+  });
+  co_return bytes.map([](const Bytes& mask) { return decode<BlockMask>(mask).value(); });
+}
+
+// The blocks of `entry` that `child_entry` hides are exclusive.
+Task<Status> add_extent_usage(MetadataStore& store, MapEntry entry, MapEntry child_entry,
+                              SnapshotUsage& usage) {
+  Result<BlockMask> blocks = co_await list_stored_blocks(store, entry);
+  if (!blocks) {
+    co_return forward_error(blocks);
+  }
+  usage.written_bytes += uint64_t{blocks->count_blocks()} * block_size;
+  if (!blocks->is_empty() && !is_entry_opaque(child_entry)) {
+    const Result<BlockMask> hidden = co_await list_stored_blocks(store, child_entry);
+    if (!hidden) {
+      co_return forward_error(hidden);
+    }
+    *blocks &= *hidden;
+  }
+  usage.exclusive_bytes += uint64_t{blocks->count_blocks()} * block_size;
+  co_return {};
+}
+
+Task<Status> measure_usage(MetadataStore& store, const LayerGraph& graph,
+                           const CatalogEntry& snapshot, const Cancellation& cancellation,
+                           SnapshotUsage& usage) {
+  const std::vector<uint64_t> child_ids = graph.list_children(snapshot.get_head_id());
+  // A layer with a clone or with several children stays whole after the snapshot's deletion.
+  const bool is_reclaimable =
+      child_ids.empty() ||
+      (child_ids.size() == 1 &&
+       graph.find_entry(child_ids[0])->get_owner_id() == snapshot.get_owner_id());
+  for (uint64_t offset = 0; offset < snapshot.size; offset += map_block_span) {
+    if (Status status = cancellation.check_caller(); !status) {
+      co_return status;
+    }
+    const Result<MapEntries> entries = co_await scan_map(store, snapshot.get_head_id(), offset);
+    if (entries == MapEntries{}) {
+      continue;
+    }
+    Result<MapEntries> child_entries = MapEntries{};
+    if (is_reclaimable && !child_ids.empty()) {
+      child_entries = co_await scan_map(store, child_ids[0], offset);
+    }
+    if (!entries || !child_entries) {
+      co_return entries ? forward_error(child_entries) : forward_error(entries);
+    }
+    const Status status =
+        co_await for_each_index(entries_per_map_block, mask_concurrency, [&](uint64_t index) {
+          const bool is_leaf = is_reclaimable && child_ids.empty();
+          return add_extent_usage(store, (*entries)[index],
+                                  is_leaf ? opaque_entry_flag : (*child_entries)[index], usage);
+        });
+    if (!status) {
+      co_return status;
+    }
+  }
+  co_return {};
+}
+
+SnapshotInfo describe_snapshot(const LayerGraph& graph, const CatalogEntry& snapshot,
+                               uint64_t volume_epoch) {
+  SnapshotInfo info{.disk = graph.find_entry(snapshot.get_owner_id())->name,
+                    .name = std::string(get_snapshot_name(snapshot.name)),
+                    .size = snapshot.size,
+                    .creation_time = snapshot.layer->creation_time,
+                    .is_verified = snapshot.layer->volume_epoch == volume_epoch};
+  for (const uint64_t child_id : graph.list_children(snapshot.get_head_id())) {
+    const CatalogEntry* owner = graph.find_entry(graph.find_entry(child_id)->get_owner_id());
+    if (owner != nullptr && owner->is_disk() && owner->id != snapshot.get_owner_id()) {
+      info.clones.push_back(owner->name);
+    }
+  }
+  std::ranges::sort(info.clones);
+  return info;
+}
+
+// `range` starts at a map block, and lies within it.
+Task<Status> add_allocated_bytes(MetadataStore& store, const std::vector<uint64_t>& layer_ids,
+                                 DiskRange range, const Cancellation& cancellation, uint64_t& sum) {
+  if (Status status = cancellation.check_caller(); !status) {
+    co_return status;
+  }
+  MapEntries visible{};
+  for (const uint64_t layer_id : layer_ids) {
+    const Result<MapEntries> entries = co_await scan_map(store, layer_id, range.offset);
+    if (!entries) {
+      co_return forward_error(entries);
+    }
+    std::ranges::transform(visible, *entries, visible.begin(), [](MapEntry upper, MapEntry lower) {
+      return upper != 0 ? upper : lower;
+    });
+  }
+  for (uint64_t offset = 0; offset < range.length; offset += extent_size) {
+    if ((visible[offset / extent_size] & ~opaque_entry_flag) != 0) {
+      sum += std::min<uint64_t>(extent_size, range.length - offset);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<std::vector<SnapshotInfo>>> describe_snapshots(MetadataStore& store, Catalog& catalog,
+                                                           ListSnapshotsRequest request,
+                                                           Cancellation cancellation) {
+  if (!request.name.empty()) {
+    if (const Result<CatalogEntry> disk = co_await catalog.find_entry(request.name); !disk) {
+      co_return forward_error(disk);
+    }
+  }
+  const Result<std::vector<CatalogEntry>> entries = co_await catalog.list_entries();
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  const LayerGraph graph(*entries);
+  std::vector<SnapshotInfo> infos;
+  std::vector<const CatalogEntry*> snapshots;
+  for (const CatalogEntry& entry : *entries) {
+    const CatalogEntry* disk = graph.find_entry(entry.get_owner_id());
+    if (entry.is_snapshot() && !entry.layer->is_pending && disk != nullptr &&
+        (request.name.empty() || disk->name == request.name)) {
+      infos.push_back(describe_snapshot(graph, entry, store.get_volume().get_view().volume_epoch));
+      snapshots.push_back(&entry);
+    }
+  }
+  const Status status = co_await for_each_index(
+      request.measures_usage ? infos.size() : 0, snapshot_concurrency, [&](uint64_t index) {
+        return measure_usage(store, graph, *snapshots[index], cancellation,
+                             infos[index].usage.emplace());
+      });
+  co_return status.map([&infos] { return std::move(infos); });
+}
+
+Task<Result<uint64_t>> count_allocated_bytes(MetadataStore& store, std::vector<uint64_t> layer_ids,
+                                             uint64_t size, Cancellation cancellation) {
+  uint64_t sum = 0;
+  const Status status = co_await for_each_index(
+      divide_round_up(size, map_block_span), scan_concurrency, [&](uint64_t index) {
+        const uint64_t offset = index * map_block_span;
+        return add_allocated_bytes(
+            store, layer_ids, {offset, std::min(map_block_span, size - offset)}, cancellation, sum);
+      });
+  co_return status.map([&sum] { return sum; });
+}
+
+}  // namespace fencevol
