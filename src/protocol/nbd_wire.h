@@ -88,6 +88,9 @@ inline constexpr uint32_t error_no_space = 28;
 inline constexpr const char* allocation_context_name = "base:allocation";
 inline constexpr uint32_t allocation_flag_hole = 1 << 0;
 inline constexpr uint32_t allocation_flag_zero = 1 << 1;
+// QEMU's namespace. The name of a bitmap follows.
+inline constexpr const char* dirty_bitmap_context_prefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t bitmap_flag_dirty = 1 << 0;
 
 struct Greeting {
   Big64 magic = greeting_magic;

@@ -144,6 +144,13 @@ class DiskManagerImpl final : public DiskManager {
                   std::move(done));
   }
 
+  void list_dirty_bitmaps(std::string name,
+                          Callback<Result<std::vector<std::string>>> done) override {
+    start_request(
+        list_older_snapshots(inspection_.catalog, volume_.get_view().volume_epoch, std::move(name)),
+        std::move(done));
+  }
+
   void list_snapshots(ListSnapshotsRequest request,
                       Callback<Result<std::vector<SnapshotInfo>>> done,
                       Cancellation cancellation) override {

@@ -157,6 +157,10 @@ class DiskHandle {
   // Returns consecutive runs from `offset` that cover at least 1 and at most `length` bytes.
   virtual void get_allocation(uint64_t offset, uint64_t length,
                               Callback<Result<std::vector<AllocationRun>>> done) = 0;
+  // The same for a snapshot, where `is_allocated` marks the blocks that may differ in the older
+  // snapshot `older_name` of its disk. That one then stays open as long as the handle.
+  virtual void get_changed_ranges(std::string older_name, uint64_t offset, uint64_t length,
+                                  Callback<Result<std::vector<AllocationRun>>> done) = 0;
   // The operation's bytes lie within one block. It is committed, with its mapping, at completion.
   virtual void execute_atomic(uint64_t offset, AtomicOperation operation,
                               Callback<Result<uint64_t>> done) = 0;
@@ -275,6 +279,9 @@ class DiskManager {
   // Creates the clones as create_disks() does.
   virtual void clone_snapshot(CloneRequest request, Callback<Status> done,
                               Cancellation cancellation = {}) = 0;
+  // Returns each `older_name` that DiskHandle::get_changed_ranges() accepts for the export `name`.
+  virtual void list_dirty_bitmaps(std::string name,
+                                  Callback<Result<std::vector<std::string>>> done) = 0;
   virtual void list_snapshots(ListSnapshotsRequest request,
                               Callback<Result<std::vector<SnapshotInfo>>> done,
                               Cancellation cancellation = {}) = 0;

@@ -66,10 +66,6 @@ Error make_export_error(Error error) {
   return error;
 }
 
-bool has_query(const MetaContextQuery& query, std::string_view text) {
-  return std::ranges::find(query.queries, text) != query.queries.end();
-}
-
 }  // namespace
 
 Handshake::Handshake(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
@@ -156,7 +152,7 @@ size_t Handshake::consume_option(ByteView data) {
 void Handshake::start_option() {
   const uint32_t type = option_->type;
   if (type == option_set_meta_context) {
-    allocation_export_.reset();  // Also if the option fails.
+    contexts_.clear();  // Also if the option fails.
   }
   if (option_->length > get_max_option_length(type)) {
     refuse_long_option();
@@ -187,7 +183,11 @@ void Handshake::start_option() {
       break;
     case option_list_meta_context:
     case option_set_meta_context:
-      negotiate_meta_contexts();
+      if (needs_dirty_bitmaps()) {
+        start_disk_option();
+        return;
+      }
+      negotiate_meta_contexts({});
       break;
     default:
       send_reply(reply_error_unsupported,
@@ -214,6 +214,9 @@ void Handshake::start_disk_option() {
 Result<std::string> Handshake::get_export_name() const {
   if (option_->type == option_export_name) {
     return std::string(option_->data.begin(), option_->data.end());
+  }
+  if (is_meta_context_option()) {
+    return parse_meta_context_query(option_->data).map(&MetaContextQuery::export_name);
   }
   return parse_export_query(option_->data).map([](const ExportQuery& query) { return query.name; });
 }
@@ -294,7 +297,26 @@ void Handshake::enable_application_commands() {
   }
 }
 
-void Handshake::negotiate_meta_contexts() {
+bool Handshake::is_meta_context_option() const {
+  return option_->type == option_list_meta_context || option_->type == option_set_meta_context;
+}
+
+bool Handshake::needs_dirty_bitmaps() const {
+  const Result<MetaContextQuery> query = parse_meta_context_query(option_->data);
+  return query && may_select_dirty_bitmap(*query, option_->type == option_set_meta_context);
+}
+
+Task<> Handshake::negotiate_dirty_bitmaps(DiskManager& disks) {
+  const auto older_names = co_await await_callback<Result<std::vector<std::string>>>(
+      [&](auto done) { disks.list_dirty_bitmaps(option_->disk_name, std::move(done)); });
+  if (older_names) {
+    negotiate_meta_contexts(*older_names);
+  } else {
+    send_error(make_export_error(older_names.error()));
+  }
+}
+
+void Handshake::negotiate_meta_contexts(const std::vector<std::string>& older_names) {
   const bool is_selection = option_->type == option_set_meta_context;
   if (is_selection && !has_structured_replies_) {
     send_error({ErrorCode::invalid_argument,
@@ -306,14 +328,14 @@ void Handshake::negotiate_meta_contexts() {
     send_error(query.error());
     return;
   }
-  const bool matches_wildcard =
-      !is_selection && (query->queries.empty() || has_query(*query, "base:"));
-  if (matches_wildcard || has_query(*query, allocation_context_name)) {
-    send_reply(reply_meta_context, get_wire_bytes(Big32{is_selection ? allocation_context_id : 0}),
-               get_string_bytes(allocation_context_name));
-    if (is_selection) {
-      allocation_export_ = query->export_name;
-    }
+  MetaContexts contexts = match_meta_contexts(*query, is_selection, older_names);
+  for (size_t index = 0; index < contexts.size(); ++index) {
+    send_reply(reply_meta_context, get_wire_bytes(Big32{is_selection ? get_context_id(index) : 0}),
+               get_string_bytes(contexts[index].get_name()));
+  }
+  if (is_selection) {
+    contexts_ = std::move(contexts);
+    context_export_ = query->export_name;
   }
   send_reply(reply_ack);
 }
@@ -321,6 +343,8 @@ void Handshake::negotiate_meta_contexts() {
 Task<> Handshake::run_disk_option(DiskManager& disks) {
   if (option_->type == option_export_name) {
     co_await open_export_by_name(disks);
+  } else if (is_meta_context_option()) {
+    co_await negotiate_dirty_bitmaps(disks);
   } else {
     co_await describe_export(disks);
   }
@@ -456,7 +480,7 @@ void Handshake::enter_transmission(const std::string& export_name) {
   result_ =
       NegotiatedFeatures{.disk_size = disk.size,
                          .has_structured_replies = has_structured_replies_,
-                         .has_allocation_context = allocation_export_ == export_name,
+                         .contexts = context_export_ == export_name ? contexts_ : MetaContexts{},
                          .has_application_commands = has_application_commands_,
                          .is_read_only = (get_export_flags(disk) & export_flag_read_only) != 0,
                          .is_write_through = session_.needs_write_through()};

@@ -65,7 +65,11 @@ class Handshake {
 
   void enable_structured_replies();
   void enable_application_commands();
-  void negotiate_meta_contexts();
+  bool is_meta_context_option() const;
+  // Whether the pending option is valid, and its answer depends on the export's dirty bitmaps.
+  bool needs_dirty_bitmaps() const;
+  Task<> negotiate_dirty_bitmaps(DiskManager& disks);
+  void negotiate_meta_contexts(const std::vector<std::string>& older_names);
   Task<> run_disk_option(DiskManager& disks);
   Task<> run_attachment_request();
   uint16_t get_export_flags(const DiskInfo& disk) const;
@@ -94,7 +98,8 @@ class Handshake {
   bool omits_padding_ = false;
   bool has_structured_replies_ = false;
   bool has_application_commands_ = false;
-  std::optional<std::string> allocation_export_;  // The export that base:allocation is set for.
+  MetaContexts contexts_;
+  std::string context_export_;  // The export that `contexts_` are set for.
   std::optional<NegotiatedFeatures> result_;
   TaskScope router_tasks_;  // They span epochs, and may be cancelled at any time.
   TaskScope tasks_;

@@ -62,11 +62,11 @@ void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset,
   send_chunk(socket, cookie, chunk_offset_data, is_last, get_wire_bytes(Big64{offset}), data);
 }
 
-void send_allocation_chunk(ClientSocket& socket, uint64_t cookie,
-                           std::span<const AllocationRun> runs, bool is_single) {
+void send_status_chunk(ClientSocket& socket, uint64_t cookie, const MetaContexts& contexts,
+                       size_t context_index, std::span<const AllocationRun> runs, bool is_single) {
   std::vector<BlockDescriptor> descriptors;
   for (const AllocationRun& run : runs) {
-    const uint32_t flags = run.is_allocated ? 0 : allocation_flag_hole | allocation_flag_zero;
+    const uint32_t flags = contexts[context_index].get_flags(run.is_allocated);
     if (descriptors.empty() || descriptors.back().flags != flags) {
       if (is_single && !descriptors.empty()) {
         break;
@@ -75,7 +75,8 @@ void send_allocation_chunk(ClientSocket& socket, uint64_t cookie,
     }
     descriptors.back().length += static_cast<uint32_t>(run.length);
   }
-  send_chunk(socket, cookie, chunk_block_status, true, get_wire_bytes(Big32{allocation_context_id}),
+  send_chunk(socket, cookie, chunk_block_status, context_index + 1 == contexts.size(),
+             get_wire_bytes(Big32{get_context_id(context_index)}),
              std::array{ByteView(reinterpret_cast<const uint8_t*>(descriptors.data()),
                                  descriptors.size() * sizeof(BlockDescriptor))});
 }

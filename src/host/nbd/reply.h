@@ -9,8 +9,6 @@
 
 namespace fencevol::nbd {
 
-inline constexpr uint32_t allocation_context_id = 1;
-
 // The answer to every request of a connection whose epoch has ended (I6).
 tl::unexpected<Error> make_stale_error();
 
@@ -20,8 +18,8 @@ void send_error_reply(ClientSocket& socket, uint64_t cookie, const Error& error,
 void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset,
                      std::span<const ByteView> data, bool is_last);
 // Merges adjacent runs of one status. If `is_single` is set, sends only the first of the results.
-void send_allocation_chunk(ClientSocket& socket, uint64_t cookie,
-                           std::span<const AllocationRun> runs, bool is_single);
+void send_status_chunk(ClientSocket& socket, uint64_t cookie, const MetaContexts& contexts,
+                       size_t context_index, std::span<const AllocationRun> runs, bool is_single);
 
 // The two chunks of protocol/application_wire.h.
 void send_result_chunk(ClientSocket& socket, uint64_t cookie, uint64_t value);

@@ -62,10 +62,11 @@ Status validate_request(const RequestHeader& header, const NegotiatedFeatures& f
     }
     return {};
   }
-  if (command == command_block_status && !features.has_allocation_context) {
-    return make_error(ErrorCode::invalid_argument,
-                      "block status requires the metadata context {} to be set for this export",
-                      allocation_context_name);
+  if (command == command_block_status && features.contexts.empty()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "block status requires a metadata context, such as {}, to be set for this export",
+        allocation_context_name);
   }
   if ((command == command_read || command == command_write) && header.length > max_payload_size) {
     return make_error(ErrorCode::invalid_argument, "length {} exceeds the maximum payload of {}",

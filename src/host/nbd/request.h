@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/error.h"
+#include "host/nbd/meta_contexts.h"
 #include "protocol/nbd_wire.h"
 
 namespace fencevol::nbd {
@@ -9,7 +10,7 @@ namespace fencevol::nbd {
 struct NegotiatedFeatures {
   uint64_t disk_size = 0;
   bool has_structured_replies = false;
-  bool has_allocation_context = false;
+  MetaContexts contexts;
   bool has_application_commands = false;
   bool is_read_only = false;
   bool is_write_through = false;  // Every modification is treated as if it had FUA.

@@ -526,9 +526,7 @@ void Transmission::submit_operation(OperationIterator operation) {
       }
       break;
     case command_block_status:
-      disk_->get_allocation(offset, length, [this, operation](auto runs) {
-        finish_block_status(operation, std::move(runs));
-      });
+      start_block_status(operation, 0);
       break;
     default:
       disk_->zero(offset, length, (request.flags & command_flag_no_hole) == 0, finish);
@@ -563,15 +561,30 @@ void Transmission::finish_read(OperationIterator operation, Status status) {
   finish_operation(operation, std::move(status));
 }
 
-void Transmission::finish_block_status(OperationIterator operation,
+void Transmission::start_block_status(OperationIterator operation, size_t context_index) {
+  auto done = [this, operation, context_index](Result<std::vector<AllocationRun>> runs) {
+    finish_block_status(operation, context_index, std::move(runs));
+  };
+  if (const MetaContext& context = features_.contexts[context_index]; context.older_name) {
+    disk_->get_changed_ranges(*context.older_name, operation->offset, operation->length, done);
+  } else {
+    disk_->get_allocation(operation->offset, operation->length, done);
+  }
+}
+
+void Transmission::finish_block_status(OperationIterator operation, size_t context_index,
                                        Result<std::vector<AllocationRun>> runs) {
   if (!runs) {
     finish_operation(operation, forward_error(runs));
     return;
   }
   Request& request = *operation->request;
-  send_allocation_chunk(socket_, request.cookie, *runs,
-                        (request.flags & command_flag_req_one) != 0);
+  send_status_chunk(socket_, request.cookie, features_.contexts, context_index, *runs,
+                    (request.flags & command_flag_req_one) != 0);
+  if (context_index + 1 < features_.contexts.size()) {
+    start_block_status(operation, context_index + 1);
+    return;
+  }
   request.needs_reply = false;
   finish_operation(operation, {});
 }

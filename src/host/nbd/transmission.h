@@ -138,7 +138,9 @@ class Transmission {
   void submit_operation(OperationIterator operation);
   void submit_flush(RequestIterator request);
   void finish_read(OperationIterator operation, Status status);
-  void finish_block_status(OperationIterator operation, Result<std::vector<AllocationRun>> runs);
+  void start_block_status(OperationIterator operation, size_t context_index);
+  void finish_block_status(OperationIterator operation, size_t context_index,
+                           Result<std::vector<AllocationRun>> runs);
   void finish_operation(OperationIterator operation, Status status);
   void finish_request_if_complete(RequestIterator request);
 

@@ -52,6 +52,11 @@ class MemoryDiskManager::Handle final : public DiskHandle {
   }
 
   // Returns one run for each extent, so that the server has to merge them.
+  void get_changed_ranges(std::string /*older_name*/, uint64_t /*offset*/, uint64_t /*length*/,
+                          Callback<Result<std::vector<AllocationRun>>> done) override {
+    done(make_error(ErrorCode::not_found, "a memory disk has no snapshot"));
+  }
+
   void get_allocation(uint64_t offset, uint64_t length,
                       Callback<Result<std::vector<AllocationRun>>> done) override {
     start_operation([=, this, done = std::move(done)]() mutable {

@@ -217,6 +217,14 @@ Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t 
   co_return co_await chain_.get_allocation(offset, length);
 }
 
+void ClientHandle::get_changed_ranges(std::string older_name, uint64_t offset, uint64_t length,
+                                      Callback<Result<std::vector<AllocationRun>>> done) {
+  if (!bitmaps_) {
+    bitmaps_ = std::make_unique<DirtyBitmaps>(io_, *reference_, info_);
+  }
+  run_task(bitmaps_->get_changed_ranges(std::move(older_name), offset, length), std::move(done));
+}
+
 void ClientHandle::execute_atomic(uint64_t offset, AtomicOperation operation,
                                   Callback<Result<uint64_t>> done) {
   run_modification(chain_.execute_atomic(offset, std::move(operation)), std::move(done));
@@ -369,6 +377,9 @@ void ClientHandle::finish_close() {
 }
 
 void ClientHandle::release_resources() {
+  if (bitmaps_) {
+    bitmaps_->close_older_snapshots();
+  }
   if (locks_.has_locks()) {
     io_.flush(write_state_, [this] {
       permit_.close_permit();

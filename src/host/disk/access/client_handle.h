@@ -9,6 +9,7 @@
 #include "host/disk/access/open_disk_table.h"
 #include "host/disk/access/range_locks.h"
 #include "host/disk/access/writer_gate.h"
+#include "host/disk/layers/dirty_bitmaps.h"
 
 namespace fencevol {
 
@@ -63,6 +64,8 @@ class ClientHandle final : public DiskHandle {
   void flush(Callback<Status> done) override;
   void get_allocation(uint64_t offset, uint64_t length,
                       Callback<Result<std::vector<AllocationRun>>> done) override;
+  void get_changed_ranges(std::string older_name, uint64_t offset, uint64_t length,
+                          Callback<Result<std::vector<AllocationRun>>> done) override;
   void execute_atomic(uint64_t offset, AtomicOperation operation,
                       Callback<Result<uint64_t>> done) override;
   RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) override {
@@ -120,6 +123,7 @@ class ClientHandle final : public DiskHandle {
   RangeLocks locks_{volume_, io_, write_state_, reference_->get_table()};
   std::optional<AdvisoryResource> nesting_resource_;
   std::vector<AdvisoryLockId> ancestor_lock_ids_;
+  std::unique_ptr<DirtyBitmaps> bitmaps_;  // Created at the first use.
   FlushPredictor flush_predictor_;
   Cancellation zero_cancellation_;
   uint64_t operation_count_ = 0;

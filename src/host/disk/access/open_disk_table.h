@@ -66,6 +66,7 @@ class OpenDiskTable {
     void set_closed_predicate(Function<bool()> is_closed) {
       client_->is_closed = std::move(is_closed);
     }
+    bool is_client_closed() const { return client_->is_closed(); }
     // Completes when the client's finished writes are committed. It may be called after release().
     void commit_writes(Callback<> done);
     void set_owner(const WriterState& owner) { client_->owner = &owner; }

@@ -28,7 +28,8 @@ Task<> LayerLookup::find_blocks(LayerIds layer_ids, uint64_t disk_extent, BlockM
       unknown_blocks_ = remaining & co_await find_lost_blocks(layer_ids[index], disk_extent);
       remaining -= unknown_blocks_;
     }
-    const bool is_last = is_entry_terminal(*entry) || index + 1 == layer_ids.size();
+    has_terminal_entry_ = is_entry_terminal(*entry);
+    const bool is_last = has_terminal_entry_ || index + 1 == layer_ids.size();
     if (layers_.back().address && is_last && precision == Precision::skip_last_mask) {
       layers_.back().blocks = remaining;
     } else if (layers_.back().address && !remaining.is_empty()) {

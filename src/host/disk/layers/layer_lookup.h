@@ -46,6 +46,8 @@ class LayerLookup {
   BlockMask get_unknown_blocks() const { return unknown_blocks_; }
   // Fails if a block is unknown.
   Status get_status() const { return unknown_blocks_.is_empty() ? Status{} : failure_; }
+  // Whether an opaque or lost entry has ended the lookup.
+  bool has_terminal_entry() const { return has_terminal_entry_; }
   // Those that a layer provides or may provide.
   BlockMask get_occupied_blocks() const;
 
@@ -59,6 +61,7 @@ class LayerLookup {
   boost::container::small_vector<Layer, 4> layers_;
   BlockMask unknown_blocks_;
   Status failure_;
+  bool has_terminal_entry_ = false;
   size_t pending_mask_count_ = 0;
   Callback<> on_masks_fetched_;
 };

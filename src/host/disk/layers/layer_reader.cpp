@@ -8,7 +8,9 @@ namespace {
 
 constexpr uint64_t max_allocation_query_size = 4 * gibibyte;
 
-void append_run(std::vector<AllocationRun>& runs, const AllocationRun& run) {
+}  // namespace
+
+void append_allocation_run(std::vector<AllocationRun>& runs, const AllocationRun& run) {
   if (runs.empty() || runs.back().is_allocated != run.is_allocated ||
       runs.back().is_lost != run.is_lost) {
     runs.push_back(run);
@@ -16,8 +18,6 @@ void append_run(std::vector<AllocationRun>& runs, const AllocationRun& run) {
     runs.back().length += run.length;
   }
 }
-
-}  // namespace
 
 // The provider's pin suffices: a merge or a trim that hides its blocks leaves them unchanged, and
 // each one that changes them pins its map block exclusively.
@@ -126,7 +126,7 @@ Task<Result<std::vector<AllocationRun>>> LayerReader::get_allocation(uint64_t of
       if (layer && is_entry_lost(entries.get_entry(*layer, disk_extent))) {
         run.is_lost = co_await is_extent_lost(entries, *layer, disk_extent);
       }
-      append_run(runs, run);
+      append_allocation_run(runs, run);
       offset += run.length;
     }
   }

@@ -21,6 +21,9 @@ void for_each_block_run(const BlockMask& blocks, ByteRange range, Visitor visit)
   });
 }
 
+// Extends the last of `runs` if it has the status of `run`.
+void append_allocation_run(std::vector<AllocationRun>& runs, const AllocationRun& run);
+
 // Its tasks behave as the functions of DiskHandle, except that they do not check the lease.
 class LayerReader {
  public:
