@@ -4,6 +4,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "protocol/geometry.h"
+#include "simulation/client_call.h"
 
 namespace fencevol {
 namespace {
@@ -341,18 +342,11 @@ Task<NbdReply> AttachmentWorkload::send_request(Instance instance, size_t disk, 
 
 Task<NbdReply> AttachmentWorkload::run_in_process(Instance instance, size_t client,
                                                   Callback<NbdClient&, Callback<NbdReply>> start) {
-  const auto result = std::make_shared<std::optional<NbdReply>>();
-  if (instance.process->is_alive()) {
-    instance.process->get_main_loop().post(
-        [&nbd = instance.connections->clients[client], result, start = std::move(start)]() mutable {
-          start(nbd, [result](NbdReply reply) { *result = std::move(reply); });
-        });
+  if (!instance.process->is_alive()) {
+    co_return NbdReply{};
   }
-  for (Duration interval = 100us; !*result && instance.process->is_alive();
-       interval = std::min(2 * interval, max_poll_interval)) {
-    co_await cluster_.sleep(interval);
-  }
-  co_return result->value_or(NbdReply{});
+  co_return co_await run_in_client_process(cluster_, *instance.process,
+                                           instance.connections->clients[client], std::move(start));
 }
 
 }  // namespace fencevol

@@ -6,6 +6,7 @@
 #include "simulation/attachment_workload.h"
 #include "simulation/final_checks.h"
 #include "simulation/operator_override.h"
+#include "simulation/snapshot_workload.h"
 
 namespace fencevol {
 namespace {
@@ -113,12 +114,14 @@ class SeedRun {
     if (has_applications_) {
       run_phase("application start", applications_.start_applications());
       run_phase("VM start", vm_.start_vm());
+      snapshots_.start_commands();
     }
     run_phase("faults", run_faults(profile, fault_duration), fault_duration + phase_timeout);
     run_phase("recovery", recover_cluster());
     if (has_applications_) {
       run_phase("application completion", applications_.stop_applications());
       run_phase("VM completion", vm_.stop_vm());
+      run_phase("snapshot completion", snapshots_.stop_commands());
     }
     run_phase("client completion", workload_.stop_clients(recovery_timeout));
     run_phase("read-back", read_back_disks(cluster_, cluster_.get_config().hosts.size() - 1));
@@ -218,6 +221,7 @@ class SeedRun {
   const bool has_applications_;
   ApplicationWorkload applications_{cluster_, workload_};
   AttachmentWorkload vm_{cluster_, workload_};
+  SnapshotWorkload snapshots_{cluster_, workload_};
   FaultContext faults_{cluster_, workload_};
   TaskScope phase_scope_;
 };

@@ -47,6 +47,7 @@ Task<Status> Workload::start_clients() {
     starts.push_back(start_bulk_slot(3, blocks_per_extent));
   }
   const Status status = co_await run_concurrently(std::move(starts));
+  permanent_disk_count_ = cluster_.get_history().disks.size();
   for (size_t count = random.draw_one_of({0, 1, 1, 2}); count > 0; --count) {
     tasks_.spawn(run_temporary_disks(cluster_, *this));
   }

@@ -46,6 +46,8 @@ class Workload {
   Task<Status> stop_clients(Duration timeout);
   bool is_stopping() const { return is_stopping_; }
 
+  // The disks of start_clients() come first in the history, and are never shrunk or deleted.
+  size_t get_permanent_disk_count() const { return permanent_disk_count_; }
   // Returns nothing unless the creation was acknowledged.
   Task<std::optional<DiskPlan>> create_disk(uint64_t max_extent_count, uint64_t max_span,
                                             DiskPolicy policy = DiskPolicy::shared,
@@ -97,6 +99,7 @@ class Workload {
   const bool fills_store_;
   bool is_stopping_ = false;
   std::optional<size_t> read_only_host_;
+  size_t permanent_disk_count_ = 0;
   uint64_t burst_request_count_ = 0;
   std::list<std::weak_ptr<Timer>> think_timers_;
   std::deque<ClientState> clients_;
