@@ -14,7 +14,8 @@ from harness import FENCEVOL, KIB, MIB, REPOSITORY, run_command
 
 def run_manual_step(cluster, disk, step_index, directory):
     text = (REPOSITORY / "docs/backup.md").read_text()
-    script = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[step_index].replace("vm-1@", f"{disk}@")
+    script = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[step_index]
+    script = script.replace("vm-1@", f"{disk}@")
     prologue = 'program=$1 config=$2 socket=$3; fencevol() { "$program" "$@" --config "$config"; }'
     arguments = [FENCEVOL, cluster.config_path, cluster.hosts[1].socket_path]
     subprocess.run(["sh", "-ec", f"{prologue}\n{script}", "sh", *arguments], cwd=directory,
@@ -65,5 +66,6 @@ def test_clients_list_and_combine_the_contexts(shared_cluster, host):
     client.shutdown()
 
     options = f"driver=nbd,path={host.socket_path},export={disk}@c,x-dirty-bitmap={contexts[1]}"
-    runs = json.loads(run_command("qemu-img", "map", "--output=json", "--image-opts", options).stdout)
+    output = run_command("qemu-img", "map", "--output=json", "--image-opts", options).stdout
+    runs = json.loads(output)
     assert [(run["start"], run["length"]) for run in runs if not run["data"]] == [(4096, 8192)]
