@@ -70,6 +70,7 @@ are history; [docs/](../docs/) describes the present.
 - [runtime-io](runtime-io.md): Streams and files on io_uring
 - [polling](polling.md): Polling before sleeping
 - [cipher](cipher.md): A faster AES-GCM through an OpenSSL provider
+- [compiler-optimization](compiler-optimization.md): Profile-guided and link-time optimization, which gain 4% or less
 - [early-write-back](early-write-back.md): Starting a flush before it is requested
 - [scale](scale.md): Operations outside the main job, large stores and many hosts
 - [separate-machines](separate-machines.md): The fleet job over a slow network, and a false exclusion there
