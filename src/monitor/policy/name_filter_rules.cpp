@@ -1,5 +1,7 @@
 #include "monitor/policy/name_filter_rules.h"
 
+#include <set>
+
 #include "base/counters.h"
 #include "base/overloaded.h"
 #include "monitor/policy/policy_round.h"
@@ -21,6 +23,17 @@ void add_hashes(NameFilter& filter, const std::vector<NameHash>& hashes) {
   }
 }
 
+// Returns the additions since the start of `rebuild`, except those that its scan has seen.
+std::vector<NameHash> find_unlisted_hashes(const NameFilter& filter,
+                                           const NameFilterRebuild& rebuild) {
+  const uint32_t later_count = filter.addition_count - rebuild.addition_count;
+  std::set<NameHash> hashes(filter.hashes.end() - later_count, filter.hashes.end());
+  for (const NameHash hash : rebuild.hashes) {
+    hashes.erase(hash);
+  }
+  return {hashes.begin(), hashes.end()};
+}
+
 Status rebuild_filter(View& view, PairIndex pair, const NameFilterRebuild& rebuild) {
   NameFilter& filter = view.name_filter;
   const HostEntry* sender = view.find_host(rebuild.sender.host);
@@ -32,14 +45,15 @@ Status rebuild_filter(View& view, PairIndex pair, const NameFilterRebuild& rebui
     return make_error(ErrorCode::stale, "the rebuild of generation {} by epoch {} is outdated",
                       rebuild.version.generation, rebuild.sender.epoch);
   }
-  const uint32_t later_count = filter.addition_count - rebuild.addition_count;
+  const std::vector<NameHash> later_hashes = find_unlisted_hashes(filter, rebuild);
+  const auto later_count = static_cast<uint32_t>(later_hashes.size());
   NameFilter next{.generation = filter.generation + 1,
                   .is_saturated = rebuild.hashes.size() != rebuild.name_count ||
                                   rebuild.hashes.size() + later_count > max_name_hash_count,
                   .rebuilt_count = rebuild.name_count + later_count};
   if (!next.is_saturated) {
     next.hashes = rebuild.hashes;
-    next.hashes.insert(next.hashes.end(), filter.hashes.end() - later_count, filter.hashes.end());
+    next.hashes.insert(next.hashes.end(), later_hashes.begin(), later_hashes.end());
   }
   filter = std::move(next);
   filter.rebuilt_version = view.get_name_filter_version();

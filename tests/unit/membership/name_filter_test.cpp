@@ -39,6 +39,14 @@ TEST_F(NameFilterTest, RebuildKeepsTheAdditionsAfterItsStart) {
   EXPECT_FALSE(apply_change(rebuild));
 }
 
+TEST_F(NameFilterTest, NameThatIsCreatedDuringTheScanCountsOnce) {
+  const NameFilterRebuild rebuild = start_rebuild({1, 2});
+  ASSERT_TRUE(apply_change(NameAddition{{2}}));
+  ASSERT_TRUE(apply_change(rebuild));
+  EXPECT_EQ(view.name_filter.hashes, (Hashes{1, 2}));
+  EXPECT_EQ(view.name_filter.count_names(), 2);
+}
+
 TEST_F(NameFilterTest, ResetColdStartAndRollbackVoidTheFilterAndItsRebuilds) {
   const std::vector<std::function<void()>> changes{
       [this] { apply_change(NameFilterReset{}); }, [this] { ++view.confirmed_cold_start.number; },
