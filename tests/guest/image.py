@@ -35,6 +35,8 @@ def build_initramfs(output_path: Path, programs: Sequence[Path]) -> Path:
         destination = root / guest_path.lstrip("/")
         destination.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(source_path, destination)
+    for program in programs:  # The debug information would not fit into the guest's memory.
+        run_command("strip", "--strip-debug", root / "sbin" / program.name)
     with output_path.open("wb") as output:
         command = "find . | cpio --quiet --create --format=newc --owner=0:0"
         subprocess.run(command, shell=True, cwd=root, stdout=output, check=True)
