@@ -64,6 +64,8 @@ struct Heartbeat {
   Duration send_time{};  // On the sender's clock.
   Duration lease_timeout{};
   Duration lease_held_duration{};
+  // The longest time that a thread of the sender has recently waited to run.
+  Duration scheduling_delay{};
   uint64_t view_version = 0;
   Generation confirmed_cold_start;  // Of the same view.
   // Bit m is set if monitor m does not answer the sender; the receiver relays the heartbeat to it.

@@ -10,6 +10,7 @@
 namespace fencevol {
 namespace {
 
+constexpr Duration scheduling_delay_period = 5s;
 // A monitor that has been silent for this many ticks gets the heartbeats through the others.
 constexpr uint32_t relay_tick_count = 2;
 
@@ -103,6 +104,9 @@ uint32_t HeartbeatClient::count_ticks(Duration duration) const {
 
 void HeartbeatClient::run_tick() {
   timer_->start(get_tick_interval());
+  const TimePoint now = context_.loop.get_time();
+  record_scheduling_delay(now - last_tick_time_.value_or(now) - get_tick_interval());
+  last_tick_time_ = now;
   const bool was_stuck = std::exchange(is_stuck_, !probe_served_loops());
   if (is_stuck_) {
     if (!was_stuck) {
@@ -127,9 +131,18 @@ bool HeartbeatClient::probe_served_loops() {
     if (tick_count == 0) {
       served.loop.post([&served] { served.probe_tick_count = 0; });
     }
+    record_scheduling_delay(tick_count * get_tick_interval());
     is_responsive = is_responsive && tick_count < stuck_tick_count;
   }
   return is_responsive;
+}
+
+void HeartbeatClient::record_scheduling_delay(Duration delay) {
+  if (const TimePoint now = context_.loop.get_time(); now >= delay_period_end_) {
+    delay_period_end_ = now + scheduling_delay_period;
+    scheduling_delays_ = {Duration{}, scheduling_delays_[0]};
+  }
+  scheduling_delays_[0] = std::max(scheduling_delays_[0], delay);
 }
 
 void HeartbeatClient::maintain_link(MonitorId monitor) {
@@ -209,6 +222,7 @@ void HeartbeatClient::send_heartbeats() {
                 .sequence = ++sequence_,
                 .send_time = now.time_since_epoch(),
                 .lease_timeout = context_.node.settings.lease_timeout,
+                .scheduling_delay = std::ranges::max(scheduling_delays_),
                 .view_version = view_ ? view_->version : 0,
                 .confirmed_cold_start = view_ ? view_->confirmed_cold_start : Generation{}};
   auto& heartbeat = std::get<Heartbeat>(message);

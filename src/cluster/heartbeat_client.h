@@ -77,6 +77,7 @@ class HeartbeatClient {
 
   void run_tick();
   bool probe_served_loops();
+  void record_scheduling_delay(Duration delay);
   void maintain_link(MonitorId monitor);
   void attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream);
   void close_link(MonitorId monitor, const Error& error);
@@ -113,6 +114,10 @@ class HeartbeatClient {
   MonitorAnswers<Duration> pair_count_times_;   // Of the last heartbeat that got a pair count.
   std::unique_ptr<Timer> timer_;
   uint64_t sequence_ = 0;
+  std::optional<TimePoint> last_tick_time_;
+  // The longest of the current period, which ends at `delay_period_end_`, and of the previous one.
+  std::array<Duration, 2> scheduling_delays_{};
+  TimePoint delay_period_end_;
   bool is_stuck_ = false;
 };
 

@@ -36,8 +36,11 @@ enum class AdvisoryNamespace : uint8_t {
   application,       // Byte ranges that applications lock.
   disk_maintenance,  // Held to delete or resize a disk; on disk 0, by bucket, to create one.
   disk_writer,       // Never held. Its probes go to the holders of `open_disk`.
-  client_claim,      // One byte for each writer and each VM that is connected to the disk.
-  attachment,        // One byte for each attachment. Its probes go to the holders of `open_disk`.
+  // One byte for each connected writer and VM. Its probes go to the holders of `writable_disk`.
+  client_claim,
+  attachment,     // One byte for each attachment. Its probes go to the holders of `open_disk`.
+  writable_disk,  // Held shared by every host with a client that may modify or lock the disk.
+  read_barrier,   // Never held. Its probes go to the holders of `writable_disk`.
 };
 
 struct AdvisoryResource {

@@ -213,11 +213,12 @@ def test_disk_that_a_vm_has_detached_without_a_write_can_be_released(cluster):
 
 
 def test_restarted_host_is_ready_only_after_it_has_reopened_its_disks(unstarted_cluster):
-    """The reopen waits for the answer of a paused host that has the disk open too."""
+    """The reopen waits for the answer of a paused host that writes the disk too."""
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
     (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
-    with Vm(other_host, disk), Vm(host, disk), ThreadPoolExecutor() as executor:
+    with Vm(other_host, disk) as writer, Vm(host, disk), ThreadPoolExecutor() as executor:
+        assert writer.run_request("write -f 0 4k")
         host.stop_process()
         other_host.pause_process()
         try:

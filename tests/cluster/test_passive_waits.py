@@ -12,7 +12,8 @@ def test_check_that_waits_for_a_header_blocks_no_rename(unstarted_cluster):
     host, disk, other_disk = cluster.hosts[2], cluster.create_disk(), cluster.create_disk()
     run_qemu_io(host, disk, "write -f 0 4k")
     cluster.run_cli("check")  # Afterwards the host keeps no other lock that a check waits for.
-    with open_disk(host, disk), ThreadPoolExecutor() as executor:
+    with open_disk(host, disk) as handle, ThreadPoolExecutor() as executor:
+        handle.pwrite(b"data", 0)  # Only a writer keeps the header.
         time.sleep(0.5)  # The host releases its transient locks.
         host.pause_process()
         try:

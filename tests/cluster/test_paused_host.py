@@ -3,11 +3,30 @@
 import contextlib
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
-from clients import open_disk
-from harness import FENCEVOL, MIB
+import nbd
+import pytest
+
+from attachments import attach_export, get_token, run_on_host
+from clients import QemuClient, open_disk, run_qemu_io
+from harness import FENCEVOL, MIB, run_command, wait_until
 
 PAUSE_DURATION = 4  # Well above fence_timeout.
+NO_FENCE_SETTINGS = ["fence_timeout=1h", "idle_fence_timeout=1h"]
+
+
+def is_completed_during_pause(host, action, timeout=2):
+    """Pauses `host` until `action` has returned, or for `timeout` seconds."""
+    with ThreadPoolExecutor() as executor:
+        host.pause_process()
+        try:
+            future = executor.submit(action)
+            is_completed = not wait([future], timeout).not_done
+        finally:
+            host.resume_process()
+        future.result()
+    return is_completed
 
 
 def test_commands_do_not_get_a_paused_host_fenced(unstarted_cluster):
@@ -47,4 +66,59 @@ def test_write_after_an_export_does_not_wait_for_a_paused_host(unstarted_cluster
         idle_host.pause_process()
         handle.pwrite(b"more", 0)
         idle_host.resume_process()
+        assert cluster.list_events("fencing") == []
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_reader_of_a_template_does_not_wait_for_a_paused_reader(unstarted_cluster, is_shared):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=NO_FENCE_SETTINGS)
+    host, paused_host = cluster.hosts
+    template = cluster.create_disk(is_shared=is_shared)
+    run_qemu_io(host, template, "write -P 7 0 4k")
+    with QemuClient(paused_host, template, 0, is_read_only=True) as reader:
+        assert reader.run_request("read -P 7 0 4k")
+        command = ["qemu-io", "-r", "-f", "raw", "-c", "read -P 7 0 4k", host.get_uri(template)]
+        wait_until(
+            lambda: is_completed_during_pause(paused_host, lambda: run_command(*command)),
+            "a read that does not wait for the paused host",
+        )
+
+
+def test_disk_that_has_migrated_away_does_not_wait_for_its_paused_source(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=NO_FENCE_SETTINGS)
+    (host, source_host), disk = cluster.hosts, cluster.create_disk()
+    source = attach_export(source_host, disk)
+    offsets = list(range(0, 64 * MIB, MIB))
+    run_qemu_io(source_host, source, *(f"write -P 1 {offset} 4k" for offset in offsets))
+    destination = attach_export(host, disk, "--from", get_token(source))
+    run_on_host(host, "handover", get_token(destination))
+    run_on_host(source_host, "detach", get_token(source))
+    # A write during the pause recalls its lock, so each attempt takes another extent.
+    with open_disk(host, destination) as handle:
+
+        def save_write():
+            handle.pwrite(b"data", offsets.pop(), nbd.CMD_FLAG_FUA)
+
+        wait_until(
+            lambda: is_completed_during_pause(source_host, save_write),
+            "a write that does not wait for the paused source",
+        )
+
+
+def test_late_hosts_extend_the_fence_timeout_of_a_paused_holder(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=4, settings=["idle_fence_timeout=10min"])
+    host, holder, *late_hosts = cluster.hosts
+    disk = cluster.create_disk(is_shared=True)
+    with open_disk(holder, disk) as writer, open_disk(host, disk) as reader:
+        writer.pwrite(b"data", 0)
+        for late_host in late_hosts:
+            late_host.pause_process()
+        time.sleep(2)
+        for late_host in late_hosts:
+            late_host.resume_process()
+        assert not is_completed_during_pause(holder, lambda: reader.pread(4, 0), timeout=3)
+        assert reader.pread(4, 0) == b"data"
         assert cluster.list_events("fencing") == []

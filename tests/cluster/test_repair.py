@@ -6,7 +6,14 @@ import nbd
 import pytest
 
 import store_damage
-from clients import QemuClient, assert_refused_after_reconnect, map_extents, open_disk, run_qemu_io
+from clients import (
+    QemuClient,
+    assert_refused_after_reconnect,
+    connect_handle,
+    map_extents,
+    open_disk,
+    run_qemu_io,
+)
 from harness import FENCEVOL, KIB, MIB, run_command, wait_until
 from store_damage import corrupt_blocks
 
@@ -70,10 +77,14 @@ def delete_all_disks(cluster):
     cluster.run_cli("scrub")
 
 
-def save_first_writes(cluster, extents):
-    """Writes the first block of each of the victim's `extents` through host-1."""
-    writes = [f"write -P 5 {extent}M 4k" for extent in extents]
-    run_qemu_io(cluster.hosts[1], "victim", *writes, "flush")
+def save_first_writes(handle, extents):
+    """Writes the first block of each of `extents`.
+
+    Keep `handle` open, because its host writes the map in place soon after the disk is closed.
+    """
+    for extent in extents:
+        handle.pwrite(b"\5" * 4 * KIB, extent * MIB)
+    handle.flush()
 
 
 def get_victim_id(cluster):
@@ -224,7 +235,10 @@ def test_export_lists_a_given_up_block_that_its_host_caches(cluster):
     disk, block = cluster.create_disk(MIB), b"\x09" * 4 * KIB
     joiner.stop_process()
     cluster.wait_for_exclusion(joiner)
-    run_qemu_io(host, disk, "write -P 1 0 1M", "write -P 9 8k 4k")
+    writer = connect_handle(host, disk)  # The host caches only the disks that it has open.
+    writer.pwrite(b"\1" * MIB, 0)
+    writer.pwrite(block, 8 * KIB)
+    writer.flush()
     corrupt_blocks([source], block.__eq__)
     joiner.start_process()
     store_damage.abandon_resync_blocks(cluster)
@@ -237,10 +251,9 @@ def test_export_lists_a_given_up_block_that_its_host_caches(cluster):
         assert notes.count("unreadable") == 1 and "cache: offset 8192, length 4096\n" in notes
         assert image.read_bytes() == (b"\1" * 8 * KIB + block).ljust(MIB, b"\1")
 
-    with open_disk(host, disk) as handle:
-        handle.pwrite(block, 8 * KIB)
-        assert "unreadable" not in run_command(*command, "--allow-changes").stderr
-        handle.flush()
+    writer.pwrite(block, 8 * KIB)
+    assert "unreadable" not in run_command(*command, "--allow-changes").stderr
+    writer.flush()
     run_qemu_io(cluster.hosts[1], disk, "read -P 9 8k 4k")
 
 
@@ -292,7 +305,8 @@ def test_repair_waits_for_a_target_that_fails_as_it_starts(cluster):
 
 @pytest.mark.parametrize("is_peer_lost", [False, True])
 def test_fence_waits_for_a_journal_block_that_the_peer_may_have(cluster, is_peer_lost):
-    save_first_writes(cluster, range(4))
+    writer = connect_handle(cluster.hosts[1], "victim")
+    save_first_writes(writer, range(4))
     cluster.hosts[1].kill_process()
     cluster.create_disk()  # This commit follows every journal write that host-1 had in flight.
     cluster.targets[1].stop_process()
@@ -320,7 +334,8 @@ def test_obsolete_journal_block_costs_nothing(cluster):
     with open_disk(cluster.hosts[1], filler) as handle:
         map_extents(handle, 3000 * MIB)
     extents = range(10)
-    save_first_writes(cluster, extents)
+    writer = connect_handle(cluster.hosts[1], "victim")
+    save_first_writes(writer, extents)
     kill_host_and_corrupt_journal(cluster, match_journal_blocks(cluster, range(1)))
     cluster.run_cli("host", "fence", "host-1")
     reads = [f"read -P 5 {extent}M 4k" for extent in extents]
@@ -332,7 +347,8 @@ def test_obsolete_journal_block_costs_nothing(cluster):
 
 @pytest.mark.parametrize("restarts_targets", [False, True])
 def test_lost_journal_block_fails_only_ranges_that_it_may_have_mapped(cluster, restarts_targets):
-    save_first_writes(cluster, range(4))
+    writer = connect_handle(cluster.hosts[1], "victim")
+    save_first_writes(writer, range(4))
     kill_host_and_corrupt_journal(cluster, match_journal_blocks(cluster))
     for target in cluster.targets if restarts_targets else []:
         target.restart_process()

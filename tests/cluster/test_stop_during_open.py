@@ -25,6 +25,7 @@ def stop_cleanly(cluster, host):
 def test_stop_ends_the_open_of_a_new_client(cluster):
     (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     other_handle = connect_handle(other_host, disk)
+    other_handle.pwrite(b"data", 8192)
     time.sleep(SETTLE_DURATION)
     other_host.pause_process()
     with subprocess.Popen(["qemu-io", "-f", "raw", "-c", "read 0 1", host.get_uri(disk)]) as client:
@@ -39,6 +40,7 @@ def test_stop_ends_the_open_of_a_new_client(cluster):
 def test_stop_ends_a_reopen_and_its_client_can_still_resume(cluster):
     (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
     other_handle = connect_handle(other_host, disk)
+    other_handle.pwrite(b"data", 8192)
     handle = connect_handle(host, disk)
     handle.pwrite(b"data", 0)
     stop_cleanly(cluster, host)

@@ -16,19 +16,6 @@ namespace fencevol {
 namespace {
 
 constexpr Duration background_interval = 1s;
-constexpr Duration closed_client_poll_interval = 100ms;
-
-Task<Status> run_to_success(Task<> task) {
-  co_await task;
-  co_return {};
-}
-
-Task<Status> fail_once_closed(EventLoop& loop, Function<bool()>& is_closed) {
-  do {
-    co_await sleep_for(loop, closed_client_poll_interval);
-  } while (!is_closed());
-  co_return make_error(ErrorCode::connection_closed, "the connection closed during the open");
-}
 
 DiskInfo get_disk_info(const CatalogEntry& entry) {
   return {entry.id, entry.name, entry.size};
@@ -261,7 +248,10 @@ class DiskManagerImpl final : public DiskManager {
   void handle_probe(const AdvisoryResource& resource, Callback<> answer) {
     if (resource.lock_namespace == AdvisoryNamespace::open_disk) {
       open_disks_.wait_for_closed_clients(resource.disk_id, std::move(answer));
-    } else if (resource.lock_namespace == AdvisoryNamespace::disk_writer) {
+    } else if (resource.lock_namespace == AdvisoryNamespace::writable_disk) {
+      open_disks_.handle_writer_probe(resource.disk_id, std::move(answer));
+    } else if (resource.lock_namespace == AdvisoryNamespace::disk_writer ||
+               resource.lock_namespace == AdvisoryNamespace::read_barrier) {
       writers_.handle_probe(resource.disk_id, std::move(answer));
     } else if (resource.lock_namespace == AdvisoryNamespace::client_claim) {
       tasks_.spawn(writers_.wait_for_takeovers(resource.disk_id),
@@ -413,16 +403,10 @@ class DiskManagerImpl final : public DiskManager {
     });
   }
 
-  // Another host can prolong the probe, and a clean stop awaits each open.
-  Task<Status> probe_unless_closed(uint64_t disk_id, Function<bool()>& is_client_closed) {
-    std::vector<Task<Status>> tasks;
-    tasks.push_back(run_to_success(open_disks_.probe_disk(disk_id)));
-    tasks.push_back(fail_once_closed(store_.get_context().loop, is_client_closed));
-    return race_tasks(std::move(tasks));
-  }
-
   Task<Status> probe_disk(uint64_t disk_id, Function<bool()> is_client_closed) {
-    co_return co_await probe_unless_closed(disk_id, is_client_closed);
+    Task<Status> probe =
+        open_disks_.run_unless_closed(open_disks_.probe_disk(disk_id), is_client_closed);
+    co_return co_await probe;
   }
 
   // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
@@ -453,11 +437,14 @@ class DiskManagerImpl final : public DiskManager {
         co_return forward_error(chain);
       }
       reference->get_chain().set_initial_chain(std::move(*chain));
+      reference->keep_cache_locks();
     }
     if (entry->is_disk()) {
       allocator_.request_extents(map_.get_home_shard(entry->get_head_id(), 0));
     }
-    if (Status status = co_await probe_unless_closed(entry->id, is_client_closed); !status) {
+    Task<Status> probe =
+        open_disks_.run_unless_closed(open_disks_.probe_writers(entry->id), is_client_closed);
+    if (Status status = co_await probe; !status) {
       co_return forward_error(status);
     }
     co_return ProbedDisk{get_export_info(*entry, name), std::move(reference)};
@@ -517,7 +504,7 @@ class DiskManagerImpl final : public DiskManager {
   ExtentMap map_{store_, allocator_};
   ForeignData foreign_data_{store_, stamps_, catalog_, map_};
   DiskIo io_{store_, catalog_, map_};
-  OpenDiskTable open_disks_{store_.get_context().loop, volume_, io_};
+  OpenDiskTable open_disks_{store_, io_};
   ClientSummaryStore summaries_{store_};
   AttachmentClaims attachment_claims_{store_.get_context().loop, volume_, summaries_};
   WriterTable writers_{store_.get_context().loop, volume_,   catalog_, io_,

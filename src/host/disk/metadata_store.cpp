@@ -129,9 +129,10 @@ Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode)
   Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode, is_passive_);
   if (pin && get_block_state(pin->get_bytes()) == BlockState::lost) {
     transient_locks_->release_lock(block);
-  } else if (const BlockKind kind = get_block_kind(block); kind == BlockKind::catalog_page ||
-                                                           kind == BlockKind::slot_pool ||
-                                                           kind == BlockKind::superblock) {
+  } else if (const BlockKind kind = get_block_kind(block); kind == BlockKind::map) {
+    transient_locks_->record_map_block(block);
+  } else if (kind == BlockKind::catalog_page || kind == BlockKind::slot_pool ||
+             kind == BlockKind::superblock || kind == BlockKind::header) {
     // I24: commands for unrelated disks would have this host fenced during a short pause.
     transient_locks_->schedule_release(block);
   }

@@ -146,8 +146,12 @@ class MetadataStore {
   template <class Value>
   Task<Result<Value>> run_with_transient_lock(BlockIndex block, Task<Result<Value>> task) {
     const bool was_cached = static_cast<bool>(volume_.try_pin_block(block, LockMode::shared));
+    const bool was_recorded = transient_locks_->has_map_block(block);
     Result<Value> result = co_await task;
     if (!was_cached) {
+      if (!was_recorded) {
+        transient_locks_->forget_map_block(block);
+      }
       transient_locks_->release_lock(block);
     }
     co_return result;
@@ -162,6 +166,7 @@ class MetadataStore {
   // The lock is released soon after the last use. A shared lock on a full bitmap stays cached,
   // because each search of a nearly full volume would otherwise fetch all of them.
   Task<Result<Pinned<GroupBitmap>>> pin_bitmap(GroupIndex group, LockMode mode);
+  TransientLocks& get_transient_locks() { return *transient_locks_; }
   void schedule_lock_release(BlockIndex block) { transient_locks_->schedule_release(block); }
 
   // I18: fails with ErrorCode::no_space if the exclusively pinned block was never written and the

@@ -291,20 +291,28 @@ void Journal::start_checkpoint() {
   });
 }
 
+void Journal::clear_write_intents() {
+  std::erase_if(intent_blocks_, [this](BlockIndex block) { return try_clear_write_intent(block); });
+}
+
+void Journal::clear_write_intent(BlockIndex block) {
+  if (intent_blocks_.contains(block) && try_clear_write_intent(block)) {
+    intent_blocks_.erase(block);
+  }
+}
+
 // A cached block has every change, and the next deferred one sets the intent again. A block that a
 // request has pinned, or whose exclusive lock is gone, keeps its intent, which is always safe.
-void Journal::clear_write_intents() {
-  std::erase_if(intent_blocks_, [this](BlockIndex block) {
-    BlockPin pin = volume_.try_pin_block(block, LockMode::exclusive);
-    if (!pin) {
-      return !volume_.try_pin_block(block, LockMode::shared);
-    }
-    MetadataBlockHeader header = get_block_header(pin.get_bytes());
-    if (std::exchange(header.intent, {}) == intent_) {
-      set_block_header(pin.modify_bytes(*metadata_group_), header);
-    }
-    return true;
-  });
+bool Journal::try_clear_write_intent(BlockIndex block) {
+  BlockPin pin = volume_.try_pin_block(block, LockMode::exclusive);
+  if (!pin) {
+    return !volume_.try_pin_block(block, LockMode::shared);
+  }
+  MetadataBlockHeader header = get_block_header(pin.get_bytes());
+  if (std::exchange(header.intent, {}) == intent_) {
+    set_block_header(pin.modify_bytes(*metadata_group_), header);
+  }
+  return true;
 }
 
 // I19: a block is written in place only after its records, so those are committed as well.

@@ -91,6 +91,8 @@ class Journal {
   // Replaces the exclusively pinned block by `payload` and zeros, without a journal record. The
   // write commits in order with the transactions; write_in_place() waits for it.
   void replace_block(BlockPin& pin, ByteView payload, BlockState state = BlockState::intact);
+  // For a block whose lock is about to be released, after which no checkpoint can clear its intent.
+  void clear_write_intent(BlockIndex block);
   // Commits the cached contents of `block`, which is in this host's ring, again.
   Task<Status> rewrite_ring_block(BlockIndex block);
 
@@ -114,6 +116,8 @@ class Journal {
   void start_checkpoint();
   void record_checkpoint(JournalPosition position, uint64_t transaction_count);
   void clear_write_intents();
+  // Returns false if a later attempt may succeed.
+  bool try_clear_write_intent(BlockIndex block);
   Task<Status> pin_ring_block(BlockIndex block, BlockPin& output);
   Task<> flush_ring();
 

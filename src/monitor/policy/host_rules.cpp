@@ -9,6 +9,11 @@
 namespace fencevol {
 namespace {
 
+// The cluster is slow if at least two hosts, and one in this many, report a scheduling delay.
+constexpr size_t hosts_per_late_host = 8;
+// The delays of starved hosts are unequal, so one may be this many times later than those.
+constexpr int scheduling_delay_factor = 8;
+
 class HostRules {
  public:
   explicit HostRules(PolicyRound& round)
@@ -26,6 +31,7 @@ class HostRules {
         longest_lease_ = std::max(longest_lease_, evidence_.hosts[index].get_lease_held_duration());
       }
     }
+    slowness_allowance_ = compute_slowness_allowance();
     for (const Heartbeat* joiner : evidence_.joiners) {
       joiners_.emplace(joiner->find_host()->name, joiner);
     }
@@ -44,6 +50,27 @@ class HostRules {
     std::optional<ShardId> awaiting_shard;
     std::optional<ShardId> unresponsive_shard;
   };
+
+  // Many late hosts mean a slow cluster. Returns by how much that extends `fence_timeout`.
+  Duration compute_slowness_allowance() const {
+    std::vector<Duration> delays;
+    size_t active_count = 0;
+    for (size_t index = 0; index < view_.hosts.size(); ++index) {
+      const HostEvidence& host = evidence_.hosts[index];
+      active_count += view_.hosts[index].state == HostState::active ? 1 : 0;
+      if (view_.hosts[index].state == HostState::active && host.heartbeat != nullptr &&
+          host.heartbeat->scheduling_delay >= settings_.fence_timeout / 5) {
+        delays.push_back(host.heartbeat->scheduling_delay);
+      }
+    }
+    const size_t late_count = std::max<size_t>(2, active_count / hosts_per_late_host);
+    if (delays.size() < late_count) {
+      return {};
+    }
+    std::ranges::sort(delays, std::greater());
+    const Duration limit = std::max(settings_.idle_fence_timeout - settings_.fence_timeout, {});
+    return std::min(scheduling_delay_factor * std::min(delays[late_count - 1], limit), limit);
+  }
 
   void collect_fence_reports() {
     for (uint32_t index = 0; index < view_.shards.size(); ++index) {
@@ -110,8 +137,14 @@ class HostRules {
     }
   }
 
+  // A process that has closed its connections is dead, however slow the cluster is.
+  Duration get_slowness_allowance(const HostEvidence& host) const {
+    return host.presence.is_disconnected ? Duration{} : slowness_allowance_;
+  }
+
   // Lost packets can silence one TCP connection for seconds, whereas a cut silences all connections
-  // to a target. Returns whether packet loss explains that the host is unresponsive.
+  // to a target. Returns whether packet loss or a slow cluster explains that the host is
+  // unresponsive.
   bool update_packet_loss_timers(uint32_t index) {
     const HostEvidence& host = evidence_.hosts[index];
     HostTimers& timers = round_.timers.hosts[index];
@@ -126,6 +159,9 @@ class HostRules {
     }
     const Duration unresponsive_duration = timers.unresponsive.update(
         fence_reports_[index].unresponsive_shard.has_value(), evidence_.now);
+    if (unresponsive_duration < get_slowness_allowance(host)) {
+      return true;
+    }
     return host.has_lease() && timers.unreachable_time &&
            evidence_.now - *timers.unreachable_time < settings_.fence_timeout &&
            std::ranges::all_of(is_target_reachable,
@@ -193,7 +229,8 @@ class HostRules {
     };
     const Duration silence =
         std::min(host.presence.silence, get_service_duration(round_.timers.long_outage_time));
-    if (reports.awaiting_shard && silence >= settings_.fence_timeout) {
+    if (reports.awaiting_shard &&
+        silence >= settings_.fence_timeout + get_slowness_allowance(host)) {
       increment_counter<"membership.fence_awaited">();
       return fmt::format("silent for {} ms while shard {} waits for it",
                          host.presence.silence / 1ms, *reports.awaiting_shard);
@@ -275,6 +312,7 @@ class HostRules {
   std::multimap<std::string_view, const Heartbeat*> joiners_;
   bool is_service_up_ = true;
   Duration longest_lease_{};
+  Duration slowness_allowance_{};
 };
 
 }  // namespace

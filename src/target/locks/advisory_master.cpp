@@ -5,6 +5,25 @@
 #include "base/counters.h"
 
 namespace fencevol {
+namespace {
+
+constexpr uint64_t unawaited_probe_id = 0;
+
+// Returns the resource whose holders receive a probe of `resource`.
+AdvisoryResource get_probed_resource(const AdvisoryResource& resource) {
+  switch (resource.lock_namespace) {
+    case AdvisoryNamespace::disk_writer:
+    case AdvisoryNamespace::attachment:
+      return {AdvisoryNamespace::open_disk, resource.disk_id};
+    case AdvisoryNamespace::client_claim:
+    case AdvisoryNamespace::read_barrier:
+      return {AdvisoryNamespace::writable_disk, resource.disk_id};
+    default:
+      return resource;
+  }
+}
+
+}  // namespace
 
 AdvisoryMaster::AdvisoryMaster(EventLoop& loop, HostSender& sender)
     : sender_(sender), serve_timer_(loop.create_timer([this] { serve_waiters(); })) {}
@@ -82,6 +101,8 @@ void AdvisoryMaster::cancel_requests(HostId host) {
   std::map<uint64_t, uint64_t> numbers;
   remove_locks(host, [&](Entry& entry) {
     entry.needs_reclaim = true;
+    // The session may have lost a notice.
+    resources_.at(entry.request.lock.resource).unprobed_hosts.erase(host);
     if (!entry.is_granted) {
       numbers[entry.request.id] = numbers_.at({host, entry.request.id});
     }
@@ -244,20 +265,23 @@ void AdvisoryMaster::add_to_index(uint64_t number, const Entry& entry) {
   if (!entry.is_granted) {
     awaited_resources_.insert(entry.request.lock.resource);
   }
-
-  auto& [granted, waiting, blockers] = resources_[entry.request.lock.resource];
-  (entry.is_granted ? granted : waiting)[entry.host].insert_lock(entry.request.lock, number);
-  blockers.reset();
+  Resource& resource = resources_[entry.request.lock.resource];
+  (entry.is_granted ? resource.granted : resource.waiting)[entry.host].insert_lock(
+      entry.request.lock, number);
+  resource.blockers.reset();
 }
 
 void AdvisoryMaster::remove_from_index(uint64_t number, const Entry& entry) {
   const auto found = resources_.find(entry.request.lock.resource);
-  auto& [granted, waiting, blockers] = found->second;
+  auto& [granted, waiting, unprobed_hosts, blockers] = found->second;
   HostIndexes& indexes = entry.is_granted ? granted : waiting;
   ConflictIndex& index = indexes.at(entry.host);
   index.erase_lock(entry.request.lock, number);
   if (index.is_empty()) {
     indexes.erase(entry.host);
+    if (entry.is_granted) {
+      unprobed_hosts.erase(entry.host);
+    }
   }
   blockers.reset();
   if (waiting.empty()) {
@@ -290,13 +314,28 @@ void AdvisoryMaster::process_waiter(uint64_t number) {
     return;
   }
   ++served_count_;
+  if (lock.resource.lock_namespace == AdvisoryNamespace::writable_disk) {
+    report_skipped_probes(entry.host, lock.resource.disk_id);
+  }
   sender_.send_message(entry.host, AdvisoryReply{entry.request.id, is_free});
   if (is_free) {
     remove_from_index(number, entry);
     entry.is_granted = true;
     add_to_index(number, entry);
+    if (lock.resource.lock_namespace == AdvisoryNamespace::open_disk &&
+        lock.mode == LockMode::shared) {
+      resources_.at(lock.resource).unprobed_hosts.insert(entry.host);
+    }
   } else {
     erase_entry(number);
+  }
+}
+
+void AdvisoryMaster::report_skipped_probes(HostId host, uint64_t disk_id) {
+  const auto found = resources_.find({AdvisoryNamespace::open_disk, disk_id});
+  if (found != resources_.end() && !found->second.unprobed_hosts.contains(host)) {
+    sender_.send_message(host,
+                         Probe{unawaited_probe_id, {AdvisoryNamespace::writable_disk, disk_id}});
   }
 }
 
@@ -308,17 +347,25 @@ void AdvisoryMaster::process_all_waiters() {
   }
 }
 
+// The host's own probe starts a new period, so that its later clients get no needless notice.
+void AdvisoryMaster::record_open_probe(HostId host, uint64_t disk_id) {
+  report_skipped_probes(host, disk_id);
+  const auto found = resources_.find({AdvisoryNamespace::open_disk, disk_id});
+  if (found != resources_.end()) {
+    found->second.unprobed_hosts = {host};
+  }
+}
+
 void AdvisoryMaster::process_probe(uint64_t id) {
   if (is_suspended_) {
     return;
   }
   PendingProbe& pending = probes_.at(id);
-  AdvisoryResource key = pending.probe.resource;
-  if (key.lock_namespace == AdvisoryNamespace::disk_writer ||
-      key.lock_namespace == AdvisoryNamespace::attachment) {
-    key.lock_namespace = AdvisoryNamespace::open_disk;
+  if (!pending.is_started && pending.host &&
+      pending.probe.resource.lock_namespace == AdvisoryNamespace::writable_disk) {
+    record_open_probe(*pending.host, pending.probe.resource.disk_id);
   }
-  const auto resource = resources_.find(key);
+  const auto resource = resources_.find(get_probed_resource(pending.probe.resource));
   if (!std::exchange(pending.is_started, true) && resource != resources_.end()) {
     for (const auto& [holder, granted] : resource->second.granted) {
       if (holder != pending.host && pending.awaited_hosts.insert(holder).second) {

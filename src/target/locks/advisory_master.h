@@ -52,6 +52,9 @@ class AdvisoryMaster {
   struct Resource {
     HostIndexes granted;
     HostIndexes waiting;
+    // Of `open_disk`: the holders that no other host's probe of `writable_disk` has followed since
+    // their grant or their own last probe, in their current session.
+    std::set<HostId> unprobed_hosts;
     // The pairs of a waiting host and a holder that blocks it. Every change resets it.
     mutable std::optional<std::vector<std::pair<HostId, HostId>>> blockers;
   };
@@ -89,6 +92,10 @@ class AdvisoryMaster {
   // Grants the waiter unless a holder or an earlier waiter conflicts; otherwise refuses a try-lock.
   void process_waiter(uint64_t number);
   void process_probe(uint64_t id);
+  // I7: an open skips the hosts that only read the disk. If one may have skipped `host`, it gets a
+  // notice: a probe that nobody awaits, at which it cancels the writes of its closed clients.
+  void report_skipped_probes(HostId host, uint64_t disk_id);
+  void record_open_probe(HostId host, uint64_t disk_id);
   void process_all_probes();
 
   HostSender& sender_;

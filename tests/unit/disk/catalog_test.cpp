@@ -147,6 +147,12 @@ TEST(OpenTest, OpenAndDeleteWaitForTheHandleOfADisconnectedClient) {
     start_open(cluster, 0, "a", is_open[0], [] { return true; });
     start_open(cluster, 0, "b", is_open[1], [] { return true; });
     ASSERT_TRUE(cluster.simulator.run_until([&] { return is_open[0] && is_open[1]; }));
+    // Only another host's open skips a reader.
+    for (const auto& handle : cluster.hosts[0]->handles) {
+      if (host != 0 && handle->get_info().name == "a") {
+        ASSERT_TRUE(cluster.write_extents(*handle, 0, 1, 1));
+      }
+    }
 
     std::optional<Status> deletion;
     start_open(cluster, host, "a", is_open[2], is_never_closed);
@@ -162,9 +168,9 @@ TEST(OpenTest, OpenAndDeleteWaitForTheHandleOfADisconnectedClient) {
   }
 }
 
-TEST(OpenTest, OpenWaitsUntilAHolderWithoutALeaseIsFenced) {
+TEST(OpenTest, OpenWaitsUntilAWriterWithoutALeaseIsFenced) {
   DiskCluster cluster;
-  cluster.create_and_open_disk(0, "a", mebibyte);
+  ASSERT_TRUE(cluster.write_extents(cluster.create_and_open_disk(0, "a", mebibyte), 0, 1, 1));
   cluster.hosts[0]->lease->is_on = false;
   bool is_open = false;
   start_open(cluster, 1, "a", is_open, is_never_closed);

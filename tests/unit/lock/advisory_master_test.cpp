@@ -175,6 +175,18 @@ TEST_F(AdvisoryMasterTest, AnUnnestedLockCommandDelaysNoGrantOfANewMaster) {
   expect_bug("K640", !sender.has_message(host_c), "the grant waits for the answer of host_b");
 }
 
+TEST_F(AdvisoryMasterTest, OpensOfReadersSendNoProbeToAnyHost) {
+  for (uint32_t index = 0; index < 1000; ++index) {
+    const HostId host{index};
+    master.request_lock(
+        host, {1, {.resource = {AdvisoryNamespace::open_disk, 1}, .mode = LockMode::shared}, true});
+    master.start_probe(host, {2, {AdvisoryNamespace::writable_disk, 1}});
+    ASSERT_TRUE(sender.take_message<AdvisoryReply>(host));
+    ASSERT_TRUE(sender.take_message<ProbeAnswer>(host));
+  }
+  EXPECT_FALSE(sender.has_message(HostId{0}));
+}
+
 TEST_F(AdvisoryMasterTest, ProbesNestedHostsBeforeTheFirstApplicationGrant) {
   AdvisoryMaster new_master{simulator.start_process("peer").get_context().loop, sender};
   new_master.reclaim_locks(host_b, {{1, nested_lock}});

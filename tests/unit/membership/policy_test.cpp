@@ -179,6 +179,32 @@ TEST_F(PolicyTest, HostWithOneSilentConnectionIsFencedOnlyAfterTheIdleTimeout) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
+TEST_F(PolicyTest, TwoLateHostsExtendTheTimeoutOfAnUnresponsiveHost) {
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  heartbeats[2].scheduling_delay = 900ms;
+  heartbeats[3].scheduling_delay = 500ms;
+  EXPECT_FALSE(run_policy(3900ms));
+  ASSERT_TRUE(run_policy(200ms));
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
+TEST_F(PolicyTest, OneLateHostExtendsNoTimeout) {
+  get_report(primary).fencing.unresponsive_hosts = {first_host};
+  heartbeats[2].scheduling_delay = 900ms;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
+TEST_F(PolicyTest, SlowClusterExcusesASilentHostButNoDisconnectedOne) {
+  get_report(primary).fencing.awaited_hosts = {first_host};
+  heartbeats[3].scheduling_delay = heartbeats[4].scheduling_delay = 3s;
+  evidence.hosts[0].presence.silence = 14s;
+  EXPECT_FALSE(run_policy());
+  evidence.hosts[0].presence = {.silence = 1500ms, .is_disconnected = true};
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
 TEST_F(PolicyTest, HostHasTheFenceTimeoutToProgressAfterItsConnectionReturns) {
   get_report(primary).fencing.unresponsive_hosts = {first_host};
   get_host(0).report.shards[0].is_reachable = false;

@@ -40,6 +40,9 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
   // A destination has its source's memory, which the write of any other client makes outdated.
   if (traits.discards_early_reads && is_new_client_ &&
       gate_->record_.policy == DiskPolicy::single_writer) {
+    finish_operation();  // As in acquire().
+    co_await reference_.probe_all_hosts();
+    start_operation();
     if (Status status = co_await record_source(); !status) {
       co_return status;
     }
@@ -178,9 +181,7 @@ Task<Result<uint64_t>> WriterPermit::wait_for_writer_exit() {
     if (barrier_revision != 0) {
       co_await sleep_for(table.loop_, writer_poll_interval);
       // The probe has a silent host fenced.
-      co_await await_callback([&](auto done) {
-        table.volume_.probe_holders(get_open_resource(gate_->disk_id_), std::move(done));
-      });
+      co_await reference_.probe_all_hosts();
       continue;
     }
     if (const Status status = co_await validate_reads(); !status) {

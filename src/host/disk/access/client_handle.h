@@ -32,6 +32,10 @@ class ClientHandle final : public DiskHandle {
     reference_->set_owner(state);
     permit_.track_attachment(std::move(attachment), state);
   }
+  // For the handle of an attachment that is not read-only. As WriterPermit::register_writer().
+  Task<Status> register_writer(bool probes_readers) {
+    return permit_.register_writer(probes_readers);
+  }
   void admit_client(ClientTraits traits, Callback<Status> done) override;
   void record_dropped_reply() override { permit_.record_dropped_reply(); }
   bool is_shared() const override { return permit_.is_disk_shared(); }
@@ -69,6 +73,7 @@ class ClientHandle final : public DiskHandle {
   void execute_atomic(uint64_t offset, AtomicOperation operation,
                       Callback<Result<uint64_t>> done) override;
   RangeLockId acquire_lock(const RangeLock& lock, bool wait, Callback<bool> done) override {
+    reference_->request_writable_lock();
     return locks_.acquire_lock(lock, wait, std::move(done));
   }
   void cancel_lock(RangeLockId id) override { locks_.cancel_lock(id); }

@@ -9,6 +9,20 @@
 namespace fencevol {
 namespace {
 
+constexpr Duration closed_client_poll_interval = 100ms;
+
+Task<Status> run_to_success(Task<> task) {
+  co_await task;
+  co_return {};
+}
+
+Task<Status> fail_once_closed(EventLoop& loop, Function<bool()>& is_closed) {
+  do {
+    co_await sleep_for(loop, closed_client_poll_interval);
+  } while (!is_closed());
+  co_return make_error(ErrorCode::connection_closed, "the connection closed during the open");
+}
+
 Callback<> combine_callbacks(std::vector<Callback<>> callbacks) {
   return [callbacks = std::move(callbacks)]() mutable {
     for (Callback<>& callback : callbacks) {
@@ -57,6 +71,59 @@ Task<bool> OpenDiskTable::Reference::exclude_other_hosts(std::array<AdvisoryLock
   co_return co_await guards[1].acquire(table_.volume_, upper, false);
 }
 
+void OpenDiskTable::Reference::request_writable_lock() {
+  if (std::exchange(client_->is_writer, true)) {
+    return;
+  }
+  for (const uint64_t layer_id : get_chain().get_chain().layer_ids) {
+    table_.lock_releaser_.start_writing(layer_id);
+  }
+  if (disk_->writer_count++ == 0) {
+    table_.transient_locks_.retain_lock(get_header_block(disk_->info.id));
+    disk_->writable_lock = table_.volume_.acquire_advisory_lock(
+        {.resource = {AdvisoryNamespace::writable_disk, disk_->info.id}, .mode = LockMode::shared},
+        true, [&disk = *disk_](bool) {
+          disk.is_writable = true;
+          disk.writable.notify_all();
+        });
+  }
+}
+
+Task<Status> OpenDiskTable::Reference::wait_for_writable_lock() {
+  request_writable_lock();
+  while (!disk_->is_writable) {
+    co_await disk_->writable.wait();
+  }
+  if (client_->was_skipped) {
+    increment_counter<"disk.skipped_write_cancelled">();
+    co_return make_error(ErrorCode::connection_closed,
+                         "the client closed its connection before its first write, and another "
+                         "host has opened the disk");
+  }
+  co_return {};
+}
+
+Task<> OpenDiskTable::Reference::probe_all_hosts() {
+  Task<Status> probe = table_.run_unless_closed(
+      table_.probe_other_hosts(get_open_resource(disk_->info.id)), client_->is_closed);
+  std::ignore = co_await probe;
+}
+
+void OpenDiskTable::Reference::keep_cache_locks() {
+  for (const uint64_t layer_id : get_chain().get_chain().layer_ids) {
+    table_.lock_releaser_.start_reading(layer_id);
+  }
+}
+
+void OpenDiskTable::Reference::release_cache_locks() {
+  if (disk_ == nullptr) {
+    return;
+  }
+  for (const uint64_t layer_id : table_.list_own_layers(*disk_)) {
+    table_.lock_releaser_.release_locks(layer_id);
+  }
+}
+
 void OpenDiskTable::Reference::wait_for_modifications(Callback<> done) {
   client_->modification_waiters.push_back(std::move(done));
   table_.releasing_disks_.insert(disk_->info.id);
@@ -101,25 +168,83 @@ void OpenDiskTable::Reference::release() {
 
 void OpenDiskTable::Reference::remove_client() {
   if (OpenDisk* disk = std::exchange(disk_, nullptr)) {
+    if (client_->is_writer && --disk->writer_count == 0) {
+      disk->is_writable = false;
+      table_.volume_.release_advisory_lock(disk->writable_lock);
+      table_.transient_locks_.end_retention(get_header_block(disk->info.id));
+      for (const uint64_t layer_id : table_.list_own_layers(*disk)) {
+        table_.lock_releaser_.finish_writing(layer_id);
+      }
+    }
     disk->clients.erase(client_);
     if (disk->clients.empty()) {
+      for (const uint64_t layer_id : table_.list_own_layers(*disk)) {
+        table_.lock_releaser_.finish_reading(layer_id);
+      }
       table_.disks_.erase(uint64_t{disk->write_state.disk_id});
     }
   }
 }
 
-// I7: an open completes only after this probe.
 Task<> OpenDiskTable::probe_disk(uint64_t disk_id) {
   co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
-  co_await await_callback(
-      [&](auto done) { volume_.probe_holders(get_open_resource(disk_id), std::move(done)); });
+  co_await probe_other_hosts(get_open_resource(disk_id));
+}
+
+// I7: an open completes only after this probe.
+Task<> OpenDiskTable::probe_writers(uint64_t disk_id) {
+  co_await await_callback([&](auto done) { wait_for_closed_clients(disk_id, std::move(done)); });
+  co_await probe_other_hosts({AdvisoryNamespace::writable_disk, disk_id});
+}
+
+std::vector<uint64_t> OpenDiskTable::list_own_layers(const OpenDisk& disk) const {
+  if (!disk.chain->has_chain()) {
+    return {};
+  }
+  std::vector<uint64_t> layer_ids = disk.chain->get_chain().layer_ids;
+  if (layer_ids == std::vector{disk.info.id}) {
+    return layer_ids;
+  }
+  for (const auto& [id, other] : disks_) {
+    if (&other != &disk && other.chain->has_chain()) {
+      for (const uint64_t layer_id : other.chain->get_chain().layer_ids) {
+        std::erase(layer_ids, layer_id);
+      }
+    }
+  }
+  return layer_ids;
+}
+
+Task<> OpenDiskTable::probe_other_hosts(AdvisoryResource resource) {
+  co_await await_callback([&](auto done) { volume_.probe_holders(resource, std::move(done)); });
+}
+
+Task<Status> OpenDiskTable::run_unless_closed(Task<> probe, Function<bool()>& is_client_closed) {
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(run_to_success(std::move(probe)));
+  tasks.push_back(fail_once_closed(loop_, is_client_closed));
+  return race_tasks(std::move(tasks));
+}
+
+// The grant of the writable lock may be the next message, so this cannot wait for a scan.
+void OpenDiskTable::handle_writer_probe(uint64_t disk_id, Callback<> done) {
+  if (const auto disk = disks_.find(disk_id); disk != disks_.end() && !disk->second.is_writable) {
+    for (Client& client : disk->second.clients) {
+      client.was_skipped |= client.is_closed && client.is_closed();
+    }
+  }
+  wait_for_closed_clients(disk_id, std::move(done));
+}
+
+void OpenDiskTable::release_unused_locks(uint64_t disk_id) {
+  if (!disks_.contains(disk_id)) {
+    lock_releaser_.release_locks(disk_id);
+  }
 }
 
 Task<> OpenDiskTable::commit_writes_on_all_hosts(uint64_t disk_id) {
   co_await await_callback([&](auto done) { commit_writes(disk_id, std::move(done)); });
-  co_await await_callback([&](auto done) {
-    volume_.probe_holders({AdvisoryNamespace::attachment, disk_id}, std::move(done));
-  });
+  co_await probe_other_hosts({AdvisoryNamespace::attachment, disk_id});
 }
 
 void OpenDiskTable::commit_writes(uint64_t disk_id, Callback<> done) {

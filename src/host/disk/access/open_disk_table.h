@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "host/disk/allocation/disk_lock_releaser.h"
 #include "host/disk/layers/open_chain.h"
 
 namespace fencevol {
@@ -15,6 +16,8 @@ class OpenDiskTable {
     SubmissionBarrier submission_barrier;  // May be null.
     Function<bool()> is_exited_holder;     // May be null.
     const WriterState* owner = nullptr;    // The same for all handles of a process.
+    bool is_writer = false;                // It shares the disk's writable lock.
+    bool was_skipped = false;              // It had closed when an open did not wait for it.
     bool is_releasing_locks = false;       // Nothing else remains of its close.
     std::vector<Callback<>> release_waiters;
     std::vector<Callback<>> probe_waiters;
@@ -30,6 +33,10 @@ class OpenDiskTable {
     bool is_locked = false;
     Condition locked;
     std::list<Client> clients;
+    size_t writer_count = 0;
+    AdvisoryLockId writable_lock{};  // Requested or held while `writer_count` is positive.
+    bool is_writable = false;
+    Condition writable;
   };
 
  public:
@@ -47,6 +54,18 @@ class OpenDiskTable {
     // opens of all other hosts, and returns true.
     Task<bool> exclude_other_hosts(std::array<AdvisoryLockGuard, 2>& guards);
     OpenChain& get_chain() const { return *disk_->chain; }
+    // Makes later opens wait for this host. The lock master has the request before any later one.
+    void request_writable_lock();
+    // I7: precedes the client's first modification. Fails if the client has closed its connection
+    // before an open that has not waited for this host.
+    Task<Status> wait_for_writable_lock();
+    // Completes when the other hosts have closed the handles of their exited readers too, or are
+    // fenced. It gives up once this client has disconnected, because they may be waiting for it.
+    Task<> probe_all_hosts();
+    // Cancels the release of the cache locks that has followed the close of an earlier reader.
+    void keep_cache_locks();
+    // For a disk that another host has taken over.
+    void release_cache_locks();
     OpenDiskTable& get_table() const { return table_; }
     DiskWriteState& get_write_state() const { return disk_->write_state; }
     ModificationTracker& get_modifications() const { return disk_->modifications; }
@@ -84,13 +103,24 @@ class OpenDiskTable {
     std::list<Client>::iterator client_;
   };
 
-  OpenDiskTable(EventLoop& loop, Volume& volume, DiskIo& io)
-      : volume_(volume), io_(io), scan_timer_(loop.create_timer([this] { scan_clients(); })) {}
+  OpenDiskTable(MetadataStore& store, DiskIo& io)
+      : loop_(store.get_context().loop),
+        volume_(store.get_volume()),
+        transient_locks_(store.get_transient_locks()),
+        io_(io),
+        lock_releaser_(store),
+        scan_timer_(loop_.create_timer([this] { scan_clients(); })) {}
 
   // Completes when, on every host, each handle of the disk whose client has disconnected is closed,
   // or the host is fenced. Closing waits for no probe, so two probes cannot deadlock. A handle may
   // still hold locks if another client of its host keeps the disk open.
   Task<> probe_disk(uint64_t disk_id);
+  // The same for an open, which skips the other hosts that only read the disk.
+  Task<> probe_writers(uint64_t disk_id);
+  // Runs `probe`, or fails once `is_client_closed`, because another host can prolong a probe.
+  Task<Status> run_unless_closed(Task<> probe, Function<bool()>& is_client_closed);
+  // This host's part of probe_writers(), which may have completed without it.
+  void handle_writer_probe(uint64_t disk_id, Callback<> done);
   // This host's part of a probe. The calls of one batch of events share a scan of the clients.
   void wait_for_closed_clients(uint64_t disk_id, Callback<> done);
   // Completes when the handles of this host that a probe may have skipped are closed. With `owner`,
@@ -103,18 +133,26 @@ class OpenDiskTable {
   // This host's part of that.
   void commit_writes(uint64_t disk_id, Callback<> done);
   std::vector<DiskInfo> list_disks() const;
+  // For a command that has changed the disk's map. Does nothing while the disk is open.
+  void release_unused_locks(uint64_t disk_id);
 
  private:
   static bool has_connected_client(OpenDisk& disk);
   void commit_client_writes(OpenDisk& disk, Client& client, Callback<> done);
+  // Returns the layers of `disk` that no other open disk has.
+  std::vector<uint64_t> list_own_layers(const OpenDisk& disk) const;
+  Task<> probe_other_hosts(AdvisoryResource resource);
   void scan_clients();
   void wait_for_releases(uint64_t disk_id, Callback<> done);
   void wait_for_submissions(OpenDisk& disk);
   void wait_for_other_disks(const OpenDisk* disk, Callback<> done);
   static void wait_for_submitted_modifications(OpenDisk& disk, Callback<> done);
 
+  EventLoop& loop_;
   Volume& volume_;
+  TransientLocks& transient_locks_;
   DiskIo& io_;
+  DiskLockReleaser lock_releaser_;
   std::map<uint64_t, OpenDisk> disks_;
   std::map<uint64_t, std::vector<Callback<>>> scan_waiters_;  // By disk id.
   std::set<uint64_t> releasing_disks_;  // Their clients have modification_waiters.

@@ -56,7 +56,13 @@ Task<Result<WriterRecord>> WriterTable::commit_read_barrier(uint64_t disk_id) {
     volume_.probe_holders({AdvisoryNamespace::client_claim, disk_id}, std::move(done));
   });
   Result<WriterRecord> record = co_await catalog_.record_read_barrier(disk_id);
-  if (record) {
+  if (record && record->policy == DiskPolicy::single_writer) {
+    // Any other client reads the header at its takeover, so readers need not learn of the barrier.
+    co_await enforce_header(disk_id);
+    co_await await_callback([&](auto done) {
+      volume_.probe_holders({AdvisoryNamespace::read_barrier, disk_id}, std::move(done));
+    });
+  } else if (record) {
     co_await announce_change(disk_id);
   }
   co_return record;
@@ -101,6 +107,7 @@ Task<std::monostate> WriterTable::enforce_header(uint64_t disk_id) {
   if (gate->is_record_outdated_) {
     co_await await_callback([&](auto done) { gate->commit_all_writes(std::move(done)); });
   }
+  gate->release_locks_after_takeover();
   co_return {};
 }
 
@@ -149,6 +156,9 @@ void WriterPermit::track_writer(WriterState& state) {
     state.open_revision = own_state_.open_revision;
   }
   state_ = &state;
+  if (state.has_written != 0) {
+    reference_.request_writable_lock();  // An open elsewhere must fence this writer's silent host.
+  }
   update_staleness();
 }
 
@@ -192,12 +202,28 @@ void WriterPermit::wait_for_record(Callback<> done) {
 // on this host's answer, and that waits for the operations of stale handles.
 Task<Status> WriterPermit::acquire() {
   finish_operation();
-  Task<Status> wait = attachment_ ? wait_for_attachment_grant() : wait_for_permission();
-  Status status = co_await wait;
+  Status status;
+  if (!is_registered_) {
+    status = co_await register_writer(/*probes_readers=*/is_tracking_reads());
+  }
+  if (status) {
+    Task<Status> wait = attachment_ ? wait_for_attachment_grant() : wait_for_permission();
+    status = co_await wait;
+  }
   if (!status) {
     gate_->release_stale_claims();
   }
   start_operation();
+  co_return status;
+}
+
+Task<Status> WriterPermit::register_writer(bool probes_readers) {
+  reference_.request_writable_lock();
+  if (probes_readers) {
+    co_await reference_.probe_all_hosts();
+  }
+  Status status = co_await reference_.wait_for_writable_lock();
+  is_registered_ = status.has_value();
   co_return status;
 }
 
@@ -422,6 +448,15 @@ void WriterGate::commit_all_writes(Callback<> done) {
     permit->reference_.commit_writes(countdown);
   }
   countdown();
+}
+
+void WriterGate::release_locks_after_takeover() {
+  const auto is_drained = [](const WriterPermit* permit) {
+    return permit->drain_state_ == WriterPermit::DrainState::finished;
+  };
+  if (!permits_.empty() && std::ranges::all_of(permits_, is_drained)) {
+    permits_.front()->reference_.release_cache_locks();
+  }
 }
 
 void WriterGate::add_writer_claims(const WriterState& state) {

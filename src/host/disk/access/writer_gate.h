@@ -90,6 +90,9 @@ class WriterPermit {
   void track_writer(WriterState& state);
   // As DiskHandle::admit_client(). Call it within an operation.
   Task<Status> admit_client(ClientTraits traits);
+  // Makes opens and read barriers on other hosts wait for this one. With `probes_readers`, it also
+  // ends the claims of the readers that have exited or whose host is silent, which an open leaves.
+  Task<Status> register_writer(bool probes_readers);
   void release_claims() { claims_ = {}; }
   // As DiskHandle::record_dropped_reply().
   void record_dropped_reply();
@@ -231,6 +234,7 @@ class WriterPermit {
   bool is_geometry_probe_expected_ = false;
   bool is_closed_ = false;
   bool are_writer_claims_added_ = false;  // To every connection of the client.
+  bool is_registered_ = false;
   bool may_write_ = false;
   bool is_updating_header_ = false;  // For a takeover or a read barrier.
   Condition header_updated_;
@@ -268,6 +272,8 @@ class WriterGate {
   void invalidate_record(const Error& error);
   void commit_all_writes(Callback<> done);
   void release_stale_claims();
+  // Releases the disk's cache locks if every client of this host is stale and drained.
+  void release_locks_after_takeover();
   // Gives the writer's claim to every connection of the client, so that it ends with the last one.
   void add_writer_claims(const WriterState& state);
   void drain_stale_writers(Callback<> done);

@@ -48,15 +48,18 @@ std::vector<VolumeExtent> list_extents(const ReservationBatch& batch, VolumeGeom
 }  // namespace
 
 // A silent host keeps its bitmap locks until it is fenced. The first search is never given up, so
-// the later ones cannot delay a refill when every lock is slow.
+// the later ones cannot delay a refill when every lock is slow. I24: a request stays queued after
+// its search has lost, so all are passive but the last, which starts only if the others all wait.
 Task<Reservations::FreeGroupResult> Reservations::pin_any_free_group(GroupIndex start,
                                                                      bool is_start_full) {
   std::vector<Task<FreeGroupResult>> searches;
-  searches.push_back(pin_next_free_group(start, is_start_full));
+  searches.push_back(pin_next_free_group(passive_store_, start, is_start_full));
   const uint32_t count = std::min(hedge_count, store_.get_geometry().get_groups_per_shard() - 1);
   for (uint32_t number = 1; number <= count; ++number) {
     searches.push_back(pin_other_free_group(start, number * get_hedge_interval()));
   }
+  searches.push_back(
+      pin_awaited_free_group(start, is_start_full, (count + 1) * get_hedge_interval()));
   return race_tasks(std::move(searches));
 }
 
@@ -76,18 +79,26 @@ Task<Reservations::FreeGroupResult> Reservations::pin_other_free_group(GroupInde
   const VolumeGeometry geometry = store_.get_geometry();
   const uint32_t distance = 1 + loop.get_random() % (geometry.get_groups_per_shard() - 1);
   co_return co_await pin_next_free_group(
-      (start + distance * geometry.shard_count) % geometry.get_group_count(), true);
+      passive_store_, (start + distance * geometry.shard_count) % geometry.get_group_count(), true);
+}
+
+Task<Reservations::FreeGroupResult> Reservations::pin_awaited_free_group(GroupIndex start,
+                                                                         bool needs_search,
+                                                                         Duration delay) {
+  co_await sleep_for(store_.get_context().loop, delay);
+  co_return co_await pin_next_free_group(store_, start, needs_search);
 }
 
 // Unless `needs_search` is set, `start` is tried without a search, whose shared lock would have to
 // be upgraded.
-Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex start,
+Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(MetadataStore& store,
+                                                                      GroupIndex start,
                                                                       bool needs_search) {
   const EventLoop& loop = store_.get_context().loop;
   const TimePoint start_time = loop.get_time();
   for (GroupIndex group = start;; needs_search = true) {
     if (needs_search) {
-      const auto found = co_await find_free_group(group);
+      const auto found = co_await find_free_group(store, group);
       if (!found) {
         co_return forward_error(found);
       }
@@ -96,7 +107,7 @@ Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex
       }
       group = **found;
     }
-    auto bitmap = co_await store_.pin_bitmap(group, LockMode::exclusive);
+    auto bitmap = co_await store.pin_bitmap(group, LockMode::exclusive);
     if (is_unavailable(bitmap)) {
       continue;
     }
@@ -111,7 +122,8 @@ Task<Reservations::FreeGroupResult> Reservations::pin_next_free_group(GroupIndex
   }
 }
 
-Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex start) {
+Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(MetadataStore& store,
+                                                                      GroupIndex start) {
   const VolumeGeometry geometry = store_.get_geometry();
   const uint32_t group_count = geometry.get_groups_per_shard();
   for (uint32_t position = 0; position < group_count;) {
@@ -120,6 +132,7 @@ Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex
     const Status status =
         co_await for_each_index(window_size, scan_concurrency, [&](uint64_t step) {
           return add_group_if_free(
+              store,
               (start + (position + step) * geometry.shard_count) % geometry.get_group_count(),
               candidates);
         });
@@ -134,8 +147,9 @@ Task<Result<std::optional<GroupIndex>>> Reservations::find_free_group(GroupIndex
   co_return std::nullopt;
 }
 
-Task<Status> Reservations::add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups) {
-  const auto bitmap = co_await store_.pin_bitmap(group, LockMode::shared);
+Task<Status> Reservations::add_group_if_free(MetadataStore& store, GroupIndex group,
+                                             std::vector<GroupIndex>& groups) {
+  const auto bitmap = co_await store.pin_bitmap(group, LockMode::shared);
   if (bitmap && find_free_bit(bitmap->value, 0, store_.get_geometry().get_group_size(group))) {
     groups.push_back(group);
   }

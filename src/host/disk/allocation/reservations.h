@@ -30,7 +30,8 @@ class Reservations {
  public:
   using BatchVisitor = Callback<BatchAddress, const ReservationBatch&>;
 
-  Reservations(MetadataStore& store, ExtentStamps& stamps) : store_(store), stamps_(stamps) {}
+  Reservations(MetadataStore& store, ExtentStamps& stamps)
+      : store_(store), passive_store_(store.make_passive_store()), stamps_(stamps) {}
 
   // Reserves and zeroes up to `size` extents in this host's empty batch `batch_index`. They are
   // from `group`, or from another group of its shard if that is full or its lock is slow to obtain.
@@ -62,11 +63,14 @@ class Reservations {
   Task<FreeGroupResult> pin_any_free_group(GroupIndex start, bool is_start_full);
   Duration get_hedge_interval() const;
   Task<FreeGroupResult> pin_other_free_group(GroupIndex start, Duration delay);
-  Task<FreeGroupResult> pin_next_free_group(GroupIndex start, bool needs_search);
+  Task<FreeGroupResult> pin_awaited_free_group(GroupIndex start, bool needs_search, Duration delay);
+  Task<FreeGroupResult> pin_next_free_group(MetadataStore& store, GroupIndex start,
+                                            bool needs_search);
   // Returns a group of the shard of `start` with a free extent. Searches cyclically from `start` in
   // windows of doubling size, and chooses at random within one, so that hosts do not converge.
-  Task<Result<std::optional<GroupIndex>>> find_free_group(GroupIndex start);
-  Task<Status> add_group_if_free(GroupIndex group, std::vector<GroupIndex>& groups);
+  Task<Result<std::optional<GroupIndex>>> find_free_group(MetadataStore& store, GroupIndex start);
+  Task<Status> add_group_if_free(MetadataStore& store, GroupIndex group,
+                                 std::vector<GroupIndex>& groups);
   Task<Status> zero_batch(ReservationBatch batch);
   Task<Status> visit_batch(BatchAddress address, BatchVisitor& visit,
                            std::vector<BlockIndex>* damaged_blocks);
@@ -75,6 +79,7 @@ class Reservations {
   Task<Status> scan_bitmap(GroupIndex group, FreeSpaceScan& scan, uint64_t& version_sum);
 
   MetadataStore& store_;
+  MetadataStore passive_store_;
   ExtentStamps& stamps_;
   // Of the last search that has pinned a group.
   TimePoint last_search_end_time_;

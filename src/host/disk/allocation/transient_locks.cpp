@@ -21,7 +21,20 @@ void TransientLocks::release_lock(BlockIndex block) {
   }
 }
 
+void TransientLocks::retain_lock(BlockIndex block) {
+  cancel_release(block);
+  retained_blocks_.insert(block);
+}
+
+void TransientLocks::end_retention(BlockIndex block) {
+  retained_blocks_.erase(block);
+  schedule_release(block);
+}
+
 bool TransientLocks::schedule_release(BlockIndex block) {
+  if (retained_blocks_.contains(block)) {
+    return false;
+  }
   release_timer_->start_unless_pending(idle_timeout);
   return last_use_times_.insert_or_assign(block, loop_.get_time()).second;
 }

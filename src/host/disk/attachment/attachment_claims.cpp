@@ -32,14 +32,6 @@ Task<> AttachmentClaims::acquire_claim(AdvisoryLockGuard& claim, ClientToken tok
   co_await claim.acquire(volume_, lock, true);
 }
 
-// A barrier first probes the holders of ClientClaims. No ClaimKind has this offset.
-Task<> AttachmentClaims::delay_read_barriers(AdvisoryLockGuard& lock, uint64_t disk_id) {
-  const AdvisoryLock range{.resource = {AdvisoryNamespace::client_claim, disk_id},
-                           .begin = UINT64_MAX - 1,
-                           .mode = LockMode::shared};
-  co_await lock.acquire(volume_, range, true);
-}
-
 // The lock is shared, so that two concurrent calls do not conflict.
 Task<bool> AttachmentClaims::has_claim(uint64_t disk_id, uint64_t begin, uint64_t length) {
   const AdvisoryLock lock{

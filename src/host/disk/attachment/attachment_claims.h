@@ -18,8 +18,6 @@ class AttachmentClaims {
       : loop_(loop), volume_(volume), summaries_(summaries) {}
 
   Task<> acquire_claim(AdvisoryLockGuard& claim, ClientToken token, AttachmentPosition position);
-  // While `lock` is held, read barriers wait for this host's running write grants.
-  Task<> delay_read_barriers(AdvisoryLockGuard& lock, uint64_t disk_id);
   Task<Result<Liveness>> get_liveness(uint64_t disk_id, AttachmentHolder holder);
   // For an attachment of a shared disk. Its reservation is found only if `holder.is_set()`.
   Task<Result<Liveness>> get_shared_liveness(uint64_t disk_id, AttachmentHolder holder);

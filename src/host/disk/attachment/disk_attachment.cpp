@@ -31,6 +31,11 @@ AttachmentHolder DiskAttachment::get_holder() const {
 Task<Status> DiskAttachment::prepare_attach(AttachMode mode, ClientToken predecessor) {
   const bool is_source_trusted = mode == AttachMode::from_trusted_plain;
   plan_ = {.mode = is_source_trusted ? AttachMode::from_plain : mode, .predecessor = predecessor};
+  if (mode != AttachMode::read_only) {
+    if (Status status = co_await own_handle_->register_writer(/*probes_readers=*/true); !status) {
+      co_return status;
+    }
+  }
   if (is_source_trusted) {
     if (Status status = co_await trust_plain_clients(); !status) {
       co_return status;
@@ -155,10 +160,6 @@ Task<Status> DiskAttachment::request_write_grant() {
     co_return {};
   }
   is_granting_ = true;
-  if (granted_revision_ && !barrier_delay_) {
-    // A barrier has revoked the grant, and a stream of them must not starve the owner.
-    co_await context_.claims.delay_read_barriers(barrier_delay_.emplace(), info_.id);
-  }
   Status status = co_await grant_writes();
   is_granting_ = false;
   grant_finished_.notify_all();
@@ -389,7 +390,6 @@ Task<> DiskAttachment::close_attachment() {
     std::ignore = co_await end_shared_migrations();
   }
   co_await await_callback([this](auto done) { own_handle_->close(std::move(done)); });
-  barrier_delay_.reset();
   claim_.release();
 }
 

@@ -100,7 +100,6 @@ class DiskAttachment final : public Attachment,
   Condition grant_finished_;
   Callback<> on_stale_;
   AdvisoryLockGuard claim_;
-  std::optional<AdvisoryLockGuard> barrier_delay_;
   const std::unique_ptr<ClientHandle> own_handle_;
 };
 

@@ -24,6 +24,13 @@ Task<Status> DiskAttachment::resume_attachment(AttachmentPosition position) {
   position_ = std::move(position);
   is_recorded_ = true;
   update_state();
+  if (!is_stale() && position_.state != AttachmentState::read_only) {
+    if (Status status =
+            co_await own_handle_->register_writer(/*probes_readers=*/position_.was_fenced);
+        !status) {
+      co_return status;
+    }
+  }
   if (!is_stale()) {
     co_await context_.claims.acquire_claim(claim_, token_, position_);
   }

@@ -474,6 +474,7 @@ Task<Status> DiskMaintenance::finish_cleanup(CatalogEntry& entry) {
                 tail_status.error().message);
   }
   entry.cleanup_limit = 0;
+  open_disks_.release_unused_locks(entry.id);
   Task<Status> task =
       entry.is_deleted ? catalog_.remove_entry(entry) : catalog_.update_entry(entry);
   co_return co_await task;
