@@ -23,6 +23,11 @@ AdvisoryResource get_probed_resource(const AdvisoryResource& resource) {
   }
 }
 
+// Whether `lock` is of a `fencevol lock` that descends from the process that its resource names.
+bool is_descendant_lock(const AdvisoryLock& lock) {
+  return is_nesting_resource(lock.resource) && lock.end != nesting_owner_lock_end;
+}
+
 }  // namespace
 
 AdvisoryMaster::AdvisoryMaster(EventLoop& loop, HostSender& sender)
@@ -42,7 +47,7 @@ void AdvisoryMaster::set_suspended(bool is_suspended) {
 void AdvisoryMaster::start_recovery_barrier() {
   std::set<HostId> nested_hosts;
   for (const auto& [number, entry] : entries_) {
-    if (is_nesting_resource(entry.request.lock.resource)) {
+    if (is_descendant_lock(entry.request.lock)) {
       nested_hosts.insert(entry.host);
     }
   }
@@ -308,8 +313,9 @@ void AdvisoryMaster::process_waiter(uint64_t number) {
     });
   };
   const Resource& resource = resources_.at(lock.resource);
-  const bool is_free =
-      !has_conflict(resource.granted, UINT64_MAX) && !has_conflict(resource.waiting, number);
+  const bool is_free = !has_conflict(resource.granted, UINT64_MAX) &&
+                       !has_conflict(resource.waiting, number) &&
+                       (!is_descendant_lock(lock) || has_owner_lock(resource));
   if (!is_free && entry.request.wait) {
     return;
   }
@@ -329,6 +335,16 @@ void AdvisoryMaster::process_waiter(uint64_t number) {
   } else {
     erase_entry(number);
   }
+}
+
+bool AdvisoryMaster::has_owner_lock(const Resource& resource) const {
+  bool is_found = false;
+  for (const auto& [host, granted] : resource.granted) {
+    granted.for_each_conflict({.mode = LockMode::exclusive}, [&](uint64_t number) {
+      is_found |= !is_descendant_lock(entries_.at(number).request.lock);
+    });
+  }
+  return is_found;
 }
 
 void AdvisoryMaster::report_skipped_probes(HostId host, uint64_t disk_id) {

@@ -91,6 +91,9 @@ class AdvisoryMaster {
   void remove_from_index(uint64_t number, const Entry& entry);
   // Grants the waiter unless a holder or an earlier waiter conflicts; otherwise refuses a try-lock.
   void process_waiter(uint64_t number);
+  // For a nesting resource: whether its process is a `fencevol lock`. The locks of the descendants
+  // of any other process are refused, so that a new master does not wait for their hosts.
+  bool has_owner_lock(const Resource& resource) const;
   void process_probe(uint64_t id);
   // I7: an open skips the hosts that only read the disk. If one may have skipped `host`, it gets a
   // notice: a probe that nobody awaits, at which it cancels the writes of its closed clients.

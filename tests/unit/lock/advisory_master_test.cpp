@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/counters.h"
-#include "known_bugs/known_bug.h"
 #include "recording_sender.h"
 #include "simulation/simulator/simulator.h"
 
@@ -166,13 +165,30 @@ TEST_F(AdvisoryMasterTest, DelaysNoGrantForACommonAncestor) {
   EXPECT_EQ(request_lock(host_c, 0, 10, LockMode::exclusive), true);
 }
 
+TEST_F(AdvisoryMasterTest, GrantsTheLockOfADescendantOnlyBesideThatOfItsAncestor) {
+  master.request_lock(host_b, {1, nested_lock, false});
+  EXPECT_FALSE(sender.take_message<AdvisoryReply>(host_b).value().is_granted);
+  master.request_lock(host_a, {1, owner_lock, true});
+  master.request_lock(host_b, {2, nested_lock, false});
+  EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_b).value().is_granted);
+  master.drop_host(host_a);
+  master.request_lock(host_c, {1, nested_lock, false});
+  EXPECT_FALSE(sender.take_message<AdvisoryReply>(host_c).value().is_granted);
+}
+
 TEST_F(AdvisoryMasterTest, AnUnnestedLockCommandDelaysNoGrantOfANewMaster) {
   AdvisoryMaster new_master{simulator.start_process("peer").get_context().loop, sender};
   const AdvisoryLock ancestor_lock{.resource = get_nesting_resource(8), .mode = LockMode::shared};
-  new_master.reclaim_locks(host_b, {{1, owner_lock}, {2, ancestor_lock}});
+  for (const AdvisoryRequest& request :
+       {AdvisoryRequest{1, owner_lock, true}, AdvisoryRequest{2, ancestor_lock, false}}) {
+    master.request_lock(host_b, request);
+    if (sender.take_message<AdvisoryReply>(host_b).value().is_granted) {
+      new_master.reclaim_locks(host_b, {request});
+    }
+  }
   new_master.request_lock(host_c, {1, {.resource = resource}, true});
   new_master.set_suspended(false);
-  expect_bug("K640", !sender.has_message(host_c), "the grant waits for the answer of host_b");
+  EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_c).value().is_granted);
 }
 
 TEST_F(AdvisoryMasterTest, OpensOfReadersSendNoProbeToAnyHost) {

@@ -243,7 +243,8 @@ Task<Status> ClientHandle::release_after_modifications(RangeLockId id) {
   co_return co_await locks_.release_lock(id);
 }
 
-// These requests never conflict, so the master grants them before any lock of the client.
+// These requests never conflict, so the master answers them before any lock of the client. It
+// refuses those for the ancestors that are no `fencevol lock`.
 void ClientHandle::track_nested_locks(uint64_t process_key,
                                       const std::vector<uint64_t>& ancestor_keys) {
   nesting_resource_ = get_nesting_resource(process_key);
@@ -251,7 +252,7 @@ void ClientHandle::track_nested_locks(uint64_t process_key,
       {*nesting_resource_, 0, nesting_owner_lock_end, LockMode::shared}, true, [](bool) {}));
   for (const uint64_t key : ancestor_keys) {
     ancestor_lock_ids_.push_back(volume_.acquire_advisory_lock(
-        {.resource = get_nesting_resource(key), .mode = LockMode::shared}, true, [](bool) {}));
+        {.resource = get_nesting_resource(key), .mode = LockMode::shared}, false, [](bool) {}));
   }
 }
 
