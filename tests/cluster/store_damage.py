@@ -1,5 +1,7 @@
 """Makes metadata blocks unreadable: finds their copies in the store files by their contents."""
 
+import contextlib
+import os
 import re
 import struct
 from collections.abc import Callable, Iterable
@@ -29,15 +31,20 @@ def read_decoded_store(path: Path) -> bytes:
 
 
 def corrupt_blocks(targets: Iterable[Node], is_selected: BlockPredicate) -> None:
-    """Flips the last bit of each selected block, and fails if a target has none."""
-    for target in targets:
-        with (target.directory / "data/store").open("r+b") as file:
+    """Flips the last bit of each selected block, and fails if a target has none.
+
+    All searches precede the first flip, because a read meanwhile would repair it from the peer.
+    """
+    with contextlib.ExitStack() as stack:
+        selected = []
+        for target in targets:
+            file = stack.enter_context((target.directory / "data/store").open("r+b"))
             blocks = enumerate(iter(lambda: file.read(BLOCK_SIZE), b""))
-            selected = [entry for entry in blocks if is_selected(decode_zeros(entry[1]))]
-            assert selected, f"{target.name} has no such block"
-            for index, block in selected:
-                file.seek((index + 1) * BLOCK_SIZE - 1)
-                file.write(bytes([block[-1] ^ 0x80]))
+            entries = [(file, *entry) for entry in blocks if is_selected(decode_zeros(entry[1]))]
+            assert entries, f"{target.name} has no such block"
+            selected += entries
+        for file, index, block in selected:
+            os.pwrite(file.fileno(), bytes([block[-1] ^ 0x80]), (index + 1) * BLOCK_SIZE - 1)
 
 
 def include_mirror(is_selected: BlockPredicate) -> BlockPredicate:
