@@ -17,9 +17,14 @@ inline constexpr size_t targets_per_pair = 2;
 inline constexpr uint32_t max_pair_count = 128;
 
 struct HostSettings {
+  // The age at which changed metadata is written in place. Its journal follows `dirty_timeout`.
+  Duration get_metadata_timeout() const { return std::max(dirty_timeout, checkpoint_timeout); }
+
   uint64_t cache_size = 4 * gibibyte;
   uint64_t dirty_limit = 2 * gibibyte;  // Half of cache_size unless it is set.
-  Duration dirty_timeout = 5s;
+  // An attachment with an older unsaved write cannot resume after a fence (journal/resumption.md).
+  Duration dirty_timeout = 100ms;
+  Duration checkpoint_timeout = 5s;
   // Uncommitted bytes that one flush, or the background write-back, may have sent to one shard.
   uint64_t writeback_window = 1 * mebibyte;
   // Replaces a larger `writeback_window` for a disk that floods while other disks are in use.
@@ -48,7 +53,8 @@ struct Settings {
   Duration heartbeat_interval = 100ms;
   Duration lease_timeout = 1s;
   Duration fence_timeout = 1500ms;
-  Duration idle_fence_timeout = 15s;
+  Duration stall_timeout = 15s;
+  Duration idle_fence_timeout = 90s;
   Duration target_timeout = 700ms;
   bool has_metrics = true;
   HostSettings host;

@@ -61,8 +61,15 @@ void derive_defaults(const ConfigValues& values, Settings& settings) {
   if (!values.contains("fence_timeout")) {
     settings.fence_timeout = std::max(settings.fence_timeout, settings.lease_timeout * 3 / 2);
   }
-  if (!values.contains("idle_fence_timeout")) {
+  const bool has_idle_timeout = values.contains("idle_fence_timeout");
+  if (!has_idle_timeout) {
     settings.idle_fence_timeout = std::max(settings.idle_fence_timeout, settings.fence_timeout);
+  }
+  if (!values.contains("stall_timeout")) {
+    // A file of release 0.2.0 has set both timeouts with one key.
+    settings.stall_timeout = has_idle_timeout
+                                 ? settings.idle_fence_timeout
+                                 : std::max(settings.stall_timeout, settings.fence_timeout);
   }
   if (!values.contains("host.dirty_limit")) {
     settings.host.dirty_limit = settings.host.cache_size / 2;
@@ -83,7 +90,8 @@ Status validate_settings(const Settings& settings) {
            {"target_timeout", settings.target_timeout, "3 * heartbeat_interval", three_heartbeats},
            {"fence_timeout", settings.fence_timeout, "lease_timeout", settings.lease_timeout},
            {"idle_fence_timeout", settings.idle_fence_timeout, "fence_timeout",
-            settings.fence_timeout}}) {
+            settings.fence_timeout},
+           {"stall_timeout", settings.stall_timeout, "fence_timeout", settings.fence_timeout}}) {
     if (bound.value < bound.minimum) {
       return make_config_error("{}: {} is less than {} ({})", bound.key,
                                format_duration(bound.value), bound.description,

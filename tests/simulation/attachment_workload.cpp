@@ -67,6 +67,7 @@ Task<Status> AttachmentWorkload::stop_vm() {
 
 Task<> AttachmentWorkload::run_vm() {
   while (!is_stopping_) {
+    workload_.vm_host = instance_ ? std::optional(instance_->host) : std::nullopt;
     co_await workload_.wait_for_turn(cluster_.get_controller_loop());
     // An instance that may have resumed mostly stays, so that its reads test the resumption.
     const bool stays =

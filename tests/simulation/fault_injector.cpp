@@ -25,6 +25,8 @@ std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
                             restart_node_cleanly,
                             pause_node,
                             pause_node,
+                            pause_vm_host,
+                            pause_vm_host,
                             starve_node,
                             change_clock,
                             slow_down_disk,

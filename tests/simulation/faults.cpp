@@ -39,10 +39,11 @@ void FaultContext::record_silence(const ClusterNode& node, Duration duration) {
   }
 }
 
-ClusterNode* FaultContext::claim_node(Role role) {
+ClusterNode* FaultContext::claim_node(Role role, std::optional<size_t> index) {
   std::vector<ClusterNode*> candidates = cluster.get_nodes(role);
   std::erase_if(candidates, [&](const ClusterNode* node) {
-    return !node->is_running() || claimed_machines_.contains(node->machine.get_index());
+    return !node->is_running() || claimed_machines_.contains(node->machine.get_index()) ||
+           (index && node->index != *index);
   });
   if (candidates.empty()) {
     return nullptr;

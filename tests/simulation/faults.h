@@ -34,7 +34,7 @@ class FaultContext {
 
   // Only the episode that has claimed a node changes its process, disk or clock.
   // Returns null if no node of `role` is free and running.
-  ClusterNode* claim_node(Role role);
+  ClusterNode* claim_node(Role role, std::optional<size_t> index = {});
   ClusterNode* claim_any_node();
   // Starts the node if it is not running.
   void release_node(ClusterNode& node);
@@ -69,6 +69,8 @@ Task<> pause_node(FaultContext& context);
 Task<> starve_node(FaultContext& context);
 Task<> change_clock(FaultContext& context);
 Task<> fence_host_by_command(FaultContext& context);
+// Pauses the VM's host until it is fenced. Sometimes the operator then runs `host fence`.
+Task<> pause_vm_host(FaultContext& context);
 
 // Faults of disks.
 Task<> slow_down_disk(FaultContext& context);

@@ -43,6 +43,15 @@ Task<> crash_any_node(FaultContext& context, bool loses_power) {
   }
 }
 
+Task<> run_fence_command(FaultContext& context, const ClusterNode& node) {
+  constexpr Duration timeout = 5s;
+  SimulatedCluster& cluster = context.cluster;
+  context.record_fault("fence_command", node.get_name());
+  context.record_disruption(node, timeout);
+  co_await fence_host(cluster.get_controller_loop(), cluster.get_config(), node.get_name(),
+                      timeout);
+}
+
 }  // namespace
 
 Task<> kill_node(FaultContext& context) {
@@ -169,13 +178,30 @@ Task<> change_clock(FaultContext& context) {
 }
 
 Task<> fence_host_by_command(FaultContext& context) {
-  constexpr Duration timeout = 5s;
-  SimulatedCluster& cluster = context.cluster;
-  const ClusterNode& node = *context.random.draw_element(cluster.get_nodes(Role::host));
-  context.record_fault("fence_command", node.get_name());
-  context.record_disruption(node, timeout);
-  co_await fence_host(cluster.get_controller_loop(), cluster.get_config(), node.get_name(),
-                      timeout);
+  co_await run_fence_command(context,
+                             *context.random.draw_element(context.cluster.get_nodes(Role::host)));
+}
+
+Task<> pause_vm_host(FaultContext& context) {
+  const std::optional<size_t> host = context.workload.vm_host;
+  ClusterNode* node = host ? context.claim_node(Role::host, host) : nullptr;
+  if (node == nullptr) {
+    co_return;
+  }
+  const Duration duration =
+      context.cluster.get_config().hosts[*host].settings.idle_fence_timeout + 1s;
+  context.record_fault("pause_vm_host", describe_fault(*node, duration));
+  const size_t silence_index = context.cluster.get_history().hosts[*host].silences.size();
+  context.record_silence(*node, duration);
+  node->process->pause_process();
+  co_await context.cluster.sleep(duration);
+  if (context.random.draw_chance(0.3)) {
+    co_await run_fence_command(context, *node);
+  }
+  context.cluster.get_history().hosts[*host].silences[silence_index].end =
+      context.cluster.get_time();
+  node->process->resume_process();
+  context.release_node(*node);
 }
 
 }  // namespace fencevol

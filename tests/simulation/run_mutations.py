@@ -198,6 +198,20 @@ MUTATIONS = (
         ("attachment",),
     ),
     Mutation(
+        "P7-resumption-after-a-lost-write",
+        "src/host/nbd/client_connection.cpp",
+        "return has_lost_write ?",
+        "return has_lost_write && false ?",
+        ("attachment",),
+    ),
+    Mutation(
+        "I6-resumption-after-host-fence",
+        "src/host/nbd/client_registry.cpp",
+        "revision_.epoch <= evidence->revoked_epoch ||",
+        "",
+        ("revocation",),
+    ),
+    Mutation(
         "P7-restore-after-another-owner",
         "src/host/disk/attachment/attach_rules.cpp",
         "plan.predecessor != record.owner.token &&",

@@ -25,9 +25,11 @@ struct RunPlan {
 Settings draw_settings(Random& random, bool fills_store) {
   Settings settings;
   settings.idle_fence_timeout = random.draw_one_of<Duration>({4s, 15s});
+  settings.stall_timeout = settings.idle_fence_timeout;
   settings.host.cache_size = random.draw_one_of({128 * kibibyte, 512 * kibibyte, 4 * mebibyte});
   settings.host.dirty_limit = settings.host.cache_size / random.draw_one_of({2, 4});
-  settings.host.dirty_timeout = random.draw_one_of<Duration>({20ms, 1s, 5s, 30s});
+  settings.host.dirty_timeout = random.draw_one_of<Duration>({20ms, 100ms, 1s, 5s, 30s});
+  settings.host.checkpoint_timeout = random.draw_one_of<Duration>({20ms, 5s});
   settings.host.writeback_window = random.draw_one_of({16 * kibibyte, 1 * mebibyte});
   settings.host.max_locks = random.draw_one_of<uint64_t>({16, 64, 262144});
   settings.host.max_hold_time = random.draw_one_of<Duration>({0ms, 1ms});

@@ -64,6 +64,8 @@ class Workload {
   // Starts one client, and returns when it ends, fails, or stalls for too long.
   Task<> supervise_client(SlotPlan plan);
 
+  std::optional<size_t> vm_host;  // Of the AttachmentWorkload's current instance.
+
  private:
   struct ClientState {
     DiskPlan plan;

@@ -108,7 +108,8 @@ Journal::Journal(const NodeContext& context, Volume& volume)
                                  min_ring_block_count, max_ring_block_count)),
       intent_(make_write_intent(volume.get_identity())),
       grant_timer_(context.loop.create_timer([this] { grant_space(); })),
-      checkpoint_timer_(context.loop.create_timer([this] { start_checkpoint(); })) {
+      checkpoint_timer_(context.loop.create_timer([this] { start_checkpoint(); })),
+      commit_timer_(context.loop.create_timer([this] { commit(end_position_, [] {}); })) {
   volume_.set_mapping_journal(journal_group_.get());
 }
 
@@ -238,6 +239,7 @@ JournalPosition Journal::append_record(ByteView record) {
   }
   ++appended_count_;
   schedule_checkpoint();
+  commit_timer_->start_unless_pending(context_.node.settings.host.dirty_timeout);
   return end_position_;
 }
 
@@ -274,7 +276,7 @@ void Journal::schedule_checkpoint() {
     checkpoint_timer_->start(0s);
   } else if (!checkpoint_timer_->is_pending()) {
     // With a fixed delay, hosts that became busy together would write in place together for ever.
-    const Duration half_timeout = context_.node.settings.host.dirty_timeout / 2;
+    const Duration half_timeout = context_.node.settings.host.get_metadata_timeout() / 2;
     checkpoint_timer_->start(half_timeout +
                              Duration(context_.loop.get_random() % (half_timeout.count() + 1)));
   }

@@ -140,6 +140,7 @@ class Journal {
   std::deque<SpaceWaiter> space_waiters_;
   std::unique_ptr<Timer> grant_timer_;
   std::unique_ptr<Timer> checkpoint_timer_;
+  std::unique_ptr<Timer> commit_timer_;  // A write is not saved until its mapping is.
 };
 
 // Awaitable form of Volume::pin_block().

@@ -166,7 +166,7 @@ class HostRules {
            evidence_.now - *timers.unreachable_time < settings_.fence_timeout &&
            std::ranges::all_of(is_target_reachable,
                                [](const auto& entry) { return entry.second; }) &&
-           unresponsive_duration + settings_.fence_timeout < settings_.idle_fence_timeout;
+           unresponsive_duration + settings_.fence_timeout < settings_.stall_timeout;
   }
 
   // Removes the joiners with the entry's name, and returns the one for its next epoch, if any.

@@ -43,7 +43,7 @@ bool is_primary_unreachable(PolicyRound& round) {
   } else if (has_waiter) {
     wait += std::min(round.evidence.now - round.timers.outage_update_time, monitor_pause_threshold);
   }
-  return is_unreachable && wait < round.settings.idle_fence_timeout;
+  return is_unreachable && wait < round.settings.stall_timeout;
 }
 
 }  // namespace

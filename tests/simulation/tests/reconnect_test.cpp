@@ -94,7 +94,7 @@ TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherTarget) {
   expect_map_lock_holder_fenced_after(15s);
 }
 
-// The reclaims on the metadata shard count as progress for another idle_fence_timeout.
+// The reclaims on the metadata shard count as progress for another stall_timeout.
 TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherShardThatIsResetToo) {
   expect_map_lock_holder_fenced_after(30s);
 }

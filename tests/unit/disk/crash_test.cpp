@@ -207,6 +207,7 @@ void run_seed(uint64_t seed) {
                        .settings = {.cache_size = cache_size,
                                     .dirty_limit = cache_size / 2,
                                     .dirty_timeout = random.draw_one_of<Duration>({5ms, 5s}),
+                                    .checkpoint_timeout = 5ms,
                                     .max_locks = random.draw_one_of<uint64_t>({32, 100000})}});
   ASSERT_TRUE(cluster.create_disks(0, {"shared"}, shared_client_count * client_region_size));
   uint64_t last_value = 0;

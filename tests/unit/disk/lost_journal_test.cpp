@@ -32,7 +32,7 @@ class LostJournalTest : public testing::Test, public RepairFixture {
 
 TEST_F(LostJournalTest, OnlyHolesOfMapBlocksChangedSinceTheCheckpointAreLost) {
   save_first_writes("other", 50, 52);
-  simulator.run_for(HostSettings{}.dirty_timeout);
+  simulator.run_for(HostSettings{}.checkpoint_timeout);
   save_first_writes("victim", written_extent_count, 10);
   fence_after_failover();
 
@@ -52,7 +52,7 @@ TEST_F(LostJournalTest, OnlyHolesOfMapBlocksChangedSinceTheCheckpointAreLost) {
 
 TEST_F(LostJournalTest, ACheckpointMakesTheWholeJournalObsolete) {
   save_first_writes("victim", 10, 20);
-  simulator.run_for(HostSettings{}.dirty_timeout);
+  simulator.run_for(HostSettings{}.checkpoint_timeout);
   fence_after_failover();
   EXPECT_EQ(list_damaged_blocks(), std::vector<BlockIndex>());
   EXPECT_EQ(read_value(open_disk(2, "victim"), 19 * mebibyte), 7);

@@ -135,7 +135,7 @@ TEST_F(UnavailableBlockTest, AFenceWaitsForAJournalBlockOnlyIfABlockMayLackItsCh
   finish_fence(1);
   EXPECT_EQ(read_last_first_write(), journalled_value);
 
-  simulator.run_for(HostSettings{}.dirty_timeout);
+  simulator.run_for(HostSettings{}.checkpoint_timeout);
   fail_reads(list_stored_blocks(BlockKind::journal));
   fence_host(2);
   start_host(2);
@@ -356,7 +356,7 @@ TEST_F(UnavailableBlockTest, ARepairChangesNoUnavailableBlock) {
 
 TEST_F(UnavailableBlockTest, ARepairFreesNoExtentOfABatchThatItFindsDamaged) {
   save_first_writes();
-  simulator.run_for(HostSettings{}.dirty_timeout);
+  simulator.run_for(HostSettings{}.checkpoint_timeout);
   for (const BlockIndex block : list_stored_blocks(BlockKind::reservation_batch)) {
     lose_block(block);
   }

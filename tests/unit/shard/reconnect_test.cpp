@@ -6,7 +6,7 @@ namespace {
 
 constexpr uint32_t large_size = 64 * block_size;  // One message, which takes 4 s on a slow link.
 constexpr uint64_t slow_bytes_per_second = 64 * kibibyte;
-constexpr Duration stall_timeout = Settings{}.idle_fence_timeout;
+constexpr Duration stall_timeout = Settings{}.stall_timeout;
 
 // Host 0 holds the locks, and host 1 waits for them.
 class Reconnect : public ShardFixture {

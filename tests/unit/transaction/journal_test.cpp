@@ -226,7 +226,7 @@ TEST_F(JournalTest, AMissingPredecessorIsAnError) {
 TEST_F(JournalTest, TransactionsAreWrittenInPlaceAfterTheDirtyTimeout) {
   open_journal();
   commit_transactions(5, 0);
-  simulator.run_for(HostSettings{}.dirty_timeout / 2);
+  simulator.run_for(HostSettings{}.checkpoint_timeout / 2);
   EXPECT_EQ(journal->get_transaction_count(), 5);
   ASSERT_TRUE(simulator.run_until([&] { return journal->get_transaction_count() == 0; }));
   EXPECT_EQ(StorageCopy(*logs[0]).get_counter(0), 5);

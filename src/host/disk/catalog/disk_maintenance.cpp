@@ -345,7 +345,7 @@ Task<Result<CatalogEntry>> DiskMaintenance::lock_entry(AdvisoryLockGuard& lock,
 Task<Status> DiskMaintenance::exclude_clients(AdvisoryLockGuard& open_lock, uint64_t id,
                                               std::string name) {
   const NodeContext& context = store_.get_context();
-  const TimePoint deadline = context.loop.get_time() + context.node.settings.idle_fence_timeout;
+  const TimePoint deadline = context.loop.get_time() + context.node.settings.stall_timeout;
   while (true) {
     // The probe closes the handles of clients that have just exited, and fences silent hosts.
     co_await open_disks_.probe_disk(id);
