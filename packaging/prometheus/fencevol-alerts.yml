@@ -91,6 +91,13 @@ groups:
         annotations:
           summary: '{{ $labels.node }} has running clients that get only errors. Stop or restart them.'
 
+      - alert: FencevolStaleAttachment
+        expr: fencevol_host_stale_attachment > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Token {{ $labels.token }} on {{ $labels.node }} gets only errors for disk {{ $labels.disk }}. Stop its VM, and detach it.'
+
       - alert: FencevolRequestErrors
         expr: sum by (cluster_id, node) (rate(fencevol_host_request_errors_total[5m])) > 0
         for: 5m

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "cluster/view.h"
+#include "protocol/export_name.h"
 
 namespace fencevol {
 
@@ -165,14 +166,23 @@ struct HostShardReport {
   bool is_answering = true;
 };
 
+struct StaleAttachment {
+  ClientToken token{};
+  std::string disk_name;
+};
+
 struct HostReport {
+  static constexpr size_t max_stale_attachment_count = 64;
+
   std::vector<HostShardReport> shards;
   uint64_t lock_count = 0;
   uint64_t dirty_bytes = 0;
   uint64_t cached_bytes = 0;
   uint64_t journal_transaction_count = 0;  // Transactions that are not yet written in place.
   bool is_volume_full = false;  // A recent write has found every extent of the volume mapped.
-  uint64_t request_rate = 0;    // NBD requests per second, averaged over about a minute.
+  std::vector<StaleAttachment> stale_attachments;  // At most max_stale_attachment_count.
+  uint64_t stale_attachment_count = 0;
+  uint64_t request_rate = 0;  // NBD requests per second, averaged over about a minute.
 };
 
 }  // namespace fencevol

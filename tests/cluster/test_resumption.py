@@ -148,3 +148,18 @@ def test_each_pair_decides_for_its_own_disks(unstarted_cluster):
     wait_until(lambda: get_states(host, token) == expected, "both epochs have ended")
     for pair in range(2):
         run_qemu_io(host, f"/{token}/owner-{pair}", "read -P 1 0 4k", "write 0 4k")
+
+    def list_reported_disks():
+        warnings = " ".join(cluster.get_status()["warnings"])
+        return [disk for disk, _ in disks if f"disk '{disk}' of token {token}" in warnings]
+
+    wait_until(lambda: list_reported_disks() == ["stale-0", "stale-1"], "status names both disks")
+    assert sorted(event["detail"] for event in cluster.list_events("stale_attachment")) == [
+        f"token {token}, disk 'stale-{pair}': its host was fenced while it had unsaved writes"
+        for pair in range(2)
+    ]
+    run_on_host(host, "detach", token, "stale-0")
+    wait_until(lambda: list_reported_disks() == ["stale-1"], "status omits the detached disk")
+    metrics = fetch_metrics(host)
+    assert get_values(metrics, "fencevol_host_stale_attachment") == [1]
+    assert get_values(metrics, "fencevol_host_stale_attachment", f'"{token}"', '"stale-1"') == [1]

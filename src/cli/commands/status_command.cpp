@@ -362,6 +362,20 @@ ClusterStatus make_unreachable_status(const ClusterConfig& cluster, const Error&
   return status;
 }
 
+std::string describe_stale_attachments(const HostStatus& host) {
+  std::vector<std::string> names;
+  for (const auto& [token, disk_name] : host.report.stale_attachments) {
+    names.push_back(fmt::format("disk '{}' of token {}", disk_name, format_client_token(token)));
+  }
+  if (host.report.stale_attachment_count > names.size()) {
+    names.push_back(fmt::format("{} more", host.report.stale_attachment_count - names.size()));
+  }
+  return fmt::format(
+      "{} has stale attachments, whose clients get only errors: {}; stop those clients, and run "
+      "`fencevol detach` there",
+      host.name, fmt::join(names, ", "));
+}
+
 }  // namespace
 
 std::vector<std::string> list_cluster_warnings(const ClusterStatus& status) {
@@ -381,6 +395,9 @@ std::vector<std::string> list_cluster_warnings(const ClusterStatus& status) {
     }
   }
   for (const HostStatus& host : status.hosts) {
+    if (host.state == HostState::active && host.report.stale_attachment_count > 0) {
+      warnings.push_back(describe_stale_attachments(host));
+    }
     if (host.report.is_volume_full) {
       warnings.push_back(fmt::format(
           "the volume is full: a write on {} has found no free extent; trim or delete a disk, or "

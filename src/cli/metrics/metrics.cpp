@@ -220,6 +220,12 @@ void add_role_metrics(MetricSet& metrics, const HostStatistics& host) {
                     host.readiness.connection_count);
   metrics.add_gauge("fencevol_host_stale_clients", "Stale pairs of a running process and a disk.",
                     host.readiness.stale_client_count);
+  for (const auto& [token, attachment] : host.attachments) {
+    if (attachment.state == AttachmentState::stale) {
+      metrics.add_gauge("fencevol_host_stale_attachment", "1 for each stale attachment.", 1,
+                        {{"token", format_client_token(token)}, {"disk", attachment.disk_name}});
+    }
+  }
   metrics.add_gauge("fencevol_host_dirty_bytes", "Cached data that is not committed.",
                     host.report.dirty_bytes);
   metrics.add_gauge("fencevol_host_cached_bytes", "Cached data.", host.report.cached_bytes);

@@ -9,6 +9,7 @@
 #include "host/nbd/change_notifier.h"
 #include "host/nbd/memory_account.h"
 #include "host/nbd/pending_reconnects.h"
+#include "host/nbd/stale_attachment_reporter.h"
 
 namespace fencevol::nbd {
 
@@ -102,6 +103,7 @@ class PairServer {
   PendingReconnects& get_pending_reconnects() const { return *pending_reconnects_; }
   MemoryAccount& get_memory() { return memory_; }
   AttachmentTable& get_attachments() { return attachments_; }
+  const StaleAttachmentReporter& get_stale_reporter() const { return stale_reporter_; }
   TrafficTable& get_traffic() { return traffic_; }
 
  private:
@@ -141,6 +143,7 @@ class PairServer {
   const std::unique_ptr<PendingReconnects> pending_reconnects_;
   AttachmentTable attachments_{context_.loop, *registry_, committer_,
                                [this] { observer_.on_pair_idle(); }};
+  StaleAttachmentReporter stale_reporter_{context_, registry_->get_attachments()};
   size_t running_lookup_count_ = 0;
   bool is_scanning_ = false;
   std::shared_ptr<Query<DiskList>> next_scan_ = std::make_shared<Query<DiskList>>();

@@ -35,7 +35,9 @@ void PairClient::leave_if_idle(Duration idle_timeout) {
     return;
   }
   const TimePoint now = context_.loop.get_time();
-  if (server_.is_in_use() || server_.is_reopening_disks()) {
+  // Only the heartbeats of a member name its stale attachments.
+  if (server_.is_in_use() || server_.is_reopening_disks() ||
+      server_.get_stale_reporter().has_stale_attachments()) {
     last_use_time_ = now;
   } else if (now - last_use_time_ >= idle_timeout) {
     tasks_.spawn(leave_idle_pair());
@@ -173,6 +175,7 @@ void PairClient::publish_report() {
   server_.set_reachable(report.shards.at(to_integer(metadata_shard)).is_reachable);
   report.journal_transaction_count = disks_->get_journal_transaction_count();
   report.is_volume_full = disks_->is_volume_full();
+  server_.get_stale_reporter().add_to_report(report);
   report.request_rate = update_request_rate();
   member_->set_report(std::move(report));
   report_timer_->start(context_.node.settings.heartbeat_interval / 2);
