@@ -1,24 +1,25 @@
 # Installs fencevol-<role>.service: node.service.in with the lines that only this role has.
-function(install_node_unit role unit_settings service_settings)
+function(install_node_unit role restart_delay unit_settings service_settings)
   set(system_service_set "@system-service")
   configure_file(node.service.in fencevol-${role}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fencevol-${role}.service DESTINATION lib/systemd/system)
 endfunction()
 
-install_node_unit(monitor [[
+install_node_unit(monitor 2s [[
 # At shutdown, the other nodes of this machine need the monitor for their clean stop.
 Before=fencevol-target.service fencevol-host.service]] [[
 ProtectProc=invisible
 PrivateDevices=yes]])
 
-install_node_unit(target [[
+install_node_unit(target 2s [[
 # At shutdown, this machine's host needs the target for its clean stop.
 Before=fencevol-host.service]] [[
 # Huge pages for the heap: a killed target's sockets close only after its memory is freed.
 Environment=GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864
 ProtectProc=invisible]])
 
-install_node_unit(host [[
+# A crashed host can commit its writes only until it is fenced, which may take just fence_timeout.
+install_node_unit(host 50ms [[
 # At shutdown, the VMs stop before the host.
 Before=libvirtd.service libvirt-guests.service pacemaker.service virt-guest-shutdown.target]] [[
 PrivateDevices=yes

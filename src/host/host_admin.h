@@ -48,7 +48,7 @@ struct RenameDiskRequest {
 struct SetDiskPolicyRequest {
   using Response = std::monostate;
   std::string name;
-  DiskPolicy policy{};
+  DiskSettings settings;
 };
 
 struct DescribeDiskRequest {

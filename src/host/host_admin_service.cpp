@@ -385,7 +385,7 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
                               cancellation);
           },
           [&](SetDiskPolicyRequest& change) {
-            disks.set_policy(std::move(change.name), change.policy, finish, cancellation);
+            disks.set_policy(std::move(change.name), change.settings, finish, cancellation);
           },
           [&](DescribeDiskRequest& query) {
             disks.describe_disk(std::move(query.name), finish_scan, scan_cancellation);

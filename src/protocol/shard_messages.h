@@ -35,6 +35,7 @@ struct Hello {
 struct Welcome {
   LogPosition committed_position;
   uint64_t data_capacity = UINT64_MAX;  // Of the smaller store, in blocks.
+  uint64_t last_write_sequence = 0;     // Of the host epoch's cached writes in the log.
 };
 
 // Precedes the Welcome if the host's sessions keep ending in the middle of the same transfer.

@@ -4,7 +4,7 @@ import json
 from typing import Any
 
 from clients import REPLY_ERROR_BIT, RawClient
-from harness import FENCEVOL, Argument, Node, run_command, run_failing_command
+from harness import FENCEVOL, Argument, Cluster, Node, run_command, run_failing_command
 
 
 def run_on_host(host: Node, command: str, *arguments: Argument) -> str:
@@ -37,6 +37,11 @@ def list_attachments(host: Node, *arguments: Argument) -> Any:
 def get_states(host: Node, token: str) -> dict[str, str]:
     """Maps each disk of `token` to the state of its attachment."""
     return {entry["disk"]: entry["state"] for entry in list_attachments(host, token)}
+
+
+def remove_crash_log(cluster: Cluster, host: Node) -> None:
+    """Makes a killed host lose its dirty data, as a fence before its restart would."""
+    (cluster.get_runtime_directory(host) / "crash-log.head").unlink()
 
 
 def open_refused_export(host: Node, export: str) -> str:

@@ -8,7 +8,8 @@ import nbd
 import pytest
 
 from attachments import (
-    attach_disks, get_states, list_attachments, open_refused_export, run_on_host, run_refused
+    attach_disks, get_states, list_attachments, open_refused_export, remove_crash_log, run_on_host,
+    run_refused,
 )
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
 from harness import run_command, wait_until
@@ -33,7 +34,7 @@ def server(request, cluster):
 
 
 @pytest.mark.parametrize("is_shared", [False, True])
-def test_client_survives_a_clean_restart_but_not_a_crash(cluster, server, is_shared):
+def test_client_survives_a_clean_restart_but_not_a_crash_with_a_rival(cluster, server, is_shared):
     (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=is_shared)
     token = attach_disks(host, "--alias", "vm", disk)
     export = f"/vm/{disk}" if server is host else f"/{token}/{disk}"
@@ -45,7 +46,8 @@ def test_client_survives_a_clean_restart_but_not_a_crash(cluster, server, is_sha
     host.kill_process()
     new = attach_disks(other_host, disk)
     host.start_process()
-    assert "fenced or has crashed" in open_refused_export(server, f"/{token}/{disk}")
+    reason = "has crashed" if is_shared else f"has passed to token {new}"
+    assert reason in open_refused_export(server, f"/{token}/{disk}")
     assert "the alias 'vm' is in use" in run_refused(host, "attach", "--alias", "vm", disk)
     run_on_host(host, "detach", "vm")
     run_qemu_io(other_host, f"/{new}/{disk}", "read -P 2 0 4k", "write 0 4k")
@@ -119,6 +121,7 @@ def test_successor_is_stale_after_its_owner_has_lost_a_write(cluster, trigger):
     source.pwrite(b"lost", 0)
     host.kill_process()
     if trigger == "detach":
+        remove_crash_log(cluster, host)
         host.start_process()
         run_on_host(host, "detach", old)
     elif trigger != "handover":

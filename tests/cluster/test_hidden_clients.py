@@ -12,7 +12,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from attachments import attach_export, get_token
+from attachments import attach_export, get_token, remove_crash_log
 from clients import (
     QemuClient, assert_refused_after_reconnect, connect_handle, run_qemu_io
 )
@@ -87,6 +87,7 @@ def test_flush_through_another_storage_daemon_loses_no_write(unstarted_cluster, 
     with start_storage_daemon(cluster, host, export, "first") as daemon, Vm(daemon, "root") as vm:
         assert vm.run_request("write -f -P 1 1M 4k") and vm.run_request("write -P 2 1M 4k")
         host.kill_process()
+    remove_crash_log(cluster, host)
     host.start_process()
     export = attach_export(cluster.hosts[is_migration], disk)
     with start_storage_daemon(cluster, cluster.hosts[is_migration], export, "second") as daemon:
@@ -215,6 +216,7 @@ def test_stale_vm_cannot_write_through_a_restarted_daemon(cluster):
             old_vm = stack.enter_context(Vm(daemon, "root"))
             assert old_vm.run_request("write -f -P 1 1M 4k")
             host.kill_process()
+        remove_crash_log(cluster, host)
         host.start_process()
         run_qemu_io(other_host, disk, "write -f -P 2 1M 4k")
         with pytest.raises(nbd.Error):

@@ -126,6 +126,7 @@ def test_write_that_is_lost_after_a_resumption_is_not_hidden(cluster):
     handle = connect_handle(host, f"/{token}/{disk}")
     handle.pwrite(b"lost", 0)
     host.kill_process()
+    cluster.wait_for_state(host, "fenced")
     host.start_process()
     assert get_states(host, token) == {disk: "stale"}
 

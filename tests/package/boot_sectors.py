@@ -12,6 +12,18 @@ BOOT_SECTOR = bytes.fromhex(
     "cd13"                            # call the BIOS
     "fb f4 ebe9"                      # wait for the timer, and jump to loop
 ).ljust(510, b"\0") + b"\x55\xaa"
+# As BOOT_SECTOR, but it reads each value back after the wait, and halts if that fails or differs.
+VERIFYING_BOOT_SECTOR = bytes.fromhex(
+    "31c0 8ed8 8ec0"                  # ds = es = 0
+    "66ff06007e"                      # loop: increment the counter at 0x7e00
+    "b80103 bb007e b90200 ba8000"     # write it
+    "cd13 721d"                       # call the BIOS, and halt after an error
+    "fb f4"                           # wait for the timer
+    "b80102 bb0080 b90200 ba8000"     # read the sector to 0x8000
+    "cd13 720b"                       # call the BIOS, and halt after an error
+    "66a10080 663b06007e 74ce"        # jump to loop if the values are equal
+    "fa f4"                           # halt
+).ljust(510, b"\0") + b"\x55\xaa"
 CHUNK_SIZE = 32 * KIB
 # Writes the chunks 1 to 256 in a cycle, and halts at the first error. Chunk N starts with N - 1.
 CHUNK_WRITER_BOOT_SECTOR = bytes.fromhex(

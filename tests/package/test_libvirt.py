@@ -134,23 +134,13 @@ def test_example_domain_boots_resumes_after_a_restart_and_stops_at_a_fence(clust
     def is_paused():
         return "paused (I/O error)" in run_virsh_command("domstate --reason vm-1")
 
-    def resume_until(condition, description):
-        """QEMU reconnects in the background, and pauses again if it has not finished."""
-
-        def resume_and_test():
-            if is_paused():
-                run_virsh_command("resume vm-1")
-            return condition()
-
-        wait_until(resume_and_test, description, GUEST_TIMEOUT)
-
     with run_example_domain(cluster, prefix) as run_virsh_command:
         wait_until(lambda: read_counter() > 2, "the guest writes", GUEST_TIMEOUT)
         host.stop_process()
         wait_until(is_paused, "libvirt pauses the guest")
         host.start_process()
         paused_count = read_counter()
-        resume_until(lambda: read_counter() > paused_count + 2, "the guest writes again")
+        wait_until(lambda: read_counter() > paused_count + 2, "the guest writes", GUEST_TIMEOUT)
 
         cluster.run_cli("host", "fence", host.name)
         wait_until(is_paused, "libvirt pauses the guest")

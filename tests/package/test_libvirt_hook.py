@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from boot_sectors import BOOT_SECTOR, GUEST_TIMEOUT
+from boot_sectors import BOOT_SECTOR, GUEST_TIMEOUT, VERIFYING_BOOT_SECTOR
 from harness import FENCEVOL, KIB, MIB, run_command, run_failing_command, wait_until
 from libvirt_daemon import run_libvirt_daemon
 from test_hidden_clients import start_socat
@@ -35,9 +35,9 @@ def domain(prefix):
     return root
 
 
-def create_boot_disk(cluster, image_format="raw"):
+def create_boot_disk(cluster, image_format="raw", boot_sector=BOOT_SECTOR):
     image_path = cluster.scratch_directory / "boot.raw"
-    image_path.write_bytes(BOOT_SECTOR.ljust(MIB, b"\0"))
+    image_path.write_bytes(boot_sector.ljust(MIB, b"\0"))
     converted_path = image_path.with_suffix(".converted")
     options = ["-o", "key-secret=key,iter-time=10"] if image_format == "luks" else []
     run_command(
@@ -257,6 +257,41 @@ def test_domain_that_ended_while_its_host_was_stopped_starts_again(cluster, daem
     daemon.host.start_process()
     daemon.run_virsh("start", NAME)
     wait_for_writes(daemon)
+
+
+@pytest.mark.parametrize("bus", ["virtio", "sata"])
+def test_guest_survives_crashes_and_a_clean_restart(unstarted_cluster, prefix, domain, bus):
+    """The BIOS never flushes. It enables the write cache only of a SATA disk."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["host.dirty_timeout=1h"])
+    host = cluster.hosts[0]
+    create_boot_disk(cluster, boot_sector=VERIFYING_BOOT_SECTOR)
+    domain.find("devices/disk/target").attrib.update(bus=bus, dev="sda" if bus == "sata" else "vda")
+    with run_libvirt_daemon(cluster, host, prefix) as daemon:
+        start_domain(daemon, domain)
+        for stop_host in (host.kill_process, host.stop_process, host.kill_process):
+            stop_host()
+            host.start_process()
+            counter = wait_for_writes(daemon)
+        drains = [event["detail"] for event in cluster.list_events("crash_drained")]
+        assert len(drains) == 1 and (bus == "virtio" or "committed 0 " not in drains[0])
+        daemon.run_virsh("destroy", NAME)
+    assert read_counter(cluster) >= counter
+
+
+def test_guest_that_an_operator_has_suspended_stays_paused(cluster, daemons, domain):
+    create_boot_disk(cluster)
+    daemon = daemons[0]
+    start_domain(daemon, domain)
+    daemon.run_virsh("suspend", NAME)
+    other_name = "vm-2"
+    cluster.run_cli("disk", "import", other_name, cluster.scratch_directory / "boot.raw")
+    domain.find("name").text = other_name
+    domain.find("devices/disk/source").set("name", f"/{other_name}/{other_name}")
+    start_domain(daemon, domain)
+    daemon.host.restart_process()
+    wait_for_writes(daemon, other_name)
+    assert "paused (user)" in daemon.run_virsh("domstate", "--reason", NAME)
 
 
 def test_domain_starts_elsewhere_after_its_host_has_died(cluster, daemons, domain):

@@ -168,7 +168,7 @@ Task<Status> SimulatedCluster::enable_single_writer(size_t host, size_t disk, Du
   request_time = std::min(request_time, get_time());
   const Result<std::monostate> result = co_await call_host(
       get_controller_loop(), get_config().hosts[host].address,
-      SetDiskPolicyRequest{history_.disks[disk].name, DiskPolicy::single_writer}, timeout);
+      SetDiskPolicyRequest{history_.disks[disk].name, {DiskPolicy::single_writer}}, timeout);
   co_return result.map(
       [&](std::monostate) { history_.disks[disk].policy_start_time = get_time(); });
 }

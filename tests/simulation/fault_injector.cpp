@@ -27,6 +27,8 @@ std::vector<Fault> choose_faults(Random& random, FaultProfile profile) {
                             pause_node,
                             pause_vm_host,
                             pause_vm_host,
+                            crash_vm_host,
+                            crash_vm_host,
                             starve_node,
                             change_clock,
                             slow_down_disk,

@@ -71,6 +71,8 @@ Task<> change_clock(FaultContext& context);
 Task<> fence_host_by_command(FaultContext& context);
 // Pauses the VM's host until it is fenced. Sometimes the operator then runs `host fence`.
 Task<> pause_vm_host(FaultContext& context);
+// Kills the VM's host and restarts it at once, sometimes again during the drain of its crash log.
+Task<> crash_vm_host(FaultContext& context);
 
 // Faults of disks.
 Task<> slow_down_disk(FaultContext& context);

@@ -204,4 +204,19 @@ Task<> pause_vm_host(FaultContext& context) {
   context.release_node(*node);
 }
 
+Task<> crash_vm_host(FaultContext& context) {
+  Random& random = context.random;
+  const std::optional<size_t> host = context.workload.vm_host;
+  co_await context.sleep_until_burst(random.draw_duration(1ms, 100ms));
+  co_await context.cluster.sleep(random.draw_duration(1ms, 30ms));
+  for (int count = random.draw_one_of({1, 1, 2, 3}); count > 0 && host; --count) {
+    ClusterNode* node = context.claim_node(Role::host, host);
+    if (node == nullptr) {
+      co_return;
+    }
+    co_await crash_node(context, *node, false, random.draw_duration(1ms, 200ms));
+    co_await context.cluster.sleep(random.draw_duration(10us, 10ms));
+  }
+}
+
 }  // namespace fencevol

@@ -205,6 +205,20 @@ MUTATIONS = (
         ("attachment",),
     ),
     Mutation(
+        "P7-crash-log-without-data",
+        "src/host/cache/shard_client.cpp",
+        "crash_log_.record_block(*block);",
+        "",
+        ("attachment",),
+    ),
+    Mutation(
+        "P7-resumption-without-a-drain",
+        "src/host/nbd/client_registry.cpp",
+        "record->second.position.epoch != drained_epoch",
+        "record->second.position.epoch != drained_epoch && false",
+        ("attachment",),
+    ),
+    Mutation(
         "I6-resumption-after-host-fence",
         "src/host/nbd/client_registry.cpp",
         "revision_.epoch <= evidence->revoked_epoch ||",

@@ -138,9 +138,9 @@ Task<Status> rename_disk(AdminContext context, std::string name, std::string new
 }
 
 Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> names,
-                             DiskPolicy policy, Duration timeout) {
+                             DiskSettings settings, Duration timeout) {
   for (size_t index = 0; index < names.size(); ++index) {
-    const SetDiskPolicyRequest request{names[index], policy};
+    const SetDiskPolicyRequest request{names[index], settings};
     if (const Status status = co_await send_change(context, request, timeout); !status) {
       co_return add_error_context(fmt::format("cannot set the policy of '{}', after {} of {} disks",
                                               names[index], index, names.size()),
@@ -227,6 +227,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
                 {"allocated_size", disk->allocated_size},
                 {"layer_count", disk->layer_count},
                 {"policy", policy},
+                {"write_through", disk->info.is_write_through},
                 {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
                 {"open_hosts", users.hosts},
                 {"attachments", users.attachments},
@@ -242,6 +243,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
       {"size", format_bytes(disk->info.size)},
       {"allocated", format_bytes(disk->allocated_size)},
       {"policy", policy},
+      {"writes", disk->info.is_write_through ? "write-through" : "write-back"},
       {"pair", std::to_string(to_integer(*pair))},
       {"open on", users.hosts.empty() ? "-" : fmt::to_string(fmt::join(users.hosts, ", "))}};
   for (const Json& attachment : users.attachments) {

@@ -18,7 +18,7 @@ Task<Status> rename_disk(AdminContext context, std::string name, std::string new
                          Duration timeout);
 // Changes the disks in the order of `names`, and stops at the first error.
 Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> names,
-                             DiskPolicy policy, Duration timeout);
+                             DiskSettings settings, Duration timeout);
 // Sends a ReleaseDiskRequest to every host. An unreachable host causes only a warning.
 Task<Status> release_disk(AdminContext context, std::string name, Duration timeout);
 

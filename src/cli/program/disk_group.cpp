@@ -62,14 +62,25 @@ class DiskGroup final : public CommandGroup {
     rename.add_option("NEW_NAME", new_name_)->required();
 
     CLI::App& set = line_.add_admin_command(
-        disk, "set", "Change the policy of disks, which may be open", [this](AdminContext context) {
-          return set_disk_policy(context, names_, get_policy(), line_.get_timeout());
+        disk, "set", "Change the policy or the write mode of disks that no host has open",
+        [this](AdminContext context) {
+          if (is_single_writer_ || is_shared_) {
+            settings_.policy = get_policy();
+          }
+          return set_disk_policy(context, names_, settings_, line_.get_timeout());
         });
     set.add_option("NAME", names_)->required();
     add_policy_flags(set);
+    CLI::Option* write_through = set.add_flag_callback(
+        "--write-through", [this] { settings_.is_write_through = true; },
+        "Commit each write before its reply, so that no fence or crash of a host loses one");
+    set.add_flag_callback(
+           "--write-back", [this] { settings_.is_write_through = false; },
+           "Cache writes until a flush or the write-back; the default for a new disk")
+        ->excludes(write_through);
     set.parse_complete_callback([this] {
-      if (!is_single_writer_ && !is_shared_) {
-        throw CLI::RequiredError("--single-writer or --shared");
+      if (!is_single_writer_ && !is_shared_ && !settings_.is_write_through) {
+        throw CLI::RequiredError("--write-through, --write-back, --single-writer or --shared");
       }
     });
 
@@ -197,6 +208,7 @@ class DiskGroup final : public CommandGroup {
   bool is_shared_ = false;
   bool is_full_copy_ = false;
   CloneRequest clone_request_;
+  DiskSettings settings_;
   ImageOptions image_options_;
 };
 

@@ -34,6 +34,7 @@ struct CachedBlock {
   bool is_protected = false;
   bool is_referenced = false;     // Used since it was last at the front of the protected list.
   bool is_evicted_first = false;  // Set while the block is pinned; cleared by its next use.
+  uint32_t crash_log_slot = 0;    // Owned by CrashLog.
   // Replaced by each write to a data block. A metadata block is modified in place, under its pin.
   BlockBuffer buffer;
   Hook eviction_hook;

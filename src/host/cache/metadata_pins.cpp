@@ -11,6 +11,10 @@ MutableByteView BlockPin::modify_bytes(WriteGroup& group) {
   return {data_, block_size};
 }
 
+void BlockPin::record_in_crash_log() {
+  owner_->get_metadata_shard().record_in_crash_log(block_);
+}
+
 void MetadataPins::pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done,
                              bool is_passive) {
   get_metadata_shard().pin_block(

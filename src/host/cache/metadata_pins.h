@@ -42,6 +42,8 @@ class BlockPin {
   // Requires an exclusive pin. Marks the block dirty and returns its bytes, which the caller
   // modifies before it next calls flush() or returns to the event loop.
   MutableByteView modify_bytes(WriteGroup& group);
+  // For a journal block, after its modification: the new bytes outlive a crash of this process.
+  void record_in_crash_log();
   void unpin();
 
  private:

@@ -9,6 +9,7 @@ namespace fencevol {
 
 uint64_t SentWrites::send_blocks(std::span<CachedBlock* const> blocks, bool is_recalled) {
   sent_sequence_ += shard_ != metadata_shard ? blocks.size() : 1;
+  crash_log_.record_write(shard_, sent_sequence_, blocks);
   Write& write = append_write(sent_sequence_);
   write.is_recalled = is_recalled;
   write.blocks.reserve(blocks.size());
@@ -25,16 +26,18 @@ uint64_t SentWrites::send_blocks(std::span<CachedBlock* const> blocks, bool is_r
 }
 
 void SentWrites::send_zero(const BlockSet& blocks) {
+  crash_log_.record_zero(shard_, ++sent_sequence_, blocks);
   (cache_.get_contents(shard_, blocks.extent).cached & blocks.mask)
       .for_each_block([&](uint32_t offset) {
         CachedBlock& block = *cache_.find_block(shard_, blocks.get_block(offset));
+        crash_log_.forget_block(block);
         if (std::exchange(block.sequence, 0) != 0) {
           cache_.unpin_block(block);
         }
       });
   cache_.drop_blocks(shard_, blocks);
   cache_.add_zero_blocks(shard_, blocks);
-  Write& write = append_write(++sent_sequence_);
+  Write& write = append_write(sent_sequence_);
   write.zeroed = blocks;
   start_write(write);
 }
@@ -42,6 +45,7 @@ void SentWrites::send_zero(const BlockSet& blocks) {
 uint64_t SentWrites::handle_commit(uint64_t sequence) {
   FENCEVOL_CHECK(sequence <= sent_sequence_, "sequence {} was never sent", sequence);
   committed_sequence_ = std::max(committed_sequence_, sequence);
+  crash_log_.record_commit(shard_, committed_sequence_);
   uint64_t block_count = 0;
   for (; !writes_.empty() && writes_.front().sequence <= committed_sequence_; writes_.pop_front()) {
     const Write& write = writes_.front();
@@ -49,6 +53,9 @@ uint64_t SentWrites::handle_commit(uint64_t sequence) {
       CachedBlock* block = cache_.find_block(shard_, index);
       if (block != nullptr && block->sequence == write.sequence) {
         block->sequence = 0;
+        if (!block->is_dirty()) {
+          crash_log_.forget_block(*block);
+        }
         cache_.unpin_block(*block);
       }
     }

@@ -8,7 +8,7 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/container/small_vector.hpp>
 
-#include "host/cache/block_cache.h"
+#include "host/cache/crash/crash_log.h"
 #include "protocol/shard_messages.h"
 #include "runtime/loop/event_loop.h"
 
@@ -16,8 +16,9 @@ namespace fencevol {
 
 class SentWrites {
  public:
-  SentWrites(EventLoop& loop, ShardId shard, PrimarySender& sender, BlockCache& cache)
-      : loop_(loop), shard_(shard), sender_(sender), cache_(cache) {}
+  SentWrites(EventLoop& loop, ShardId shard, PrimarySender& sender, BlockCache& cache,
+             CrashLog& crash_log)
+      : loop_(loop), shard_(shard), sender_(sender), cache_(cache), crash_log_(crash_log) {}
 
   // Sends the current contents of `blocks`, which is not empty, as one write, and keeps the blocks
   // pinned until it commits. Returns its sequence.
@@ -60,6 +61,7 @@ class SentWrites {
   ShardId shard_;
   PrimarySender& sender_;
   BlockCache& cache_;
+  CrashLog& crash_log_;
   uint64_t sent_sequence_ = 0;
   uint64_t committed_sequence_ = 0;
   uint64_t first_resent_sequence_ = 0;  // Of the previous resend_writes().

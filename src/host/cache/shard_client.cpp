@@ -6,14 +6,16 @@
 namespace fencevol {
 
 ShardClient::ShardClient(const NodeContext& context, HostIdentity identity, ShardId shard,
-                         BlockCache& cache, DirtyBudget& budget, Delegate& delegate)
+                         BlockCache& cache, CrashLog& crash_log, DirtyBudget& budget,
+                         Delegate& delegate)
     : shard_(shard),
       cache_(cache),
+      crash_log_(crash_log),
       budget_(budget),
       delegate_(delegate),
       session_(context, identity, shard, *this),
       credit_(context.loop, session_),
-      pipeline_(context.loop, shard, session_, cache, budget,
+      pipeline_(context.loop, shard, session_, cache, crash_log, budget,
                 shard == metadata_shard ? nullptr : &credit_,
                 {divide_round_up(context.node.settings.host.writeback_window, block_size),
                  shard == metadata_shard ? context.node.settings.host.get_metadata_timeout()
@@ -142,6 +144,7 @@ void ShardClient::copy_to_cache(const WriteOperation& write) {
       }
     }
     write.range.copy_to_block(offset, write.data, block->buffer.get_data());
+    crash_log_.record_block(*block);
     if (is_new) {
       cache_.unpin_block(*block);
     }

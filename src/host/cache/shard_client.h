@@ -26,7 +26,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   };
 
   ShardClient(const NodeContext& context, HostIdentity identity, ShardId shard, BlockCache& cache,
-              DirtyBudget& budget, Delegate& delegate);
+              CrashLog& crash_log, DirtyBudget& budget, Delegate& delegate);
 
   std::span<const ByteView> try_read(ExtentIndex extent, ByteRange range) {
     return reader_.try_read(extent, range);
@@ -53,6 +53,9 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   ByteView find_block_bytes(BlockIndex block);
   void unpin_block(BlockIndex block, LockMode mode);
   void mark_dirty(BlockIndex block, GroupWrites& group);
+  void record_in_crash_log(BlockIndex block) {
+    crash_log_.record_block(*cache_.find_block(shard_, block));
+  }
   void request_block_space(BlockIndex block, Callback<bool> done);
 
   // Starts the write-back that is due and returns excess credit. Called periodically.
@@ -97,6 +100,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
 
   ShardId shard_;
   BlockCache& cache_;
+  CrashLog& crash_log_;
   DirtyBudget& budget_;
   Delegate& delegate_;
   PrimarySession session_;

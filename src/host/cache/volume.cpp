@@ -21,6 +21,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
         context_(context),
         identity_(identity),
         cache_(context.node.settings.host.cache_size, context.node.settings.host.dirty_limit),
+        crash_log_(context, identity, view->shards.size()),
         flood_detector_(context.loop),
         budget_(
             std::in_place, context.loop, context.node.settings.host.dirty_limit / block_size,
@@ -28,13 +29,14 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
             [this] { return cache_.is_full() && flood_detector_.is_contended(); }),
         maintenance_timer_(context.loop.create_timer([this] {
           run_maintenance();
+          crash_log_.release_idle_chunks();
           maintenance_timer_->start(maintenance_interval);
         })),
         eviction_timer_(context.loop.create_timer([this] { start_lock_eviction(); })) {
     for (uint32_t shard = 0; shard < view->shards.size(); ++shard) {
       ShardClient::Delegate& delegate = *this;
       shards_.push_back(std::make_unique<ShardClient>(context, identity, ShardId{shard}, cache_,
-                                                      *budget_, delegate));
+                                                      crash_log_, *budget_, delegate));
     }
     set_advisory_shard(&get_shard(metadata_shard));
     set_metadata_shard(&get_shard(metadata_shard));
@@ -47,6 +49,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   // Destroying a callback may destroy pins and groups, whose calls do nothing from here on.
   void close() override {
     is_closed_ = true;
+    crash_log_.discard();
     set_advisory_shard(nullptr);
     set_metadata_shard(nullptr);
     close_lease_gate();
@@ -74,6 +77,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
 
   void set_view(ViewPointer view) override {
     view_ = std::move(view);
+    crash_log_.set_view(*view_);
     for (const auto& shard : shards_) {
       shard->get_session().set_view(*view_);
     }
@@ -129,6 +133,8 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   }
 
   void set_mapping_journal(WriteGroup* journal) override { mapping_journal_ = journal; }
+
+  void activate_crash_log() override { crash_log_.activate(); }
 
   void record_read(WriteGroup& group) override {
     static_cast<ShardedWriteGroup&>(group).disk.record_request(0);
@@ -299,6 +305,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   uint64_t max_lock_count_ = context_.node.settings.host.max_locks;
   bool is_evicting_locks_ = false;
   BlockCache cache_;
+  CrashLog crash_log_;
   FloodDetector flood_detector_;
   std::optional<DirtyBudget> budget_;
   std::vector<std::unique_ptr<ShardClient>> shards_;

@@ -51,6 +51,9 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   // No data lock is evicted until `journal` has been flushed after its last use (I9).
   virtual void set_mapping_journal(WriteGroup* journal) = 0;
 
+  // The writes that follow, and their mappings, outlive a crash of this process; see CrashLog.
+  virtual void activate_crash_log() = 0;
+
   // Notes that the disk of `group` is in use, so that another disk's flood yields to it.
   virtual void record_read(WriteGroup& group) = 0;
 

@@ -46,15 +46,15 @@ GroupWrites::~GroupWrites() {
 }
 
 WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& sender,
-                             BlockCache& cache, DirtyBudget& budget, CreditBalance* credit,
-                             WritebackOptions options)
+                             BlockCache& cache, CrashLog& crash_log, DirtyBudget& budget,
+                             CreditBalance* credit, WritebackOptions options)
     : loop_(loop),
       shard_(shard),
       cache_(cache),
       budget_(budget),
       credit_(credit),
       options_(options),
-      sent_(loop, shard, sender, cache) {}
+      sent_(loop, shard, sender, cache, crash_log) {}
 
 bool WritePipeline::has_space(SendWindow& window) const {
   // Recalled blocks are served first, and would otherwise starve every sender.

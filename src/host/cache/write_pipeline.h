@@ -77,7 +77,8 @@ class WritePipeline {
  public:
   // `credit` is null on the metadata shard.
   WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& sender, BlockCache& cache,
-                DirtyBudget& budget, CreditBalance* credit, WritebackOptions options);
+                CrashLog& crash_log, DirtyBudget& budget, CreditBalance* credit,
+                WritebackOptions options);
 
   // Returns true if the block was clean: it then uses one block of the budget, and of the credit,
   // that the caller has reserved.

@@ -79,9 +79,9 @@ class DiskManagerImpl final : public DiskManager {
         std::move(done));
   }
 
-  void set_policy(std::string name, DiskPolicy policy, Callback<Status> done,
+  void set_policy(std::string name, DiskSettings settings, Callback<Status> done,
                   Cancellation cancellation) override {
-    start_request(maintenance_.set_policy(std::move(name), policy, std::move(cancellation)),
+    start_request(maintenance_.set_policy(std::move(name), settings, std::move(cancellation)),
                   std::move(done));
   }
 
@@ -394,7 +394,9 @@ class DiskManagerImpl final : public DiskManager {
         get_header_block(disk->id), inspection_.catalog.read_header(disk->id));
     co_return last_header.map([&](const DiskHeader& header) {
       const HostEntry* host = volume_.get_view().find_host(header.writer.host);
-      return DiskDescription{get_export_info(*disk, name),
+      DiskInfo info = get_export_info(*disk, name);
+      info.is_write_through = header.is_write_through;
+      return DiskDescription{info,
                              header.writer.policy,
                              *allocated_size,
                              header.writer.open_number != 0 && host != nullptr ? host->name : "",
@@ -487,6 +489,7 @@ class DiskManagerImpl final : public DiskManager {
       co_return forward_error(header);
     }
     gate->apply_record(*header);
+    disk.info.is_write_through = header->is_write_through;
     if (is_shutting_down_) {
       co_return make_error(ErrorCode::unavailable, "the host is shutting down");
     }

@@ -26,11 +26,18 @@ struct DiskInfo {
   uint64_t id = 0;  // Never reused.
   std::string name;
   uint64_t size = 0;
-  bool is_snapshot = false;  // It is read-only, and `name` is DISK@SNAPSHOT.
+  bool is_snapshot = false;       // It is read-only, and `name` is DISK@SNAPSHOT.
+  bool is_write_through = false;  // Known only to a handle and a DiskDescription.
 };
 
 // `single_writer`: one client at a time can write, on all hosts together.
 enum class DiskPolicy : uint8_t { shared, single_writer };
+
+// An empty field leaves that setting unchanged.
+struct DiskSettings {
+  std::optional<DiskPolicy> policy;
+  std::optional<bool> is_write_through;  // Each write is committed before its reply.
+};
 
 struct DiskDescription {
   DiskInfo info;
@@ -253,7 +260,7 @@ class DiskManager {
   virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done,
                            Cancellation cancellation = {}) = 0;
   // A change fails with ErrorCode::busy if a host has the disk open.
-  virtual void set_policy(std::string name, DiskPolicy policy, Callback<Status> done,
+  virtual void set_policy(std::string name, DiskSettings settings, Callback<Status> done,
                           Cancellation cancellation = {}) = 0;
   virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
                              Cancellation cancellation = {}) = 0;

@@ -191,6 +191,7 @@ struct DiskHeader {
   // Releases before 0.3.0 do not record whether DiskPolicy::shared was only the default of 0.1.0.
   bool is_policy_declared = false;
   PlainHostRecord plain_hosts;
+  bool is_write_through = false;
 };
 
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.

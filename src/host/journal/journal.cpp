@@ -229,11 +229,13 @@ JournalPosition Journal::append_record(ByteView record) {
     const uint64_t sequence = end_position_ / journal_payload_size;
     const size_t offset = end_position_ % journal_payload_size;
     const size_t length = std::min(record.size(), journal_payload_size - offset);
-    const MutableByteView block = ring_[sequence % ring_.size()].modify_bytes(*journal_group_);
+    BlockPin& pin = ring_[sequence % ring_.size()];
+    const MutableByteView block = pin.modify_bytes(*journal_group_);
     std::memcpy(&block[journal_header_size + offset], record.data(), length);
     seal_journal_block({volume_.get_view().cluster_id, volume_.get_identity(), sequence,
                         replay_position_, static_cast<uint32_t>(offset + length)},
                        block);
+    pin.record_in_crash_log();
     end_position_ += length;
     record = record.subspan(length);
   }

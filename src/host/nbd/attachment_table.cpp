@@ -16,6 +16,7 @@ tl::unexpected<Error> make_interruption_error() {
 AttachmentTable::AttachmentTable(EventLoop& loop, ClientRegistry& registry,
                                  RegistryCommitter& committer, Callback<> on_idle)
     : loop_(loop),
+      registry_(registry),
       records_(registry.get_attachments()),
       committer_(committer),
       on_idle_(std::move(on_idle)),
@@ -51,13 +52,16 @@ void AttachmentTable::suspend_after_fence(
         entry->attachment->get_position().state == AttachmentState::stale) {
       continue;
     }
+    SavedAttachment& record = records_.at(key);
     std::string_view obstacle = entry->attachment->find_resumption_obstacle();
     if (obstacle.empty() && entry->handle != nullptr) {
-      const auto found = obstacles.find(entry->handle);
-      obstacle = found != obstacles.end() ? found->second : "its connection was opening or closing";
+      if (const auto found = obstacles.find(entry->handle); found != obstacles.end()) {
+        obstacle = found->second;
+      } else if (!record.is_write_through || record.may_run_under_lock) {
+        obstacle = "its connection was opening or closing";
+      }
     }
     save_record(*entry, ClientState::suspended);
-    SavedAttachment& record = records_.at(key);
     record.position.was_fenced = true;
     if (!obstacle.empty()) {
       record.mark_stale(fmt::format("its host was fenced while {}", obstacle));
@@ -71,6 +75,15 @@ void AttachmentTable::revoke_suspended_attachments() {
       record.mark_stale("`fencevol host fence` has revoked the clients of its host");
       committer_.schedule_commit();
     }
+  }
+}
+
+void AttachmentTable::record_lock_use(const AttachmentKey& key, bool may_run_under_lock) {
+  const auto record = records_.find(key);
+  if (record != records_.end() &&
+      std::exchange(record->second.may_run_under_lock, may_run_under_lock) != may_run_under_lock) {
+    registry_.save_file();
+    committer_.schedule_commit();
   }
 }
 
@@ -129,7 +142,10 @@ tl::unexpected<Error> AttachmentTable::make_missing_entry_error(const Attachment
 void AttachmentTable::save_record(const Entry& entry, ClientState state) {
   const AttachmentPosition& position = entry.attachment->get_position();
   const bool is_stale = position.state == AttachmentState::stale;
-  records_[entry.key] = {is_stale ? ClientState::stale : state, position};
+  SavedAttachment& record = records_[entry.key];
+  record.state = is_stale ? ClientState::stale : state;
+  record.position = position;
+  record.is_write_through = entry.attachment->get_info().is_write_through;
   committer_.schedule_commit();
 }
 

@@ -1,7 +1,7 @@
 // The attachments of one host in one pair. Their records are in the client registry:
 //
 //   (none) --confirm_attach--> open --clean stop--> suspended --next epoch--> open
-//                              open --fence without a lost write--> suspended
+//                              open --fence or crash without a lost write--> suspended
 //                              open --displacement, other fence or crash--> stale
 //                         suspended --displacement or revocation--> stale
 //
@@ -33,6 +33,8 @@ class AttachmentTable {
   void on_epoch_end();
   // For a host that is held: it starts no epoch, which would find that its clients are revoked.
   void revoke_suspended_attachments();
+  // Saves SavedAttachment::may_run_under_lock before it returns.
+  void record_lock_use(const AttachmentKey& key, bool may_run_under_lock);
   bool is_suspended(const AttachmentKey& key) const;
 
   // These five fail if the epoch ends, and continue if they are cancelled. An attach consists of
@@ -116,6 +118,7 @@ class AttachmentTable {
   void save_record(const Entry& entry, ClientState state);
 
   EventLoop& loop_;
+  ClientRegistry& registry_;
   AttachmentRecords& records_;
   RegistryCommitter& committer_;
   Callback<> on_idle_;

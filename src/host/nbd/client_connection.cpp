@@ -1,5 +1,7 @@
 #include "host/nbd/client_connection.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/counters.h"
 #include "base/log.h"
@@ -73,6 +75,12 @@ bool ClientConnection::is_under_lock(const LockHolders& holders) const {
   const auto is_holder = [&](const ProcessIdentity& process) { return holders.contains(process); };
   return !holders.empty() && (std::ranges::any_of(holders_at_open_, is_holder) ||
                               pair_->get_registry().is_under_lock(session_->get_client(), holders));
+}
+
+void ClientConnection::record_lock_use(const LockHolders& users) {
+  if (session_->get_attachment() != nullptr && is_under_lock(users)) {
+    session_->record_lock_use(true);
+  }
 }
 
 // The requests that arrive now get no reply, and may never commit. At a fence, their dirty data
@@ -220,6 +228,7 @@ void ClientConnection::on_lock_request() {
   server_.forget_former_holder(*client_);
   if (!lock_connection_entry_) {
     lock_connection_entry_ = server_.lock_connections.emplace(*client_, this);
+    server_.record_lock_user(*client_);
   }
 }
 
@@ -305,6 +314,10 @@ void ClientConnection::enter_transmission_if_negotiated() {
                                 !pair_->get_registry().is_client_alive(session_->get_client());
       return has_exited_with_locks_;
     });
+  }
+  if (session_->get_attachment() != nullptr) {
+    const auto users = std::views::keys(server_.lock_connections);
+    session_->record_lock_use(is_under_lock({users.begin(), users.end()}));
   }
   if (session_->is_relay()) {
     transmission_->mark_relayed();

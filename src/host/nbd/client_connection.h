@@ -40,6 +40,8 @@ struct ServerState {
   LockHolders remembered_holders;
   // Makes every connection forget `process` as such a holder, unless it still holds a lock.
   Function<void(const ProcessIdentity& process)> forget_former_holder;
+  // Calls ClientConnection::record_lock_use() for every connection.
+  Function<void(const ProcessIdentity& process)> record_lock_user;
   // Once it is started, `holder_exits_finished` is notified when no exiting process has a lock on a
   // connection that still serves.
   std::unique_ptr<Timer> holder_exit_timer;
@@ -73,6 +75,8 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void on_fence_end();
   // Closes the connection in such a way that the client can reconnect to the next host process.
   void shut_down();
+  // A crash takes the locks of `users`, so a client that runs under one of them must not resume.
+  void record_lock_use(const LockHolders& users);
   // Adds the client to `holders` if the connection holds a lock.
   bool is_serving() const { return state_ == State::serving; }
   void add_lock_holder(LockHolders& holders) const;

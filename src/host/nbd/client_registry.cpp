@@ -58,6 +58,7 @@ Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(const Node
   } else {
     return forward_error(snapshot);
   }
+  registry->suspend_crashed_attachments();
   registry->mark_open_clients_stale();
   registry->remove_exited_clients();
   return registry;
@@ -90,8 +91,39 @@ void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
   }
 }
 
+// The file need not show a handover or a first write. The header decides on the former.
+void ClientRegistry::suspend_crashed_attachments() {
+  for (auto& [key, attachment] : attachments_) {
+    if (attachment.state != ClientState::open) {
+      continue;
+    }
+    if (attachment.position.state == AttachmentState::shared) {
+      attachment.mark_stale("its host has crashed, and its disk is shared");
+    } else if (attachment.may_run_under_lock) {
+      attachment.mark_stale("its host has crashed while its client ran under an application lock");
+    } else {
+      attachment.state = ClientState::suspended;
+      attachment.position.was_fenced = attachment.position.has_written = true;
+      if (!attachment.is_write_through) {
+        undecided_attachments_.push_back(key);
+      }
+    }
+  }
+}
+
+// I6, P7: only the drain shows that no acknowledged write is lost.
+void ClientRegistry::finish_crash_recovery(std::optional<HostEpoch> drained_epoch) {
+  for (const AttachmentKey& key : std::exchange(undecided_attachments_, {})) {
+    const auto record = attachments_.find(key);
+    if (record != attachments_.end() && record->second.position.epoch != drained_epoch) {
+      record->second.mark_stale("its host has crashed, and may have lost writes");
+    }
+  }
+}
+
 // I6: a registry cannot validate itself.
 void ClientRegistry::apply_evidence(const Result<ClientEvidence>& evidence) {
+  finish_crash_recovery(std::nullopt);
   evidence_status_ = evidence.map([](const ClientEvidence&) {});
   if (!evidence) {
     return;

@@ -37,10 +37,13 @@ class ClientRegistry {
  public:
   static constexpr size_t default_capacity = 16384;
 
-  // Reads the file in the runtime directory. The clients that it lists as open become stale.
+  // Reads the file in the runtime directory. The clients that it lists as open become stale,
+  // except for the attachments that finish_crash_recovery() decides on.
   static Result<std::unique_ptr<ClientRegistry>> open_registry(const NodeContext& context,
                                                                size_t capacity = default_capacity);
 
+  // `drained_epoch` is the result of drain_crash_log(). Only the first call has an effect.
+  void finish_crash_recovery(std::optional<HostEpoch> drained_epoch);
   // Call it at the start of each epoch, before any client is checked. After an error, every check
   // fails with it.
   void apply_evidence(const Result<ClientEvidence>& evidence);
@@ -174,6 +177,7 @@ class ClientRegistry {
   // Whether `client` may still try to reconnect to a disk of this pair with that name.
   bool may_reconnect_by_name(const ProcessIdentity& client, uint32_t name_checksum) const;
   void load_snapshot(RegistrySnapshot snapshot);
+  void suspend_crashed_attachments();
   // Returns the processes of which the registry may lack a record.
   ProcessSet find_unrecorded_clients(const ClientEvidence& evidence) const;
   size_t mark_clients_stale(ClientState state);
@@ -190,6 +194,7 @@ class ClientRegistry {
   ProcessSet untrusted_processes_;
   std::map<std::pair<ProcessIdentity, uint64_t /*disk_id*/>, Record> records_;
   AttachmentRecords attachments_;
+  std::vector<AttachmentKey> undecided_attachments_;  // They resume only after a drain.
 };
 
 }  // namespace fencevol::nbd

@@ -39,6 +39,10 @@ class DiskSession {
   bool is_attachment_suspended() const {
     return attachment_ != nullptr && attachments_->is_suspended(attachment_key_);
   }
+  // As AttachmentTable::record_lock_use(). Requires that get_attachment() is not null.
+  void record_lock_use(bool may_run_under_lock) {
+    attachments_->record_lock_use(attachment_key_, may_run_under_lock);
+  }
   // The connection has ended without NBD_CMD_DISC, and not by a clean stop.
   void mark_connection_broken() { is_connection_broken_ = true; }
   // Null unless a disk is open.

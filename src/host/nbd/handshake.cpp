@@ -477,13 +477,13 @@ Task<Status> Handshake::open_disk(DiskManager& disks) {
 void Handshake::enter_transmission(const std::string& export_name) {
   state_ = State::ended;
   const DiskInfo& disk = session_.get_handle()->get_info();
-  result_ =
-      NegotiatedFeatures{.disk_size = disk.size,
-                         .has_structured_replies = has_structured_replies_,
-                         .contexts = context_export_ == export_name ? contexts_ : MetaContexts{},
-                         .has_application_commands = has_application_commands_,
-                         .is_read_only = (get_export_flags(disk) & export_flag_read_only) != 0,
-                         .is_write_through = session_.needs_write_through()};
+  result_ = NegotiatedFeatures{
+      .disk_size = disk.size,
+      .has_structured_replies = has_structured_replies_,
+      .contexts = context_export_ == export_name ? contexts_ : MetaContexts{},
+      .has_application_commands = has_application_commands_,
+      .is_read_only = (get_export_flags(disk) & export_flag_read_only) != 0,
+      .is_write_through = session_.needs_write_through() || disk.is_write_through};
 }
 
 void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {

@@ -47,6 +47,9 @@ struct SavedAttachment {
 
   ClientState state{};  // `suspended` means that every acknowledged write is committed.
   AttachmentPosition position;
+  // These two are saved before the first request to which they apply.
+  bool is_write_through = false;
+  bool may_run_under_lock = false;  // The client of its last connection.
 };
 
 using AttachmentRecords = std::map<AttachmentKey, SavedAttachment>;

@@ -57,6 +57,12 @@ Server::Server(const NodeContext& context, const Limits& limits)
   state_.forget_former_holder = [this](const ProcessIdentity& process) {
     forget_former_holder(process);
   };
+  state_.record_lock_user = [this](const ProcessIdentity& process) {
+    const LockHolders users{process};
+    for (const auto& [id, connection] : connections_) {
+      connection->record_lock_use(users);
+    }
+  };
 }
 
 void Server::on_pair_change(PairServer& /*pair*/) {

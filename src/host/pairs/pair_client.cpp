@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "host/cache/crash/crash_drain.h"
 
 namespace fencevol {
 namespace {
@@ -21,11 +22,22 @@ PairClient::PairClient(const NodeContext& context, nbd::PairServer& server, Dele
                     : fmt::format("pair {}: {}", get_index(), context.node.name)),
       report_timer_(context.loop.create_timer([this] { publish_report(); })) {
   server_.set_use_handler([this] { join_pair(); });
+  tasks_.spawn(drain_crash_log(context),
+               [this](std::optional<HostEpoch> epoch) { finish_crash_drain(epoch); });
+}
+
+void PairClient::finish_crash_drain(std::optional<HostEpoch> drained_epoch) {
+  is_draining_ = false;
+  server_.get_registry().finish_crash_recovery(drained_epoch);
+  if (has_deferred_join_) {
+    join_pair();
+  }
 }
 
 void PairClient::join_pair() {
   last_use_time_ = context_.loop.get_time();
-  if (!member_ && !is_stopping_) {
+  has_deferred_join_ = is_draining_;
+  if (!member_ && !is_stopping_ && !is_draining_) {
     member_ = create_host_member(context_, *this, delegate_.get_member_options());
   }
 }
@@ -202,6 +214,8 @@ HostReadiness PairClient::get_readiness() const {
                           .is_held = is_held_};
   if (is_stopping_) {
     readiness.waiting_reason = "the host is stopping";
+  } else if (is_draining_) {
+    readiness.waiting_reason = "the host is committing the writes of its previous process";
   } else if (!member_ || is_leaving_) {
     readiness.waiting_reason = "the host does not use the pair";
   } else if (is_held_) {

@@ -26,7 +26,8 @@ class PairClient final : private HostMemberObserver {
     ~Delegate() = default;
   };
 
-  // `context` is that of the pair. The host joins when `server` is first used.
+  // `context` is that of the pair. The host joins when `server` is first used, but not before it
+  // has drained the crash log of its previous process.
   PairClient(const NodeContext& context, nbd::PairServer& server, Delegate& delegate);
 
   // Does nothing if the host is a member already, or is stopping.
@@ -57,6 +58,7 @@ class PairClient final : private HostMemberObserver {
   void on_fence_end() override { server_.on_fence_end(); }
   void on_hold_state(bool is_held) override;
 
+  void finish_crash_drain(std::optional<HostEpoch> drained_epoch);
   void destroy_epoch();
   void publish_report();
   uint64_t update_request_rate();
@@ -75,6 +77,8 @@ class PairClient final : private HostMemberObserver {
   TimePoint rate_time_;  // Of the next two.
   uint64_t request_count_ = 0;
   double request_rate_ = 0;
+  bool is_draining_ = true;
+  bool has_deferred_join_ = false;
   bool is_held_ = false;
   bool is_leaving_ = false;
   bool is_stopping_ = false;

@@ -137,7 +137,8 @@ Status HostSessions::start_session(uint64_t peer_id, Peer& peer, const HostMessa
     increment_counter<"shard.stalled_session">();
     peer.connection->send(StallNotice{});
   }
-  peer.connection->send(Welcome{delegate_.get_committed_position(), delegate_.get_data_capacity()});
+  peer.connection->send(Welcome{delegate_.get_committed_position(), delegate_.get_data_capacity(),
+                                delegate_.get_last_write_sequence(host)});
   delegate_.on_session_start(host);
   if (hello->has_lost_large_ping) {
     request_large_pings();

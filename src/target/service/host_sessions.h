@@ -23,6 +23,7 @@ class HostSessions final : public HostSender {
     virtual Status check_hello(HostIdentity host, const Hello& hello) = 0;
     virtual LogPosition get_committed_position() const = 0;
     virtual uint64_t get_data_capacity() const = 0;
+    virtual uint64_t get_last_write_sequence(HostIdentity host) const = 0;
     virtual bool is_stalled(HostId host) const = 0;
     virtual void on_session_start(HostIdentity host) = 0;
     // An error ends the session.

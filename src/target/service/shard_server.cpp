@@ -261,6 +261,12 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   uint64_t get_data_capacity() const override { return log_.get_data_capacity(); }
 
+  uint64_t get_last_write_sequence(HostIdentity host) const override {
+    const SlotState* slot =
+        log_.get_state().find_duplicate({host.host, host.epoch, cached_write_slot, /*sequence=*/0});
+    return slot != nullptr ? slot->sequence : 0;
+  }
+
   bool is_stalled(HostId host) const override { return stalls_.is_stalled(host); }
 
   void on_session_start(HostIdentity host) override {

@@ -53,6 +53,9 @@ Status SimulatedProcess::link_file(const std::string& path, const std::string& /
 }
 
 Result<FileAttributes> SimulatedProcess::inspect_file(const std::string& path) const {
+  if (mapped_paths_.contains(path)) {
+    return FileAttributes{.real_path = path, .link_count = 1};
+  }
   if (std::ranges::count(machine_.get_disk().list_files(), path) == 0) {
     return make_error(ErrorCode::not_found, "{} does not exist", path);
   }
@@ -63,13 +66,19 @@ Status SimulatedProcess::remove_file(const std::string& path) {
   if (!is_alive_) {
     return make_error(ErrorCode::unavailable, "process {} has ended", name_);
   }
-  machine_.get_disk().remove_file(path);
+  mapped_paths_.erase(path);
+  if (machine_.get_volatile_regions().erase(path) == 0) {
+    machine_.get_disk().remove_file(path);
+  }
   return {};
 }
 
 Result<std::unique_ptr<VolatileRegion>> SimulatedProcess::map_volatile_region(
     const std::string& path, size_t size) {
   mapped_paths_.insert(path);
+  if (!is_alive_) {
+    return std::make_unique<SimulatedRegion>(std::make_shared<Bytes>(size), size);
+  }
   std::shared_ptr<Bytes>& bytes = machine_.get_volatile_regions()[path];
   if (!bytes || bytes->size() < size) {
     bytes = std::make_shared<Bytes>(bytes ? *bytes : Bytes{});

@@ -133,7 +133,7 @@ TEST_F(HostNodeTest, ChangesDoNotStartIfACutHidesTheExitOfTheirCaller) {
   send_change(ResizeDiskRequest{"b", mebibyte, true});
   send_change(ResizeDiskRequest{"c", 3 * mebibyte});
   send_change(RenameDiskRequest{"d", "renamed"});
-  send_change(SetDiskPolicyRequest{"e", DiskPolicy::single_writer});
+  send_change(SetDiskPolicyRequest{"e", {DiskPolicy::single_writer}});
   send_change(CreateDisksRequest{{"created"}, mebibyte});
   simulator.run_for(100ms);
   cluster.get_network().cut_both_links(simulator.get_machine("controller"), host.machine);

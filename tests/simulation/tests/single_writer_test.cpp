@@ -44,7 +44,7 @@ class SingleWriterScenario : public Scenario {
   void set_policy(DiskPolicy policy) {
     ASSERT_TRUE(simulator.run_task(
         call_host(cluster.get_controller_loop(), cluster.get_config().hosts[2].address,
-                  SetDiskPolicyRequest{history.disks[disk].name, policy}, 10s)));
+                  SetDiskPolicyRequest{history.disks[disk].name, {policy}}, 10s)));
   }
 };
 

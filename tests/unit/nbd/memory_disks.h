@@ -99,7 +99,7 @@ class MemoryDiskManager final : public DiskManager {
     abort();
   }
   void rename_disk(std::string, std::string, Callback<Status>, Cancellation) override { abort(); }
-  void set_policy(std::string, DiskPolicy, Callback<Status>, Cancellation) override { abort(); }
+  void set_policy(std::string, DiskSettings, Callback<Status>, Cancellation) override { abort(); }
   void get_write_revision(uint64_t, Callback<Result<uint64_t>>) override { abort(); }
   void describe_disk(std::string, Callback<Result<DiskDescription>>, Cancellation) override {
     abort();

@@ -22,6 +22,7 @@ DiskAttachment::DiskAttachment(const AttachmentContext& context, ClientToken tok
                 .epoch = context.volume.get_identity().epoch},
       own_handle_(std::move(own_handle)) {
   own_handle_->track_attachment({std::shared_ptr<void>(), this}, writer_state_);
+  context.volume.activate_crash_log();
 }
 
 AttachmentHolder DiskAttachment::get_holder() const {

@@ -24,6 +24,11 @@ Task<Status> DiskAttachment::resume_attachment(AttachmentPosition position) {
   position_ = std::move(position);
   is_recorded_ = true;
   update_state();
+  // After a crash, only the header shows whether a successor has become the owner.
+  if (const std::string_view obstacle = find_resumption_obstacle();
+      position_.was_fenced && !is_stale() && !obstacle.empty()) {
+    mark_stale(fmt::format("its host has crashed while {}", obstacle));
+  }
   if (!is_stale() && position_.state != AttachmentState::read_only) {
     if (Status status =
             co_await own_handle_->register_writer(/*probes_readers=*/position_.was_fenced);

@@ -458,10 +458,15 @@ Task<Result<WriterRecord>> Catalog::record_read_barrier(uint64_t disk_id) {
   co_return updated.map([](const DiskHeader& header) { return header.writer; });
 }
 
-Task<Status> Catalog::set_policy(uint64_t disk_id, DiskPolicy policy, Cancellation cancellation) {
+Task<Status> Catalog::set_policy(uint64_t disk_id, DiskSettings settings,
+                                 Cancellation cancellation) {
   Status status;
   const auto updated = co_await update_header(disk_id, [&](DiskHeader& header) {
     status = cancellation.check_caller();
+    if (status && settings.is_write_through) {
+      header.is_write_through = *settings.is_write_through;
+    }
+    const DiskPolicy policy = settings.policy.value_or(header.writer.policy);
     if (status && header.writer.policy != policy) {
       const uint64_t revision = header.writer.revision + 1;
       // P7: a client that `disk release` has suspended must not resume under another policy.

@@ -86,7 +86,7 @@ class Catalog {
   // Changes nothing unless the policy is `shared` and WriterRecord::needs_shared_grant().
   Task<Result<DiskHeader>> record_shared_writer(uint64_t disk_id);
   Task<Result<WriterRecord>> record_read_barrier(uint64_t disk_id);
-  Task<Status> set_policy(uint64_t disk_id, DiskPolicy policy, Cancellation cancellation);
+  Task<Status> set_policy(uint64_t disk_id, DiskSettings settings, Cancellation cancellation);
   Task<Result<OpenHistory>> get_open_history(uint64_t disk_id);
 
  private:

@@ -261,7 +261,7 @@ Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name
 }
 
 // A client sees one policy for its whole life, so no read is tracked under the shared one.
-Task<Status> DiskMaintenance::set_policy(std::string name, DiskPolicy policy,
+Task<Status> DiskMaintenance::set_policy(std::string name, DiskSettings settings,
                                          Cancellation cancellation) {
   AdvisoryLockGuard disk_lock;
   const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
@@ -269,7 +269,9 @@ Task<Status> DiskMaintenance::set_policy(std::string name, DiskPolicy policy,
     co_return forward_error(entry);
   }
   const Result<DiskHeader> header = co_await catalog_.read_header(entry->id);
-  if (!header || header->writer.policy == policy) {
+  if (!header ||
+      (settings.policy.value_or(header->writer.policy) == header->writer.policy &&
+       settings.is_write_through.value_or(header->is_write_through) == header->is_write_through)) {
     co_return header.map([](const DiskHeader&) {});
   }
   AdvisoryLockGuard open_lock;
@@ -279,7 +281,7 @@ Task<Status> DiskMaintenance::set_policy(std::string name, DiskPolicy policy,
   if (Status status = co_await confirm_change(cancellation); !status) {
     co_return status;
   }
-  co_return co_await catalog_.set_policy(entry->id, policy, cancellation);
+  co_return co_await catalog_.set_policy(entry->id, settings, cancellation);
 }
 
 Task<Status> DiskMaintenance::finish_interrupted_cleanups() {

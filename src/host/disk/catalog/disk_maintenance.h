@@ -40,7 +40,7 @@ class DiskMaintenance {
   Task<Status> rename_disk(std::string name, std::string new_name, Cancellation cancellation);
   // As DiskManager::check_names_are_free().
   Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
-  Task<Status> set_policy(std::string name, DiskPolicy policy, Cancellation cancellation);
+  Task<Status> set_policy(std::string name, DiskSettings settings, Cancellation cancellation);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.

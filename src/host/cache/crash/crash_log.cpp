@@ -1,0 +1,200 @@
+#include "host/cache/crash/crash_log.h"
+
+#include <numeric>
+
+#include "base/codec.h"
+#include "base/counters.h"
+
+namespace fencevol {
+
+using crash_log::EntryKind;
+using crash_log::get_head;
+using crash_log::max_chunk_slot_count;
+using crash_log::State;
+using crash_log::store_in_order;
+
+namespace {
+
+// In calls of release_idle_chunks(). A new chunk costs about 1 ms, so bursts keep theirs.
+constexpr uint32_t max_idle_tick_count = 50;
+constexpr int max_released_chunk_count = 4;
+
+}  // namespace
+
+CrashLog::CrashLog(const NodeContext& context, HostIdentity identity, size_t shard_count)
+    : context_(context), sent_entries_(shard_count) {
+  auto file = crash_log::map_head(context, 0).and_then([&](const crash_log::MappedFile& old_file) {
+    crash_log::remove_log(context, old_file);
+    return crash_log::map_head(context, shard_count);
+  });
+  if (!file) {
+    abandon_log(file.error());
+    return;
+  }
+  head_ = std::move(*file);
+  get_head(*head_) = {.magic = crash_log::head_magic,
+                      .file_id = head_->id,
+                      .log_id = context.loop.get_random(),
+                      .cluster_id = context.cluster.cluster_id,
+                      .identity = identity,
+                      .shard_count = shard_count};
+  store_in_order(get_head(*head_).state, State::inactive);
+}
+
+void CrashLog::activate() {
+  if (head_) {
+    is_active_ = true;
+    store_in_order(get_head(*head_).state, State::active);
+  }
+}
+
+void CrashLog::discard() {
+  if (head_) {
+    crash_log::remove_log(context_, *head_);
+  }
+  is_active_ = false;
+  head_.reset();
+  chunks_.clear();
+}
+
+void CrashLog::abandon_log(const Error& error) {
+  increment_counter<"crash_log.abandoned">();
+  context_.events.record_event(
+      "crash_log_abandoned", context_.node.name,
+      fmt::format("until its next epoch, a crash of this host makes its attachments stale: {}",
+                  error.message));
+  discard();
+}
+
+void CrashLog::set_view(const View& view) {
+  for (uint32_t shard = 0; head_ && shard < sent_entries_.size(); ++shard) {
+    const ShardEntry& entry = view.get_shard(ShardId{shard});
+    crash_log::ShardRecord& record = get_shard_record(ShardId{shard});
+    std::string_view address;
+    if (entry.primary_incarnation != Incarnation{}) {
+      address = view.get_target(entry.primary).address;
+    }
+    if (record.epoch == entry.epoch &&
+        address == std::string_view(record.address.data(), record.address_length)) {
+      continue;
+    }
+    store_in_order(record.address_length, 0);
+    record.epoch = entry.epoch;
+    if (address.size() <= record.address.size()) {
+      std::ranges::copy(address, record.address.begin());
+      store_in_order(record.address_length, address.size());
+    }
+  }
+}
+
+void CrashLog::release_idle_chunks() {
+  for (Chunk& chunk : chunks_) {
+    chunk.idle_tick_count += chunk.free_slots.size() == chunk.mapping.get_slot_count() ? 1 : 0;
+  }
+  for (int count = 0; count < max_released_chunk_count && chunks_.size() > 1 &&
+                      chunks_.back().idle_tick_count > max_idle_tick_count;
+       ++count) {
+    chunks_.pop_back();
+    store_in_order(get_head(*head_).chunk_count, chunks_.size());
+    crash_log::remove_chunks(context_, chunks_.size(), chunks_.size() + 1);
+  }
+}
+
+// The previous version may be acknowledged, so it stays until the new one is whole.
+void CrashLog::replace_block_entry(CachedBlock& block) {
+  const SlotId slot = publish_entry(block.shard, {.index = block.block, .kind = EntryKind::block},
+                                    block.buffer.get_bytes());
+  free_slot(std::exchange(block.crash_log_slot, slot));
+}
+
+// I19: metadata writes are atomic and ordered, so the drain repeats each under its own sequence.
+void CrashLog::record_write(ShardId shard, uint64_t sequence,
+                            std::span<CachedBlock* const> blocks) {
+  const std::span<CachedBlock* const> copied =
+      blocks.first(shard == metadata_shard ? blocks.size() : 0);
+  for (const CachedBlock* block : copied) {
+    const SlotId slot = publish_entry(
+        shard, {.sequence = sequence, .index = block->block, .kind = EntryKind::sent_block},
+        block->buffer.get_bytes());
+    sent_entries_[to_integer(shard)].push_back({sequence, slot});
+  }
+  if (head_) {
+    store_in_order(get_shard_record(shard).sent_sequence, sequence);
+  }
+  for (CachedBlock* block : copied) {
+    forget_block(*block);
+  }
+}
+
+void CrashLog::record_zero(ShardId shard, uint64_t sequence, const BlockSet& blocks) {
+  if (is_active_) {
+    const SlotId slot = publish_entry(
+        shard, {.sequence = sequence, .index = blocks.extent, .kind = EntryKind::zero},
+        encode(blocks.mask));
+    sent_entries_[to_integer(shard)].push_back({sequence, slot});
+  }
+  record_write(shard, sequence, {});
+}
+
+void CrashLog::record_commit(ShardId shard, uint64_t sequence) {
+  if (head_) {
+    store_in_order(get_shard_record(shard).committed_sequence, sequence);
+  }
+  for (auto& entries = sent_entries_[to_integer(shard)];
+       !entries.empty() && entries.front().sequence <= sequence; entries.pop_front()) {
+    free_slot(entries.front().slot);
+  }
+}
+
+CrashLog::SlotId CrashLog::publish_entry(ShardId shard, crash_log::Entry entry, ByteView data) {
+  while (first_free_chunk_ < chunks_.size() && chunks_[first_free_chunk_].free_slots.empty()) {
+    ++first_free_chunk_;
+  }
+  if (!head_ || (first_free_chunk_ == chunks_.size() && !add_chunk())) {
+    return 0;
+  }
+  Chunk& chunk = chunks_[first_free_chunk_];
+  const uint32_t slot = chunk.free_slots.back();
+  chunk.free_slots.pop_back();
+  chunk.idle_tick_count = 0;
+  uint8_t* const slot_data = chunk.mapping.get_data(slot);
+  std::memcpy(slot_data, data.data(), data.size());
+  entry.shard = static_cast<uint16_t>(to_integer(shard));
+  entry.serial = ++last_serial_;
+  entry.checksum = entry.compute_checksum(slot_data);
+  entry.serial = 0;
+  crash_log::Entry& stored = chunk.mapping.get_entry(slot);
+  stored = entry;
+  store_in_order(stored.serial, last_serial_);
+  return first_free_chunk_ * max_chunk_slot_count + slot + 1;
+}
+
+void CrashLog::free_slot(SlotId slot) {
+  if (slot == 0 || !head_) {
+    return;
+  }
+  const uint32_t chunk_index = (slot - 1) / max_chunk_slot_count;
+  const auto slot_index = static_cast<uint16_t>((slot - 1) % max_chunk_slot_count);
+  Chunk& chunk = chunks_[chunk_index];
+  store_in_order(chunk.mapping.get_entry(slot_index).serial, 0);
+  chunk.free_slots.push_back(slot_index);
+  first_free_chunk_ = std::min(first_free_chunk_, chunk_index);
+}
+
+bool CrashLog::add_chunk() {
+  const auto index = static_cast<uint32_t>(chunks_.size());
+  crash_log::remove_chunks(context_, index, index + 1);  // That of a log whose head was lost.
+  Result<crash_log::Chunk> mapping = crash_log::Chunk::map_chunk(context_, index);
+  if (!mapping) {
+    abandon_log(mapping.error());
+    return false;
+  }
+  mapping->get_tag() = mapping->compute_tag(get_head(*head_));
+  std::vector<uint16_t> free_slots(mapping->get_slot_count());
+  std::iota(free_slots.rbegin(), free_slots.rend(), 0);
+  chunks_.push_back({std::move(*mapping), std::move(free_slots)});
+  store_in_order(get_head(*head_).chunk_count, chunks_.size());
+  return true;
+}
+
+}  // namespace fencevol

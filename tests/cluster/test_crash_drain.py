@@ -1,0 +1,259 @@
+"""After `kill -9`, the next host process commits the dirty data, and the attachments resume."""
+
+import os
+import random
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from attachments import (
+    attach_disks, get_states, open_refused_export, remove_crash_log, run_on_host, run_refused
+)
+from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from harness import KIB, MIB, wait_until
+from library import Disk
+
+DATA = b"\1" * 4096
+# Only a test's own request makes another host wait for the crashed one.
+SETTINGS = ["host.dirty_timeout=1h"]
+
+
+@pytest.fixture
+def cluster(unstarted_cluster):
+    unstarted_cluster.start_cluster(settings=SETTINGS)
+    return unstarted_cluster
+
+
+def crash_and_restart(host):
+    host.kill_process()
+    host.start_process()
+
+
+def attach_and_write(host, disk):
+    """Returns the export name and the open handle, whose write is dirty."""
+    export = f"/{attach_disks(host, disk)}/{disk}"
+    handle = connect_handle(host, export)
+    handle.pwrite(DATA, 0)
+    return export, handle
+
+
+def read_block(host, export):
+    with open_disk(host, export) as handle:
+        return handle.pread(len(DATA), 0)
+
+
+@pytest.mark.parametrize("pair_count", [1, 2])
+def test_qemu_keeps_its_unflushed_writes_and_their_mappings(unstarted_cluster, pair_count):
+    cluster = unstarted_cluster
+    cluster.start_cluster(pair_count=pair_count, store_size="128M", settings=SETTINGS)
+    (host, other_host), disk = cluster.hosts, "vm"
+    cluster.run_cli("disk", "create", disk, "--size", "16M", "--pair", pair_count - 1)
+    token = attach_disks(host, disk)
+    with QemuClient(host, f"/{token}/{disk}", 100) as client:
+        for pattern in (1, 2):
+            for request in ("write", "read"):
+                assert client.run_request(f"{request} -P {pattern} 512 1k")
+                assert client.run_request(f"{request} -P {pattern} {4 * pattern}M 3M")
+                if request == "write":
+                    crash_and_restart(host)
+        assert f"token {token}" in run_refused(other_host, "attach", disk)
+    run_on_host(host, "detach", token)
+    run_qemu_io(other_host, disk, "read -P 2 512 1k", "read -P 1 4M 3M", "read -P 2 8M 3M")
+    cluster.run_cli("check")
+
+
+def test_no_acknowledged_request_is_lost_by_crashes_under_load(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster()
+    host, is_finished = cluster.hosts[0], threading.Event()
+    disks = [cluster.create_disk(8 * MIB) for _ in range(3)]
+    token = attach_disks(host, *disks)
+    request_counts = dict.fromkeys(disks, 0)
+
+    def try_connect(disk):
+        try:
+            return connect_handle(host, f"/{token}/{disk}")
+        except nbd.Error:
+            return None
+
+    def run_guest(disk):
+        """Repeats an unanswered request, as QEMU does, and compares all other bytes before that."""
+        generator, content, handle = random.Random(disk), bytearray(8 * MIB), try_connect(disk)
+        while not is_finished.is_set():
+            is_zero = generator.random() < 0.05
+            length = generator.choice([MIB, 8 * KIB] if is_zero else [512, 4 * KIB, 64 * KIB])
+            begin = generator.randrange(0, len(content) - length + 1, MIB if is_zero else 512)
+            end = begin + length
+            content[begin:end] = bytes(length) if is_zero else os.urandom(length)
+            is_reconnected = False
+            while True:
+                try:
+                    if is_reconnected:
+                        stored = bytearray(handle.pread(len(content), 0))
+                        stored[begin:end] = content[begin:end]
+                        is_equal = stored == content
+                        assert is_equal, f"{disk} has lost an acknowledged request"
+                    if is_zero:
+                        handle.zero(length, begin)
+                    else:
+                        handle.pwrite(content[begin:end], begin)
+                    if generator.random() < 0.02:
+                        handle.flush()
+                    break
+                except nbd.Error:
+                    handle = wait_until(lambda: try_connect(disk), f"{disk} has resumed")
+                    is_reconnected = True
+            request_counts[disk] += 1
+
+    def wait_for_requests():
+        goals = {disk: count + 50 for disk, count in request_counts.items()}
+        wait_until(
+            lambda: any(guest.done() for guest in guests)
+            or all(request_counts[disk] > goals[disk] for disk in disks),
+            "every guest is served",
+        )
+
+    with ThreadPoolExecutor(len(disks)) as pool:
+        guests = [pool.submit(run_guest, disk) for disk in disks]
+        try:
+            for _ in range(3):
+                wait_for_requests()
+                crash_and_restart(host)
+            wait_for_requests()
+        finally:
+            is_finished.set()
+        for guest in guests:
+            guest.result()
+    run_on_host(host, "detach", token)
+    cluster.run_cli("check")
+
+
+def test_only_attachments_without_an_obstacle_resume(cluster):
+    host, other_host = cluster.hosts
+    expected_reasons = {
+        "owner": None,
+        "reader": None,
+        "migrated": None,
+        "successor": "no handover",
+        "shared": "its disk is shared",
+    }
+    exports, handles = {}, []
+    for case in expected_reasons:
+        disk = cluster.create_disk(is_shared=case == "shared")
+        options = ["--read-only"] if case == "reader" else []
+        if case in ("migrated", "successor"):
+            options = ["--from", attach_disks(other_host, disk)]
+        exports[case] = f"/{attach_disks(host, *options, disk)}/{disk}"
+    for case, export in exports.items():
+        handles.append(connect_handle(host, export))
+        if case not in ("reader", "successor"):
+            handles[-1].pwrite(DATA, 0)
+    crash_and_restart(host)
+    for case, reason in expected_reasons.items():
+        if reason:
+            assert reason in open_refused_export(host, exports[case]), case
+        else:
+            assert read_block(host, exports[case]) == (bytes(4096) if case == "reader" else DATA)
+
+
+@pytest.mark.parametrize("is_lock_first", [False, True])
+def test_client_under_an_application_lock_does_not_resume(cluster, is_lock_first):
+    host, lock_disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    with Disk(host, lock_disk) as holder:
+        if is_lock_first:
+            holder.acquire_lock(0, 1)
+        export, _handle = attach_and_write(host, cluster.create_disk())
+        if not is_lock_first:
+            holder.acquire_lock(0, 1)
+        crash_and_restart(host)
+    assert "application lock" in open_refused_export(host, export)
+
+
+def test_fence_before_the_restart_loses_the_write_and_spares_the_newer_one(cluster):
+    """P3, P5: the drain's writes carry the ended epoch."""
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    export, _handle = attach_and_write(host, cluster.create_disk())
+    _export, _other_handle = attach_and_write(host, disk)
+    host.kill_process()
+    new_export = f"/{attach_disks(other_host, disk)}/{disk}"
+    run_qemu_io(other_host, new_export, "write -P 2 0 4k")
+    host.start_process()
+    assert "may have lost writes" in open_refused_export(host, export)
+    assert len(cluster.list_events("crash_drain_failed")) == 1
+    run_qemu_io(other_host, new_export, "read -P 2 0 4k")
+
+
+@pytest.mark.parametrize("damage", ["removed", "copied", "truncated", "flipped", "overwritten"])
+def test_damaged_or_outdated_log_is_not_drained(cluster, damage):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    export, handle = attach_and_write(host, disk)
+    directory = cluster.get_runtime_directory(host)
+    old_files = {path: path.read_bytes() for path in directory.glob("crash-log.*")}
+    handle.pwrite(b"\2" * 4096, 0, nbd.CMD_FLAG_FUA)
+    handle.pwrite(b"\3" * 4096, 0)
+    host.kill_process()
+    for path in directory.glob("crash-log.[0-9]*"):
+        content = path.read_bytes()
+        if damage == "copied":
+            shutil.copy(path, directory / "copy")
+            (directory / "copy").replace(path)
+        elif damage == "removed":
+            path.unlink()
+        elif damage == "truncated":
+            os.truncate(path, len(content) // 2)
+        elif damage == "flipped":
+            path.write_bytes(content.replace(b"\3" * 4096, b"\3" * 4095 + b"\2"))
+    for path, content in old_files.items() if damage == "overwritten" else []:
+        path.write_bytes(content)
+    host.start_process()
+    assert "may have lost writes" in open_refused_export(host, export)
+    assert read_block(host, disk) == b"\2" * 4096
+
+
+def test_host_fence_after_the_crash_forbids_the_resumption(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    token = attach_disks(host, disk)
+    host.kill_process()
+    cluster.run_cli("host", "fence", host.name)
+    host.start_process()
+    assert get_states(host, token) == {disk: "stale"}
+
+
+@pytest.mark.parametrize("fault", ["pause", "crash_without_a_log"])
+def test_write_through_disk_always_resumes(unstarted_cluster, fault):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=[*SETTINGS, "idle_fence_timeout=3s"])
+    host, (disk, cached_disk) = cluster.hosts[0], (cluster.create_disk() for _ in range(2))
+    cluster.run_cli("disk", "set", disk, cached_disk, "--write-through")
+    cluster.run_cli("disk", "set", cached_disk, "--write-back")
+    assert "write-through" in cluster.run_cli("disk", "info", disk)
+    assert "write-back" in cluster.run_cli("disk", "info", cached_disk)
+    export, _handle = attach_and_write(host, disk)
+    assert "open" in cluster.run_failing_cli("disk", "set", disk, "--write-back")
+    cached_export, _cached_handle = attach_and_write(host, cached_disk)
+    if fault == "pause":
+        host.pause_process()
+        cluster.wait_for_state(host, "fenced")
+        host.resume_process()
+        cluster.wait_for_state(host, "active")
+    else:
+        host.kill_process()
+        remove_crash_log(cluster, host)
+        host.start_process()
+    assert read_block(host, export) == DATA
+    assert "is stale" in open_refused_export(host, cached_export)
+
+
+def test_log_returns_its_memory(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    directory = cluster.get_runtime_directory(host)
+    _export, handle = attach_and_write(host, disk)
+    handle.pwrite(DATA * 2048, 0)
+    assert len(list(directory.glob("crash-log.*"))) > 2
+    handle.flush()
+    wait_until(lambda: len(list(directory.glob("crash-log.*"))) == 2, "one chunk remains")
+    host.stop_process()
+    assert not list(directory.glob("crash-log.*"))
