@@ -25,7 +25,7 @@ connection could then follow an open that skipped its host (I7), so the master s
 
 ## Measurements
 
-All ran on a machine with a load average of 70 to 150 on 32 cores, with the stores in memory. "Before" is dcf1a0e7.
+All ran on a machine with a load average of 65 to 150 on 32 cores, with the stores in memory. "Before" is dcf1a0e7.
 
 | Case | Before | After |
 |---|---|---|
@@ -36,7 +36,8 @@ All ran on a machine with a load average of 70 to 150 on 32 cores, with the stor
 | `fleet-boot`, the same: open p99 | 56 ms | 65 ms |
 
 The fleet runs had up to 12 cores of steal time and few migrations, so they prove nothing. In two runs of `bench/measure_attachments.py`, the median pause
-was 9.8 and 12.2 ms for one disk, and 36.7 and 27.0 ms for 38; the maxima were 71 and 82 ms. The release in bulk does not shorten the pause itself,
+was 9.8 and 12.2 ms for one disk, and 36.7 and 27.0 ms for 38; the maxima were 71 and 82 ms. In three more, at a load average of 70, the medians were 5.0 to 7.5 and 16 to 23 ms,
+and the maxima 12 to 36 and 28 to 48 ms. One disk thus misses its 10 ms in the tail. The release in bulk does not shorten the pause itself,
 which consists of the header's recalls, two probes and their commits. It saves the destination one callback for each extent afterwards.
 
 ## Wrong guesses
