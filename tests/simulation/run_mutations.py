@@ -127,7 +127,7 @@ MUTATIONS = (
     ),
     Mutation(
         "P8-growth-exposes-old-data",
-        "src/host/disk/catalog/disk_maintenance.cpp",
+        "src/host/disk/catalog/layer_collector.cpp",
         "if (begin >= end) {",
         "begin = round_up(begin, block_size); if (begin >= end) {",
         ("P8",),
@@ -228,8 +228,8 @@ MUTATIONS = (
     Mutation(
         "P7-restore-after-another-owner",
         "src/host/disk/attachment/attach_rules.cpp",
-        "plan.predecessor != record.owner.token &&",
-        "!record.owner.is_set() &&",
+        "!record.restore_point.has_token(plan.predecessor)",
+        "false",
         ("attachment",),
     ),
 )
