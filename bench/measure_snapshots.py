@@ -69,6 +69,26 @@ def check_content(cluster: Cluster, name: str, size: int, data: bytes) -> None:
                 raise RuntimeError(f"{name} has wrong data at offset {offset}")
 
 
+def measure_streams(cluster: Cluster, name: str, size: int, data: bytes) -> None:
+    def time_stream(label: str, *export_arguments: str) -> None:
+        script = '"$0" --config "$1" snapshot export --quiet "${@:2}" | "$0" --config "$1" '
+        start_time = time.monotonic()
+        run_command("bash", "-o", "pipefail", "-c", script + "snapshot import --quiet copy",
+                    FENCEVOL, cluster.directory / "cluster.toml", *export_arguments)
+        print(f"{name + ': ' + label:<52} {time.monotonic() - start_time:8.3f} s", flush=True)
+
+    time_stream("full stream", f"{name}@1")
+    block_count = size // BLOCK_SIZE // 100
+    with cluster.open_disk(VM_HOST, name) as handle:
+        for offset in random.sample(range(0, size, BLOCK_SIZE), block_count):
+            handle.pwrite(data[offset % MIB:offset % MIB + BLOCK_SIZE], offset)
+    cluster.run_command("snapshot", "create", f"{name}@changed")
+    time_stream(f"difference of {block_count} blocks", f"{name}@changed", "--since", "1")
+    check_content(cluster, "copy", size, data)
+    cluster.run_command("snapshot", "delete", f"{name}@changed", "copy@1", "copy@changed")
+    cluster.run_command("disk", "delete", "copy")
+
+
 def measure_disk(cluster: Cluster, size: int, clone_count: int) -> None:
     name, data = f"disk-{size // MIB}M", os.urandom(MIB)
     cluster.run_command("disk", "create", name, "--size", size)
@@ -96,6 +116,7 @@ def measure_disk(cluster: Cluster, size: int, clone_count: int) -> None:
     time_command(cluster, f"{name}: full copy", "disk", "clone", snapshot, "copy", "--full")
     check_content(cluster, "copy", size, data)
     cluster.run_command("disk", "delete", "copy")
+    measure_streams(cluster, name, size, data)
     clones = [f"clone-{index}" for index in range(clone_count)]
     time_command(cluster, f"{name}: {clone_count} clones", "disk", "clone", snapshot, *clones)
     check_content(cluster, clones[-1], size, data)

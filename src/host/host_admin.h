@@ -128,7 +128,7 @@ using HostAdminRequest =
                  LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
                  HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest,
                  FindDiskPairRequest, CreateSnapshotsRequest, DeleteSnapshotsRequest,
-                 RollBackRequest, CloneRequest, ListSnapshotsRequest>;
+                 RollBackRequest, CloneRequest, ListSnapshotsRequest, ImportDifferenceRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,

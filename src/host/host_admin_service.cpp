@@ -205,6 +205,11 @@ HostAdminService::Answer HostAdminService::route_request(HostAdminCall call,
   if (const auto* clone = std::get_if<CloneRequest>(&request)) {
     co_return co_await add_names(*pair, request, clone->names, cancellation);
   }
+  if (const auto* import = std::get_if<ImportDifferenceRequest>(&request);
+      import != nullptr && !import->is_commit) {
+    const std::vector<std::string> names{import->temporary_name};
+    co_return co_await add_names(*pair, request, names, cancellation);
+  }
   if (const auto* rename = std::get_if<RenameDiskRequest>(&request)) {
     const std::vector<std::string> names{rename->new_name};
     co_return co_await add_names(*pair, request, names, cancellation);
@@ -338,7 +343,8 @@ HostAdminService::Answer HostAdminService::run_in_pair(PairIndex index, HostAdmi
   const bool is_creation = std::holds_alternative<CreateDisksRequest>(request) ||
                            std::holds_alternative<CloneRequest>(request);
   const bool removes_names = std::holds_alternative<DeleteDisksRequest>(request) ||
-                             std::holds_alternative<RenameDiskRequest>(request);
+                             std::holds_alternative<RenameDiskRequest>(request) ||
+                             std::holds_alternative<ImportDifferenceRequest>(request);
   auto response = co_await await_callback<Result<HostAdminResponse>>([&](auto done) {
     start_disk_request(*pair, std::move(request), cancellation, std::move(done));
   });
@@ -409,6 +415,9 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
           },
           [&](CloneRequest& clone) {
             disks.clone_snapshot(std::move(clone), finish, cancellation);
+          },
+          [&](ImportDifferenceRequest& import) {
+            disks.import_difference(std::move(import), finish, cancellation);
           },
           [&](ListSnapshotsRequest& list) {
             disks.list_snapshots(std::move(list), finish_scan, scan_cancellation);

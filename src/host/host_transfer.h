@@ -1,4 +1,4 @@
-// The protocol of `disk import` and `disk export`: a Connection on a host's transfer_channel.
+// The protocol of the commands that import and export: a Connection on a host's transfer_channel.
 //
 // A connection opens one disk, and then has concurrent requests. The host closes the connection at
 // a protocol violation, and when its epoch ends or it stops.
@@ -39,6 +39,13 @@ struct TransferWrite {
   Bytes data;
 };
 
+// Frees the extents that the range covers.
+struct TransferZero {
+  using Response = std::monostate;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+};
+
 struct TransferFlush {
   using Response = std::monostate;
 };
@@ -46,6 +53,13 @@ struct TransferFlush {
 // As DiskHandle::get_allocation(), up to the end of the disk.
 struct TransferAllocation {
   using Response = std::vector<AllocationRun>;
+  uint64_t offset = 0;
+};
+
+// As DiskHandle::get_changed_ranges(), up to the end of the disk.
+struct TransferChanges {
+  using Response = std::vector<AllocationRun>;
+  std::string older_name;
   uint64_t offset = 0;
 };
 
@@ -62,7 +76,7 @@ struct TransferClose {
 struct TransferRequest {
   uint64_t id = 0;
   std::variant<TransferOpen, TransferRead, TransferWrite, TransferFlush, TransferAllocation,
-               TransferClose, TransferWriteRevision, TransferVerify>
+               TransferClose, TransferWriteRevision, TransferVerify, TransferZero, TransferChanges>
       command;
 };
 

@@ -151,11 +151,20 @@ class HostTransferService::Session {
   }
 
   Answer run_command(TransferWrite write) {
-    Status status = is_writable_ ? check_range(write.offset, write.data.size())
-                                 : make_error(ErrorCode::invalid_argument, "the disk is read-only");
+    Status status = check_modification(write.offset, write.data.size());
     if (status) {
       status = co_await run_operation(RequestKind::write, write.data.size(), [&](auto done) {
         handle_->write(write.offset, write.data, std::move(done));
+      });
+    }
+    co_return status.map([] { return TransferResult(); });
+  }
+
+  Answer run_command(TransferZero range) {
+    Status status = check_modification(range.offset, range.length);
+    if (status) {
+      status = co_await await_callback<Status>([&](auto done) {
+        handle_->zero(range.offset, range.length, /*deallocate=*/true, std::move(done));
       });
     }
     co_return status.map([] { return TransferResult(); });
@@ -174,6 +183,16 @@ class HostTransferService::Session {
     co_return co_await await_callback<Result<std::vector<AllocationRun>>>([&](auto done) {
       handle_->get_allocation(query.offset, handle_->get_info().size - query.offset,
                               std::move(done));
+    });
+  }
+
+  Answer run_command(TransferChanges query) {
+    if (const Status status = check_range(query.offset, 1); !status) {
+      co_return forward_error(status);
+    }
+    co_return co_await await_callback<Result<std::vector<AllocationRun>>>([&](auto done) {
+      handle_->get_changed_ranges(query.older_name, query.offset,
+                                  handle_->get_info().size - query.offset, std::move(done));
     });
   }
 
@@ -196,6 +215,11 @@ class HostTransferService::Session {
     Status status = co_await await_callback<Status>(std::move(start));
     recorder_->record_request(kind, length, start_time, !status);
     co_return status;
+  }
+
+  Status check_modification(uint64_t offset, uint64_t length) const {
+    return is_writable_ ? check_range(offset, length)
+                        : make_error(ErrorCode::invalid_argument, "the disk is read-only");
   }
 
   Status check_range(uint64_t offset, uint64_t length) const {

@@ -2,24 +2,13 @@
 
 import json
 import os
-import re
-import subprocess
 
 import nbd
 import pytest
 
+from backups import run_manual_step
 from clients import open_disk
-from harness import FENCEVOL, KIB, MIB, REPOSITORY, run_command
-
-
-def run_manual_step(cluster, disk, step_index, directory):
-    text = (REPOSITORY / "docs/backup.md").read_text()
-    script = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[step_index]
-    script = script.replace("vm-1@", f"{disk}@")
-    prologue = 'program=$1 config=$2 socket=$3; fencevol() { "$program" "$@" --config "$config"; }'
-    arguments = [FENCEVOL, cluster.config_path, cluster.hosts[1].socket_path]
-    subprocess.run(["sh", "-ec", f"{prologue}\n{script}", "sh", *arguments], cwd=directory,
-                   check=True)
+from harness import KIB, MIB, run_command
 
 
 def test_incremental_backup_of_the_manual_has_writes_and_trims(shared_cluster, host, tmp_path):

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from attachments import attach_export
+from backups import copy_through_pipe, run_manual_step
 from guest import GUEST_TIMEOUT, FileLoad, get_disk_options
 from harness import GIB, run_command, wait_until
 from image import (
@@ -129,6 +130,27 @@ def test_snapshot_of_a_running_guest_boots_as_a_clone(cluster, guests, initramfs
     load.verify_files(load.guest)
     load.guest.run_command("umount /mnt")
     check_file_system(cluster, disk)
+
+
+def test_backups_of_a_running_guest_restore_its_files(cluster, guests, initramfs, disk, directory):
+    load = start_load(guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk)))
+    run_manual_step(cluster, disk, 0, directory)
+    copy_through_pipe(cluster, f"{disk}@monday", "streamed")
+    load.wait_for_progress()
+    saved_count = load.get_file_count()
+    # The manual's step deletes the base of the difference.
+    run_manual_step(cluster, disk, 1, directory, keeps_snapshots=True)
+    copy_through_pipe(cluster, f"{disk}@tuesday", "streamed", "--since", "monday")
+    load.wait_for_progress()
+    load.stop_process()
+    cluster.run_cli("disk", "import", "restored", directory / "vm-1.raw")
+    for name in ("restored", "streamed"):
+        run_command("qemu-img", "compare", "-f", "raw", "-F", "raw",
+                    *(cluster.hosts[1].get_uri(export) for export in (f"{disk}@tuesday", name)))
+    guest = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[1], "restored"))
+    guest.run_command(f"{MOUNT_COMMAND} && file_load verify /mnt/load 0 {saved_count}")
+    guest.run_command("umount /mnt")
+    check_file_system(cluster, "restored")
 
 
 def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, initramfs, disk):

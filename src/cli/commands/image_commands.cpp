@@ -1,78 +1,21 @@
 #include "cli/commands/image_commands.h"
 
-#include <unistd.h>
-
-#include <csignal>
-
 #include "base/checksum.h"
 #include "base/units.h"
 #include "cli/commands/disk_commands.h"
+#include "cli/commands/disk_transfer.h"
 #include "cli/commands/image_file.h"
 #include "cli/commands/image_format.h"
-#include "cli/transfer_client.h"
 #include "runtime/loop/concurrency.h"
-#include "runtime/loop/reactor.h"
 
 namespace fencevol {
 namespace {
 
-constexpr size_t worker_count = 12;
-// An import flushes this often, so that it leaves the host's dirty limit to other clients.
-constexpr uint64_t flush_interval_bytes = 16 * mebibyte;
-constexpr Duration poll_interval = 200ms;
-// The host ends a session that sends no request for some minutes.
-constexpr Duration keep_alive_interval = 10s;
-constexpr Duration logged_progress_interval = 5s;
-constexpr Duration max_cleanup_timeout = 20s;
-constexpr int max_cleanup_attempt_count = 10;
-constexpr Duration min_signal_repetition_delay = 1s;
-
-volatile std::sig_atomic_t is_interrupted = 0;
-
-// The first signal sets `is_interrupted`, and a later SIGINT or SIGTERM ends the process. One event
-// can send a signal twice: timeout(1) does so at once, and a hangup again when the shell exits.
-void handle_termination_signal(int signal_number) {
-  static TimePoint first_signal_time;
-  if (is_interrupted == 0) {
-    first_signal_time = read_boot_clock();
-    is_interrupted = 1;
-  } else if (signal_number != SIGHUP &&
-             read_boot_clock() - first_signal_time >= min_signal_repetition_delay) {
-    std::signal(signal_number, SIG_DFL);
-    std::raise(signal_number);
-  }
-}
-
-void catch_termination_signals() {
-  std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress may exit.
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
-    struct sigaction action {};
-    if (::sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
-      action.sa_handler = handle_termination_signal;
-      action.sa_flags = SA_RESTART;
-      ::sigaction(signal_number, &action, nullptr);
-    }
-  }
-}
-
-// Copies one disk in pieces of at most max_transfer_length, and prints the progress.
-class Transfer {
+// Copies between a disk and an image or a snapshot.
+class Transfer : public DiskTransfer {
  public:
   Transfer(EventLoop& loop, const NodeConfig& host, const ImageOptions& options, Duration timeout)
-      : loop_(loop),
-        client_(loop, host, timeout),
-        is_quiet_(options.is_quiet),
-        salvages_(options.salvages),
-        poll_timer_(loop.create_timer([this] { poll_state(); })) {
-    catch_termination_signals();
-    poll_timer_->start(poll_interval);
-  }
-
-  Task<Result<DiskInfo>> open_disk(std::string name, bool is_writable) {
-    Result<DiskInfo> disk = co_await client_.run_command(TransferOpen{name, is_writable});
-    size_ = disk ? disk->size : 0;
-    co_return disk;
-  }
+      : DiskTransfer(loop, host, options.is_quiet, timeout), salvages_(options.salvages) {}
 
   Task<Status> import_image(const SourceImage& image) {
     Status status = co_await read_image(image, /*is_verifying=*/false);
@@ -252,49 +195,6 @@ class Transfer {
     co_return co_await write_runs(piece.offset, *data, find_nonzero_runs(*data));
   }
 
-  // `runs` are relative to `data`, which belongs at `offset`.
-  Task<Status> write_runs(uint64_t offset, ByteView data, std::vector<ImageRange> runs) {
-    if (runs.empty()) {
-      co_return co_await keep_session_alive();
-    }
-    Status status = co_await for_each_index(runs.size(), runs.size(), [&](uint64_t index) {
-      const ByteView bytes = data.subspan(runs[index].offset, runs[index].length);
-      data_bytes_ += bytes.size();
-      return run_command(TransferWrite{offset + runs[index].offset, {bytes.begin(), bytes.end()}});
-    });
-    if (status && data_bytes_ >= next_flush_bytes_) {
-      next_flush_bytes_ = data_bytes_ + flush_interval_bytes;
-      status = co_await run_command(TransferFlush{});
-    }
-    co_return status;
-  }
-
-  // Returns to the event loop, which reports the progress of pieces that need no request.
-  Task<Status> keep_session_alive() {
-    if (loop_.get_time() >= next_keep_alive_time_) {
-      next_keep_alive_time_ = loop_.get_time() + keep_alive_interval;
-      co_return co_await run_command(TransferFlush{});
-    }
-    co_await await_callback([this](auto done) { loop_.post(std::move(done)); });
-    co_return check_interruption();
-  }
-
-  // Advances position_ past `runs`. Returns their pieces, each with AllocationRun::is_lost.
-  std::vector<std::pair<ImageRange, bool>> split_runs(const std::vector<AllocationRun>& runs,
-                                                      bool includes_holes) {
-    std::vector<std::pair<ImageRange, bool>> pieces;
-    for (const AllocationRun& run : runs) {
-      uint64_t offset = std::exchange(position_, position_ + run.length);
-      for (; offset < position_ && (run.is_allocated || includes_holes);
-           offset += max_transfer_length) {
-        pieces.emplace_back(
-            ImageRange{offset, std::min<uint64_t>(max_transfer_length, position_ - offset)},
-            run.is_lost);
-      }
-    }
-    return pieces;
-  }
-
   Task<Status> export_runs(const DestinationImage* image, const std::vector<AllocationRun>& runs) {
     const auto pieces = split_runs(runs, image != nullptr && !image->is_sparse());
     const uint64_t end = position_;
@@ -381,74 +281,13 @@ class Transfer {
     co_return image->is_sparse() ? Status{} : image->write_range(piece.offset, Bytes(piece.length));
   }
 
-  template <class Command>
-  Task<Status> run_command(Command command) {
-    co_return (co_await client_.run_command(std::move(command))).map([](std::monostate) {});
-  }
-
-  Task<Status> finish_transfer(Status status) {
-    if (status) {
-      status = co_await run_command(TransferClose{});
-    }
-    status = status.and_then(check_interruption);
-    poll_timer_->cancel();
-    if (!status) {
-      client_.abort_requests(status.error());
-    }
-    if (!is_quiet_ && (status || is_terminal_)) {
-      print_progress("\n");
-    }
-    co_return status;
-  }
-
-  static Status check_interruption() {
-    return is_interrupted == 0 ? Status{} : make_error(ErrorCode::unavailable, "interrupted");
-  }
-
-  void poll_state() {
-    poll_timer_->start(poll_interval);
-    if (const Status status = check_interruption(); !status) {
-      client_.abort_requests(status.error());
-    } else if (!is_quiet_ && (is_terminal_ || loop_.get_time() >= next_log_time_)) {
-      next_log_time_ = loop_.get_time() + logged_progress_interval;
-      print_progress(is_terminal_ ? "" : "\n");
-    }
-  }
-
-  void print_progress(std::string_view line_end) const {
-    const uint64_t elapsed_ms = std::max<int64_t>((loop_.get_time() - start_time_) / 1ms, 1);
-    print_to_standard_error(fmt::format(
-        "{}{}{}% of {}, {} of data, {}/s{}", is_terminal_ ? "\r\x1b[K" : "",
-        is_verifying_ ? "verified " : "", 100 * position_ / std::max<uint64_t>(size_, 1),
-        format_rounded_size(size_), format_rounded_size(data_bytes_),
-        format_rounded_size(data_bytes_ * 1000 / elapsed_ms), line_end));
-  }
-
-  EventLoop& loop_;
-  TransferClient client_;
-  const bool is_quiet_;
   const bool salvages_;
-  const bool is_terminal_ = ::isatty(STDERR_FILENO) != 0;
-  const TimePoint start_time_ = loop_.get_time();
-  TimePoint next_log_time_ = start_time_ + logged_progress_interval;
-  std::unique_ptr<Timer> poll_timer_;
-  uint64_t size_ = 0;
-  uint64_t position_ = 0;  // The pieces before it have been started.
-  uint64_t data_bytes_ = 0;
   uint64_t digest_ = 0;
   const uint64_t digest_key_ = loop_.get_random();
-  bool is_verifying_ = false;  // The source is being read for the second time.
-  TimePoint next_keep_alive_time_ = start_time_ + keep_alive_interval;
   std::vector<DiskRange> unreadable_ranges_;
   std::vector<DiskRange> cache_only_ranges_;
   std::vector<ImageRange> copied_pieces_;  // Empty unless `salvages_` is set.
-  uint64_t next_flush_bytes_ = flush_interval_bytes;
 };
-
-Task<Result<const NodeConfig*>> select_host(AdminContext context, std::string name) {
-  co_return name.empty() ? co_await find_ready_host(context)
-                         : find_node(context.cluster, NodeRole::host, name);
-}
 
 Result<SourceImage> open_raw_image(const ImageOptions& options) {
   Result<SourceImage> image = SourceImage::open_image(options.path);
@@ -484,29 +323,11 @@ Result<SourceImage> open_raw_image(const ImageOptions& options) {
   return image;
 }
 
-// The deletion is refused until the host has noticed that the transfer's connection is closed.
-Task<> delete_incomplete_disk(AdminContext context, std::string name, Duration timeout) {
-  for (int attempt = 1;; ++attempt) {
-    const Status status =
-        co_await delete_disks(context, std::vector{name}, std::min(timeout, max_cleanup_timeout));
-    if (status || status.error().code == ErrorCode::not_found) {
-      co_return;
-    }
-    if (status.error().code != ErrorCode::busy || attempt == max_cleanup_attempt_count) {
-      print_note(fmt::format("run `fencevol disk delete {}`, which failed here: {}", name,
-                             status.error().message));
-      co_return;
-    }
-    co_await sleep_for(context.loop, poll_interval);
-  }
-}
-
 // Creates a disk under a temporary name, runs `fill` on it, and renames it to `options.disk_name`.
 Task<Status> create_filled_disk(AdminContext context, const NodeConfig& host, ImageOptions options,
                                 uint64_t size, DiskPolicy policy, Duration timeout,
                                 Function<Task<Status>(Transfer&)> fill) {
-  const std::string temporary_name =
-      fmt::format("incomplete-import-{:016x}", context.loop.get_random());
+  const std::string temporary_name = make_temporary_disk_name(context.loop);
   Transfer transfer(context.loop, host, options, timeout);
   Status status =
       co_await create_disks(context, std::vector{temporary_name}, size, policy, timeout);

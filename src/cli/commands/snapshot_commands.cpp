@@ -117,6 +117,7 @@ Task<Status> print_snapshots(AdminContext context, std::vector<std::string> disk
     const std::optional<SnapshotUsage>& usage = snapshot.usage;
     entries.push_back({{"disk", snapshot.disk},
                        {"name", snapshot.name},
+                       {"id", fmt::format("{:016x}", snapshot.content_id)},
                        {"created", created},
                        {"size", snapshot.size},
                        {"written_bytes", usage ? Json(usage->written_bytes) : Json()},

@@ -130,6 +130,32 @@ void CommandLine::add_json_outcome_flag(CLI::App& command, bool is_change) {
   command.add_flag_callback("--json", enable_json, "Print JSON, with a stable code for an error");
 }
 
+void CommandLine::add_pair_option(CLI::App& command) {
+  command
+      .add_option_function<uint32_t>(
+          "--pair", [this](uint32_t index) { pair_ = PairIndex{index}; },
+          "The pair that stores the data; default the one with the fewest disks")
+      ->check(CLI::Range(0U, max_pair_count - 1));
+}
+
+void CommandLine::add_policy_flags(CLI::App& command) {
+  CLI::Option* single_writer =
+      command.add_flag("--single-writer")
+          ->description("One process writes at a time, as a VM needs; the default for a new disk");
+  command
+      .add_flag("--shared", is_shared_,
+                "Any number of processes can write, as a cluster file system needs")
+      ->excludes(single_writer);
+}
+
+void add_transfer_options(CLI::App& command, std::string& host_name, bool& is_quiet) {
+  command
+      .add_option("--host", host_name,
+                  "The host that carries the data; default the first ready one")
+      ->type_name("NODE");
+  command.add_flag("--quiet", is_quiet, "Print no progress");
+}
+
 void CommandLine::add_set_option(CLI::App& command) {
   command.add_option("--set", assignments_, "Set a configuration key")
       ->type_name("[NODE:]KEY=VALUE")

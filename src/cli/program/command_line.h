@@ -29,6 +29,8 @@ class CommandLine {
   // With --json, the command prints its error as JSON. If `is_change`, it prints its success too.
   void add_json_outcome_flag(CLI::App& command, bool is_change = true);
   void add_set_option(CLI::App& command);
+  void add_pair_option(CLI::App& command);
+  void add_policy_flags(CLI::App& command);
 
   // These are for actions, which run after the parsing.
   const std::vector<std::string>& get_arguments() const { return arguments_; }
@@ -36,6 +38,10 @@ class CommandLine {
   const std::vector<std::string>& get_assignments() const { return assignments_; }
   Duration get_timeout() const { return timeout_; }
   OutputFormat get_format() const { return format_; }
+  std::optional<PairIndex> get_pair() const { return pair_; }
+  DiskPolicy get_policy() const {
+    return is_shared_ ? DiskPolicy::shared : DiskPolicy::single_writer;
+  }
   Result<ClusterConfig> load_cluster_config() const;
   Result<std::string> find_socket_path() const;
   // Applies if the action returns no error.
@@ -51,6 +57,8 @@ class CommandLine {
   std::string socket_path_;
   Duration timeout_{};
   OutputFormat format_ = OutputFormat::text;
+  std::optional<PairIndex> pair_;
+  bool is_shared_ = false;
   bool prints_json_error_ = false;
   bool prints_json_success_ = false;
   int exit_status_ = EXIT_SUCCESS;
@@ -70,6 +78,7 @@ std::unique_ptr<CommandGroup> add_application_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_attachment_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_node_group(CommandLine& line);
 
+void add_transfer_options(CLI::App& command, std::string& host_name, bool& is_quiet);
 void add_data_loss_flag(CLI::App& command, bool& accepts_data_loss);
 
 // Lets an option of type uint64_t accept the text that `parse` does.

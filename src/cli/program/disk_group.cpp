@@ -18,13 +18,13 @@ class DiskGroup final : public CommandGroup {
     CLI::App& create = line_.add_admin_command(
         disk, "create", "Create disks, or none if a name is invalid or taken",
         [this](AdminContext context) {
-          context.pair = pair_;
-          return create_disks(context, names_, size_, get_policy(), line_.get_timeout());
+          context.pair = line_.get_pair();
+          return create_disks(context, names_, size_, line_.get_policy(), line_.get_timeout());
         });
     create.add_option("NAME", names_, "The NBD export names")->required();
     add_size_option(create);
-    add_policy_flags(create);
-    add_pair_option(create);
+    line_.add_policy_flags(create);
+    line_.add_pair_option(create);
 
     CLI::App& list =
         line_.add_admin_command(disk, "list", "List the disks", [this](AdminContext context) {
@@ -64,13 +64,10 @@ class DiskGroup final : public CommandGroup {
     CLI::App& set = line_.add_admin_command(
         disk, "set", "Change the policy or the write mode of disks that no host has open",
         [this](AdminContext context) {
-          if (is_single_writer_ || is_shared_) {
-            settings_.policy = get_policy();
-          }
           return set_disk_policy(context, names_, settings_, line_.get_timeout());
         });
     set.add_option("NAME", names_)->required();
-    add_policy_flags(set);
+    line_.add_policy_flags(set);
     CLI::Option* write_through = set.add_flag_callback(
         "--write-through", [this] { settings_.is_write_through = true; },
         "Commit each write before its reply, so that no fence or crash of a host loses one");
@@ -78,8 +75,11 @@ class DiskGroup final : public CommandGroup {
            "--write-back", [this] { settings_.is_write_through = false; },
            "Cache writes until a flush or the write-back; the default for a new disk")
         ->excludes(write_through);
-    set.parse_complete_callback([this] {
-      if (!is_single_writer_ && !is_shared_ && !settings_.is_write_through) {
+    set.parse_complete_callback([this, &set] {
+      if (set.count("--single-writer") + set.count("--shared") > 0) {
+        settings_.policy = line_.get_policy();
+      }
+      if (!settings_.policy && !settings_.is_write_through) {
         throw CLI::RequiredError("--write-through, --write-back, --single-writer or --shared");
       }
     });
@@ -103,8 +103,8 @@ class DiskGroup final : public CommandGroup {
     CLI::App& clone = line_.add_admin_command(
         disk, "clone", "Create disks with the content of a snapshot, without copying it",
         [this](AdminContext context) {
-          context.pair = pair_;
-          clone_request_.policy = get_policy();
+          context.pair = line_.get_pair();
+          clone_request_.policy = line_.get_policy();
           return clone_snapshot(context, clone_request_, is_full_copy_, line_.get_timeout());
         });
     clone.add_option("SNAPSHOT", clone_request_.snapshot, "The template")
@@ -117,8 +117,8 @@ class DiskGroup final : public CommandGroup {
         .add_flag("--if-not-exists", clone_request_.may_exist,
                   "Skip the names that are already clones of this snapshot")
         ->excludes(full);
-    add_policy_flags(clone);
-    add_pair_option(clone);
+    line_.add_policy_flags(clone);
+    line_.add_pair_option(clone);
     clone.get_option("--pair")->description(
         "Default the snapshot's pair; another one implies --full");
     line_.add_timeout_option(clone, 2min);
@@ -129,8 +129,8 @@ class DiskGroup final : public CommandGroup {
     CLI::App& importer = line_.add_admin_command(
         disk, "import", "Create a disk from a raw image; convert other formats with qemu-img",
         [this](AdminContext context) {
-          context.pair = pair_;
-          return import_disk(context, image_options_, get_policy(), line_.get_timeout());
+          context.pair = line_.get_pair();
+          return import_disk(context, image_options_, line_.get_policy(), line_.get_timeout());
         });
     CLI::App& exporter = line_.add_admin_command(
         disk, "export",
@@ -143,18 +143,16 @@ class DiskGroup final : public CommandGroup {
       command->add_option("FILE", image_options_.path, "A file or a block device")
           ->required()
           ->check([](const std::string& path) {
-            return path == "-" ? "standard input and output are not supported" : "";
+            return path == "-" ? "standard input and output are not supported; see `fencevol "
+                                 "snapshot export`"
+                               : "";
           });
-      command
-          ->add_option("--host", image_options_.host_name,
-                       "The host that carries the data; default the first ready one")
-          ->type_name("NODE");
-      command->add_flag("--quiet", image_options_.is_quiet, "Print no progress");
+      add_transfer_options(*command, image_options_.host_name, image_options_.is_quiet);
       line_.add_json_outcome_flag(*command);
       line_.add_timeout_option(*command, 2min);
     }
-    add_policy_flags(importer);
-    add_pair_option(importer);
+    line_.add_policy_flags(importer);
+    line_.add_pair_option(importer);
     exporter.add_flag("--salvage", image_options_.salvages,
                       "Write zeros in place of unreadable ranges, and list them");
     importer.add_flag("--raw", image_options_.is_raw,
@@ -175,37 +173,12 @@ class DiskGroup final : public CommandGroup {
         ->transform(make_unit_transformer(parse_size));
   }
 
-  void add_pair_option(CLI::App& command) {
-    command
-        .add_option_function<uint32_t>(
-            "--pair", [this](uint32_t index) { pair_ = PairIndex{index}; },
-            "The pair that stores the data; default the one with the fewest disks")
-        ->check(CLI::Range(0U, max_pair_count - 1));
-  }
-
-  void add_policy_flags(CLI::App& command) {
-    CLI::Option* single_writer =
-        command.add_flag("--single-writer", is_single_writer_,
-                         "One process writes at a time, as a VM needs; the default for a new disk");
-    command
-        .add_flag("--shared", is_shared_,
-                  "Any number of processes can write, as a cluster file system needs")
-        ->excludes(single_writer);
-  }
-
-  DiskPolicy get_policy() const {
-    return is_shared_ ? DiskPolicy::shared : DiskPolicy::single_writer;
-  }
-
   CommandLine& line_;
   std::string name_;
   std::string new_name_;
   std::vector<std::string> names_;
   uint64_t size_ = 0;
-  std::optional<PairIndex> pair_;
   bool may_shrink_ = false;
-  bool is_single_writer_ = false;
-  bool is_shared_ = false;
   bool is_full_copy_ = false;
   CloneRequest clone_request_;
   DiskSettings settings_;

@@ -1,5 +1,6 @@
 // The options of `snapshot ...`.
 #include "cli/commands/snapshot_commands.h"
+#include "cli/commands/stream_commands.h"
 #include "cli/program/command_line.h"
 
 namespace fencevol {
@@ -46,13 +47,45 @@ class SnapshotGroup final : public CommandGroup {
       line_.add_json_outcome_flag(*command);
       line_.add_timeout_option(*command, 10min);
     }
+    add_stream_commands(snapshot);
   }
 
  private:
+  void add_stream_commands(CLI::App& snapshot) {
+    CLI::App& exporter = line_.add_admin_command(
+        snapshot, "export", "Write a snapshot, or the difference of two, to the standard output",
+        [this](AdminContext context) {
+          return export_stream(context, stream_options_, line_.get_timeout());
+        });
+    exporter.add_option("SNAPSHOT", stream_options_.name)->required()->type_name("DISK@SNAPSHOT");
+    exporter
+        .add_option("--since", stream_options_.base_name,
+                    "Write only the changes since this older snapshot of the disk")
+        ->type_name("SNAPSHOT")
+        ->check([](const std::string& name) { return name.empty() ? "it is empty" : ""; });
+
+    CLI::App& importer = line_.add_admin_command(
+        snapshot, "import", "Create or update a disk and its snapshot from the standard input",
+        [this](AdminContext context) {
+          context.pair = line_.get_pair();
+          return import_stream(context, stream_options_, line_.get_policy(), line_.get_timeout());
+        });
+    importer.add_option("DISK", stream_options_.name, "A full stream creates it")->required();
+    line_.add_policy_flags(importer);
+    line_.add_pair_option(importer);
+    line_.add_json_outcome_flag(importer);
+
+    for (CLI::App* command : {&exporter, &importer}) {
+      add_transfer_options(*command, stream_options_.host_name, stream_options_.is_quiet);
+      line_.add_timeout_option(*command, 2min);
+    }
+  }
+
   CommandLine& line_;
   std::vector<std::string> names_;
   bool is_repetition_ = false;
   bool omits_usage_ = false;
+  StreamOptions stream_options_;
 };
 
 }  // namespace

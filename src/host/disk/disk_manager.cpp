@@ -131,6 +131,12 @@ class DiskManagerImpl final : public DiskManager {
                   std::move(done));
   }
 
+  void import_difference(ImportDifferenceRequest request, Callback<Status> done,
+                         Cancellation cancellation) override {
+    start_request(snapshots_.import_difference(std::move(request), std::move(cancellation)),
+                  std::move(done));
+  }
+
   void list_dirty_bitmaps(std::string name,
                           Callback<Result<std::vector<std::string>>> done) override {
     start_request(

@@ -286,6 +286,8 @@ class DiskManager {
   // Creates the clones as create_disks() does.
   virtual void clone_snapshot(CloneRequest request, Callback<Status> done,
                               Cancellation cancellation = {}) = 0;
+  virtual void import_difference(ImportDifferenceRequest request, Callback<Status> done,
+                                 Cancellation cancellation = {}) = 0;
   // Returns each `older_name` that DiskHandle::get_changed_ranges() accepts for the export `name`.
   virtual void list_dirty_bitmaps(std::string name,
                                   Callback<Result<std::vector<std::string>>> done) = 0;

@@ -1,6 +1,6 @@
-// A VM writes and trims two disks, while snapshots are created, deleted, cloned and rolled back to,
-// and the hosts that do so crash at random instants. Each name is compared with a full copy.
-// FENCEVOL_SEED_COUNT sets the seed count.
+// A VM writes and trims two disks, while snapshots are created, deleted, cloned, imported and
+// rolled back to, and the hosts that do so crash at random instants. Each name is compared with a
+// full copy. FENCEVOL_SEED_COUNT sets the seed count.
 #include "simulation/simulator/environment.h"
 #include "unit/disk/snapshot_cluster.h"
 
@@ -39,7 +39,7 @@ class SnapshotScenario {
     start_vm();
     for (int step = 0; step < 30 && !testing::Test::HasFailure(); ++step) {
       cluster_.simulator.run_for(random_.draw_duration(0ms, 5ms));
-      const uint64_t choice = random_.draw_index(10);
+      const uint64_t choice = random_.draw_index(12);
       if (snapshots_.empty() || (choice < 4 && snapshots_.size() < max_snapshot_count)) {
         create_snapshots(std::to_string(step));
       } else if (choice < 7) {
@@ -48,8 +48,12 @@ class SnapshotScenario {
         clone_snapshot(fmt::format("clone-{}", step));
       } else if (choice < 9 && !clones_.empty()) {
         delete_clone();
+      } else if (choice >= 10 && snapshots_.size() < max_snapshot_count) {
+        import_difference(roll_back_disk(), std::to_string(step));
+        start_vm();
       } else {
         roll_back_disk();
+        start_vm();
       }
       for (const auto* images : {&snapshots_, &clones_}) {
         for (const auto& [name, image] : *images) {
@@ -232,7 +236,8 @@ class SnapshotScenario {
     }
   }
 
-  void roll_back_disk() {
+  // Stops the VM. Returns the snapshot's name, or an empty one if a crash has interrupted it.
+  std::string roll_back_disk() {
     stop_vm();
     const std::string name = draw_name(snapshots_);
     const bool is_finished =
@@ -242,7 +247,40 @@ class SnapshotScenario {
     const Image previous = std::exchange(image, read_image(name.substr(0, 1)));
     EXPECT_TRUE(image == snapshots_[name] || (!is_finished && image == previous)) << name;
     set_state(state);
-    start_vm();
+    return is_finished ? name : "";
+  }
+
+  void import_difference(const std::string& base, const std::string& suffix) {
+    if (base.empty()) {
+      return;
+    }
+    const std::string disk = base.substr(0, 1);
+    ImportDifferenceRequest request{.snapshot = disk + "@" + suffix,
+                                    .size = 2 * map_block_span,
+                                    .base_name = base.substr(2),
+                                    .temporary_name = "temporary-" + suffix};
+    for (const SnapshotInfo& info : cluster_.list_snapshots(1)) {
+      request.base_content_id += info.disk + "@" + info.name == base ? info.content_id : 0;
+    }
+    if (!run_or_crash(random_.draw_index(3), &DiskManager::import_difference, request)) {
+      return;
+    }
+    Image expected = snapshots_[base];
+    const uint64_t cell = random_.draw_index(cell_count);
+    cluster_.write_values(1, request.temporary_name, {offsets_[cell]}, expected[cell] = 255);
+    request.is_commit = true;
+    const bool is_finished =
+        run_or_crash(random_.draw_index(3), &DiskManager::import_difference, request);
+    if (is_finished || has_export(request.snapshot)) {
+      snapshots_[request.snapshot] = expected;
+    }
+    VmState state = states_.back();
+    const Image& image = state[base[0] - '0'] = read_image(disk);
+    EXPECT_TRUE(image == expected
+                    ? snapshots_.contains(request.snapshot) || image == snapshots_[base]
+                    : !is_finished && image == snapshots_[base])
+        << request.snapshot;
+    set_state(state);
   }
 
   SnapshotCluster cluster_;

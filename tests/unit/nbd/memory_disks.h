@@ -90,6 +90,9 @@ class MemoryDiskManager final : public DiskManager {
   }
   void roll_back_disks(RollBackRequest, Callback<Status>, Cancellation) override { abort(); }
   void clone_snapshot(CloneRequest, Callback<Status>, Cancellation) override { abort(); }
+  void import_difference(ImportDifferenceRequest, Callback<Status>, Cancellation) override {
+    abort();
+  }
   void list_dirty_bitmaps(std::string /*name*/,
                           Callback<Result<std::vector<std::string>>> done) override {
     done(std::vector<std::string>{});

@@ -17,7 +17,8 @@ struct LayerRecord {
   uint64_t parent_id = 0;  // The layer below the entry's own; zero if there is none.
   uint64_t owner_id = 0;   // The disk whose maintenance lock protects the entry.
   uint64_t size = 0;       // The entry's own layer maps nothing beyond this offset.
-  // These three are only for a snapshot.
+  // These four are only for a snapshot.
+  uint64_t content_id = 0;  // Random. A snapshot that is imported from it has the same one.
   uint64_t volume_epoch = 0;
   uint64_t creation_time = 0;  // In nanoseconds since 1970.
   bool is_pending = false;     // Its content is not committed yet.

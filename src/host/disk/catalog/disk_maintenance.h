@@ -43,6 +43,7 @@ class DiskMaintenance {
   Task<Status> set_policy(std::string name, DiskSettings settings, Cancellation cancellation);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
+  Status validate_size(uint64_t size) const;
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
   Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
   Task<Result<CatalogEntry>> lock_entry(AdvisoryLockGuard& lock, CatalogEntry listed);
@@ -58,7 +59,6 @@ class DiskMaintenance {
   // Adds the id of a layered disk to `owner_ids`, whose layers the caller then collects.
   Task<Status> delete_disk(std::string name, Cancellation cancellation,
                            std::set<uint64_t>& owner_ids);
-  Status validate_size(uint64_t size) const;
   Task<Status> check_name_is_free(std::string name);
   Task<bool> acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait);
 

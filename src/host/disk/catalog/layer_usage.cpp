@@ -100,7 +100,8 @@ SnapshotInfo describe_snapshot(const LayerGraph& graph, const CatalogEntry& snap
                     .name = std::string(get_snapshot_name(snapshot.name)),
                     .size = snapshot.size,
                     .creation_time = snapshot.layer->creation_time,
-                    .is_verified = snapshot.layer->volume_epoch == volume_epoch};
+                    .is_verified = snapshot.layer->volume_epoch == volume_epoch,
+                    .content_id = snapshot.layer->content_id};
   for (const uint64_t child_id : graph.list_children(snapshot.get_head_id())) {
     const CatalogEntry* owner = graph.find_entry(graph.find_entry(child_id)->get_owner_id());
     if (owner != nullptr && owner->is_disk() && owner->id != snapshot.get_owner_id()) {
@@ -166,6 +167,16 @@ Task<Result<std::vector<SnapshotInfo>>> describe_snapshots(MetadataStore& store,
                              infos[index].usage.emplace());
       });
   co_return status.map([&infos] { return std::move(infos); });
+}
+
+Task<Result<bool>> is_layer_empty(MetadataStore& store, uint64_t layer_id, uint64_t size) {
+  for (uint64_t offset = 0; offset < size; offset += map_block_span) {
+    const Result<MapEntries> entries = co_await scan_map(store, layer_id, offset);
+    if (entries != MapEntries{}) {
+      co_return entries.map([](const MapEntries&) { return false; });
+    }
+  }
+  co_return true;
 }
 
 Task<Result<uint64_t>> count_allocated_bytes(MetadataStore& store, std::vector<uint64_t> layer_ids,

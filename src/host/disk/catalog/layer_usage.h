@@ -14,4 +14,7 @@ Task<Result<std::vector<SnapshotInfo>>> describe_snapshots(MetadataStore& store,
 Task<Result<uint64_t>> count_allocated_bytes(MetadataStore& store, std::vector<uint64_t> layer_ids,
                                              uint64_t size, Cancellation cancellation);
 
+// Whether the layer has neither a mapping nor a flag below `size`.
+Task<Result<bool>> is_layer_empty(MetadataStore& store, uint64_t layer_id, uint64_t size);
+
 }  // namespace fencevol

@@ -22,6 +22,9 @@ Task<Result<SnapshotCreation>> SnapshotMaintenance::create_snapshots(CreateSnaps
     if (status = status.and_then([&] { return check_disks_differ(operands); }); !status) {
       co_return forward_error(status);
     }
+    for (Operand& operand : operands) {
+      operand.content_id = request.content_id;
+    }
     const Result<SnapshotCreation> creation =
         co_await try_create_snapshots(operands, request.may_exist, cancellation);
     const bool has_started = !operands.empty() && operands.front().reference != nullptr;
@@ -132,13 +135,41 @@ Task<Status> SnapshotMaintenance::open_disk(Operand& operand) {
     co_return forward_error(chain);
   }
   operand.reference->get_chain().set_initial_chain(*chain);
-  if (chain->layer_ids.size() >= max_layer_count) {
-    co_return make_error(ErrorCode::no_space,
-                         "disk '{}' has the maximum of {} layers; delete one of its snapshots, or "
-                         "copy it with `fencevol disk clone --full`",
-                         disk.name, max_layer_count);
+  if (Status status = check_layer_count(disk, *chain); !status) {
+    co_return status;
   }
   co_return co_await maintenance_.discard_tail(disk);
+}
+
+Status SnapshotMaintenance::check_layer_count(const CatalogEntry& disk, const LayerChain& chain) {
+  if (chain.layer_ids.size() >= max_layer_count) {
+    return make_error(ErrorCode::no_space,
+                      "disk '{}' has the maximum of {} layers; delete one of its snapshots, or "
+                      "copy it with `fencevol disk clone --full`",
+                      disk.name, max_layer_count);
+  }
+  return {};
+}
+
+Task<Result<CatalogEntry>> SnapshotMaintenance::make_snapshot_entry(const Operand& operand,
+                                                                    CatalogEntry source,
+                                                                    uint64_t content_id) {
+  const auto older_snapshots = co_await catalog_.list_snapshots(operand.disk.id);
+  if (!older_snapshots) {
+    co_return forward_error(older_snapshots);
+  }
+  // The times order the snapshots, although the hosts' clocks differ.
+  const uint64_t creation_time = std::max<uint64_t>(
+      context_.store.get_context().loop.get_wall_time() / 1ns,
+      older_snapshots->empty() ? 0 : older_snapshots->back().layer->creation_time + 1);
+  co_return CatalogEntry{.name = make_snapshot_entry_name(operand.disk.id, operand.name.snapshot),
+                         .size = source.size,
+                         .layer = LayerRecord{.head_id = source.get_head_id(),
+                                              .parent_id = source.get_head_id(),
+                                              .size = source.size,
+                                              .content_id = content_id,
+                                              .volume_epoch = volume_.get_view().volume_epoch,
+                                              .creation_time = creation_time}};
 }
 
 Task<Status> SnapshotMaintenance::add_layer_record(CatalogEntry& disk) {
@@ -158,22 +189,13 @@ Task<Status> SnapshotMaintenance::add_pending_snapshot(Operand& operand) {
     }
   }
   Result<LayerChain> chain = co_await catalog_.read_chain(disk);
-  const auto older_snapshots = co_await catalog_.list_snapshots(disk.id);
-  if (!chain || !older_snapshots) {
-    co_return chain ? forward_error(older_snapshots) : forward_error(chain);
+  Result<CatalogEntry> entry = co_await make_snapshot_entry(
+      operand, disk, operand.content_id.value_or(context_.store.get_context().loop.get_random()));
+  if (!chain || !entry) {
+    co_return chain ? forward_error(entry) : forward_error(chain);
   }
-  // The times order the snapshots, although the hosts' clocks differ.
-  const uint64_t creation_time = std::max<uint64_t>(
-      context_.store.get_context().loop.get_wall_time() / 1ns,
-      older_snapshots->empty() ? 0 : older_snapshots->back().layer->creation_time + 1);
-  CatalogEntry snapshot{.name = make_snapshot_entry_name(disk.id, operand.name.snapshot),
-                        .size = disk.size,
-                        .layer = LayerRecord{.head_id = disk.get_head_id(),
-                                             .parent_id = disk.get_head_id(),
-                                             .size = disk.size,
-                                             .volume_epoch = volume_.get_view().volume_epoch,
-                                             .creation_time = creation_time,
-                                             .is_pending = true}};
+  CatalogEntry& snapshot = *entry;
+  snapshot.layer->is_pending = true;
   if (Status status = co_await insert_layer(disk, snapshot); !status) {
     co_return status;
   }

@@ -190,12 +190,17 @@ Task<Status> SnapshotMaintenance::roll_back_disk(Operand& operand) {
   if (Status status = co_await insert_layer(disk, head); !status) {
     co_return status;
   }
-  // P7: no saved, suspended or released client may continue on the older content.
+  co_return co_await replace_head(disk, head.id, snapshot.size);
+}
+
+Task<Status> SnapshotMaintenance::replace_head(CatalogEntry& disk, uint64_t head_id,
+                                               uint64_t size) {
+  // P7: no saved, suspended or released client may continue on the other content.
   if (const auto header = co_await catalog_.record_data_removal(disk.id); !header) {
     co_return forward_error(header);
   }
-  disk.size = snapshot.size;
-  disk.layer->head_id = head.id;
+  disk.size = size;
+  disk.layer->head_id = head_id;
   co_return co_await catalog_.update_entry(disk);
 }
 

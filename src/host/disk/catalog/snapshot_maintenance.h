@@ -23,6 +23,7 @@ class SnapshotMaintenance {
   Task<Status> delete_snapshots(DeleteSnapshotsRequest request, Cancellation cancellation);
   Task<Status> roll_back_disks(RollBackRequest request, Cancellation cancellation);
   Task<Status> clone_snapshot(CloneRequest request, Cancellation cancellation);
+  Task<Status> import_difference(ImportDifferenceRequest request, Cancellation cancellation);
 
  private:
   // One DISK@SNAPSHOT of a request.
@@ -34,7 +35,8 @@ class SnapshotMaintenance {
     std::optional<CatalogEntry> snapshot;  // Empty if it does not exist.
     AdvisoryLockGuard maintenance_lock;    // Only one operand of each disk has it.
     std::array<AdvisoryLockGuard, 2> open_locks;
-    // These two are for a creation.
+    // These three are for a creation.
+    std::optional<uint64_t> content_id;
     std::unique_ptr<OpenDiskTable::Reference> reference;
     std::optional<LayerChain> new_chain;  // Set once the catalog has the new head.
   };
@@ -61,6 +63,10 @@ class SnapshotMaintenance {
   Task<Status> check_no_disk_has_name(Operand& operand);
   Task<Status> open_disk(Operand& operand);
   Task<Status> add_layer_record(CatalogEntry& disk);
+  static Status check_layer_count(const CatalogEntry& disk, const LayerChain& chain);
+  // Returns the entry of a snapshot with the head and the size of `source`.
+  Task<Result<CatalogEntry>> make_snapshot_entry(const Operand& operand, CatalogEntry source,
+                                                 uint64_t content_id);
   Task<Status> add_pending_snapshot(Operand& operand);
   Task<Status> drain_disk(Operand& operand);
   Task<Status> publish_snapshot(Operand& operand);
@@ -71,8 +77,16 @@ class SnapshotMaintenance {
   Task<Status> delete_snapshot(Operand& operand);
   Task<Status> exclude_disk_clients(Operand& operand);
   Task<Status> roll_back_disk(Operand& operand);
+  // Requires that the disk's clients are excluded.
+  Task<Status> replace_head(CatalogEntry& disk, uint64_t head_id, uint64_t size);
   Task<Status> mark_layers_cloned(CatalogEntry snapshot);
   Task<Status> erase_existing_clones(std::vector<std::string>& names, uint64_t layer_id);
+
+  // Also excludes the clients of the operand's disk.
+  Task<Result<CatalogEntry>> find_import_base(Operand& operand,
+                                              const ImportDifferenceRequest& request);
+  Task<Status> check_disk_equals_base(CatalogEntry disk, CatalogEntry base, std::string base_text);
+  Task<Status> adopt_layer(Operand& operand, CatalogEntry layer, uint64_t content_id);
 
   const LayerContext context_;
   Catalog& catalog_;

@@ -22,7 +22,8 @@ struct SnapshotCreation {
 struct CreateSnapshotsRequest {
   using Response = SnapshotCreation;
   std::vector<std::string> snapshots;
-  bool may_exist = false;  // It succeeds, and changes nothing, if all of them exist.
+  bool may_exist = false;              // It succeeds, and changes nothing, if all of them exist.
+  std::optional<uint64_t> content_id;  // For an import; see LayerRecord.
 };
 
 // Deletes none unless all exist and are closed.
@@ -46,6 +47,20 @@ struct CloneRequest {
   bool may_exist = false;  // It skips the names that are already clones of `snapshot`.
 };
 
+// It is sent twice. The first request creates the disk `temporary_name` as a clone of the base. The
+// second turns that disk into the snapshot, and gives its content to the snapshot's disk. Both
+// fail unless that disk is closed, and has not changed since the base.
+struct ImportDifferenceRequest {
+  using Response = std::monostate;
+  std::string snapshot;
+  uint64_t content_id = 0;
+  uint64_t size = 0;
+  std::string base_name;  // Without the disk's name.
+  uint64_t base_content_id = 0;
+  std::string temporary_name;
+  bool is_commit = false;
+};
+
 struct SnapshotUsage {
   uint64_t written_bytes = 0;    // The blocks that were written since the previous snapshot.
   uint64_t exclusive_bytes = 0;  // The part of them that no other disk or snapshot reads.
@@ -59,6 +74,7 @@ struct SnapshotInfo {
   bool is_verified = false;    // No `fencevol force` has run since its creation.
   std::vector<std::string> clones;
   std::optional<SnapshotUsage> usage;
+  uint64_t content_id = 0;
 };
 
 struct ListSnapshotsRequest {

@@ -1,0 +1,28 @@
+"""Runs the commands of docs/backup.md."""
+
+import re
+import subprocess
+from pathlib import Path
+
+from harness import FENCEVOL, REPOSITORY, Cluster, run_command
+
+
+def run_manual_step(
+    cluster: Cluster, disk: str, step_index: int, directory: Path, keeps_snapshots: bool = False
+) -> None:
+    text = (REPOSITORY / "docs/backup.md").read_text()
+    script = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[step_index]
+    script = script.replace("vm-1@", f"{disk}@")
+    if keeps_snapshots:
+        script = script.replace("fencevol snapshot delete", "true")
+    prologue = 'program=$1 config=$2 socket=$3; fencevol() { "$program" "$@" --config "$config"; }'
+    arguments = [FENCEVOL, cluster.config_path, cluster.hosts[1].socket_path]
+    subprocess.run(["sh", "-ec", f"{prologue}\n{script}", "sh", *arguments], cwd=directory,
+                   check=True)
+
+
+def copy_through_pipe(cluster: Cluster, snapshot: str, disk: str, *export_options: str) -> None:
+    script = ('"$0" --config "$1" snapshot export "${@:3}" |'
+              ' "$0" --config "$1" snapshot import "$2"')
+    run_command("bash", "-o", "pipefail", "-c", script, FENCEVOL, cluster.config_path, disk,
+                snapshot, *export_options)
