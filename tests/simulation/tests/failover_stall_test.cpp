@@ -42,8 +42,10 @@ Duration get_stall_start_time(const History& history, const OperationRecord& ope
   Duration writer_close_time{};
   for (const OperationRecord& other : history.operations) {
     const ClientRecord& other_client = history.get_client(other);
+    // Of two first writes that wait, one succeeds, and the other then waits for that client.
+    const Duration end_limit = &other_client == &client ? operation.start_time : operation.end_time;
     if (!is_modification(other) || other.outcome != Outcome::success ||
-        other.end_time > operation.start_time || other_client.disk != client.disk) {
+        other.end_time > end_limit || other_client.disk != client.disk) {
       continue;
     }
     if (&other_client == &client) {

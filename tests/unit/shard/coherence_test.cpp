@@ -258,7 +258,7 @@ TEST_F(Fencing, AHostThatWaitsForACommitIsNotUnresponsive) {
 TEST_F(Fencing, AHostWhoseWriteIsStillArrivingIsNotUnresponsive) {
   SimulatedNetwork& network = simulator.get_network();
   network.get_options().min_buffer_size = network.get_options().max_buffer_size = 8 * kibibyte;
-  start_cluster();
+  start_cluster({.dirty_timeout = 5s});
   const Bytes data(64 * block_size, 1);
   ASSERT_TRUE(write_bytes(0, 0, data));
   simulator.run_for(2s);
