@@ -54,7 +54,42 @@ std::string describe_unready_host(const NodeConfig& host, const Result<HostReadi
   return host.name + ": " + (readiness ? readiness->waiting_reason : readiness.error().message);
 }
 
-Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
+std::string describe_unready_host(const NodeConfig& host, const Result<HostReadiness>& readiness,
+                                  const View& view) {
+  std::string reason = view.is_host_held(host.name) ? "" : describe_unready_host(host, readiness);
+  if (reason.empty() && readiness && !readiness->unreachable_shards.empty()) {
+    return fmt::format("{} cannot reach the primary of shard {}", host.name,
+                       readiness->unreachable_shards.front());
+  }
+  return reason;
+}
+
+// Each probe of a host is a handshake. So the next call asks all hosts only if `unready_host`,
+// which was the first one not to be ready, has become ready.
+Task<std::string> probe_hosts(AdminContext context, const View& view,
+                              const NodeConfig*& unready_host) {
+  const auto probe = [&context](const NodeConfig& host) {
+    return call_host(context.loop, host.address, HostReadinessRequest{}, query_timeout);
+  };
+  if (unready_host != nullptr) {
+    const Result<HostReadiness> readiness = co_await probe(*unready_host);
+    if (std::string reason = describe_unready_host(*unready_host, readiness, view);
+        !reason.empty()) {
+      co_return reason;
+    }
+  }
+  const std::vector<NodeConfig>& hosts = context.cluster.hosts;
+  const auto answers = co_await call_each_node<HostReadiness>(hosts, probe);
+  std::string first_reason;
+  for (size_t index = 0; index < hosts.size() && first_reason.empty(); ++index) {
+    first_reason = describe_unready_host(hosts[index], answers[index], view);
+    unready_host = &hosts[index];
+  }
+  co_return first_reason;
+}
+
+Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal,
+                                const NodeConfig*& unready_host) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   std::string reason = status ? describe_unready_part(*status, goal) : status.error().message;
   // A quorum in pair 0 is what adds the other pairs.
@@ -71,20 +106,7 @@ Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal) {
   if (!reason.empty()) {
     co_return pairs.label_text(pair_index, reason);
   }
-  const std::vector<NodeConfig>& hosts = context.cluster.hosts;
-  const auto answers = co_await call_each_node<HostReadiness>(hosts, [&](const NodeConfig& host) {
-    return call_host(context.loop, host.address, HostReadinessRequest{}, query_timeout);
-  });
-  for (size_t index = 0; index < hosts.size() && reason.empty(); ++index) {
-    if (!status->view.is_host_held(hosts[index].name)) {
-      reason = describe_unready_host(hosts[index], answers[index]);
-    }
-    if (reason.empty() && answers[index] && !answers[index]->unreachable_shards.empty()) {
-      reason = fmt::format("{} cannot reach the primary of shard {}", hosts[index].name,
-                           answers[index]->unreachable_shards.front());
-    }
-  }
-  co_return reason;
+  co_return co_await probe_hosts(context, status->view, unready_host);
 }
 
 // The probes use the bound address, so they bypass a proxy in front of the node.
@@ -135,8 +157,9 @@ Task<Status> poll_until_ready(EventLoop& loop, std::span<const LocalNode> nodes,
 
 Task<Status> wait_for_cluster(AdminContext context, std::span<const LocalNode> nodes,
                               ReadinessGoal goal, Duration timeout) {
-  return poll_until_ready(context.loop, nodes, timeout,
-                          [context, goal] { return probe_cluster(context, goal); });
+  const NodeConfig* unready_host = nullptr;
+  co_return co_await poll_until_ready(context.loop, nodes, timeout,
+                                      [&] { return probe_cluster(context, goal, unready_host); });
 }
 
 Task<Status> wait_for_node(AdminContext context, const LocalNode& node, Duration timeout) {
