@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "base/overloaded.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration scheduling_delay_period = 5s;
 // A monitor that has been silent for this many ticks gets the heartbeats through the others.
 constexpr uint32_t relay_tick_count = 2;
+// The backoff of a link ends once its monitor has answered without a gap for this long.
+constexpr Duration steady_duration = 3s;
 
 }  // namespace
 
@@ -22,6 +25,7 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content,
                                      ? *options.heartbeat_loop
                                      : context.runtime.create_loop("heartbeat"))),
       incarnation_(Incarnation{context.loop.get_random() | 1}),
+      is_host_(std::holds_alternative<HostHeartbeat>(content.member)),
       content_(std::move(content)),
       locator_(std::make_unique<MonitorLocator>(context_, options.known_monitors)),
       links_(context.cluster.monitors.size()),
@@ -150,34 +154,77 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
   if (++link.silent_tick_count > relay_tick_count) {
     link.is_answering = false;
   }
+  link.answering_tick_count = link.is_answering ? link.answering_tick_count + 1 : 0;
+  if (link.answering_tick_count > count_ticks(steady_duration)) {
+    link.retry_count = 0;
+  }
+  if (link.connection) {
+    check_connection(monitor);
+  }
+  if (link.connection) {
+    return;
+  }
+  // A delay is harmless only while the other monitors renew the lease.
+  const size_t answering_count = std::ranges::count_if(links_, &MonitorLink::is_answering);
+  const bool has_majority = answering_count >= get_majority(links_.size());
+  if (has_majority && link.reconnect_tick_count > 0) {
+    --link.reconnect_tick_count;
+  } else {
+    connect_monitor(monitor, has_majority);
+  }
+}
+
+// A silent monitor whose machine acknowledges the heartbeats is paused or overloaded. A handshake
+// costs it as much as dozens of heartbeats, so only a broken path justifies repeated connections.
+void HeartbeatClient::check_connection(MonitorId monitor) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  const Stream& stream = link.connection->get_stream();
+  const bool is_acknowledged =
+      link.silent_tick_count <= 1 || (!stream.is_connecting() && !stream.has_unread_output());
+  link.unacknowledged_tick_count = is_acknowledged ? 0 : link.unacknowledged_tick_count + 1;
+  const bool is_overloaded = link.unacknowledged_tick_count < relay_tick_count &&
+                             (link.retry_count > 1 || !stream.is_established());
   // The monitor may have another address. Spare streams try only the present one.
-  if (link.connection &&
-      link.silent_tick_count > count_ticks(context_.node.settings.lease_timeout * 4 / 5)) {
+  if (link.silent_tick_count >
+      count_ticks(is_overloaded ? link.overload_timeout : get_link_timeout())) {
     increment_counter<"membership.monitor_link_timeout">();
     close_link(monitor, {ErrorCode::timeout, "no answer to heartbeats"});
-  }
-  if (!link.connection) {
-    const size_t answering_count = std::ranges::count_if(links_, &MonitorLink::is_answering);
-    const std::vector<std::string> addresses = locator_->list_addresses(
-        view_.get(), monitor, answering_count < get_majority(links_.size()));
-    const std::string& address = addresses[link.connection_count++ % addresses.size()];
-    if (std::exchange(link.address, address) != address) {
-      link.spare_streams =
-          std::make_unique<SpareStreams>(context_.loop, context_.node.settings.heartbeat_interval,
-                                         [this, monitor](std::unique_ptr<Stream> stream) {
-                                           attach_stream(monitor, std::move(stream));
-                                           send_heartbeats();
-                                         });
-    }
-    attach_stream(monitor, context_.loop.connect({link.address, heartbeat_channel}));
-  } else if (link.silent_tick_count > relay_tick_count) {
+    link.reconnect_tick_count = 0;
+  } else if (link.silent_tick_count > relay_tick_count && !is_overloaded) {
     link.spare_streams->start_attempts({link.address, heartbeat_channel});
   }
+}
+
+void HeartbeatClient::connect_monitor(MonitorId monitor, bool has_majority) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  const std::vector<std::string> addresses =
+      locator_->list_addresses(view_.get(), monitor, !has_majority);
+  const std::string& address = addresses[link.connection_count++ % addresses.size()];
+  if (std::exchange(link.address, address) != address) {
+    link.spare_streams =
+        std::make_unique<SpareStreams>(context_.loop, context_.node.settings.heartbeat_interval,
+                                       [this, monitor](std::unique_ptr<Stream> stream) {
+                                         attach_stream(monitor, std::move(stream));
+                                         send_heartbeats();
+                                       });
+  }
+  attach_stream(monitor, context_.loop.connect({link.address, heartbeat_channel}));
 }
 
 void HeartbeatClient::attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream) {
   MonitorLink& link = links_[to_integer(monitor)];
   link.silent_tick_count = 0;
+  link.unacknowledged_tick_count = 0;
+  link.answering_tick_count = 0;
+  const uint64_t random = context_.loop.get_random();
+  const Backoff timeout_backoff{2 * get_link_timeout(), 8 * get_link_timeout()};
+  link.overload_timeout = timeout_backoff.get_delay(link.retry_count, random);
+  // A restarted monitor listens for lease_timeout before it concludes anything from silence.
+  // Targets are few, and a failover needs their reports.
+  const Backoff reconnect_backoff{get_tick_interval(), get_link_timeout() / 2};
+  link.reconnect_tick_count =
+      is_host_ ? reconnect_backoff.get_delay(link.retry_count, random) / get_tick_interval() : 0;
+  ++link.retry_count;
   link.offered_view_id = {};
   link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
       std::move(stream),

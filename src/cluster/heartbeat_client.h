@@ -69,6 +69,12 @@ class HeartbeatClient {
     size_t connection_count = 0;
     // Timeouts count ticks, so that a pause of this process does not expire them.
     uint32_t silent_tick_count = 0;
+    uint32_t unacknowledged_tick_count = 0;  // In which TCP has had unacknowledged output.
+    uint32_t answering_tick_count = 0;
+    uint32_t reconnect_tick_count = 0;  // Until the next connection.
+    // The connections since the monitor last answered steadily, and the timeout of the last one.
+    uint32_t retry_count = 0;
+    Duration overload_timeout{};
     bool is_answering = true;
     Duration heartbeat_interval = Duration::max();  // Of the last acknowledgement.
     ViewId offered_view_id;
@@ -79,6 +85,8 @@ class HeartbeatClient {
   bool probe_served_loops();
   void record_scheduling_delay(Duration delay);
   void maintain_link(MonitorId monitor);
+  void check_connection(MonitorId monitor);
+  void connect_monitor(MonitorId monitor, bool has_majority);
   void attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream);
   void close_link(MonitorId monitor, const Error& error);
   void close_moved_links();
@@ -92,9 +100,11 @@ class HeartbeatClient {
   // The shortest of this node's setting and the monitors', which differ during a rolling change.
   Duration get_tick_interval() const;
   uint32_t count_ticks(Duration duration) const;
+  Duration get_link_timeout() const { return context_.node.settings.lease_timeout * 4 / 5; }
 
   const NodeContext context_;  // Of the heartbeat thread.
   const Incarnation incarnation_;
+  const bool is_host_;
   std::atomic<uint32_t> unconfirmed_monitors_ = 0;  // A bit for each MonitorId.
 
   std::mutex mutex_;

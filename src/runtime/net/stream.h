@@ -78,7 +78,7 @@ class Stream {
   virtual bool is_peer_closed() const = 0;
   // False only if the handler has consumed all that the peer has sent.
   virtual bool has_unread_input() const { return true; }
-  // Local streams only. Whether the operating system holds output that the peer has not read.
+  // Whether the kernel holds output that a local peer has not read, or a remote one acknowledged.
   virtual bool has_unread_output() const { return false; }
   virtual Result<ProcessIdentity> get_peer_process() const = 0;
 };

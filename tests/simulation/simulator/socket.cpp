@@ -33,6 +33,10 @@ class Socket::Handle final : public Stream {
     return socket_.peer_->state_ == State::closed || socket_.close_error_.has_value();
   }
 
+  bool has_unread_output() const override {
+    return !socket_.is_local_ && (!socket_.segments_.empty() || socket_.peer_->link_.is_cut);
+  }
+
   Result<ProcessIdentity> get_peer_process() const override {
     if (!socket_.is_local_ || socket_.peer_->loop_ == nullptr) {
       return make_error(ErrorCode::invalid_argument, "the stream has no local peer");
