@@ -1,5 +1,7 @@
 #include "monitor/heartbeat_server.h"
 
+#include <set>
+
 #include "base/counters.h"
 #include "protocol/channels.h"
 
@@ -9,6 +11,9 @@ namespace {
 constexpr Duration session_idle_timeout = 20s;
 // Nothing is added to a longer output queue. Every message is repeated when it is needed.
 constexpr size_t max_queued_bytes = 64 * kibibyte;
+// About five times the processor time of one update.
+constexpr Duration broadcast_time_per_session = 100us;
+constexpr size_t max_unpaced_session_count = 16;
 
 }  // namespace
 
@@ -139,15 +144,38 @@ Status HeartbeatServer::register_heartbeat(Session& session, const Heartbeat& he
   }
   if (is_first) {
     session.incarnation = heartbeat.incarnation;
+    session.is_target = heartbeat.find_target() != nullptr;
     registry_.add_connection(session.incarnation);
   }
   return {};
 }
 
+// Each join is a view, so sending every view to every host would make a start quadratic. A host
+// that is skipped gets the newest view with the answer to its next heartbeat.
 void HeartbeatServer::publish_view(ViewPointer view) {
-  history_.add_view(std::move(view));
+  const ViewPointer previous = history_.get_view();
+  history_.add_view(view);
+  const TimePoint now = context_.loop.get_time();
+  const auto get_primary = [](const ShardEntry& shard) {
+    return std::pair(shard.epoch, shard.primary_incarnation);
+  };
+  const bool is_broadcast =
+      !previous || now >= next_broadcast_time_ ||
+      !std::ranges::equal(view->shards, previous->shards, {}, get_primary, get_primary);
+  if (is_broadcast) {
+    next_broadcast_time_ = now + broadcast_time_per_session * std::ssize(sessions_);
+  }
+  std::set<Incarnation> changed_hosts;
+  for (uint32_t index = 0; !is_broadcast && index < view->hosts.size(); ++index) {
+    if (index >= previous->hosts.size() || view->hosts[index] != previous->hosts[index]) {
+      changed_hosts.insert(view->hosts[index].incarnation);
+    }
+  }
   for (auto& [id, session] : sessions_) {
-    send_view_update(session);
+    if (is_broadcast || session.is_target || changed_hosts.contains(session.incarnation) ||
+        sessions_.size() <= max_unpaced_session_count) {
+      send_view_update(session);
+    }
   }
 }
 

@@ -35,7 +35,7 @@ class HeartbeatServer {
   Status listen();
   // Checks the parts that do not depend on the receiver, so it also serves relayed heartbeats.
   Status validate_heartbeat(const Heartbeat& heartbeat);
-  // Sends the committed `view` to every member that has an older one.
+  // Sends the committed `view` to the members that need it at once, and to all if there is time.
   void publish_view(ViewPointer view);
   const ViewPointer& get_published_view() const { return history_.get_view(); }
   void close_idle_sessions();
@@ -46,6 +46,7 @@ class HeartbeatServer {
     TimePoint receive_time;
     Incarnation incarnation{};  // Zero until its first heartbeat.
     ViewId view_id;             // The member has this view, or it is on its way.
+    bool is_target = false;
   };
 
   void accept_stream(std::unique_ptr<Stream> stream);
@@ -63,6 +64,7 @@ class HeartbeatServer {
   ViewHistory history_;
   std::map<uint64_t, Session> sessions_;
   uint64_t next_session_id_ = 0;
+  TimePoint next_broadcast_time_;
   std::unique_ptr<Listener> listener_;
 };
 
