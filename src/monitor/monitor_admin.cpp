@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration retry_delay = 100ms;
 constexpr Duration format_call_timeout = 10s;
+constexpr Duration format_straggler_timeout = 2s;
 constexpr Duration force_retry_timeout = 10s;
 constexpr Duration change_call_timeout = 3 * monitor_request_timeout;
 
@@ -136,21 +137,54 @@ bool is_refusal(const Error& error) {
          error.code == ErrorCode::not_found || error.code == ErrorCode::unauthenticated;
 }
 
-Task<Status> format_new_pairs(EventLoop& loop, const View& view, const OperatorChange& change) {
-  const auto* config = std::get_if<ConfigChange>(&change);
-  if (config == nullptr || config->desired.added_targets.size() <= view.added_targets.size()) {
-    co_return {};
-  }
-  const FormatPairsRequest request{view.operator_revision, config->desired};
-  for (const MonitorEntry& monitor : view.monitors) {
+// A follower may not have accepted the request's revision yet.
+Task<Status> format_on_monitor(EventLoop& loop, MonitorEntry monitor, FormatPairsRequest request) {
+  while (true) {
     const auto response =
         co_await call_monitor<std::monostate>(loop, monitor.address, request, format_call_timeout);
-    if (!response) {
-      co_return forward_error(
-          add_error_context("a new pair needs every monitor; " + monitor.name, response));
+    if (response || response.error().code != ErrorCode::stale) {
+      co_return add_error_context(monitor.name, response).map([](std::monostate) {});
     }
+    co_await sleep_for(loop, retry_delay);
   }
-  co_return {};
+}
+
+// Returns the operator_revision at which `change` may be committed.
+Task<Result<uint64_t>> format_new_pairs(EventLoop& loop, const LeaderStatus& leader,
+                                        const OperatorChange& change) {
+  const View& view = leader.status.view;
+  const auto* config = std::get_if<ConfigChange>(&change);
+  if (config == nullptr || config->desired.added_targets.size() <= view.added_targets.size()) {
+    co_return view.operator_revision;
+  }
+  const ReconfigureRequest reservation{view.operator_revision, RevisionChange{}};
+  if (const auto reserved = co_await call_monitor<std::vector<std::string>>(
+          loop, leader.leader.address, reservation, change_call_timeout);
+      !reserved) {
+    co_return forward_error(reserved);
+  }
+  const FormatPairsRequest request{view.operator_revision + 1, config->desired};
+  size_t formatted_count = 0;
+  Status failure = make_error(ErrorCode::timeout, "the others have not answered");
+  TimePoint deadline = loop.get_time() + format_call_timeout;
+  TaskScope calls;
+  for (const MonitorEntry& monitor : view.monitors) {
+    calls.spawn(format_on_monitor(loop, monitor, request), [&](const Status& status) {
+      if (!status) {
+        failure = status;
+      } else if (++formatted_count == get_majority(view.monitors.size())) {
+        deadline = loop.get_time() + format_straggler_timeout;
+      }
+    });
+  }
+  while (!calls.is_empty() && loop.get_time() < deadline) {
+    co_await sleep_for(loop, retry_delay / 10);
+  }
+  if (formatted_count < get_majority(view.monitors.size())) {
+    co_return forward_error(
+        add_error_context("a new pair needs a majority of the monitors", failure));
+  }
+  co_return request.operator_revision;
 }
 
 std::vector<std::string> list_config_changes(const View& earlier, const View& later) {
@@ -173,11 +207,14 @@ Task<Result<std::vector<std::string>>> request_change(
   while (true) {
     const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
     Status status = leader.map([](const LeaderStatus&) {});
+    uint64_t revision = 0;
     if (status) {
       if (!first_view) {
         first_view = leader->status.view;
       }
-      status = co_await format_new_pairs(loop, leader->status.view, change);
+      status = (co_await format_new_pairs(loop, *leader, change)).map([&revision](uint64_t value) {
+        revision = value;
+      });
     }
     if (status && check_precondition) {
       status = co_await check_precondition();
@@ -185,8 +222,7 @@ Task<Result<std::vector<std::string>>> request_change(
     Result<std::vector<std::string>> changes;
     if (status) {
       changes = co_await call_monitor<std::vector<std::string>>(
-          loop, leader->leader.address,
-          ReconfigureRequest{leader->status.view.operator_revision, change, accepts_outage},
+          loop, leader->leader.address, ReconfigureRequest{revision, change, accepts_outage},
           change_call_timeout);
     } else {
       changes = forward_error(status);

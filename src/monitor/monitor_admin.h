@@ -159,7 +159,10 @@ struct DrainChange {
   bool is_drained = false;
 };
 
-using OperatorChange = std::variant<ConfigChange, DrainChange, HoldChange>;
+// Only increments operator_revision. Its sender alone knows that it has committed the new value.
+struct RevisionChange {};
+
+using OperatorChange = std::variant<ConfigChange, DrainChange, HoldChange, RevisionChange>;
 
 // To the leader. Response: a description of each change, once the view is committed.
 struct ReconfigureRequest {
@@ -168,9 +171,11 @@ struct ReconfigureRequest {
   bool accepts_outage = false;  // While a shard does not serve, no log needs to record the change.
 };
 
-// To every monitor, in pair 0, before a ConfigChange adds pairs. The monitor writes their first
-// views, with the holds of the view that has `operator_revision`. It runs a pair only once a view
-// of pair 0 lists it, so all monitors start with the same first view. Empty response.
+// To every monitor, in pair 0, after a RevisionChange to `operator_revision`. The monitor writes
+// the first views of the new pairs, with the holds of pair 0, and with a version that rises with
+// `operator_revision`. Once a majority has done so, a ConfigChange at that revision adds the pairs.
+// Their first views then outrank those that failed commands have left on the other monitors, which
+// recover as with empty disks. A monitor runs a pair only once pair 0 lists it. Empty response.
 struct FormatPairsRequest {
   uint64_t operator_revision = 0;
   DesiredConfig desired;

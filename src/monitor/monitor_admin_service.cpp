@@ -342,6 +342,13 @@ class RequestHandler {
     return decide_hold(monitor_->get_view(), change);
   }
 
+  Result<Decision> decide_change(RevisionChange /*change*/) {
+    Decision decision{monitor_->get_view()};
+    ++decision.view.version;
+    ++decision.view.operator_revision;
+    return decision;
+  }
+
   // Requires can_propose().
   Task<Status> commit_decision(Decision decision) {
     const uint64_t version = decision.view.version;

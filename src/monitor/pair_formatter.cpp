@@ -10,6 +10,7 @@ namespace {
 // It depends on no monitor's configuration file.
 View make_first_view(const ClusterConfig& pair_config, const View& first_pair_view) {
   View view = make_initial_view(pair_config, first_pair_view.max_lease_timeout);
+  view.version += first_pair_view.operator_revision;
   for (size_t index = 0; index < view.monitors.size(); ++index) {
     view.monitors[index].address = first_pair_view.monitors.at(index).address;
   }
@@ -64,7 +65,9 @@ Task<Status> format_added_pairs(NodeContext context, View view, uint32_t running
   const NodeContext node_context{context.runtime, context.loop, cluster, context.node,
                                  context.events};
   Status status;
-  for (uint32_t index = running_pair_count; status && index < get_pair_count(cluster); ++index) {
+  const uint32_t listed_count = 1 + view.added_targets.size() / targets_per_pair;
+  for (uint32_t index = std::max(running_pair_count, listed_count);
+       status && index < get_pair_count(cluster); ++index) {
     const PairContext pair(node_context, PairIndex{index});
     status = co_await replace_unused_state(pair.get_context(),
                                            make_first_view(pair.get_context().cluster, view));

@@ -6,7 +6,7 @@
 namespace fencevol {
 
 // `context` has the whole cluster, and `view` is that of pair 0. Skips the pairs below
-// `running_pair_count`, and keeps every state that has been in use.
+// `running_pair_count`, and those that `view` lists, and keeps every state that has been in use.
 Task<Status> format_added_pairs(NodeContext context, View view, uint32_t running_pair_count,
                                 FormatPairsRequest request);
 

@@ -214,23 +214,45 @@ def test_format_and_config_apply_add_a_pair(unstarted_cluster):
     cluster.run_cli("format", "target-2", "target-3")
     assert "already in service" in cluster.run_failing_cli("format", "target-0")
 
-    # The failed command leaves a first view without the hold on the other monitors.
+    # The refused command leaves a first view without the hold, which monitor-2 keeps.
+    text = cluster.config_path.read_text()
+    cluster.config_path.write_text(text.replace('name = "target-0"', 'name = "renamed"'))
+    cluster.run_failing_cli("config", "apply")
+    assert (cluster.directory / "monitor-2/data/pair-1/monitor.state").exists()
+    cluster.config_path.write_text(text)
     cluster.monitors[2].kill_process()
-    wait_until(
-        lambda: "needs every monitor; monitor-2"
-        in cluster.run_failing_cli("config", "apply", "--timeout", "1s"),
-        "the command names the missing monitor",
-    )
     run_command(FENCEVOL, "--config", old_config, "host", "fence", "host-1", "--hold")
-    for node in cluster.monitors[2:] + get_targets(cluster, 1):
+    for node in get_targets(cluster, 1):
         node.start_process()
     cluster.run_cli("config", "apply")
+    create_written_disk(cluster, 1)
+    cluster.monitors[2].start_process()
     cluster.run_cli("wait")
+    cluster.monitors[0].kill_process()
+    wait_until(lambda: cluster.get_status()["quorum"], "monitor-2 votes in both pairs")
     assert [host["is_held"] for host in list_memberships(cluster, "host-1")] == [True] * 2
     cluster.run_cli("host", "unfence", "host-1")
-    create_written_disk(cluster, 1)
     verify_disks(cluster, 1)
     assert "already in service" in cluster.run_failing_cli("format", "target-2")
+
+
+def test_monitor_that_missed_the_addition_of_a_pair_recovers_it(cluster):
+    cluster.monitors[0].kill_process()
+    tables = "".join(
+        f'[[targets]]\nname = "target-{4 + index}"\n'
+        f'address = "{cluster.make_unused_address(target)}"\n'
+        for index, target in enumerate(get_targets(cluster, 0))
+    )
+    cluster.config_path.write_text(cluster.config_path.read_text() + tables)
+    cluster.run_cli("format", "target-4", "target-5")
+    for node in get_targets(cluster, 2):
+        node.start_process()
+    cluster.run_cli("config", "apply")
+    create_written_disk(cluster, 2)
+    cluster.monitors[0].start_process()
+    cluster.run_cli("wait")
+    cluster.monitors[1].kill_process()
+    verify_disks(cluster, 0, 1, 2)
 
 
 def test_machines_are_replaced_under_load(cluster):

@@ -146,7 +146,7 @@ class Reconfiguration {
     return {};
   }
 
-  // Every monitor has formatted the new pairs; see FormatPairsRequest.
+  // A majority of the monitors has formatted the new pairs; see FormatPairsRequest.
   Status add_pairs() {
     const std::vector<NodeAddress>& current = view_.added_targets;
     const std::vector<NodeAddress>& desired = desired_.added_targets;
