@@ -27,6 +27,17 @@ Task<std::vector<std::vector<PairIndex>>> NameLookupClient::find_candidates(
     std::vector<std::string> names) {
   const auto query = std::make_shared<Query>();
   std::ranges::transform(names, std::back_inserter(query->hashes), compute_name_hash);
+  co_return co_await run_query(query);
+}
+
+Task<std::vector<PairIndex>> NameLookupClient::find_pairs_of_host(std::string name) {
+  const auto query = std::make_shared<Query>();
+  query->host_name = std::move(name);
+  co_return (co_await run_query(query)).front();
+}
+
+Task<std::vector<std::vector<PairIndex>>> NameLookupClient::run_query(
+    std::shared_ptr<Query> query) {
   waiting_queries_.push_back(query);
   if (sent_queries_.empty()) {
     start_timer_->start_unless_pending({});
@@ -40,6 +51,7 @@ void NameLookupClient::start_request() {
   for (const std::weak_ptr<Query>& waiting : std::exchange(waiting_queries_, {})) {
     if (const std::shared_ptr<Query> query = waiting.lock()) {
       lookup.hashes.insert(lookup.hashes.end(), query->hashes.begin(), query->hashes.end());
+      lookup.host_name = std::max(lookup.host_name, query->host_name);
       sent_queries_.push_back(query);
     }
   }
@@ -90,17 +102,19 @@ void NameLookupClient::handle_reply(MonitorLink& link, Result<NameLookupReply> r
 // A committed addition or reset is in the accepted view of some monitor of every majority.
 NameLookupClient::PairVerdict NameLookupClient::evaluate_pair(uint32_t pair) const {
   PairVerdict verdict;
-  MonitorAnswers<bool> answers(links_.size());
+  MonitorAnswers<const NameMatches*> answers(links_.size());
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const std::optional<NameLookupReply>& reply = links_[index].reply;
     if (reply && pair < reply->pairs.size() && reply->pairs[pair]) {
       const NameMatches& matches = *reply->pairs[pair];
-      answers.set_answer(MonitorId{index}, matches.matches_all, matches.generations);
+      answers.set_answer(MonitorId{index}, &matches, matches.generations);
       verdict.hashes.insert(matches.hashes.begin(), matches.hashes.end());
     }
   }
-  verdict.matches_all = !answers.has_majority(std::logical_not());
-  verdict.is_unanimous = !verdict.matches_all || answers.has_majority(std::identity());
+  verdict.matches_all = !answers.has_majority(std::not_fn(&NameMatches::matches_all));
+  verdict.may_know_host = !answers.has_majority(std::not_fn(&NameMatches::may_know_host));
+  verdict.is_unanimous =
+      !verdict.matches_all || answers.has_majority(std::mem_fn(&NameMatches::matches_all));
   return verdict;
 }
 
@@ -140,10 +154,13 @@ void NameLookupClient::finish_request(bool has_timed_out) {
     if (!query) {
       continue;
     }
-    std::vector<std::vector<PairIndex>> candidates(query->hashes.size());
+    const bool is_for_host = !query->host_name.empty();
+    std::vector<std::vector<PairIndex>> candidates(is_for_host ? 1 : query->hashes.size());
     for (size_t index = 0; index < candidates.size(); ++index) {
       for (uint32_t pair = 0; pair < verdicts.size(); ++pair) {
-        if (verdicts[pair].matches_all || verdicts[pair].hashes.contains(query->hashes[index])) {
+        const PairVerdict& verdict = verdicts[pair];
+        if (is_for_host ? verdict.may_know_host
+                        : verdict.matches_all || verdict.hashes.contains(query->hashes[index])) {
           candidates[index].push_back(PairIndex{pair});
         }
       }

@@ -25,10 +25,13 @@ class NameLookupClient {
   // the call, in ascending order. Waits without a limit for a majority, and may be cancelled.
   // Concurrent calls share one request.
   Task<std::vector<std::vector<PairIndex>>> find_candidates(std::vector<std::string> names);
+  // The same for the pairs that the host `name` may have joined. All calls have the same `name`.
+  Task<std::vector<PairIndex>> find_pairs_of_host(std::string name);
 
  private:
   struct Query {
     std::vector<NameHash> hashes;
+    std::string host_name;  // If it is set, the result is one list of pairs for that host.
     Callback<std::vector<std::vector<PairIndex>>> done;
   };
 
@@ -43,8 +46,10 @@ class NameLookupClient {
     bool is_unanimous = false;  // Among a majority.
     bool matches_all = true;
     std::set<NameHash> hashes;
+    bool may_know_host = true;
   };
 
+  Task<std::vector<std::vector<PairIndex>>> run_query(std::shared_ptr<Query> query);
   void start_request();
   void send_lookup(MonitorId monitor, const std::string& address, NameLookup& lookup);
   void handle_reply(MonitorLink& link, Result<NameLookupReply> reply);

@@ -12,6 +12,7 @@ struct NameLookup {
   MonitorIdentity receiver;
   uint64_t sequence = 0;
   std::vector<NameHash> hashes;
+  std::string host_name;  // May be empty.
 };
 
 // From the accepted view of a monitor that is current in the pair.
@@ -19,6 +20,7 @@ struct NameMatches {
   Generations generations;
   bool matches_all = false;      // The filter is incomplete or saturated.
   std::vector<NameHash> hashes;  // Those of the lookup that the filter has.
+  bool may_know_host = false;    // The view has an entry for it, or a cold start has not ended.
 };
 
 struct NameLookupReply {

@@ -40,6 +40,16 @@ ViewPointer make_first_view(const ClusterConfig& cluster) {
       make_initial_view(cluster, cluster.monitors.front().settings.lease_timeout));
 }
 
+HostDemand get_host_demand(const View& view, PairIndex pair) {
+  if (view.is_move_check_pending || !view.unrecorded_moves.empty()) {
+    return HostDemand::all;
+  }
+  return view.can_have_name_filter(pair) && !view.is_name_filter_complete() &&
+                 std::ranges::count(view.hosts, HostState::active, &HostEntry::state) == 0
+             ? HostDemand::one
+             : HostDemand::none;
+}
+
 }  // namespace
 
 Task<Status> Monitor::format(NodeContext context) {
@@ -226,8 +236,13 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   }
   if (process_state_ != nullptr) {
     acknowledgement.pair_count = process_state_->pair_count;
-    for (uint32_t index = 0; index < max_pair_count; ++index) {
-      if (process_state_->is_awaiting_hosts[index]) {
+    for (uint32_t index = 0; index < std::min(acknowledgement.pair_count, max_pair_count);
+         ++index) {
+      // On average, one member of this pair is asked in each heartbeat_interval.
+      if (const HostDemand demand = process_state_->host_demands[index];
+          demand == HostDemand::all ||
+          (demand == HostDemand::one &&
+           context_.loop.get_random() % registry_.get_records().size() == 0)) {
         acknowledgement.pairs_awaiting_hosts.push_back(PairIndex{index});
       }
     }
@@ -469,10 +484,8 @@ void Monitor::publish_committed_view() {
   }
   server_.publish_view(view);
   if (process_state_ != nullptr) {
-    process_state_->is_awaiting_hosts.at(to_integer(context_.cluster.pair)) =
-        view &&
-        (view->is_move_check_pending || !view->unrecorded_moves.empty() ||
-         (view->can_have_name_filter(context_.cluster.pair) && !view->is_name_filter_complete()));
+    process_state_->host_demands.at(to_integer(context_.cluster.pair)) =
+        view ? get_host_demand(*view, context_.cluster.pair) : HostDemand::none;
   }
   is_policy_due_ = true;
 }

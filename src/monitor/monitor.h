@@ -20,10 +20,14 @@
 
 namespace fencevol {
 
+// Which idle hosts are to join a pair: one for a rebuild of its name filter, or all for their
+// records of moves (I22).
+enum class HostDemand : uint8_t { none, one, all };
+
 // What the monitors of one process share; see HeartbeatAcknowledgement.
 struct MonitorProcessState {
   std::atomic<uint32_t> pair_count = 0;
-  std::array<std::atomic<bool>, max_pair_count> is_awaiting_hosts{};  // Indexed by PairIndex.
+  std::array<std::atomic<HostDemand>, max_pair_count> host_demands{};  // Indexed by PairIndex.
 };
 
 class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Observer {

@@ -16,8 +16,7 @@ void NameDirectory::publish_pair(PairIndex pair, const Consensus& consensus) {
   published = {.is_current = consensus.is_current(),
                .generations = consensus.get_generations(),
                .view = view,
-               .matches_all = consensus.is_view_unconfirmed() || !view->is_name_filter_complete() ||
-                              view->name_filter.is_saturated,
+               .is_view_unconfirmed = consensus.is_view_unconfirmed(),
                .hashes = std::move(hashes)};
   published_count_ = std::max(published_count_, to_integer(pair) + 1);
 }
@@ -33,7 +32,14 @@ NameLookupReply NameDirectory::answer_lookup(const NameLookup& lookup, uint32_t 
     lock.unlock();
     std::optional<NameMatches>& matches = reply.pairs.emplace_back();
     if (published.is_current) {  // I16
-      matches = {published.generations, published.matches_all};
+      const View& view = *published.view;
+      matches = {.generations = published.generations,
+                 .matches_all = published.is_view_unconfirmed || !view.is_name_filter_complete() ||
+                                view.name_filter.is_saturated,
+                 .may_know_host =
+                     !lookup.host_name.empty() &&
+                     (published.is_view_unconfirmed ||
+                      std::ranges::count(view.hosts, lookup.host_name, &HostEntry::name) != 0)};
       std::ranges::copy_if(lookup.hashes, std::back_inserter(matches->hashes), [&](NameHash hash) {
         return std::ranges::binary_search(*published.hashes, hash);
       });

@@ -23,7 +23,7 @@ class NameDirectory {
     bool is_current = false;
     Generations generations;
     ViewPointer view;
-    bool matches_all = true;
+    bool is_view_unconfirmed = false;
     SortedHashes hashes;  // Those of `view`.
   };
 

@@ -72,8 +72,23 @@ void PairTable::add_pair_client(nbd::PairServer& server) {
   pairs_.push_back(
       std::make_unique<PairClient>(pair_contexts_.back()->get_context(), server, delegate));
   filter_writers_.emplace_back(pair_contexts_.back()->get_context(), *pairs_.back());
-  if (!has_confirmed_pair_count_ && !is_stopping_) {
+  // Pair 0 reports the other pairs.
+  if (!is_stopping_ && (pairs_.size() == 1 || server.is_in_use() || server.is_reopening_disks())) {
     pairs_.back()->join_pair();
+  }
+  if (!is_stopping_ && pairs_.size() == 2) {
+    tasks_.spawn(join_former_pairs());
+  }
+}
+
+Task<> PairTable::join_former_pairs() {
+  const std::vector<PairIndex> former_pairs =
+      co_await name_lookup_.find_pairs_of_host(context_.node.name);
+  for (const PairIndex index : former_pairs) {
+    while (to_integer(index) >= pairs_.size()) {
+      co_await sleep_for(context_.loop, maintenance_interval);
+    }
+    get_pair(index).join_pair();
   }
 }
 
@@ -90,7 +105,6 @@ std::optional<TimePoint> PairTable::add_reported_pairs() {
     context_.runtime.exit_with_error(status.error());
     return std::nullopt;
   }
-  has_confirmed_pair_count_ |= reported.confirmation_time.has_value();
   return reported.confirmation_time;
 }
 
@@ -169,6 +183,7 @@ bool PairTable::on_fence() {
 Task<Status> PairTable::shut_down() {
   is_stopping_ = true;
   maintenance_timer_->cancel();
+  tasks_.cancel_all();
   server_->shut_down([] {});
   std::vector<Task<Status>> tasks;
   tasks.reserve(pairs_.size());

@@ -1,8 +1,8 @@
 // The pairs that a host knows, and its NBD server for them.
 //
 // The host joins a pair when it first uses it, and leaves it when it is idle. It stays in its home
-// pair, through which it learns of new pairs. A new process joins every pair once, because only a
-// pair knows whether an earlier process has left an epoch or reserved disks there.
+// pair, through which it learns of new pairs. A new process also joins each pair that has known
+// its name, because an earlier process may have left an epoch or reserved disks there.
 #pragma once
 
 #include "cluster/name_lookup_client.h"
@@ -59,6 +59,7 @@ class PairTable final : private PairClient::Delegate {
   // Returns null unless the host has an epoch in some pair.
   const View* find_current_view() const;
   NameLookupClient::Scope get_lookup_scope() const;
+  Task<> join_former_pairs();
   void run_maintenance();
 
   const NodeContext context_;
@@ -71,9 +72,9 @@ class PairTable final : private PairClient::Delegate {
   std::unique_ptr<nbd::Server> server_;  // Its handles are destroyed before their DiskManager.
   std::deque<NameFilterWriter> filter_writers_;  // Indexed by PairIndex.
   const std::unique_ptr<Timer> maintenance_timer_;
-  bool has_confirmed_pair_count_ = false;
   bool is_stopping_ = false;
   bool is_stop_prolonged_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace fencevol

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/counters.h"
+#include "host/host_admin.h"
 #include "simulation/seed_run.h"
 #include "simulation/tests/scenario.h"
 
@@ -17,8 +18,15 @@ class PairScenario : public testing::Test {
 
   explicit PairScenario(uint64_t seed = 1) : seed(seed), cluster(seed, make_config()) {}
 
+  // Every host joins every pair.
   void SetUp() override {
     for (size_t pair = 0; pair < pair_count; ++pair) {
+      for (const NodeConfig& host : cluster.get_config().hosts) {
+        simulator.run_for(1ms);
+        ASSERT_TRUE(
+            simulator.run_task(call_host(cluster.get_controller_loop(), host.address,
+                                         ListDisksRequest{}, 30s, static_cast<PairIndex>(pair))));
+      }
       run_step(cluster.get_pair(pair).wait_until_healthy(30s));
     }
   }
