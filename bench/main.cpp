@@ -6,6 +6,7 @@
 #include "bench/scenarios/scenarios.h"
 #include "bench/tool/disk_roofline.h"
 #include "bench/tool/flood.h"
+#include "bench/tool/relay.h"
 #include "bench/tool/session.h"
 
 namespace fencevol::bench {
@@ -66,6 +67,20 @@ void add_socket_option(CLI::App& app, SessionOptions& options) {
   app.add_option("--socket", options.socket_paths, "NBD sockets, one for each host")
       ->take_all()
       ->default_str("");
+}
+
+void add_machine_options(CLI::App& app, SessionOptions& options) {
+  const auto add_list = [&app](const char* name, auto& values, const char* description) {
+    return app.add_option(name, values, description)->take_all()->default_str("");
+  };
+  CLI::Option* steps = app.add_flag("--steps", options.reads_steps,
+                                    "Read the steps of the load from the standard input");
+  add_list("--remote-socket", options.remote_socket_paths,
+           "Relayed sockets of another machine, to which the disks migrate");
+  add_list("--lost-hosts", options.lost_host_indexes,
+           "Indexes of the sockets whose hosts will fail")
+      ->needs(steps);
+  add_list("--pairs", options.pair_indexes, "The pair of each new disk, repeated as needed");
 }
 
 void add_measurement_options(CLI::App& app, SessionOptions& options) {
@@ -174,6 +189,7 @@ void add_run_command(CLI::App& parent, const std::string& name, const WorkloadPr
   CLI::App& app = *parent.add_subcommand(name, preset.description);
   add_connection_options(app, options);
   add_socket_option(app, options);
+  add_machine_options(app, options);
   app.add_option("--config", options.config_path,
                  "With --socket: create and attach the disks in this fencevol cluster");
   app.add_option("--probe-dir", options.probe_directory,
@@ -307,6 +323,18 @@ void add_disk_command(CLI::App& parent) {
   app.callback([options] { measure_disk_roofline(*options); });
 }
 
+void add_relay_command(CLI::App& parent) {
+  auto options = std::make_shared<RelayOptions>();
+  CLI::App& app = *parent.add_subcommand("relay", "Relay NBD sockets between machines");
+  app.add_option("--key-file", options->key_file, "The cluster key")->required();
+  CLI::Option* address = app.add_option("--address", options->address, "HOST:PORT of this relay");
+  app.add_option("--socket", options->socket_paths, "Sockets that other relays can reach")
+      ->needs(address);
+  app.add_option("--forward", options->forwards,
+                 "A new socket, the address of another relay, and the index of its --socket");
+  app.callback([options] { run_relay(*options); });
+}
+
 int run_command_line(int argument_count, char** argument_values) {
   CLI::App app("An NBD load generator that verifies every read", "fencevol-bench");
   app.require_subcommand(1);
@@ -318,6 +346,7 @@ int run_command_line(int argument_count, char** argument_values) {
   add_flood_command(app);
   add_metadata_command(app);
   add_disk_command(app);
+  add_relay_command(app);
   CLI::App& scenario =
       *app.add_subcommand("scenario", "Inject a fault under fleet load")->require_subcommand(1);
   for (const ScenarioDefinition& definition : get_scenarios()) {

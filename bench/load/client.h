@@ -18,6 +18,7 @@ struct ClientContext {
   EventLoop& loop;
   const Workload& workload;
   const std::vector<std::string>& socket_paths;  // By host index.
+  uint32_t local_host_count;                     // The other hosts are on other machines.
   FailureLog& failures;
   AttachmentController* attachments;  // Null if every client uses a plain export name.
   Random random;

@@ -43,10 +43,10 @@ Fleet::Fleet(const Workload& workload, FleetState state, FleetOptions options)
       shared_history_(DiskContent(state_.seed, shared_disk_index), state_.shared_snapshot),
       runtime_(create_runtime()),
       attachments_(options_.uses_attachments ? std::make_unique<AttachmentController>() : nullptr) {
+  const uint32_t local_host_count = options_.socket_paths.size() - options_.remote_host_count;
   if (!state_.shared_disk_name.empty()) {
-    shared_client_count_ = workload.shared_client_count != 0
-                               ? workload.shared_client_count
-                               : static_cast<uint32_t>(options_.socket_paths.size());
+    shared_client_count_ =
+        workload.shared_client_count != 0 ? workload.shared_client_count : local_host_count;
   }
   const size_t worker_count = std::clamp<size_t>(
       std::max<size_t>(state_.disks.size(), shared_client_count_), 1, options_.thread_count);
@@ -54,9 +54,10 @@ Fleet::Fleet(const Workload& workload, FleetState state, FleetOptions options)
     EventLoop& loop = *loops_.emplace_back(&runtime_->create_loop(fmt::format("load-{}", index)));
     const Random random(combine_hash(combine_hash(state_.seed, state_.run_count), index));
     workers_.push_back(call_on_loop(loop, [&] {
-      return std::make_unique<Worker>(ClientContext{loop, workload_, options_.socket_paths,
-                                                    failures_, attachments_.get(), random},
-                                      options_.stall_timeout);
+      return std::make_unique<Worker>(
+          ClientContext{loop, workload_, options_.socket_paths, local_host_count, failures_,
+                        attachments_.get(), random},
+          options_.stall_timeout);
     }));
   }
   run_on_workers([&](Worker& worker) {
@@ -204,6 +205,16 @@ void Fleet::start_load(Duration warmup) {
   const TimePoint start_time = get_time();
   run_on_workers(
       [&](Worker& worker) { worker.start_load(start_time, shared_client_count_, warmup); });
+}
+
+void Fleet::set_rate_factor(double factor) {
+  const TimePoint start_time = get_time();
+  run_on_workers([&](Worker& worker) {
+    worker.set_rate_factor(factor);
+    if (!worker.get_context().is_load_running) {
+      worker.start_load(start_time, shared_client_count_, {});
+    }
+  });
 }
 
 void Fleet::stop_load() {

@@ -15,6 +15,8 @@ struct FleetOptions {
   uint32_t thread_count = 1;
   Duration stall_timeout = 60s;
   bool uses_attachments = false;  // For the private disks that receive load.
+  // The last of `socket_paths` are relayed, and serve only clients that migrate or restart.
+  uint32_t remote_host_count = 0;
 };
 
 // Runs `function` on `loop` and returns its result.
@@ -63,6 +65,8 @@ class Fleet {
   void boot_clients();
 
   void start_load(Duration warmup = {});
+  // Multiplies the workload's rates, and starts the load if it is stopped.
+  void set_rate_factor(double factor);
   // Waits for every unfinished operation.
   void stop_load();
   Statistics take_statistics();

@@ -21,7 +21,7 @@ double compute_traffic_fraction(const Workload& workload, uint32_t disk_index) {
 }
 
 uint32_t choose_host(const ClientContext& context, uint32_t index) {
-  return index % static_cast<uint32_t>(context.socket_paths.size());
+  return index % context.local_host_count;
 }
 
 }  // namespace
@@ -136,7 +136,8 @@ Duration Worker::draw_arrival_gap(TimePoint time) {
   const Workload& workload = context_.workload;
   const bool is_burst =
       (time - context_.load_start_time) % workload.burst_period < workload.burst_length;
-  const double rate = kind_sampler_.get_total_weight() * (is_burst ? workload.burst_factor : 1);
+  const double rate =
+      kind_sampler_.get_total_weight() * rate_factor_ * (is_burst ? workload.burst_factor : 1);
   return Duration(std::llround(context_.random.draw_exponential() * 1e9 / rate));
 }
 
@@ -166,7 +167,7 @@ void Worker::start_arrival(ArrivalKind kind, TimePoint scheduled_time) {
         draw_command(context_.workload.write_fraction), scheduled_time);
   } else if (PrivateDisk& disk = private_disks_[random.draw_below(loaded_disk_count_)];
              kind == migration) {
-    migrate_disk(disk, LatencyClass::migration_pause);
+    migrate_next_disk(disk);
   } else {
     disk.client.schedule_first_write(scheduled_time);
   }
@@ -175,14 +176,29 @@ void Worker::start_arrival(ArrivalKind kind, TimePoint scheduled_time) {
 std::optional<uint32_t> Worker::draw_destination(uint32_t current_host) {
   std::vector<uint32_t> candidates;
   for (uint32_t host = 0; host < context_.socket_paths.size(); ++host) {
-    if (host != current_host && host != excluded_host_) {
+    if (host != current_host && !excluded_hosts_.contains(host)) {
       candidates.push_back(host);
     }
+  }
+  const auto is_on_same_machine = [&](uint32_t host) {
+    return (host < context_.local_host_count) == (current_host < context_.local_host_count);
+  };
+  if (!std::ranges::all_of(candidates, is_on_same_machine)) {
+    std::erase_if(candidates, is_on_same_machine);
   }
   if (candidates.empty()) {
     return std::nullopt;
   }
   return candidates[context_.random.draw_below(candidates.size())];
+}
+
+// A relay adds a round trip to each request, so a disk on another machine is the next to migrate.
+void Worker::migrate_next_disk(PrivateDisk& drawn_disk) {
+  if (last_migrated_disk_ == nullptr ||
+      last_migrated_disk_->client.get_host_index() < context_.local_host_count) {
+    last_migrated_disk_ = &drawn_disk;
+  }
+  migrate_disk(*last_migrated_disk_, LatencyClass::migration_pause);
 }
 
 void Worker::migrate_disk(PrivateDisk& disk, LatencyClass pause_class) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "bench/load/client.h"
 #include "bench/load/fleet_state.h"
@@ -43,10 +44,12 @@ class Worker {
   // number of shared clients of all workers. The time of an evacuation counts from `warmup`.
   void start_load(TimePoint start_time, uint32_t shared_client_count, Duration warmup);
   void stop_load();
+  void set_rate_factor(double factor) { rate_factor_ = factor; }
 
   // No migration goes to `host_index` from now on.
-  void exclude_host(uint32_t host_index) { excluded_host_ = host_index; }
-  // Returns a random host other than `current_host`, if there is one.
+  void exclude_host(uint32_t host_index) { excluded_hosts_.insert(host_index); }
+  // Returns a random host other than `current_host`, if there is one. It is on another machine
+  // if possible.
   std::optional<uint32_t> draw_destination(uint32_t current_host);
 
   // Returns what was measured since the previous call.
@@ -59,6 +62,7 @@ class Worker {
   void process_arrivals();
   void start_arrival(ArrivalKind kind, TimePoint scheduled_time);
   Duration draw_arrival_gap(TimePoint time);
+  void migrate_next_disk(PrivateDisk& drawn_disk);
   void migrate_disk(PrivateDisk& disk, LatencyClass pause_class);
   void evacuate_host();
   void check_for_stalls();
@@ -67,13 +71,15 @@ class Worker {
   Duration stall_timeout_;
   std::deque<PrivateDisk> private_disks_;
   std::deque<SharedDiskClient> shared_clients_;
-  std::optional<uint32_t> excluded_host_;
+  std::set<uint32_t> excluded_hosts_;
 
   // The sum of independent Poisson processes is one Poisson process.
   WeightedSampler kind_sampler_;
   WeightedSampler disk_sampler_;
   size_t loaded_disk_count_ = 0;  // The first of `private_disks_`.
   double overwrite_fraction_ = 0;
+  double rate_factor_ = 1;
+  PrivateDisk* last_migrated_disk_ = nullptr;
   TimePoint next_arrival_time_;
 
   std::unique_ptr<Timer> arrival_timer_;

@@ -55,10 +55,13 @@ void ClusterCommands::delete_disks(const std::vector<std::string>& names) const 
 }
 
 void ClusterCommands::create_disks(const std::vector<std::string>& names, uint64_t size,
-                                   bool is_shared) const {
+                                   bool is_shared, std::optional<uint32_t> pair_index) const {
   std::vector<std::string> arguments{"disk", "create", "--size", std::to_string(size)};
   if (is_shared) {
     arguments.emplace_back("--shared");
+  }
+  if (pair_index) {
+    arguments.push_back(fmt::format("--pair={}", *pair_index));
   }
   run_successfully(make_command(concatenate(arguments, names)));
 }

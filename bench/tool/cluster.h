@@ -19,7 +19,8 @@ class ClusterCommands {
 
   std::set<std::string> list_disks() const;
   void delete_disks(const std::vector<std::string>& names) const;
-  void create_disks(const std::vector<std::string>& names, uint64_t size, bool is_shared) const;
+  void create_disks(const std::vector<std::string>& names, uint64_t size, bool is_shared,
+                    std::optional<uint32_t> pair_index) const;
   void set_target_drained(const std::string& target_name, bool is_drained) const;
 
   Json fetch_status() const;

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "bench/load/attachment_controller.h"
+#include "bench/tool/stepped_load.h"
 
 namespace fencevol::bench {
 namespace {
@@ -30,21 +31,30 @@ std::vector<std::string> list_sockets(const std::filesystem::path& directory) {
 }
 
 FleetOptions make_fleet_options(const SessionOptions& options) {
-  return {options.socket_paths, options.thread_count, options.stall_timeout};
+  return {.socket_paths = options.socket_paths,
+          .thread_count = options.thread_count,
+          .stall_timeout = options.stall_timeout,
+          .remote_host_count = static_cast<uint32_t>(options.remote_socket_paths.size())};
 }
 
 // Makes the disks with `name_prefix` equal to those of `state`. If `is_reused`, the disks that
 // carry load keep their data. Every other disk starts empty.
 void recreate_disks(const ClusterCommands& commands, const std::string& name_prefix,
-                    const FleetState& state, bool is_reused) {
-  // By size, and by whether the policy is `shared`.
-  std::map<std::pair<uint64_t, bool>, std::vector<std::string>> new_names;
+                    const FleetState& state, bool is_reused,
+                    const std::vector<uint32_t>& pair_indexes) {
+  // By size, by whether the policy is `shared`, and by pair.
+  std::map<std::tuple<uint64_t, bool, std::optional<uint32_t>>, std::vector<std::string>> new_names;
   std::set<std::string> obsolete_names = commands.list_disks();
   std::erase_if(obsolete_names,
                 [&](const std::string& name) { return !name.starts_with(name_prefix); });
+  size_t added_count = 0;
   const auto add_disk = [&](const std::string& name, uint64_t size, bool is_retained) {
     if (!is_retained) {
-      new_names[{size, name == state.shared_disk_name}].push_back(name);
+      std::optional<uint32_t> pair_index;
+      if (!pair_indexes.empty()) {
+        pair_index = pair_indexes[added_count++ % pair_indexes.size()];
+      }
+      new_names[{size, name == state.shared_disk_name, pair_index}].push_back(name);
     } else if (obsolete_names.erase(name) == 0) {
       throw SetupError("disk {} of the state file does not exist; remove that file", name);
     }
@@ -57,8 +67,11 @@ void recreate_disks(const ClusterCommands& commands, const std::string& name_pre
     add_disk(state.shared_disk_name, state.shared_disk_size, is_reused);
   }
   commands.delete_disks({obsolete_names.begin(), obsolete_names.end()});
-  for (const auto& [options, names] : new_names) {
-    commands.create_disks(names, options.first, options.second);
+  for (auto& [options, names] : new_names) {
+    // `disk create` keeps consecutive names in one pair, and the busy disks are consecutive.
+    std::ranges::shuffle(names, std::mt19937_64(state.seed));
+    const auto& [size, is_shared, pair_index] = options;
+    commands.create_disks(names, size, is_shared, pair_index);
   }
 }
 
@@ -86,6 +99,13 @@ SessionOptions resolve_options(SessionOptions options, const Workload& workload)
   }
   if (options.host_count != 0) {
     options.socket_paths.resize(options.host_count);
+  }
+  std::ranges::copy(options.remote_socket_paths, std::back_inserter(options.socket_paths));
+  if (const std::set lost(options.lost_host_indexes.begin(), options.lost_host_indexes.end());
+      lost.size() >= options.socket_paths.size() ||
+      (!lost.empty() && *lost.rbegin() >= options.socket_paths.size())) {
+    throw SetupError("--lost-hosts must be below the {} hosts, and leave one",
+                     options.socket_paths.size());
   }
   if (options.thread_count == 0) {
     options.thread_count = choose_thread_count(workload);
@@ -125,9 +145,15 @@ Session::~Session() {
 }
 
 Status Session::detach_own_disks() const {
-  return options_.config_path.empty() || options_.uses_plain_names
+  std::vector<std::string> socket_paths;
+  for (uint32_t index = 0; index < options_.socket_paths.size(); ++index) {
+    if (std::ranges::count(options_.lost_host_indexes, index) == 0) {
+      socket_paths.push_back(options_.socket_paths[index]);
+    }
+  }
+  return options_.config_path.empty() || options_.uses_plain_names || workload_.disk_count == 0
              ? Status{}
-             : detach_disks(options_.socket_paths, get_disk_name(""), options_.stall_timeout);
+             : detach_disks(socket_paths, get_disk_name(""), options_.stall_timeout);
 }
 
 // The dot, which --disk-prefix excludes, keeps one prefix from matching the disks of another.
@@ -173,7 +199,7 @@ FleetState Session::prepare_disks(std::vector<DiskState> auxiliary_disks) {
     throw SetupError("cannot detach the disks of an earlier run: {}", status.error().message);
   }
   if (commands) {
-    recreate_disks(*commands, get_disk_name(""), *state, !needs_prefill_);
+    recreate_disks(*commands, get_disk_name(""), *state, !needs_prefill_, options_.pair_indexes);
   }
   return std::move(*state);
 }
@@ -244,6 +270,9 @@ void Session::write_report(const std::string& error_message) {
 void run_workload(const SessionOptions& options, const Workload& workload) {
   Session session(resolve_options(options, workload), workload);
   session.run_script([&] {
+    if (options.reads_steps) {
+      return run_input_steps(session);
+    }
     session.start_load_and_warm_up();
     if (workload.should_reboot) {
       session.get_fleet().stop_load();

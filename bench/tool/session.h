@@ -10,6 +10,10 @@ struct SessionOptions {
   std::string name;  // Of the workload or the scenario.
   std::filesystem::path directory;
   std::vector<std::string> socket_paths;
+  std::vector<std::string> remote_socket_paths;  // resolve_options() appends them to the others.
+  std::vector<uint32_t> lost_host_indexes;
+  std::vector<uint32_t> pair_indexes;
+  bool reads_steps = false;
   std::filesystem::path config_path;
   uint32_t host_count = 0;  // Zero: all.
   std::string disk_prefix;

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
+from probes import count_sockets, read_cpu_seconds, read_private_mib
 
 BLOCK_SIZE = 4096
 IDLE_SECONDS = 5
@@ -46,21 +47,6 @@ def time_program(*arguments: str | int | Path) -> str:
 
 def read_pids(directory: Path) -> dict[str, int]:
     return {path.parent.name: int(path.read_text()) for path in directory.glob("*/pid")}
-
-
-def read_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def read_private_mib(pid: int) -> float:
-    """The resident memory without the program's code, which all nodes share."""
-    pages = Path(f"/proc/{pid}/statm").read_text().split()
-    return (int(pages[1]) - int(pages[2])) * resource.getpagesize() / 2**20
-
-
-def count_sockets(pid: int) -> int:
-    return sum(descriptor.is_socket() for descriptor in Path(f"/proc/{pid}/fd").iterdir())
 
 
 def print_idle_costs(directory: Path) -> None:

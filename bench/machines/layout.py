@@ -1,0 +1,67 @@
+"""Which nodes run on which machine, and the configuration file that says so."""
+
+import argparse
+from dataclasses import dataclass
+from pathlib import Path
+
+# Offsets from --port. The nodes have the ports after these.
+BARRIER_PORT_OFFSET, ECHO_PORT_OFFSET, RELAY_PORT_OFFSET, NODE_PORT_OFFSET = range(4)
+
+
+@dataclass(frozen=True)
+class Node:
+    role: str
+    name: str
+    machine: str
+    port: int
+
+
+def list_nodes(options: argparse.Namespace) -> list[Node]:
+    machines_by_role = {
+        "monitor": options.monitor_machines,
+        "target": options.target_machines,
+        "host": [name for name in options.host_machines for _ in range(options.hosts_per_machine)],
+    }
+    nodes: list[Node] = []
+    for role, machines in machines_by_role.items():
+        for index, machine in enumerate(machines):
+            port = options.port + NODE_PORT_OFFSET + len(nodes)
+            nodes.append(Node(role, f"{role}-{index}", machine, port))
+    return nodes
+
+
+def get_runtime_directory(options: argparse.Namespace) -> Path:
+    return Path(f"/dev/shm/fencevol-machine-{options.machine}-{options.port}")
+
+
+def format_config(options: argparse.Namespace, nodes: list[Node]) -> str:
+    lines = [(options.key_directory / "cluster.toml").read_text()]
+    for node in nodes:
+        lines += [
+            f"[[{node.role}s]]",
+            f'name = "{node.name}"',
+            f'address = "{node.machine}:{node.port}"',
+            f'runtime_directory = "{get_runtime_directory(options) / node.name}"',
+        ]
+    return "\n".join(lines) + "\n"
+
+
+def balance_disks(options: argparse.Namespace, machine_index: int) -> list[int]:
+    """Returns the pair of each disk of one machine, so that all pairs have the same request rate.
+
+    The shared disk is in pair 0. The fractions are those of the workload `fleet`.
+    """
+    machine_count = len(options.host_machines)
+    disk_count = -(-options.disks // machine_count)
+    busy_count = -(-disk_count // 100)
+    share = (1 - options.shared_fraction) / machine_count
+    loads = [0.0] * (len(options.target_machines) // 2)
+    loads[0] = options.shared_fraction
+    pairs = []
+    for count, fraction in [(busy_count, 0.4), (disk_count - busy_count, 0.6)]:
+        for disk_index in range(count * machine_count):
+            pair = loads.index(min(loads))
+            loads[pair] += share * fraction / count
+            if disk_index // count == machine_index:
+                pairs.append(pair)
+    return pairs
