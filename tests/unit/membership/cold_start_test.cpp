@@ -269,7 +269,9 @@ TEST_P(ColdStartTest, HostDoesNotRestartAnEpochThatALostViewHasEnded) {
   get_machine("target-1").cut_power();
   find_monitor(find_leader())->request_fence(identity);
   ASSERT_TRUE(wait_until([this] { return !get_host("host-0").identity; }));
-  for (const char* name : {"host-0", "host-1", "host-2"}) {
+  get_process("host-0").pause_process();
+  simulator.run_for(20ms);  // No host may read the lost view after the checker's reset.
+  for (const char* name : {"host-1", "host-2"}) {
     get_process(name).pause_process();
   }
   for (const NodeConfig& monitor : config.monitors) {
