@@ -126,7 +126,6 @@ class HostRules {
       case HostState::stopped:
         if (successor != nullptr && !entry.is_held && !view_.is_move_check_pending) {
           start_epoch(index, *successor);
-          round_.timers.join_times[index] = evidence_.now;
         } else if (entry.state == HostState::stopped && entry.is_removed) {
           // I23: its fence records show a forced primary that its log has the host's writes.
           round_.draft.edit_view().hosts[index].state = HostState::fencing;
@@ -222,7 +221,7 @@ class HostRules {
   std::optional<std::string> find_timeout_reason(uint32_t index) const {
     const HostEvidence& host = evidence_.hosts[index];
     const HostFenceReports& reports = fence_reports_[index];
-    // The observations of the other monitors can be older than a rejoin of the same process.
+    // The observations of the other monitors can be older than the join.
     const auto get_service_duration = [this, index](TimePoint outage_time) {
       return std::min(evidence_.now - std::max(outage_time, round_.timers.join_times[index]),
                       longest_lease_);
@@ -291,6 +290,9 @@ class HostRules {
     entry.is_removed = false;
     entry.address = heartbeat.find_host()->address;
     entry.incarnation = heartbeat.incarnation;
+    std::vector<TimePoint>& join_times = round_.timers.join_times;
+    join_times.resize(std::max<size_t>(join_times.size(), index + 1));
+    join_times[index] = evidence_.now;
     round_.draft.add_event("joined", entry.name, fmt::format("epoch {}", entry.epoch));
   }
 

@@ -138,6 +138,21 @@ TEST_F(PolicyTest, SilenceBeforeARejoinDoesNotCount) {
   EXPECT_FALSE(run_policy(1s));
 }
 
+// A monitor that has not heard a process yet reports a silence as long as its own uptime.
+TEST_F(PolicyTest, SilenceBeforeAFirstJoinDoesNotCount) {
+  const size_t index = view.hosts.size() - 1;
+  const HostEvidence joiner = evidence.hosts[index];
+  view.hosts.pop_back();
+  evidence.hosts.pop_back();
+  evidence.joiners = {joiner.heartbeat};
+  ASSERT_TRUE(run_policy());
+  ASSERT_EQ(view.hosts.size(), index + 1);
+  evidence.joiners.clear();
+  evidence.hosts.push_back(joiner);
+  evidence.hosts[index].presence.silence = 1h;
+  EXPECT_FALSE(run_policy(100ms));
+}
+
 TEST_F(PolicyTest, FencedNeedsEveryShardAndTheLease) {
   view.hosts[0].state = HostState::fencing;
   evidence.hosts[0].is_lease_over = true;
