@@ -50,6 +50,7 @@ add_module(runtime fencevol_base PkgConfig::blkid PkgConfig::uring OpenSSL::SSL 
 add_module_directories(runtime loop net file)
 add_module(protocol fencevol_runtime)
 add_module(cluster fencevol_protocol)
+add_module_directories(cluster multiplexing)
 
 add_module(monitor/consensus fencevol_cluster)
 add_module(monitor/recovery fencevol_monitor_consensus)

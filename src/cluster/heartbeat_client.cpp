@@ -26,6 +26,7 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content,
                                      : context.runtime.create_loop("heartbeat"))),
       incarnation_(Incarnation{context.loop.get_random() | 1}),
       is_host_(std::holds_alternative<HostHeartbeat>(content.member)),
+      multiplexers_(context.cluster.pair == PairIndex{} ? nullptr : options.multiplexers),
       content_(std::move(content)),
       locator_(std::make_unique<MonitorLocator>(context_, options.known_monitors)),
       links_(context.cluster.monitors.size()),
@@ -107,7 +108,8 @@ uint32_t HeartbeatClient::count_ticks(Duration duration) const {
 }
 
 void HeartbeatClient::run_tick() {
-  timer_->start(get_tick_interval());
+  timer_->start(multiplexers_ != nullptr ? multiplexers_->get_tick_delay(get_tick_interval())
+                                         : get_tick_interval());
   const TimePoint now = context_.loop.get_time();
   record_scheduling_delay(now - last_tick_time_.value_or(now) - get_tick_interval());
   last_tick_time_ = now;
@@ -190,8 +192,15 @@ void HeartbeatClient::check_connection(MonitorId monitor) {
     increment_counter<"membership.monitor_link_timeout">();
     close_link(monitor, {ErrorCode::timeout, "no answer to heartbeats"});
     link.reconnect_tick_count = 0;
+    if (link.multiplexer != nullptr) {
+      link.multiplexer->reconnect_if_silent(get_link_timeout() / 2);
+    }
   } else if (link.silent_tick_count > relay_tick_count && !is_overloaded) {
-    link.spare_streams->start_attempts({link.address, heartbeat_channel});
+    if (link.multiplexer != nullptr) {
+      link.multiplexer->start_spare_attempts(relay_tick_count * get_tick_interval());
+    } else {
+      link.spare_streams->start_attempts({link.address, heartbeat_channel});
+    }
   }
 }
 
@@ -208,7 +217,12 @@ void HeartbeatClient::connect_monitor(MonitorId monitor, bool has_majority) {
                                          send_heartbeats();
                                        });
   }
-  attach_stream(monitor, context_.loop.connect({link.address, heartbeat_channel}));
+  if (multiplexers_ != nullptr) {
+    link.multiplexer = &multiplexers_->get_multiplexer(link.address);
+    attach_stream(monitor, link.multiplexer->open_stream(context_.cluster.pair));
+  } else {
+    attach_stream(monitor, context_.loop.connect({link.address, heartbeat_channel}));
+  }
 }
 
 void HeartbeatClient::attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream) {
@@ -229,7 +243,7 @@ void HeartbeatClient::attach_stream(MonitorId monitor, std::unique_ptr<Stream> s
   link.connection = std::make_unique<Connection<MonitorMessage, MemberMessage>>(
       std::move(stream),
       [this, monitor](MonitorMessage& message) { handle_message(monitor, message); },
-      [this, monitor](const Error& error) { close_link(monitor, error); });
+      [this, monitor](const Error& error) { handle_stream_close(monitor, error); });
   accepted_versions_.erase_answer(monitor);
 }
 
@@ -243,6 +257,17 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
   link.connection.reset();
   unconfirmed_monitors_ &= ~(1U << to_integer(monitor));
   accepted_versions_.erase_answer(monitor);
+}
+
+// The lease may be about to end, so the streams follow a multiplexer's change of connection at
+// once.
+void HeartbeatClient::handle_stream_close(MonitorId monitor, const Error& error) {
+  close_link(monitor, error);
+  if (Multiplexer* multiplexer = links_[to_integer(monitor)].multiplexer;
+      multiplexer != nullptr && error.code == ErrorCode::stale) {
+    attach_stream(monitor, multiplexer->open_stream(context_.cluster.pair));
+    send_heartbeats();
+  }
 }
 
 void HeartbeatClient::close_moved_links() {

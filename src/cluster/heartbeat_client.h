@@ -9,6 +9,7 @@
 
 #include "cluster/heartbeat.h"
 #include "cluster/monitor_locator.h"
+#include "cluster/multiplexing/multiplexer.h"
 #include "cluster/renewable_lease.h"
 #include "protocol/connection.h"
 #include "runtime/net/spare_streams.h"
@@ -65,6 +66,7 @@ class HeartbeatClient {
   struct MonitorLink {
     std::unique_ptr<Connection<MonitorMessage, MemberMessage>> connection;
     std::unique_ptr<SpareStreams> spare_streams;  // To `address`, while the connection is silent.
+    Multiplexer* multiplexer = nullptr;           // If it is set, it makes the spare attempts.
     std::string address;
     size_t connection_count = 0;
     // Timeouts count ticks, so that a pause of this process does not expire them.
@@ -89,6 +91,7 @@ class HeartbeatClient {
   void connect_monitor(MonitorId monitor, bool has_majority);
   void attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream);
   void close_link(MonitorId monitor, const Error& error);
+  void handle_stream_close(MonitorId monitor, const Error& error);
   void close_moved_links();
   void send_heartbeats();
   void handle_message(MonitorId monitor, MonitorMessage& message);
@@ -105,6 +108,7 @@ class HeartbeatClient {
   const NodeContext context_;  // Of the heartbeat thread.
   const Incarnation incarnation_;
   const bool is_host_;
+  MultiplexerTable* const multiplexers_;  // Null if the links are connections of their own.
   std::atomic<uint32_t> unconfirmed_monitors_ = 0;  // A bit for each MonitorId.
 
   std::mutex mutex_;

@@ -10,6 +10,8 @@
 
 namespace fencevol {
 
+class MultiplexerTable;
+
 using ViewPointer = std::shared_ptr<const View>;
 
 // Thread-safe and lock-free. A lease can lapse and return; that of an ended host epoch never
@@ -78,6 +80,7 @@ struct HostMemberOptions {
   EventLoop* heartbeat_loop = nullptr;  // If it is null, the member starts a thread.
   // From the view of another pair. The member tries these addresses besides the configured ones.
   std::vector<MonitorEntry> known_monitors;
+  MultiplexerTable* multiplexers = nullptr;  // Of `heartbeat_loop`. Pair 0 does not use them.
 };
 
 std::unique_ptr<HostMember> create_host_member(const NodeContext& context,

@@ -33,6 +33,7 @@ class HeartbeatServer {
         observer_(observer) {}
 
   Status listen();
+  void accept_stream(std::unique_ptr<Stream> stream);
   // Checks the parts that do not depend on the receiver, so it also serves relayed heartbeats.
   Status validate_heartbeat(const Heartbeat& heartbeat);
   // Sends the committed `view` to the members that need it at once, and to all if there is time.
@@ -49,7 +50,6 @@ class HeartbeatServer {
     bool is_target = false;
   };
 
-  void accept_stream(std::unique_ptr<Stream> stream);
   void handle_message(uint64_t session_id, MemberMessage& message);
   Status check_target_identity(const Heartbeat& heartbeat);
   Status register_heartbeat(Session& session, const Heartbeat& heartbeat);

@@ -42,6 +42,10 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // `on_step` is called after the views may have changed, and before an accepted one is durable.
   void set_step_handler(Callback<> on_step) { on_step_ = std::move(on_step); }
 
+  void accept_heartbeat_stream(std::unique_ptr<Stream> stream) {
+    server_.accept_stream(std::move(stream));
+  }
+
   MonitorId get_id() const { return identity_.monitor; }
   const Consensus& get_consensus() const { return consensus_; }
   const MemberRegistry& get_registry() const { return registry_; }

@@ -1,4 +1,5 @@
 // The monitor role: a Monitor, an administration server and a thread for each pair.
+#include "cluster/multiplexing/demultiplexer.h"
 #include "cluster/node.h"
 #include "monitor/monitor_admin_service.h"
 #include "monitor/monitor_status.h"
@@ -42,6 +43,7 @@ class MonitorNode final : public Node {
     Instance(const NodeContext& context, PairIndex index) : pair(context, index) {}
 
     const PairContext pair;
+    std::optional<PairStreams> heartbeat_streams;
     std::unique_ptr<Monitor> monitor;
     std::optional<AdminServer> admin_server;
     std::optional<RpcServer<NameFilterRequest, std::monostate>> filter_server;
@@ -71,6 +73,13 @@ class MonitorNode final : public Node {
     instance.monitor = std::move(*monitor);
     instance.monitor->set_process_state(process_state_);
     const bool is_first_pair = context.cluster.pair == PairIndex{};
+    if (!is_first_pair) {
+      instance.heartbeat_streams.emplace(
+          context.loop, context.cluster.pair, *demultiplexer_,
+          [&instance](std::unique_ptr<Stream> stream) {
+            instance.monitor->accept_heartbeat_stream(std::move(stream));
+          });
+    }
     instance.monitor->set_step_handler([this, &instance, pair = context.cluster.pair] {
       names_.publish_pair(pair, instance.monitor->get_consensus());
       if (pair == PairIndex{}) {
@@ -126,6 +135,9 @@ class MonitorNode final : public Node {
     const uint32_t known_count = get_pair_count(cluster_);
     process_state_.pair_count = consensus.is_current() ? std::max(known_count, accepted_count) : 0;
     while (!is_formatting_ && instances_.size() < std::min(known_count, accepted_count)) {
+      if (!demultiplexer_) {
+        demultiplexer_.emplace(context_.runtime, context_.node.address);
+      }
       EventLoop& loop = context_.runtime.create_loop(fmt::format("pair-{}", instances_.size()));
       loop.post([this, &instance = add_instance(loop)] { start_instance(instance); });
     }
@@ -166,6 +178,7 @@ class MonitorNode final : public Node {
   RpcServer<NameLookup, NameLookupReply> lookup_server_{
       [this](NameLookup lookup) { return answer_lookup(std::move(lookup)); }};
   bool is_formatting_ = false;
+  std::optional<Demultiplexer> demultiplexer_;        // From the second instance on.
   std::vector<std::unique_ptr<Instance>> instances_;  // Indexed by PairIndex.
 };
 

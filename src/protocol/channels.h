@@ -13,6 +13,8 @@ inline constexpr uint32_t announcement_channel = 4;  // Every role: from a monit
 inline constexpr uint32_t floor_channel = 5;  // Monitors: from primaries without an in-sync peer.
 inline constexpr uint32_t name_lookup_channel = 6;  // Monitors: from hosts and the CLI.
 inline constexpr uint32_t name_change_channel = 7;  // Monitors: from hosts.
+// Monitors, in pair 0: the hosts' heartbeats for all other pairs.
+inline constexpr uint32_t multiplexed_heartbeat_channel = 10;
 
 // Targets: from hosts. Only the shard's serving primary answers.
 constexpr uint32_t get_shard_channel(ShardId shard) {

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/counters.h"
 #include "cluster/heartbeat.h"
+#include "cluster/multiplexing/multiplexed_stream.h"
 #include "protocol/channels.h"
 
 namespace fencevol {
@@ -56,7 +57,16 @@ MembershipObserver::MembershipObserver(Simulator& simulator, History& history,
     if (batch.channel == to_integer(pair) * channels_per_pair + heartbeat_channel &&
         batch.is_from_server) {
       record_fence_timeouts();
-      parse_output(batch);
+      parse_output(batch, batch.data);
+    } else if (batch.channel == multiplexed_heartbeat_channel && batch.is_from_server) {
+      record_fence_timeouts();
+      ByteView rest = batch.data;
+      while (const std::optional<Segment> segment = take_segment(rest)) {
+        if (segment->header.pair == pair) {
+          parse_output(batch, segment->data);
+        }
+      }
+      FENCEVOL_CHECK(rest.empty());
     }
   });
 }
@@ -118,11 +128,11 @@ void MembershipObserver::record_lease_grant(size_t monitor, size_t host) {
   }
 }
 
-void MembershipObserver::parse_output(const OutputBatch& batch) {
+void MembershipObserver::parse_output(const OutputBatch& batch, ByteView frames) {
   const ClusterConfig& config = simulator_.get_cluster_config();
   const std::optional<size_t> monitor = find_node(config.monitors, batch.source.get_name());
   const std::optional<size_t> host = find_node(config.hosts, batch.destination.get_name());
-  Decoder decoder(batch.data);
+  Decoder decoder(frames);
   while (monitor && !decoder.get_remaining().empty()) {
     uint16_t frame_version = 0;
     ByteView payload;

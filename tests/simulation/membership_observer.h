@@ -33,7 +33,7 @@ class MembershipObserver {
   void record_view(const View& view);
   void record_known_epoch(size_t host, HostEpoch epoch);
   void record_lease_grant(size_t monitor, size_t host);
-  void parse_output(const OutputBatch& batch);
+  void parse_output(const OutputBatch& batch, ByteView frames);
   void check_succession(const View& view);
   void record_rollback();
   void record_fence_timeouts();

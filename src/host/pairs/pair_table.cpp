@@ -33,6 +33,8 @@ PairTable::PairTable(const NodeContext& context, Callback<PairIndex> on_epoch_en
     : context_(context),
       on_epoch_end_(std::move(on_epoch_end)),
       heartbeat_loop_(context.runtime.create_loop("heartbeat")),
+      multiplexers_(heartbeat_loop_, context.node.settings.heartbeat_interval,
+                    context.loop.get_random()),
       name_lookup_(context.loop, context.cluster.cluster_id, context.node.settings.lease_timeout,
                    [this] { return get_lookup_scope(); }),
       maintenance_timer_(context.loop.create_timer([this] { run_maintenance(); })) {}
@@ -157,7 +159,8 @@ const View* PairTable::find_current_view() const {
 // The monitors may have moved since the process read its configuration.
 HostMemberOptions PairTable::get_member_options() {
   const View* view = find_current_view();
-  return {&heartbeat_loop_, view != nullptr ? view->monitors : std::vector<MonitorEntry>()};
+  return {&heartbeat_loop_, view != nullptr ? view->monitors : std::vector<MonitorEntry>(),
+          &multiplexers_};
 }
 
 NameLookupClient::Scope PairTable::get_lookup_scope() const {

@@ -5,6 +5,7 @@
 // its name, because an earlier process may have left an epoch or reserved disks there.
 #pragma once
 
+#include "cluster/multiplexing/multiplexer.h"
 #include "cluster/name_lookup_client.h"
 #include "host/nbd/server.h"
 #include "host/pairs/name_filter_writer.h"
@@ -65,6 +66,7 @@ class PairTable final : private PairClient::Delegate {
   const NodeContext context_;
   Callback<PairIndex> on_epoch_end_;
   EventLoop& heartbeat_loop_;
+  MultiplexerTable multiplexers_;
   const TimePoint start_time_ = context_.loop.get_time();
   std::vector<std::unique_ptr<PairContext>> pair_contexts_;
   std::vector<std::unique_ptr<PairClient>> pairs_;
