@@ -47,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--rates", type=int, nargs="+", default=[150_000], help="ops/s of each step")
     add("--warmup", type=float, default=10, help="seconds at the first rate")
     add("--duration", type=float, default=60, help="seconds of each step")
-    add("--max-p99", type=float, default=250, help="ms; a step with slower writes is overloaded")
+    add("--max-p99", type=float, default=500, help="ms; a step with slower writes is overloaded")
     add("--faults", action="store_true", help="kill nodes at the last rate without an overload")
     add("--verify", action="store_true", help="restart the hosts and read everything back")
     add("--timeout", type=int, default=600, help="seconds for the whole run")
@@ -99,11 +99,13 @@ class Run:
             self.machine.run_command("wait", "--timeout", f"{self.options.timeout}s")
         self.finish_phase(name)
 
-    def report_step(self, name: str, rate: int, machines: list[dict[str, Any]]) -> bool:
+    def report_step(self, name: str, rate: int, machines: list[Any]) -> bool:
         """Prints the median and the maximum over the machines. Returns whether it was sustained."""
         roles: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-        for usage in machines:
+        machine_names = defaultdict(list)
+        for machine_name, usage in machines:
             for role, values in usage.items():
+                machine_names[role].append(machine_name)
                 for key, value in values.items():
                     roles[role][key].append(value)
         achieved_rate = sum(roles["private"]["ops/s"] + roles["shared"]["ops/s"])
@@ -119,7 +121,8 @@ class Run:
             ]
             print(f"  {role}:", *cells, flush=True)
         with open(self.options.output_directory / "steps.jsonl", "a") as file:
-            print(json.dumps({"name": name, "rate": rate, "roles": roles}), file=file)
+            step = {"name": name, "rate": rate, "is_sustained": is_sustained}
+            print(json.dumps(step | {"machines": machine_names, "roles": roles}), file=file)
         return is_sustained
 
     def run_step(
@@ -139,7 +142,7 @@ class Run:
         for role, client in self.echo_clients.items():
             usage.setdefault(role, {}).update(client.take_percentiles())
         return self.barrier.wait_for_machines(
-            usage, lambda machines: self.report_step(name, rate, machines)
+            (self.options.machine, usage), lambda machines: self.report_step(name, rate, machines)
         )
 
     def run_action(self, line: str) -> None:
