@@ -7,16 +7,18 @@ endfunction()
 
 install_node_unit(monitor 2s [[
 # At shutdown, the other nodes of this machine need the monitor for their clean stop.
-Before=fencevol-target.service fencevol-host.service]] [[
+Before=fencevol-target.service fencevol-spare.service fencevol-host.service]] [[
 ProtectProc=invisible
 PrivateDevices=yes]])
 
-install_node_unit(target 2s [[
+foreach(role target spare)
+install_node_unit(${role} 2s [[
 # At shutdown, this machine's host needs the target for its clean stop.
 Before=fencevol-host.service]] [[
 # Huge pages for the heap: a killed target's sockets close only after its memory is freed.
 Environment=GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864
 ProtectProc=invisible]])
+endforeach()
 
 # A crashed host can commit its writes only until it is fenced, which may take just fence_timeout.
 install_node_unit(host 50ms [[

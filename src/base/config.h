@@ -56,6 +56,7 @@ struct Settings {
   Duration stall_timeout = 15s;
   Duration idle_fence_timeout = 90s;
   Duration target_timeout = 700ms;
+  Duration spare_delay = 10min;
   bool has_metrics = true;
   HostSettings host;
   TargetSettings target;
@@ -73,8 +74,9 @@ struct NodeConfig {
   std::string listen_address;  // If it is not empty, the node binds it instead of `address`.
   // By node name: the address through which this node reaches that node, instead of its `address`.
   std::map<std::string, std::string> peer_addresses;
-  std::string metrics_address;  // If it is empty, an address on the loopback interface.
-  std::string failure_domain;   // Targets only. The targets of a pair cannot share one.
+  std::string metrics_address;     // If it is empty, an address on the loopback interface.
+  std::string failure_domain;      // Targets only. The targets of a pair cannot share one.
+  uint32_t replacement_count = 0;  // A spare sets it when it becomes a target; see TargetEntry.
 };
 
 struct NodeAddress {
@@ -99,6 +101,7 @@ struct ClusterConfig {
   // make_pair_config() sets these two.
   PairIndex pair{};
   std::vector<NodeAddress> added_targets;  // In pair 0: the targets of the other pairs.
+  std::vector<NodeConfig> spares;          // With the keys of targets.
 };
 
 }  // namespace fencevol

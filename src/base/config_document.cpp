@@ -41,7 +41,7 @@ Status add_values(const std::string& key, const toml::node& node, ConfigValues& 
   if (node.is_array()) {
     return make_error(ErrorCode::invalid_argument,
                       "line {}: {} cannot be an array; nodes are listed as [[monitors]], "
-                      "[[targets]] and [[hosts]]",
+                      "[[targets]], [[spares]] and [[hosts]]",
                       line, key);
   }
   const std::string text = node.is_string()    ? node.as_string()->get()
@@ -141,7 +141,7 @@ std::string format_values(const ConfigValues& values) {
 }  // namespace
 
 std::string get_node_role_name(NodeRole role) {
-  static constexpr std::array names{"monitor", "target", "host"};
+  static constexpr std::array names{"monitor", "target", "spare", "host"};
   return names.at(static_cast<size_t>(role));
 }
 

@@ -10,9 +10,14 @@
 
 namespace fencevol {
 
-enum class NodeRole : uint8_t { monitor, target, host };
+enum class NodeRole : uint8_t { monitor, target, spare, host };
 
-inline constexpr std::array node_roles{NodeRole::monitor, NodeRole::target, NodeRole::host};
+inline constexpr std::array node_roles{NodeRole::monitor, NodeRole::target, NodeRole::spare,
+                                       NodeRole::host};
+
+constexpr bool has_store(NodeRole role) {
+  return role == NodeRole::target || role == NodeRole::spare;
+}
 
 std::string get_node_role_name(NodeRole role);
 

@@ -129,6 +129,7 @@ std::span<const ConfigKey> get_config_keys() {
                make_duration_parser(100ms, 24h)),
       make_key("target_timeout", overridable, &Settings::target_timeout,
                make_duration_parser(50ms, 24h)),
+      make_key("spare_delay", cluster, &Settings::spare_delay, make_duration_parser(0s, 365 * 24h)),
       make_key("metrics", overridable, &Settings::has_metrics, parse_boolean),
 
       make_key("host.cache_size", overridable, &HostSettings::cache_size,

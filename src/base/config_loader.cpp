@@ -116,10 +116,10 @@ void resolve_path(std::string& path, const std::string& default_path,
 
 Status resolve_node_paths(NodeRole role, ClusterId cluster_id, const std::string& base_directory,
                           NodeConfig& node) {
-  if (role != NodeRole::target && !node.store_path.empty()) {
+  if (!has_store(role) && !node.store_path.empty()) {
     return make_config_error("store_path: only a target has a store");
   }
-  if (role != NodeRole::target && !node.failure_domain.empty()) {
+  if (!has_store(role) && !node.failure_domain.empty()) {
     return make_config_error("failure_domain: only a target has one");
   }
   if (role != NodeRole::host && !node.nbd_socket.empty()) {
@@ -130,7 +130,7 @@ Status resolve_node_paths(NodeRole role, ClusterId cluster_id, const std::string
       node.runtime_directory,
       fmt::format("{}{}/{}", runtime_root_prefix, format_cluster_id(cluster_id), node.name),
       base_directory);
-  if (role == NodeRole::target) {
+  if (has_store(role)) {
     resolve_path(node.store_path, node.data_directory + "/store", base_directory);
   } else if (role == NodeRole::host) {
     resolve_path(node.nbd_socket, node.name + "/nbd.sock", base_directory);
@@ -163,7 +163,8 @@ Status add_node(const ConfigDocument& document, const ConfigDocument::Node& entr
       .and_then(
           [&] { return resolve_node_paths(entry.role, cluster.cluster_id, base_directory, node); })
       .map([&] {
-        const std::array lists{&cluster.monitors, &cluster.targets, &cluster.hosts};
+        const std::array lists{&cluster.monitors, &cluster.targets, &cluster.spares,
+                               &cluster.hosts};
         lists.at(static_cast<size_t>(entry.role))->push_back(std::move(node));
       });
 }
@@ -256,10 +257,8 @@ std::vector<std::string> list_config_keys() {
 }
 
 const std::vector<NodeConfig>& get_nodes(const ClusterConfig& cluster, NodeRole role) {
-  if (role == NodeRole::monitor) {
-    return cluster.monitors;
-  }
-  return role == NodeRole::target ? cluster.targets : cluster.hosts;
+  return *std::array{&cluster.monitors, &cluster.targets, &cluster.spares, &cluster.hosts}.at(
+      static_cast<size_t>(role));
 }
 
 std::vector<NodeReference> list_nodes(const ClusterConfig& cluster) {

@@ -24,7 +24,7 @@ struct NodeReference {
   const NodeConfig* config = nullptr;
 };
 
-// Monitors, then targets, then hosts.
+// In the order of node_roles.
 std::vector<NodeReference> list_nodes(const ClusterConfig& cluster);
 Result<NodeReference> find_node(const ClusterConfig& cluster, const std::string& name);
 Result<const NodeConfig*> find_node(const ClusterConfig& cluster, NodeRole role,

@@ -20,6 +20,13 @@ PairIndex find_node_pair(const ClusterConfig& cluster, const std::string& node_n
              : static_cast<PairIndex>((found - cluster.targets.begin()) / targets_per_pair);
 }
 
+// Stores and monitor states contain this value, so the formula is part of their formats.
+ClusterId get_pair_cluster_id(ClusterId cluster_id, PairIndex pair) {
+  return pair == PairIndex{}
+             ? cluster_id
+             : ClusterId{compute_keyed_checksum(encode(pair), to_integer(cluster_id)) | 1};
+}
+
 std::string get_pair_directory(const std::string& directory, PairIndex pair) {
   return pair == PairIndex{} ? directory : fmt::format("{}/pair-{}", directory, pair);
 }
@@ -37,9 +44,7 @@ ClusterConfig make_pair_config(const ClusterConfig& cluster, PairIndex pair) {
     config.added_targets = list_added_targets(cluster);
     return config;
   }
-  // Stores and monitor states contain this value, so the formula is part of their formats.
-  config.cluster_id =
-      ClusterId{compute_keyed_checksum(encode(pair), to_integer(cluster.cluster_id)) | 1};
+  config.cluster_id = get_pair_cluster_id(cluster.cluster_id, pair);
   for (std::vector<NodeConfig>* nodes : {&config.monitors, &config.hosts}) {
     for (NodeConfig& node : *nodes) {
       node.data_directory = get_pair_directory(node.data_directory, pair);
@@ -62,6 +67,13 @@ void append_missing_targets(ClusterConfig& cluster, std::span<const NodeAddress>
     const NodeAddress& target = added_targets[cluster.targets.size() - targets_per_pair];
     cluster.targets.push_back({.name = target.name, .address = target.address});
   }
+}
+
+void set_pair_target(ClusterConfig& cluster, PairIndex pair, size_t index, NodeConfig node) {
+  const size_t first_index = to_integer(pair) * targets_per_pair;
+  cluster.targets.resize(std::max(cluster.targets.size(), first_index + targets_per_pair));
+  std::erase_if(cluster.spares, [&](const NodeConfig& spare) { return spare.name == node.name; });
+  cluster.targets.at(first_index + index) = std::move(node);
 }
 
 }  // namespace fencevol

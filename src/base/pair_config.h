@@ -14,6 +14,8 @@ uint32_t get_pair_count(const ClusterConfig& cluster);
 // Returns the pair of the target named `node_name`, or pair 0 for any other node.
 PairIndex find_node_pair(const ClusterConfig& cluster, const std::string& node_name);
 
+ClusterId get_pair_cluster_id(ClusterId cluster_id, PairIndex pair);
+
 // Returns `directory` for pair 0, and otherwise its subdirectory "pair-N".
 std::string get_pair_directory(const std::string& directory, PairIndex pair);
 
@@ -27,5 +29,8 @@ std::vector<NodeAddress> list_added_targets(const ClusterConfig& cluster);
 
 // Appends those of `added_targets` that are beyond the end of cluster.targets.
 void append_missing_targets(ClusterConfig& cluster, std::span<const NodeAddress> added_targets);
+
+// Makes `node` the target with `index` in `pair`, and removes it from the spares.
+void set_pair_target(ClusterConfig& cluster, PairIndex pair, size_t index, NodeConfig node);
 
 }  // namespace fencevol

@@ -42,10 +42,18 @@ Status run_admin_command(const ClusterConfig& cluster,
   });
 }
 
+Task<Result<SpareState>> fetch_spare_state(EventLoop& loop, std::string address) {
+  return call_remote<SpareState>(loop, Endpoint{std::move(address), spare_channel}, GetSpareState{},
+                                 query_timeout);
+}
+
 Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole role,
                                                    std::string address) {
   if (role == NodeRole::host) {
     co_return co_await call_host(loop, address, HostEventsRequest{}, query_timeout);
+  }
+  if (role == NodeRole::spare) {
+    co_return (co_await fetch_spare_state(loop, address)).map(&SpareState::events);
   }
   if (role == NodeRole::target) {
     const auto response = co_await call_target(loop, address, TargetEventsRequest{}, query_timeout);

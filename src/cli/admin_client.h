@@ -3,6 +3,7 @@
 
 #include "base/config_loader.h"
 #include "base/pair_config.h"
+#include "cluster/spare_messages.h"
 #include "host/host_admin.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/system_runtime.h"
@@ -63,6 +64,8 @@ Task<std::vector<Result<Response>>> call_each_target(AdminContext context, Reque
     return call(context.get_node_loop(node), node.address, request, timeout);
   });
 }
+
+Task<Result<SpareState>> fetch_spare_state(EventLoop& loop, std::string address);
 
 // Answered at once, in every state.
 Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole role,

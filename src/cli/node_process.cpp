@@ -19,9 +19,11 @@
 #include "cluster/node.h"
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/system_files.h"
+#include "runtime/pair_context.h"
 #include "runtime/process.h"
 #include "runtime/service_manager.h"
 #include "runtime/system_runtime.h"
+#include "target/claim_file.h"
 #include "target/store/store.h"
 
 namespace fencevol {
@@ -126,6 +128,9 @@ std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
   if (role == NodeRole::monitor) {
     return start_monitor_node(context);
   }
+  if (role == NodeRole::spare) {
+    return start_spare_node(context);
+  }
   return role == NodeRole::target
              ? start_target_node(context)
              : start_host_node(context, read_holder_markers, &region_functions);
@@ -198,9 +203,9 @@ Status run_node(const ClusterConfig& cluster, NodeReference node) {
 }
 
 Status format_node(const ClusterConfig& cluster, NodeReference node) {
-  if (node.role == NodeRole::host) {
-    return make_error(ErrorCode::invalid_argument, "{} is a host and has no state to format",
-                      node.config->name);
+  if (node.role == NodeRole::host || node.role == NodeRole::spare) {
+    return make_error(ErrorCode::invalid_argument, "{} is a {} and has no state to format",
+                      node.config->name, get_node_role_name(node.role));
   }
   const auto run_format = [&](const NodeEnvironment& environment) {
     const NodeContext context = make_context(environment, cluster, *node.config);
@@ -232,20 +237,38 @@ Status assume_directory_owner(const std::string& path) {
   return {};
 }
 
+Task<Result<uint64_t>> grow_store_in_pair(NodeContext context, NodeRole role) {
+  ClusterConfig cluster = context.cluster;
+  const NodeConfig& node = context.node;
+  if (role == NodeRole::spare) {
+    const Result<ClaimState> state = co_await load_claim_state(context);
+    if (!state) {
+      co_return forward_error(state);
+    }
+    if (!state->assignment) {
+      co_return make_error(ErrorCode::invalid_argument, "it has replaced no target");
+    }
+    set_pair_target(cluster, state->pair, to_integer(state->assignment->target), node);
+  }
+  const PairContext pair({context.runtime, context.loop, cluster, node, context.events},
+                         find_node_pair(cluster, node.name));
+  const uint64_t file_size = node.settings.target.store_size;
+  const bool is_device = std::filesystem::is_block_file(node.store_path);
+  co_return co_await grow_store(pair.get_context(),
+                                is_device ? std::nullopt : std::optional(file_size),
+                                [&] { return extend_file(node.store_path, file_size); });
+}
+
 }  // namespace
 
 Status grow_target_store(const ClusterConfig& cluster, NodeReference node) {
   const NodeConfig& target = *node.config;
-  if (node.role != NodeRole::target) {
+  if (!has_store(node.role)) {
     return make_error(ErrorCode::invalid_argument, "{} is not a target", target.name);
   }
   const auto run_growth = [&](const NodeEnvironment& environment) {
-    const uint64_t file_size = target.settings.target.store_size;
-    const bool is_device = std::filesystem::is_block_file(target.store_path);
     return environment.runtime->run_task(
-        grow_store(make_context(environment, cluster, target),
-                   is_device ? std::nullopt : std::optional(file_size),
-                   [&] { return extend_file(target.store_path, file_size); }));
+        grow_store_in_pair(make_context(environment, cluster, target), node.role));
   };
   const Status status =
       assume_directory_owner(target.data_directory)

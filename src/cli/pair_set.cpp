@@ -15,6 +15,17 @@ PairSet::PairSet(AdminContext context, std::span<const NodeAddress> added_target
   }
 }
 
+void PairSet::adopt_replacements(PairIndex pair, const View& view) {
+  for (size_t index = 0; index < view.targets.size(); ++index) {
+    if (const TargetEntry& entry = view.targets[index]; entry.replacement_count != 0) {
+      const Result<NodeReference> node = find_node(cluster_, entry.name);
+      set_pair_target(cluster_, pair, index,
+                      node ? *node->config : NodeConfig{entry.name, entry.address});
+      configs_.at(to_integer(pair)) = make_pair_config(cluster_, pair);
+    }
+  }
+}
+
 AdminContext PairSet::get_context(PairIndex pair) const {
   return {loop_->get_pair_loop(pair), configs_.at(to_integer(pair)), pair};
 }
@@ -100,6 +111,18 @@ void PairSet::merge_value(Json& total, size_t index, const Json& value) const {
 Task<PairSet> discover_pairs(AdminContext context) {
   const Result<ClusterStatus> status = co_await fetch_quorum_status(context.loop, context.cluster);
   co_return status ? PairSet(context, status->view.added_targets) : PairSet(context);
+}
+
+Task<PairSet> discover_targets(AdminContext context) {
+  PairSet pairs = co_await discover_pairs(context);
+  const auto statuses = co_await pairs.call_each_pair<ClusterStatus>(
+      [](AdminContext pair) { return fetch_quorum_status(pair.loop, pair.cluster); });
+  for (uint32_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index]) {
+      pairs.adopt_replacements(PairIndex{index}, statuses[index]->view);
+    }
+  }
+  co_return pairs;
 }
 
 Task<Status> wait_until_pair_serves(AdminContext pair) {

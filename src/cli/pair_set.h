@@ -13,6 +13,9 @@ class PairSet {
   // The pairs of the configuration file, and those of View::added_targets that the file lacks.
   explicit PairSet(AdminContext context, std::span<const NodeAddress> added_targets = {});
 
+  // Substitutes the spares that `view` has as targets. It invalidates the pair's context.
+  void adopt_replacements(PairIndex pair, const View& view);
+
   uint32_t get_count() const { return configs_.size(); }
   // The contexts are valid until this object is moved or destroyed.
   AdminContext get_context(PairIndex pair) const;
@@ -60,6 +63,9 @@ class PairSet {
 
 // Includes the pairs that only the monitors know, if one answers.
 Task<PairSet> discover_pairs(AdminContext context);
+
+// The same for commands that call or name targets, of which spares may have replaced some.
+Task<PairSet> discover_targets(AdminContext context);
 
 // Fails if a shard of the pair does not serve for longer than a failover takes.
 Task<Status> wait_until_pair_serves(AdminContext pair);

@@ -45,12 +45,24 @@ struct HostHeartbeat {
 };
 
 struct TargetHeartbeat {
+  // A higher count than the entry's shows that the view is older than the sender's assignment.
+  bool is_replaced_in(const TargetEntry& entry) const {
+    return entry.replacement_count != 0 && name != entry.name &&
+           replacement_count <= entry.replacement_count;
+  }
+
   TargetId target{};
   std::vector<ShardReport> shards;
   std::string address;
   BootId boot_id{};
   StoreReport store;
   ViewId adopted_view_id;  // No shard of the process will act on an older view.
+  std::string name;
+  uint32_t replacement_count = 0;  // Of the view that assigned this spare; zero for other targets.
+  std::string failure_domain;
+  Duration peer_round_trip{};  // See LinkProber.
+  // A majority of the monitors usually answers a heartbeat within this time.
+  Duration monitor_round_trip = Duration::max();
 };
 
 struct Heartbeat {

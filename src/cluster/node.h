@@ -1,4 +1,4 @@
-// The three roles. Each function is called on the main loop; `context` outlives its result.
+// The roles. Each function is called on the main loop; `context` outlives its result.
 #pragma once
 
 #include <any>
@@ -13,7 +13,8 @@ namespace fencevol {
 
 // What a node reports about itself for metrics.
 struct NodeStatistics {
-  // A vector with each pair's ClusterStatus, a TargetStatisticsResponse or HostStatistics.
+  // A vector with each pair's ClusterStatus, a TargetStatisticsResponse, a SpareState or
+  // HostStatistics.
   std::any by_role;
 };
 
@@ -40,6 +41,8 @@ class Node {
 
 std::unique_ptr<Node> start_monitor_node(const NodeContext& context);
 std::unique_ptr<Node> start_target_node(const NodeContext& context);
+// It runs as a target once it has replaced one.
+std::unique_ptr<Node> start_spare_node(const NodeContext& context);
 std::unique_ptr<Node> start_host_node(const NodeContext& context,
                                       MarkerReader read_markers = nullptr,
                                       RegionReader read_region = nullptr);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "cluster/latency_history.h"
 #include "cluster/view.h"
 #include "protocol/export_name.h"
 
@@ -39,6 +40,7 @@ enum class ExclusionReason : uint8_t {
   peer_behind,       // Its log is shorter than the requester's, so the requester must be kept.
   peer_drained,      // View::is_out_of_service(). Void if that no longer holds.
   peer_full,         // It has no space for a higher quota, or for the uncommitted records.
+  peer_slow,         // TargetEntry::slow_part. Void if that no longer holds.
 };
 
 struct ShardChange {
@@ -124,6 +126,10 @@ struct ShardReport {
   uint64_t settings_revision = 0;                   // Of the committed OperatorSettings.
   std::optional<OperatorSettings> logged_settings;  // The newest. Omitted with `logged_hosts`.
   std::vector<LogPosition> epoch_starts;            // Omitted with `logged_hosts`.
+  LatencyRange write_latency;  // Of the log, while both targets write the same records.
+  // From a primary.
+  bool is_preparing_resync = false;  // It verifies its own copy before the peer's is overwritten.
+  bool is_copy_verified = false;     // Since ReplacementState::planned of the peer.
 };
 
 // `status` and `wait` count a disk as failed once its pending I/O has made no progress for this

@@ -35,10 +35,13 @@ class HeartbeatTargetMember final : public TargetMember {
       : target_(find_target_id(context)),
         boot_id_(load_boot_id(context)),
         lease_(std::make_shared<RenewableLease>(HostEpoch{}, context.cluster.monitors.size())),
-        client_(context,
-                {TargetHeartbeat{
-                     .target = target_, .address = context.node.address, .boot_id = boot_id_},
-                 lease_}) {
+        client_(context, {TargetHeartbeat{.target = target_,
+                                          .address = context.node.address,
+                                          .boot_id = boot_id_,
+                                          .name = context.node.name,
+                                          .replacement_count = context.node.replacement_count,
+                                          .failure_domain = context.node.failure_domain},
+                          lease_}) {
     client_.serve_loop(context.loop, nullptr);
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 namespace fencevol {
 
@@ -82,6 +83,10 @@ TargetId View::get_preferred_primary(ShardId shard) const {
 
 bool View::is_out_of_service(TargetId target) const {
   return is_leaving(target) && std::ranges::count(shards, target, &ShardEntry::primary) == 0;
+}
+
+std::string_view get_part_name(SlowPart part) {
+  return std::array{"none", "disk", "link", "reads"}.at(to_integer(part));
 }
 
 std::string describe_hold(std::string_view host_name) {

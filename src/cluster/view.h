@@ -57,6 +57,16 @@ struct StoreRegistration {
   uint64_t device_id = 0;  // See FileAttributes.
 };
 
+// What makes a target far worse than its peer; see monitor/policy/slow_target_rules.cpp.
+enum class SlowPart : uint8_t { none, disk, link, reads };
+
+// Of a failed target for which a spare is ready; see monitor/policy/spare_rules.h.
+enum class ReplacementState : uint8_t {
+  none,
+  planned,  // Its peer verifies its own copy.
+  due,      // In addition, spare_delay has passed.
+};
+
 // The monitors accept a target or a monitor only from the address in its entry.
 struct TargetEntry {
   bool is_store_lost() const {
@@ -75,6 +85,10 @@ struct TargetEntry {
   // Where its store was last open. A missing store is not replaced while that is not mounted.
   std::string store_mount_point;
   StoreRegistration store_registration;
+  SlowPart slow_part{};  // Its peer excludes it, and keeps it out, if it can serve alone.
+  ReplacementState replacement_state{};
+  uint32_t replacement_count = 0;           // Incremented by every change of `name`.
+  std::vector<std::string> replaced_names;  // Only `force` readmits these nodes.
 };
 
 struct MonitorEntry {
@@ -224,6 +238,8 @@ struct HostIdentity {
   HostEpoch epoch{};
   auto operator<=>(const HostIdentity&) const = default;
 };
+
+std::string_view get_part_name(SlowPart part);
 
 // Returns the message that tells the operator and clients why the host does not serve.
 std::string describe_hold(std::string_view host_name);

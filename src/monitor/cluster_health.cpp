@@ -150,6 +150,14 @@ ClusterHealth assess_health(const ClusterStatus& status) {
   for (const TargetStatus& target : status.targets) {
     add_target_details(status, target, health.details);
   }
+  for (const TargetEntry& entry : status.view.targets) {
+    if (entry.replacement_state != ReplacementState::none) {
+      health.details.push_back(fmt::format("a spare replaces {} {}", entry.name,
+                                           entry.replacement_state == ReplacementState::due
+                                               ? "once its peer has verified its copy"
+                                               : "at the end of spare_delay"));
+    }
+  }
   add_host_details(status, health.details);
   return health;
 }

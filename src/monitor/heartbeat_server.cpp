@@ -11,11 +11,26 @@ namespace {
 constexpr Duration session_idle_timeout = 20s;
 // Nothing is added to a longer output queue. Every message is repeated when it is needed.
 constexpr size_t max_queued_bytes = 64 * kibibyte;
+constexpr Duration readmission_duration = 3s;
 // About five times the processor time of one update.
 constexpr Duration broadcast_time_per_session = 100us;
 constexpr size_t max_unpaced_session_count = 16;
 
 }  // namespace
+
+const std::string& get_file_address(const ClusterConfig& cluster, const TargetEntry& entry,
+                                    size_t index) {
+  if (entry.replacement_count == 0 || cluster.targets[index].name == entry.name) {
+    return cluster.targets[index].address;
+  }
+  const auto spare = std::ranges::find(cluster.spares, entry.name, &NodeConfig::name);
+  return spare != cluster.spares.end() ? spare->address : entry.address;
+}
+
+void HeartbeatServer::readmit_target(std::string name) {
+  readmitted_name_ = std::move(name);
+  readmission_end_time_ = context_.loop.get_time() + readmission_duration;
+}
 
 Status HeartbeatServer::listen() {
   return context_.loop
@@ -76,9 +91,12 @@ Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) {
   } else if (to_integer(heartbeat.find_target()->target) >= context_.cluster.targets.size()) {
     return make_error(ErrorCode::invalid_argument, "target index is {}; the cluster has {} targets",
                       heartbeat.find_target()->target, context_.cluster.targets.size());
-  } else if (const size_t size = heartbeat.find_target()->address.size(); size > max_name_size) {
+  } else if (const size_t size = std::max(heartbeat.find_target()->address.size(),
+                                          heartbeat.find_target()->name.size());
+             size > max_name_size) {
     return make_error(ErrorCode::invalid_argument,
-                      "target address has {} bytes; expected at most {}", size, max_name_size);
+                      "target name or address has {} bytes; expected at most {}", size,
+                      max_name_size);
   }
   return check_target_identity(heartbeat);
 }
@@ -91,24 +109,33 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
   }
   const TimePoint now = context_.loop.get_time();
   const size_t index = to_integer(target->target);
-  const std::string& name = context_.cluster.targets[index].name;
   const std::vector<TargetEntry>& entries = observer_.get_accepted_view().targets;
+  const std::string& name =
+      index < entries.size() ? entries[index].name : context_.cluster.targets[index].name;
+  const bool is_replaced = index < entries.size() && target->is_replaced_in(entries[index]);
+  const bool is_readmitted =
+      is_replaced && target->name == readmitted_name_ && now < readmission_end_time_;
   registry_.advance_time(now);
   const TargetHeartbeat* other =
       registry_.find_other_process(target->target, heartbeat.incarnation, now);
   // A monitor that has just started may have heard the second machine first.
   const auto rank_process = [&](const TargetHeartbeat& process) {
     const bool has_entry = index < entries.size();
-    return std::pair(has_entry && entries[index].address == process.address &&
-                         context_.cluster.targets[index].address == process.address,
-                     has_entry && entries[index].boot_id == process.boot_id);
+    return std::pair(
+        has_entry && entries[index].address == process.address &&
+            get_file_address(context_.cluster, entries[index], index) == process.address,
+        has_entry && entries[index].boot_id == process.boot_id);
   };
   // I16: a view on an old disk must not keep out the target that would expose it. No address can
   // be applied until a cold start has ended, which needs the target.
   const bool may_have_moved = observer_.is_view_unconfirmed() ||
                               heartbeat.get_view_id() > observer_.get_accepted_view().get_id();
   std::string conflict;
-  if (!may_have_moved && index < entries.size() && entries[index].address != target->address) {
+  if (is_replaced && !is_readmitted) {
+    increment_counter<"membership.replaced_target_rejected">();
+    conflict = describe_replaced_target(target->name, name);
+  } else if (!may_have_moved && !is_readmitted && index < entries.size() &&
+             entries[index].address != target->address) {
     increment_counter<"membership.target_address_rejected">();
     conflict = describe_address_conflict(name, target->address, entries[index].address);
   } else if (other != nullptr && rank_process(*other) >= rank_process(*target)) {

@@ -10,6 +10,11 @@
 
 namespace fencevol {
 
+// Returns the address that the monitor's file has for the target with `entry` and `index`. For a
+// spare that the file lacks, it is the entry's.
+const std::string& get_file_address(const ClusterConfig& cluster, const TargetEntry& entry,
+                                    size_t index);
+
 class HeartbeatServer {
  public:
   class Observer {
@@ -41,6 +46,9 @@ class HeartbeatServer {
   const ViewPointer& get_published_view() const { return history_.get_view(); }
   void close_idle_sessions();
 
+  // Accepts the heartbeats of this replaced target for a few seconds, as evidence for `force`.
+  void readmit_target(std::string name);
+
  private:
   struct Session {
     std::unique_ptr<Connection<MemberMessage, MonitorMessage>> connection;
@@ -63,6 +71,8 @@ class HeartbeatServer {
   Observer& observer_;
   ViewHistory history_;
   std::map<uint64_t, Session> sessions_;
+  std::string readmitted_name_;
+  TimePoint readmission_end_time_;
   uint64_t next_session_id_ = 0;
   TimePoint next_broadcast_time_;
   std::unique_ptr<Listener> listener_;

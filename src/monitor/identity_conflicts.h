@@ -20,6 +20,13 @@ inline std::string describe_address_conflict(std::string_view name, std::string_
       name, address.substr(0, max_name_size), expected_address);
 }
 
+inline std::string describe_replaced_target(std::string_view name, std::string_view successor) {
+  return fmt::format(
+      "{0} is refused, because {1} has replaced it; its store is kept. Stop it, and erase that "
+      "store only once {1} is in sync",
+      name, successor);
+}
+
 inline std::string describe_process_conflict(std::string_view name) {
   return fmt::format("a second process named {} is refused while the first one runs", name);
 }

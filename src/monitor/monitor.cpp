@@ -15,6 +15,7 @@ namespace {
 constexpr Duration min_tick_interval = 40ms;
 constexpr Duration tick_jitter = 20ms;
 constexpr Duration reload_interval = 200ms;
+constexpr Duration spare_offer_lifetime = 3 * max_spare_offer_interval;
 constexpr uint64_t cleanup_tick_count = 100;
 constexpr uint64_t file_check_tick_count = 20;
 
@@ -189,6 +190,15 @@ void Monitor::request_fence(HostIdentity host) {
 
 void Monitor::accept_target_addresses(std::vector<TargetEntry> targets) {
   requested_targets_ = {consensus_.get_generations().cold_start, std::move(targets)};
+}
+
+void Monitor::record_spare_offer(SpareOffer offer) {
+  const TimePoint now = context_.loop.get_time();
+  std::erase_if(spare_offers_, [now](const auto& entry) {
+    return now - entry.second.second >= spare_offer_lifetime;
+  });
+  const std::string name = offer.name;
+  spare_offers_[name] = {std::move(offer), now};
 }
 
 void Monitor::propose_decision(Decision decision) {
@@ -430,7 +440,7 @@ void Monitor::record_applied_file_addresses() {
   const std::vector<TargetEntry>& targets = get_view().targets;
   for (size_t index = 0; index < std::min(targets.size(), context_.cluster.targets.size());
        ++index) {
-    if (targets[index].address == context_.cluster.targets[index].address) {
+    if (targets[index].address == get_file_address(context_.cluster, targets[index], index)) {
       applied_file_addresses_.insert(index);
     }
   }
@@ -501,7 +511,7 @@ Observation Monitor::make_observation(TimePoint now) {
   return observation;
 }
 
-Evidence Monitor::collect_current_evidence() {
+Evidence Monitor::collect_current_evidence(std::string_view readmitted_name) {
   const TimePoint now = context_.loop.get_time();
   const Observation own = make_observation(now);
   std::vector<const Observation*> observations{&own};
@@ -514,7 +524,14 @@ Evidence Monitor::collect_current_evidence() {
       observations.push_back(&peers_[index].observation);
     }
   }
-  Evidence evidence = collect_evidence(get_view(), registry_, observations, peers_.size(), now);
+  Evidence evidence =
+      collect_evidence(get_view(), registry_, observations, peers_.size(), now, readmitted_name);
+  for (const auto& [name, record] : spare_offers_) {
+    if (now - record.second < spare_offer_lifetime &&
+        std::ranges::count(get_view().targets, name, &TargetEntry::name) == 0) {
+      evidence.spares.push_back(&record.first);
+    }
+  }
   const bool is_request_current =
       requested_targets_.cold_start == consensus_.get_generations().cold_start &&
       requested_targets_.entries.size() == evidence.targets.size();
@@ -530,7 +547,8 @@ Evidence Monitor::collect_current_evidence() {
         (target->store.state == StoreState::blank && !applied_file_addresses_.contains(index));
     evidence.targets[index].has_unknown_address =
         target->address != get_view().targets[index].address ||
-        (may_file_be_newer && target->address != context_.cluster.targets[index].address);
+        (may_file_be_newer &&
+         target->address != get_file_address(context_.cluster, get_view().targets[index], index));
   }
   evidence.epoch_floor = consensus_.get_generations().get_epoch_floor();
   evidence.wall_time = context_.loop.get_wall_time();

@@ -54,7 +54,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // The committed view, or the accepted one while this process knows of no commit.
   const View& get_view() const;
   // Describes get_view(). Valid until control returns to the loop.
-  Evidence collect_current_evidence();
+  Evidence collect_current_evidence(std::string_view readmitted_name = {});
   // Returns a target that has no recent report here, although not every reachable monitor finds it
   // absent. Heartbeats are relayed only to the leader, so a new leader can lack them.
   std::optional<TargetId> find_target_with_pending_report(const Evidence& evidence);
@@ -67,6 +67,9 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void request_fence(HostIdentity host);
   // Lets the targets at these addresses end the current cold start, which `config apply` awaits.
   void accept_target_addresses(std::vector<TargetEntry> targets);
+  void record_spare_offer(SpareOffer offer);
+  // See HeartbeatServer::readmit_target().
+  void readmit_target(std::string name) { server_.readmit_target(std::move(name)); }
   // Requires Consensus::can_propose().
   void propose_decision(Decision decision);
   // Requires Consensus::can_propose(). The next leader commits the same view again.
@@ -134,6 +137,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   std::optional<Leadership> leadership_;
   MemberViews member_views_;
   RequestedTargets requested_targets_;
+  std::map<std::string, std::pair<SpareOffer, TimePoint>> spare_offers_;  // By name.
   // The targets whose address in the file a view has had. Any other address in the view is newer.
   std::set<size_t> applied_file_addresses_;
   // This process has had a current view, which has every move from before the file was read.

@@ -74,6 +74,7 @@ struct ClusterStatus {
   std::vector<std::string> warnings;
   bool is_view_old = false;          // No shard serves until an operator forces a target (I22).
   bool is_view_unconfirmed = false;  // A cold start has not ended, so a newer view may be lost.
+  std::vector<SpareOffer> spares;    // The unassigned ones that the leader hears.
 };
 
 // The leader answers ErrorCode::timeout if a requested change takes longer. The change continues.
@@ -85,7 +86,7 @@ struct GetClusterStatus {};
 // Response: the events that this monitor recorded. View changes are recorded by the leader. The
 // kinds are "joined", "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion",
 // "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "store_lost", "hold",
-// "unfence", "leader" and "monitor_recovery".
+// "unfence", "replacement", "slow", "recovered", "leader" and "monitor_recovery".
 struct GetMonitorEvents {};
 
 // To the leader. Response: FenceOutcome, once the view has ended `host.epoch`. Fails with

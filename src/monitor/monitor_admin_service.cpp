@@ -2,6 +2,7 @@
 
 #include "monitor/monitor_status.h"
 #include "monitor/policy/name_filter_rules.h"
+#include "monitor/policy/spare_rules.h"
 #include "monitor/policy/view_proof.h"
 
 namespace fencevol {
@@ -45,6 +46,31 @@ class RequestHandler {
       co_return forward_error(decision);
     }
     co_return co_await commit_decision(std::move(*decision));
+  }
+
+  Task<Result<SpareOfferReply>> answer_offer(const SpareOffer& offer) {
+    if (offer.cluster_id != context_.cluster.cluster_id || offer.name.size() > max_name_size ||
+        offer.address.size() > max_name_size) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "the spare has another cluster_id, or a name or address over {} bytes",
+                           max_name_size);
+    }
+    Status status = co_await wait_as_leader([this] { return can_propose(); });
+    const auto make_reply = [&] {
+      return make_offer_reply(monitor_->get_view(), monitor_->collect_current_evidence(), offer);
+    };
+    // A cold start waits for the assigned spare.
+    if (!status || make_reply().assignment) {
+      co_return status.map(make_reply);
+    }
+    monitor_->record_spare_offer(offer);
+    status = co_await wait_for_confirmed_view();
+    if (status && offer.claim &&
+        offer.claim->operator_revision == monitor_->get_view().operator_revision) {
+      status = co_await commit_decision(
+          decide_spare_claim(monitor_->get_view(), monitor_->collect_current_evidence(), offer));
+    }
+    co_return status.map(make_reply);
   }
 
  private:
@@ -207,10 +233,34 @@ class RequestHandler {
         .map([] { return MonitorResponse{}; });
   }
 
+  // I23: only an override readmits a replaced target. The monitors hear it while that is requested.
+  Result<TargetId> find_forced_target(const std::string& name, const Evidence& evidence) {
+    const View& view = monitor_->get_view();
+    for (uint32_t index = 0; index < view.targets.size(); ++index) {
+      const TargetEntry& entry = view.targets[index];
+      const TargetEvidence& target = evidence.targets[index];
+      const bool is_replaced = std::ranges::count(entry.replaced_names, name) != 0;
+      if (target.is_recent && target.find_heartbeat()->name == name) {
+        monitor_->readmit_target(is_replaced ? name : "");
+        return TargetId{index};
+      }
+      if (is_replaced && target.is_recent) {
+        return make_error(ErrorCode::busy, "{} has replaced {}, and is running; stop it first",
+                          entry.name, name);
+      }
+      if (is_replaced) {
+        monitor_->readmit_target(name);
+        return make_error(ErrorCode::stale, "{} sends no heartbeats", name);
+      }
+    }
+    return find_target(view, name);
+  }
+
   Response handle_request(ForcePrimaryRequest request) {
-    Status status = co_await wait_as_leader([this] {
+    Status status = co_await wait_as_leader([&] {
       return can_propose() &&
-             !is_log_report_pending(monitor_->get_view(), monitor_->collect_current_evidence());
+             !is_log_report_pending(monitor_->get_view(),
+                                    monitor_->collect_current_evidence(request.target_name));
     });
     if (status) {
       status = check_ticket(request.ticket);
@@ -238,7 +288,8 @@ class RequestHandler {
       monitor_->propose_decision(std::move(unchanged));
       co_return make_error(ErrorCode::stale, "the override is cancelled");
     }
-    const Evidence evidence = monitor_->collect_current_evidence();
+    const Evidence evidence = monitor_->collect_current_evidence(request.target_name);
+    const Result<TargetId> forced_target = find_forced_target(request.target_name, evidence);
     // Without its report, the logs of a running peer would be discarded like those of a stopped
     // one.
     if (const std::optional<TargetId> target =
@@ -246,10 +297,8 @@ class RequestHandler {
       co_return make_error(ErrorCode::stale, "{} may be running, but {} has no report of its logs",
                            view.get_target(*target).name, context_.node.name);
     }
-    Result<Decision> decision =
-        find_target(view, request.target_name).and_then([&](TargetId target) {
-          return decide_forced_primary(view, evidence, target);
-        });
+    Result<Decision> decision = forced_target.and_then(
+        [&](TargetId target) { return decide_forced_primary(view, evidence, target); });
     if (!decision) {
       co_return tl::unexpected(mark_as_refusal(decision.error()));
     }
@@ -284,7 +333,8 @@ class RequestHandler {
     Result<Decision> decision =
         std::visit([this](const auto& change) { return decide_change(change); }, request.change);
     if (const auto* change = std::get_if<ConfigChange>(&request.change); decision && change) {
-      monitor_->accept_target_addresses(change->desired.targets);
+      monitor_->accept_target_addresses(
+          apply_replacements(monitor_->get_view(), change->desired).targets);
     }
     return decision;
   }
@@ -327,8 +377,9 @@ class RequestHandler {
                                  monitor_->get_observed_address(MonitorId{index});
       is_running.push_back(status.state != MonitorState::down && !has_moved);
     }
-    return decide_reconfiguration(monitor_->get_view(), monitor_->collect_current_evidence(),
-                                  is_running, change.desired, change.accepts_data_loss);
+    return decide_reconfiguration(
+        monitor_->get_view(), monitor_->collect_current_evidence(), is_running,
+        apply_replacements(monitor_->get_view(), change.desired), change.accepts_data_loss);
   }
 
   Result<Decision> decide_change(const DrainChange& change) {
@@ -370,6 +421,12 @@ Task<Result<MonitorResponse>> answer_monitor_request(NodeContext context, Monito
                                                      MonitorRequest request) {
   RequestHandler handler(context, monitor);
   co_return co_await handler.dispatch_request(request);
+}
+
+Task<Result<SpareOfferReply>> answer_spare_offer(NodeContext context, Monitor& monitor,
+                                                 SpareOffer offer) {
+  RequestHandler handler(context, monitor);
+  co_return co_await handler.answer_offer(offer);
 }
 
 Task<Result<std::monostate>> answer_filter_request(NodeContext context, Monitor& monitor,

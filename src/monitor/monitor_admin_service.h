@@ -12,4 +12,7 @@ Task<Result<MonitorResponse>> answer_monitor_request(NodeContext context, Monito
 Task<Result<std::monostate>> answer_filter_request(NodeContext context, Monitor& monitor,
                                                    NameFilterRequest request);
 
+Task<Result<SpareOfferReply>> answer_spare_offer(NodeContext context, Monitor& monitor,
+                                                 SpareOffer offer);
+
 }  // namespace fencevol

@@ -47,6 +47,7 @@ class MonitorNode final : public Node {
     std::unique_ptr<Monitor> monitor;
     std::optional<AdminServer> admin_server;
     std::optional<RpcServer<NameFilterRequest, std::monostate>> filter_server;
+    std::optional<RpcServer<SpareOffer, SpareOfferReply>> spare_server;
     TaskScope tasks;
   };
 
@@ -90,6 +91,9 @@ class MonitorNode final : public Node {
       return answer_filter_request(instance.pair.get_context(), *instance.monitor,
                                    std::move(request));
     });
+    instance.spare_server.emplace([&instance](SpareOffer offer) {
+      return answer_spare_offer(instance.pair.get_context(), *instance.monitor, std::move(offer));
+    });
     instance.admin_server.emplace([this, &instance, is_first_pair](MonitorRequest request) {
       if (auto* format = std::get_if<FormatPairsRequest>(&request);
           format != nullptr && is_first_pair) {
@@ -100,6 +104,9 @@ class MonitorNode final : public Node {
     });
     const std::string& address = context.node.address;
     Status status = instance.filter_server->listen(context.loop, {address, name_change_channel});
+    if (status) {
+      status = instance.spare_server->listen(context.loop, {address, spare_channel});
+    }
     if (status && is_first_pair) {
       status = lookup_server_.listen(context.loop, {address, name_lookup_channel});
     }

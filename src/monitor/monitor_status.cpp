@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "monitor/policy/move_proof.h"
+#include "monitor/policy/spare_rules.h"
 #include "monitor/policy/view_proof.h"
 
 namespace fencevol {
@@ -139,6 +140,15 @@ std::vector<std::string> list_warnings(const View& view, const Evidence& evidenc
       warnings.push_back(describe_foreign_store(view.targets[index].name));
     }
   }
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    for (const SpareOffer* spare : evidence.spares) {
+      const auto mismatch = find_spare_mismatch(view, evidence, TargetId{index}, *spare);
+      if (mismatch && !view.is_in_any_sync_set(TargetId{index})) {
+        warnings.push_back(fmt::format("{} cannot replace {}: {}", spare->name,
+                                       view.targets[index].name, *mismatch));
+      }
+    }
+  }
   if (view.is_move_check_pending && !evidence.joiners.empty()) {
     if (std::optional<std::string> reason = find_move_check_wait_reason(view, evidence)) {
       warnings.push_back(std::move(*reason));
@@ -171,6 +181,9 @@ ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) 
                        .view = view,
                        .warnings = list_warnings(view, evidence)};
   status.view.name_filter.hashes = {};
+  for (const SpareOffer* spare : evidence.spares) {
+    status.spares.push_back(*spare);
+  }
   status.is_view_unconfirmed = monitor.get_consensus().is_view_unconfirmed();
   status.is_view_old = find_lost_view(view, evidence).has_value();
   std::ranges::copy(monitor.list_conflicts(evidence.now), std::back_inserter(status.warnings));

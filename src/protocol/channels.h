@@ -13,6 +13,8 @@ inline constexpr uint32_t announcement_channel = 4;  // Every role: from a monit
 inline constexpr uint32_t floor_channel = 5;  // Monitors: from primaries without an in-sync peer.
 inline constexpr uint32_t name_lookup_channel = 6;  // Monitors: from hosts and the CLI.
 inline constexpr uint32_t name_change_channel = 7;  // Monitors: from hosts.
+inline constexpr uint32_t spare_channel = 8;        // Monitors: from spares. Spares: from the CLI.
+inline constexpr uint32_t link_probe_channel = 9;   // Targets: from the peer.
 // Monitors, in pair 0: the hosts' heartbeats for all other pairs.
 inline constexpr uint32_t multiplexed_heartbeat_channel = 10;
 

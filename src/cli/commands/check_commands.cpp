@@ -330,7 +330,7 @@ Status print_reports(const char* command, const PairSet& pairs,
 
 Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFormat format,
                            Duration timeout) {
-  const PairSet pairs = co_await discover_pairs(context);
+  const PairSet pairs = co_await discover_targets(context);
   std::map<PairIndex, std::vector<std::string>> zeroed_disks;
   for (const std::string& name : options.zeroed_disks) {
     Result<PairIndex> pair = PairIndex{};
@@ -352,7 +352,7 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
 }
 
 Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {
-  const PairSet pairs = co_await discover_pairs(context);
+  const PairSet pairs = co_await discover_targets(context);
   const auto reports = co_await pairs.call_each_pair<Json>(
       [timeout](AdminContext pair) { return scrub_pair(pair, timeout); });
   co_return print_reports("scrub", pairs, reports,

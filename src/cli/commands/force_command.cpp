@@ -183,8 +183,18 @@ Task<Status> force_node(AdminContext context, std::string name) {
                          "{} is a host; only a monitor or a target can be forced", name);
   }
   const PairSet pairs(context);
-  if (node->role == NodeRole::target) {
-    const AdminContext pair = pairs.get_node_context(name);
+  if (has_store(node->role)) {
+    // The monitors' view may be too old to name a spare.
+    Result<SpareState> spare = SpareState{find_node_pair(context.cluster, name)};
+    if (node->role == NodeRole::spare) {
+      spare = co_await fetch_spare_state(context.loop, node->config->address);
+    }
+    if (!spare || !spare->pair || to_integer(*spare->pair) >= pairs.get_count()) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "{} is no running target of a configured pair{}", name,
+                           spare ? "" : ": " + spare.error().message);
+    }
+    const AdminContext pair = pairs.get_context(*spare->pair);
     if (const Result<bool> is_serving = co_await salvage_store_if_needed(pair, *node->config);
         !is_serving || *is_serving) {
       co_return is_serving.map(

@@ -86,7 +86,7 @@ std::string format_wall_time(Duration wall_time) {
 }  // namespace
 
 Task<Status> print_events(AdminContext context, OutputFormat format) {
-  const PairSet pairs = co_await discover_pairs(context);
+  const PairSet pairs = co_await discover_targets(context);
   const Result<std::vector<NodeEvent>> events = co_await fetch_all_events(pairs);
   if (!events) {
     co_return forward_error(events);

@@ -91,7 +91,7 @@ Task<Result<size_t>> apply_config_file(AdminContext context, bool accepts_data_l
 }
 
 Task<Status> drain_target(AdminContext context, std::string name, Duration timeout) {
-  const PairSet pairs(context);
+  const PairSet pairs = co_await discover_targets(context);
   const AdminContext pair = pairs.get_node_context(name);
   const TimePoint deadline = pair.loop.get_time() + timeout;
   if (const auto changes =
@@ -126,7 +126,7 @@ Task<Status> drain_target(AdminContext context, std::string name, Duration timeo
 }
 
 Task<Status> undrain_target(AdminContext context, std::string name, Duration timeout) {
-  const PairSet pairs(context);
+  const PairSet pairs = co_await discover_targets(context);
   const AdminContext pair = pairs.get_node_context(name);
   const auto changes = co_await set_target_drained(pair.loop, pair.cluster, name, false, timeout);
   co_return changes.map([&name](const auto&) {

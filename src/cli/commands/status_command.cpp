@@ -169,7 +169,10 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
                                   {"waiting_reason", monitor.waiting_reason}});
   }
   for (const TargetStatus& target : status.targets) {
-    output["targets"].push_back(convert_target(status.view, target));
+    const TargetEntry& entry = status.view.targets.at(output["targets"].size());
+    Json& converted = output["targets"].emplace_back(convert_target(status.view, target));
+    converted["slow_part"] = get_part_name(entry.slow_part);
+    converted["replaced_targets"] = entry.replaced_names;
   }
   for (size_t index = 0; index < status.view.shards.size(); ++index) {
     output["shards"].push_back(convert_shard(status, index));
@@ -221,6 +224,36 @@ Json merge_hosts(const Json& memberships, size_t pair_count) {
   return hosts;
 }
 
+// Includes the spares that only the monitors know.
+Json convert_spares(const ClusterConfig& cluster, const std::vector<ClusterStatus>& statuses) {
+  std::map<std::string, std::pair<std::string, std::string>> states;
+  for (const NodeConfig& spare : cluster.spares) {
+    states[spare.name] = {"down", ""};
+  }
+  for (const ClusterStatus& status : statuses) {
+    for (const SpareOffer& spare : status.spares) {
+      states[spare.name] = {spare.problem.empty() ? "ready" : "unusable", spare.problem};
+    }
+  }
+  for (const ClusterStatus& status : statuses) {
+    for (const TargetEntry& target : status.view.targets) {
+      for (const std::string& name : target.replaced_names) {
+        if (states.contains(name) && states[name].first == "down") {
+          states[name] = {"replaced", ""};
+        }
+      }
+      if (states.contains(target.name)) {
+        states[target.name] = {"in_use", ""};
+      }
+    }
+  }
+  Json spares = Json::array();
+  for (const auto& [name, state] : states) {
+    spares.push_back({{"name", name}, {"state", state.first}, {"problem", state.second}});
+  }
+  return spares;
+}
+
 // The fields that cannot be merged are those of pair 0.
 Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& statuses) {
   Json entries = Json::array();
@@ -239,6 +272,7 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
   }
   output["health"] = get_state_name(health);
   output["quorum"] = std::ranges::all_of(statuses, &ClusterStatus::has_quorum);
+  output["spares"] = convert_spares(pairs.get_cluster_context().cluster, statuses);
   output["hosts"] = merge_hosts(merged["hosts"], statuses.size());
   for (uint32_t index = 0; index < statuses.size(); ++index) {
     Json& entry = output["pairs"].emplace_back(Json{{"pair", index}});
@@ -253,7 +287,9 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
           {"name_count", view.name_filter.count_names()}};
     }
     for (const NodeConfig& target : pairs.get_context(PairIndex{index}).cluster.targets) {
-      entry["targets"].push_back(target.name);
+      const size_t target_index = entry["targets"].size();
+      entry["targets"].push_back(
+          target_index < view.targets.size() ? view.targets[target_index].name : target.name);
     }
   }
   return output;
@@ -317,6 +353,7 @@ void print_status_text(const Json& status) {
                  {"TO RESYNC", "resync_remaining_bytes"},
                  reason},
                 shows_pair);
+  print_section(status["spares"], {{"SPARE", "name"}, state, {"PROBLEM", "problem"}});
   print_section(status["shards"],
                 {{"SHARD", "shard"},
                  epoch,
@@ -441,7 +478,7 @@ Task<Status> print_status(AdminContext context, OutputFormat format) {
 }
 
 Task<Status> print_target_statistics(AdminContext context) {
-  const PairSet pairs = co_await discover_pairs(context);
+  const PairSet pairs = co_await discover_targets(context);
   const auto responses = co_await call_each_target(pairs.get_cluster_context(),
                                                    TargetStatisticsRequest{}, query_timeout);
   Json targets = Json::array();

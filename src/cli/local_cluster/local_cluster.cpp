@@ -127,7 +127,7 @@ bool is_answering(const LocalCluster& cluster, const LocalNode& node) {
 
 // A target that still answers so long after SIGTERM has failed Node::check_may_stop().
 bool is_refusing_to_stop(const LocalCluster& cluster, const LocalNode& node) {
-  return node.get_role() == NodeRole::target && is_answering(cluster, node);
+  return has_store(node.get_role()) && is_answering(cluster, node);
 }
 
 // Such a host ends its stop by itself once that makes no progress.
@@ -166,10 +166,12 @@ Status stop_nodes(const LocalCluster& cluster, const std::vector<LocalNode>& nod
   return kill_nodes(nodes);
 }
 
+// A spare may be a target, and the targets of a pair stay in sync only if they stop together.
 Status stop_role(const LocalCluster& cluster, NodeRole role) {
   std::vector<LocalNode> nodes;
-  std::ranges::copy_if(cluster.nodes, std::back_inserter(nodes),
-                       [role](const LocalNode& node) { return node.get_role() == role; });
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(nodes), [role](const LocalNode& node) {
+    return node.get_role() == role || (has_store(role) && has_store(node.get_role()));
+  });
   return stop_nodes(cluster, nodes);
 }
 

@@ -89,6 +89,17 @@ Status set_pair_count(ConfigDocument& document, size_t pair_count) {
   return add_nodes(document, NodeRole::target, pair_count * targets_per_pair);
 }
 
+// A spare may have become a target.
+Status set_spare_count(ConfigDocument& document, size_t spare_count) {
+  if (const size_t previous_count = count_nodes(document, NodeRole::spare);
+      spare_count < previous_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--spares {}: the cluster has {} spares, including those in use", spare_count,
+                      previous_count);
+  }
+  return add_nodes(document, NodeRole::spare, spare_count);
+}
+
 Status set_host_count(ConfigDocument& document, size_t host_count) {
   const size_t previous_count = count_nodes(document, NodeRole::host);
   const auto cache_size = document.values.find("host.cache_size");
@@ -136,6 +147,9 @@ Status update_local_config(ConfigDocument& document, const LocalClusterOptions& 
   Status status = options.host_count ? set_host_count(document, *options.host_count) : Status();
   if (status && options.pair_count) {
     status = set_pair_count(document, *options.pair_count);
+  }
+  if (status && options.spare_count) {
+    status = set_spare_count(document, *options.spare_count);
   }
   for (const std::string& assignment : options.assignments) {
     status = status.and_then([&] { return apply_config_assignment(document, assignment); });

@@ -12,6 +12,7 @@ struct LocalClusterOptions {
   std::optional<size_t> host_count;
   std::optional<size_t> monitor_count;
   std::optional<size_t> pair_count;
+  std::optional<size_t> spare_count;
   std::optional<std::string> volume_size;
   std::optional<std::string> store_size;
   bool accepts_data_loss = false;  // For apply_config_file().

@@ -24,7 +24,7 @@ std::string get_pending_config_path(const std::string& directory) {
 Status format_nodes(const ClusterConfig& config) {
   std::vector<std::future<Status>> results;
   for (const NodeReference& node : list_nodes(config)) {
-    if (node.role != NodeRole::host) {
+    if (node.role == NodeRole::monitor || node.role == NodeRole::target) {
       results.push_back(
           std::async(std::launch::async, [&config, node] { return format_node(config, node); }));
     }

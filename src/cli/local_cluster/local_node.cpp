@@ -49,7 +49,7 @@ std::vector<std::string> make_environment(NodeRole role) {
   }
   if (role != NodeRole::monitor && std::getenv("GLIBC_TUNABLES") == nullptr) {
     environment.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
-    environment.back() += role == NodeRole::target ? ":glibc.malloc.top_pad=67108864" : "";
+    environment.back() += has_store(role) ? ":glibc.malloc.top_pad=67108864" : "";
   }
   return environment;
 }

@@ -100,6 +100,21 @@ void add_cluster_nodes(MetricSet& metrics, const ClusterStatus& status) {
     metrics.add_gauge("fencevol_cluster_target_in_sync", "1 if it has every shard's current data.",
                       target.state == TargetState::in_sync, labels);
   }
+  for (const TargetEntry& target : status.view.targets) {
+    metrics.add_gauge("fencevol_cluster_target_replacements", "Predecessors of the target.",
+                      target.replacement_count, {{"target", target.name}});
+    metrics.add_gauge("fencevol_cluster_target_replacement_due",
+                      "1 if a spare waits for the peer to verify its copy.",
+                      target.replacement_state == ReplacementState::due, {{"target", target.name}});
+    for (const SlowPart part : {SlowPart::disk, SlowPart::link, SlowPart::reads}) {
+      metrics.add_gauge("fencevol_cluster_target_slow",
+                        "1 for the part that is far worse than the peer's.",
+                        target.slow_part == part,
+                        {{"target", target.name}, {"part", std::string(get_part_name(part))}});
+    }
+  }
+  metrics.add_gauge("fencevol_cluster_spares_ready", "Running spares with a blank store.",
+                    std::ranges::count(status.spares, "", &SpareOffer::problem));
   for (const HostEntry& host : status.view.hosts) {
     if (host.is_removed && host.state != HostState::active) {
       continue;
@@ -192,6 +207,8 @@ void add_role_metrics(MetricSet& metrics, const TargetStatisticsResponse& target
                       store.total_log_write_time);
 }
 
+void add_role_metrics(MetricSet& /*metrics*/, const SpareState& /*spare*/) {}
+
 void add_disk(MetricSet& metrics, const DiskTraffic& disk) {
   metrics.add_gauge("fencevol_disk_connections", "Connections that have the disk open.",
                     disk.connection_count, {{"disk", disk.disk.name}});
@@ -261,6 +278,7 @@ std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node,
   };
   add_role(NodeRole::monitor, std::any_cast<std::vector<ClusterStatus>>(&statistics.by_role));
   add_role(NodeRole::target, std::any_cast<TargetStatisticsResponse>(&statistics.by_role));
+  add_role(NodeRole::spare, std::any_cast<SpareState>(&statistics.by_role));
   add_role(NodeRole::host, std::any_cast<HostStatistics>(&statistics.by_role));
   for (const auto& [path, count] : get_counters()) {
     if (count != 0) {

@@ -46,6 +46,9 @@ class ClusterGroup final : public CommandGroup {
     up.add_option("--pairs", options_.pair_count,
                   "Number of target pairs; default 1, and a larger number adds pairs online")
         ->check(CLI::Range(1U, max_pair_count));
+    up.add_option("--spares", options_.spare_count,
+                  "Number of spares, including those in use; a larger number adds spares online")
+        ->check(CLI::Range(0U, max_pair_count));
     up.add_option("--size", options_.volume_size, "Size of each pair's volume; default 8T")
         ->type_name("SIZE");
     up.add_option("--store-size", options_.store_size,

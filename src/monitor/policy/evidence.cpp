@@ -96,7 +96,7 @@ Duration TargetEvidence::get_disk_stall() const {
 
 Evidence collect_evidence(const View& view, const MemberRegistry& registry,
                           std::span<const Observation* const> observations, size_t monitor_count,
-                          TimePoint now) {
+                          TimePoint now, std::string_view readmitted_name) {
   MajorityEvaluator evaluator(observations, monitor_count);
   const auto is_unanswered = [monitor_count](const Heartbeat& heartbeat) {
     const size_t unreachable_count = std::popcount(heartbeat.unreachable_monitors);
@@ -128,6 +128,11 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
     evidence.targets.push_back(
         {describe_member(incarnation, evaluator.evaluate_target(index, incarnation))});
     TargetEvidence& target = evidence.targets.back();
+    if (const TargetHeartbeat* heartbeat = target.find_heartbeat();
+        heartbeat != nullptr && heartbeat->is_replaced_in(view.targets[index]) &&
+        heartbeat->name != readmitted_name) {
+      target = {{target.presence}};
+    }
     target.rejects_fencing_hosts = evaluator.is_view_required(index, view.get_id());
     target.has_foreign_store =
         std::ranges::any_of(target.get_reports(), [&view](const ShardReport& report) {

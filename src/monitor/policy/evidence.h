@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/spare_messages.h"
 #include "monitor/policy/member_registry.h"
 
 namespace fencevol {
@@ -86,13 +87,15 @@ struct Evidence {
   std::vector<const HostHeartbeat*> running_hosts;  // With or without an epoch.
   std::span<const NodeConfig> configured_hosts;     // In this monitor's file.
   VolumeId new_volume_id{};                         // A random one, for a view that has none.
+  std::vector<const SpareOffer*> spares;            // The recent offers.
 };
 
 // `observations` are the recent ones, this monitor's included. A monitor without one counts as
-// hearing every member and as renewing every lease.
+// hearing every member and as renewing every lease. A replaced target counts as silent, unless it
+// is `readmitted_name`.
 Evidence collect_evidence(const View& view, const MemberRegistry& registry,
                           std::span<const Observation* const> observations, size_t monitor_count,
-                          TimePoint now);
+                          TimePoint now, std::string_view readmitted_name = {});
 
 // Returns the report, of any age, in which the shard's primary serves the current revision.
 const ShardReport* find_serving_report(const View& view, const Evidence& evidence, ShardId shard);

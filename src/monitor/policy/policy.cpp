@@ -7,6 +7,7 @@
 #include "monitor/policy/move_proof.h"
 #include "monitor/policy/override_rules.h"
 #include "monitor/policy/reconfiguration.h"
+#include "monitor/policy/spare_rules.h"
 #include "monitor/policy/view_proof.h"
 
 namespace fencevol {
@@ -185,6 +186,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   timers.hosts.resize(view.hosts.size());
   timers.shards.resize(view.shards.size());
   timers.backoffs.resize(view.targets.size());
+  timers.targets.resize(view.targets.size());
   PolicyRound round{view, evidence, settings, timers};
   if (evidence.epoch_floor > view.epoch_floor) {
     raise_epoch_floor(round);
@@ -211,6 +213,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   register_target_machines(round);
   apply_store_rules(round);
   apply_move_rules(round);
+  apply_spare_rules(round);
   apply_host_rules(round);
   confirm_exclusions(round);
   confirm_logged_settings(round);
@@ -277,9 +280,11 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
       draft.add_event("undrain", view.targets[index].name, "the monitors have lost later views");
     }
   }
+  adopt_target_names(view, evidence, draft);
+  const std::string name_in_view = draft.edit_view().get_target(target).name;
   // The monitors would otherwise refuse the forced process, whose move their view lacks.
   if (const std::string& address = candidate.find_heartbeat()->address;
-      address != view.get_target(target).address) {
+      address != draft.edit_view().get_target(target).address) {
     move_target(draft, target, address);
   }
   skip_move_proof(draft);
@@ -296,7 +301,7 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
       draft.edit_view().unconfirmed_overrides.push_back(shard);
     }
     ShardEntry& entry = draft.edit_shard(shard);
-    draft.add_event("override", name,
+    draft.add_event("override", name_in_view,
                     fmt::format("forced primary of shard {} at position {}:{}; the floor was {}:{}",
                                 shard, report->last_position.epoch, report->last_position.lsn,
                                 entry.committed_floor.epoch, entry.committed_floor.lsn));

@@ -62,6 +62,14 @@ struct TargetBackoff {
   uint64_t retry_count = 0;
 };
 
+struct TargetTimers {
+  ConditionTimer failure;  // Towards spare_delay.
+  ConditionTimer slowness;
+  ConditionTimer recovery;  // From TargetEntry::slow_part.
+  TimePoint recovery_time;  // When that was last cleared.
+  uint64_t relapse_count = 0;
+};
+
 // What the policy carries between evaluations. A new leader starts with a new one.
 struct PolicyTimers {
   explicit PolicyTimers(TimePoint now)
@@ -83,6 +91,7 @@ struct PolicyTimers {
   std::vector<HostTimers> hosts;      // Indexed by HostId.
   std::vector<ShardTimers> shards;
   std::vector<TargetBackoff> backoffs;  // Indexed by TargetId.
+  std::vector<TargetTimers> targets;    // Indexed by TargetId.
 };
 
 // Returns nothing if `view` needs no change.

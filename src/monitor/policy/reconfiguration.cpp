@@ -255,6 +255,21 @@ DesiredConfig DesiredConfig::make_from_config(const ClusterConfig& cluster) {
   }
   desired.added_targets = cluster.added_targets;
   desired.data_shard_count = cluster.data_shard_count;
+  for (const NodeConfig& spare : cluster.spares) {
+    desired.spares.push_back({spare.name, spare.address});
+  }
+  return desired;
+}
+
+DesiredConfig apply_replacements(const View& view, DesiredConfig desired) {
+  for (size_t index = 0; index < std::min(view.targets.size(), desired.targets.size()); ++index) {
+    const TargetEntry& entry = view.targets[index];
+    if (entry.replacement_count != 0 && desired.targets[index].name != entry.name) {
+      const auto spare = std::ranges::find(desired.spares, entry.name, &NodeAddress::name);
+      desired.targets[index] = {entry.name,
+                                spare != desired.spares.end() ? spare->address : entry.address};
+    }
+  }
   return desired;
 }
 
@@ -264,6 +279,10 @@ void move_target(ViewDraft& draft, TargetId target, const std::string& address) 
   TargetEntry& entry = view.targets.at(to_integer(target));
   record_change(draft, entry.name, entry.address, address);
   entry.address = address;
+  record_move(view, target);
+}
+
+void record_move(View& view, TargetId target) {
   // `last_move` can be of an abandoned history with higher ids.
   view.last_move = std::max(view.get_id(), {view.last_move.cold_start, view.last_move.version + 1});
   view.is_move_check_pending = false;
@@ -345,7 +364,7 @@ std::vector<std::string> list_config_differences(const View& view, const Desired
         fmt::format("min_copies is {}, not {}", view.min_copies, desired.min_copies));
   }
   add_address_differences(view.monitors, desired.monitors, differences);
-  add_address_differences(view.targets, desired.targets, differences);
+  add_address_differences(view.targets, apply_replacements(view, desired).targets, differences);
   return differences;
 }
 

@@ -17,8 +17,14 @@ struct DesiredConfig {
   std::vector<std::string> host_names;
   std::vector<NodeAddress> added_targets;
   uint32_t data_shard_count = 0;  // Of new pairs.
+  std::vector<NodeAddress> spares;
 };
 
+// A file keeps listing a replaced target. Returns `desired` with the spare that `view` has instead.
+DesiredConfig apply_replacements(const View& view, DesiredConfig desired);
+
+// Starts the waits of move_proof.h.
+void record_move(View& view, TargetId target);
 void move_target(ViewDraft& draft, TargetId target, const std::string& address);
 // For an operator's override of the waits of move_proof.h.
 void skip_move_proof(ViewDraft& draft);

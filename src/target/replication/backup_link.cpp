@@ -336,6 +336,9 @@ void BackupLink::on_revision_change() {
 
 void BackupLink::on_tick() {
   erase_guard_.update_exit_verification();
+  if (shipping_.is_log_committed) {
+    erase_guard_.update_replacement_verification();
+  }
   planner_.end_backoff_if_a_replica_joined();
   const TimePoint now = core_.get_time();
   if (!is_required_ && core_.view->is_out_of_service(peer_)) {

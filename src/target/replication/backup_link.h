@@ -48,6 +48,7 @@ class BackupLink {
   // The request to the monitors that the state of the link calls for.
   std::optional<ShardChange> get_change() const;
 
+  const EraseGuard& get_erase_guard() const { return erase_guard_; }
   // Why the peer's resync waits for this target. Usually empty.
   std::string describe_wait() const;
   // See ResyncSource.

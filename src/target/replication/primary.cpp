@@ -456,6 +456,8 @@ void Primary::fill_report(ShardReport& report) const {
     report.waiting_reason = describe_commit_delay();
   }
   for (const auto& link : links_) {
+    report.is_preparing_resync = link->get_erase_guard().is_preparing_resync();
+    report.is_copy_verified = link->get_erase_guard().may_replace_peer();
     if (report.waiting_reason.empty()) {
       report.waiting_reason = link->describe_wait();
     }

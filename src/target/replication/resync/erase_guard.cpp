@@ -13,11 +13,11 @@ void EraseGuard::update_format_verification(const ReplicaStatus& status, bool is
   }
   if (status.has_damaged_store && is_log_committed && !format_verification_) {
     format_verification_ = std::make_unique<Verification>();
-    format_verification_->tasks.spawn(verify_before_format(*format_verification_));
+    format_verification_->tasks.spawn(verify_without_peer(*format_verification_));
   }
 }
 
-Task<> EraseGuard::verify_before_format(Verification& verification) {
+Task<> EraseGuard::verify_without_peer(Verification& verification) {
   co_await verify_all_blocks(core_, verification.unverified_blocks);
   verification.is_complete = true;
 }
@@ -47,6 +47,16 @@ Task<> EraseGuard::verify_before_exit(Verification& verification) {
 
 bool EraseGuard::may_exclude_drained_peer() const {
   return !is_peer_closing_intact_store() || is_complete(exit_verification_);
+}
+
+void EraseGuard::update_replacement_verification() {
+  if (core_.view->get_target(peer_).replacement_state == ReplacementState::none) {
+    replacement_verification_.reset();
+  } else if (!replacement_verification_) {
+    increment_counter<"replication.verified_before_replacement">();
+    replacement_verification_ = std::make_unique<Verification>();
+    replacement_verification_->tasks.spawn(verify_without_peer(*replacement_verification_));
+  }
 }
 
 void EraseGuard::start_full_copy_verification(Lsn common_lsn) {
@@ -95,13 +105,27 @@ std::string EraseGuard::describe_wait() const {
     }
     return reason;
   }
+  if (is_running(replacement_verification_)) {
+    std::string reason = fmt::format("verifying its own copy before a spare replaces {}", name);
+    if (const UnverifiedBlocks& blocks = replacement_verification_->unverified_blocks;
+        !blocks.empty()) {
+      reason += fmt::format(
+          ", which waits until extent {} is readable or overwritten; start that target, or give "
+          "the blocks up with `fencevol check --repair --allow-degraded`",
+          blocks.begin()->first);
+    }
+    return reason;
+  }
   return {};
 }
 
 std::vector<BlockSet> EraseGuard::abandon_unreadable_blocks() {
   std::vector<BlockSet> blocks;
-  if (const VerificationPointer& verification =
-          format_verification_ ? format_verification_ : full_copy_verification_) {
+  for (Verification* verification : {format_verification_.get(), full_copy_verification_.get(),
+                                     replacement_verification_.get()}) {
+    if (verification == nullptr) {
+      continue;
+    }
     for (const auto& [extent, mask] : std::exchange(verification->unverified_blocks, {})) {
       blocks.push_back({extent, mask});
     }

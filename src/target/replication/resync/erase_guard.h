@@ -21,6 +21,13 @@ class EraseGuard {
   void update_exit_verification();
   bool may_exclude_drained_peer() const;
 
+  // Called at each tick. A spare retires the peer's copy, which may have the only intact block.
+  void update_replacement_verification();
+  bool may_replace_peer() const { return is_complete(replacement_verification_); }
+  bool is_preparing_resync() const {
+    return is_running(format_verification_) || is_running(full_copy_verification_);
+  }
+
   void start_full_copy_verification(Lsn common_lsn);
   bool is_verifying_for_full_copy() const { return is_running(full_copy_verification_); }
   bool may_copy_in_full() const { return is_complete(full_copy_verification_); }
@@ -48,7 +55,7 @@ class EraseGuard {
   }
 
   bool is_peer_closing_intact_store() const;
-  Task<> verify_before_format(Verification& verification);
+  Task<> verify_without_peer(Verification& verification);
   Task<> verify_before_exit(Verification& verification);
   Task<> verify_before_full_copy(Verification& verification, Lsn common_lsn);
 
@@ -58,6 +65,7 @@ class EraseGuard {
   VerificationPointer format_verification_;
   VerificationPointer exit_verification_;
   VerificationPointer full_copy_verification_;
+  VerificationPointer replacement_verification_;
 };
 
 }  // namespace fencevol
