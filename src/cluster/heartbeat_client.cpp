@@ -103,6 +103,16 @@ Duration HeartbeatClient::get_tick_interval() const {
   return std::max<Duration>(interval, 1ms);
 }
 
+Duration HeartbeatClient::compute_majority_round_trip(TimePoint now) const {
+  std::vector<Duration> round_trips;
+  round_trips.reserve(links_.size());
+  for (const MonitorLink& link : links_) {
+    round_trips.push_back(link.round_trips.compute_range(now).high);
+  }
+  std::ranges::sort(round_trips);
+  return round_trips[get_majority(links_.size()) - 1];
+}
+
 uint32_t HeartbeatClient::count_ticks(Duration duration) const {
   return std::max<uint32_t>(duration / get_tick_interval(), 2);
 }
@@ -303,6 +313,7 @@ void HeartbeatClient::send_heartbeats() {
     heartbeat.member = content_.member;
     if (auto* target = std::get_if<TargetHeartbeat>(&heartbeat.member)) {
       target->adopted_view_id = get_adopted_view_id();
+      target->monitor_round_trip = compute_majority_round_trip(now);
     }
     heartbeat.is_urgent = std::exchange(is_urgent_, false);
     if (content_.lease) {
@@ -346,6 +357,8 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   }
   link.heartbeat_interval = acknowledgement.heartbeat_interval;
   link.is_answering = true;
+  const TimePoint now = context_.loop.get_time();
+  link.round_trips.record_sample(now - TimePoint{acknowledgement.send_time}, now);
   link.logged_error.clear();
   const uint32_t bit = 1U << to_integer(monitor);
   unconfirmed_monitors_ =

@@ -81,6 +81,7 @@ class HeartbeatClient {
     Duration heartbeat_interval = Duration::max();  // Of the last acknowledgement.
     ViewId offered_view_id;
     std::string logged_error;
+    LatencyHistory round_trips;
   };
 
   void run_tick();
@@ -102,6 +103,7 @@ class HeartbeatClient {
   void publish_view_if_fresh();        // Requires mutex_.
   // The shortest of this node's setting and the monitors', which differ during a rolling change.
   Duration get_tick_interval() const;
+  Duration compute_majority_round_trip(TimePoint now) const;
   uint32_t count_ticks(Duration duration) const;
   Duration get_link_timeout() const { return context_.node.settings.lease_timeout * 4 / 5; }
 

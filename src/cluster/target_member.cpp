@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "cluster/heartbeat_client.h"
+#include "cluster/link_prober.h"
 #include "cluster/member.h"
 
 namespace fencevol {
@@ -35,14 +36,18 @@ class HeartbeatTargetMember final : public TargetMember {
       : target_(find_target_id(context)),
         boot_id_(load_boot_id(context)),
         lease_(std::make_shared<RenewableLease>(HostEpoch{}, context.cluster.monitors.size())),
-        client_(context, {TargetHeartbeat{.target = target_,
-                                          .address = context.node.address,
-                                          .boot_id = boot_id_,
-                                          .name = context.node.name,
-                                          .replacement_count = context.node.replacement_count,
-                                          .failure_domain = context.node.failure_domain},
-                          lease_}) {
+        heartbeat_context_(context.with_loop(context.runtime.create_loop("heartbeat"))),
+        client_(context,
+                {TargetHeartbeat{.target = target_,
+                                 .address = context.node.address,
+                                 .boot_id = boot_id_,
+                                 .name = context.node.name,
+                                 .replacement_count = context.node.replacement_count,
+                                 .failure_domain = context.node.failure_domain},
+                 lease_},
+                {.heartbeat_loop = &heartbeat_context_.loop}) {
     client_.serve_loop(context.loop, nullptr);
+    heartbeat_context_.loop.post([this] { start_prober(); });
   }
 
   TargetId get_target_id() const override { return target_; }
@@ -108,10 +113,23 @@ class HeartbeatTargetMember final : public TargetMember {
   }
 
  private:
+  void start_prober() {
+    prober_.emplace(heartbeat_context_, target_, [this](Duration round_trip) {
+      client_.edit_content([round_trip](HeartbeatClient::Content& content) {
+        std::get<TargetHeartbeat>(content.member).peer_round_trip = round_trip;
+        return false;
+      });
+    });
+    client_.serve_loop(heartbeat_context_.loop,
+                       [this](ViewPointer view) { prober_->adopt_view(std::move(view)); });
+  }
+
   const TargetId target_;
   const BootId boot_id_;
   const std::shared_ptr<RenewableLease> lease_;
+  const NodeContext heartbeat_context_;
   HeartbeatClient client_;
+  std::optional<LinkProber> prober_;
 };
 
 }  // namespace

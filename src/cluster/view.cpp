@@ -55,6 +55,15 @@ bool View::is_fully_in_sync(TargetId target) const {
   });
 }
 
+bool View::is_speed_comparable() const {
+  for (uint32_t index = 0; index < targets.size(); ++index) {
+    if (!is_fully_in_sync(TargetId{index}) && targets[index].slow_part == SlowPart::none) {
+      return false;
+    }
+  }
+  return true;
+}
+
 bool View::is_leaving(TargetId target) const {
   const TargetEntry& entry = get_target(target);
   return entry.is_drained ||

@@ -164,6 +164,8 @@ struct View {
   bool is_in_any_sync_set(TargetId target) const;
   // Whether `target` is in sync for every shard of which it is a replica.
   bool is_fully_in_sync(TargetId target) const;
+  // False during a resync that follows no slowness: it loads one disk, and the link, by itself.
+  bool is_speed_comparable() const;
   // Whether `target` is drained, or has lost its store while another target has a better one.
   bool is_leaving(TargetId target) const;
   // I3: whether `target` may close its deleted store. Its peer excludes it only after a

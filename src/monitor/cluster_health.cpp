@@ -151,6 +151,11 @@ ClusterHealth assess_health(const ClusterStatus& status) {
     add_target_details(status, target, health.details);
   }
   for (const TargetEntry& entry : status.view.targets) {
+    if (entry.slow_part != SlowPart::none) {
+      health.details.push_back(
+          fmt::format("{} is far slower than its peer; the slow part is its {}", entry.name,
+                      get_part_name(entry.slow_part)));
+    }
     if (entry.replacement_state != ReplacementState::none) {
       health.details.push_back(fmt::format("a spare replaces {} {}", entry.name,
                                            entry.replacement_state == ReplacementState::due

@@ -213,6 +213,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   register_target_machines(round);
   apply_store_rules(round);
   apply_move_rules(round);
+  apply_slow_target_rules(round);
   apply_spare_rules(round);
   apply_host_rules(round);
   confirm_exclusions(round);

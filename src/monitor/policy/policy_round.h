@@ -48,6 +48,7 @@ struct PolicyRound {
 bool update_outage_timers(PolicyRound& round);
 void apply_host_rules(PolicyRound& round);
 void apply_store_rules(PolicyRound& round);
+void apply_slow_target_rules(PolicyRound& round);
 void apply_shard_rules(PolicyRound& round, ShardId shard);
 
 }  // namespace fencevol

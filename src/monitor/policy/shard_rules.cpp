@@ -25,6 +25,8 @@ std::string_view describe_reason(ExclusionReason reason) {
       return "is drained";
     case ExclusionReason::peer_full:
       return "has no space for the shard";
+    case ExclusionReason::peer_slow:
+      return "is far slower than its peer";
   }
   return "was excluded by its peer";
 }
@@ -89,7 +91,9 @@ class ShardRules {
     return request != nullptr && request->kind == ShardChangeKind::exclude_peer &&
                    request->peer != target && entry_.is_replica(request->peer) &&
                    (request->reason != ExclusionReason::peer_drained ||
-                    round_.view.is_out_of_service(request->peer))
+                    round_.view.is_out_of_service(request->peer)) &&
+                   (request->reason != ExclusionReason::peer_slow ||
+                    round_.view.get_target(request->peer).slow_part != SlowPart::none)
                ? request
                : nullptr;
   }
@@ -349,6 +353,9 @@ class ShardRules {
       exclude_target(peer, requester, describe_reason(request.reason));
     } else if (request.reason == ExclusionReason::peer_full) {
       increment_counter<"membership.excluded_full">();
+      exclude_target(peer, requester, describe_reason(request.reason));
+    } else if (request.reason == ExclusionReason::peer_slow) {
+      increment_counter<"membership.excluded_slow">();
       exclude_target(peer, requester, describe_reason(request.reason));
     } else if (presence.is_disconnected || is_replaced_primary(peer)) {
       increment_counter<"membership.excluded_disconnected">();

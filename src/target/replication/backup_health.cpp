@@ -43,7 +43,7 @@ std::optional<ExclusionReason> BackupHealth::get_failure() const {
   if (core_.timeouts.is_peer_silent(last_contact_)) {
     return ExclusionReason::peer_silent;
   }
-  if (is_stalled() || core_.should_exclude_slow_peer(disk_speed_)) {
+  if (is_stalled()) {
     return ExclusionReason::peer_stalled;
   }
   return std::nullopt;
@@ -56,7 +56,6 @@ void BackupHealth::record_acknowledgement(const Acknowledgement& acknowledgement
   }
   failure_count_ = 0;
   disk_stall_ = acknowledgement.disk_stall;
-  disk_speed_ = acknowledgement.disk_speed;
   if (!is_required) {
     return;
   }
@@ -78,7 +77,6 @@ void BackupHealth::record_connection_failure() {
 
 void BackupHealth::record_disconnect() {
   disk_stall_ = {};
-  disk_speed_ = {};
 }
 
 }  // namespace fencevol

@@ -12,7 +12,6 @@ class BackupHealth {
   std::optional<ExclusionReason> get_failure() const;
   TimePoint get_last_contact() const { return last_contact_; }
   TimePoint get_last_progress() const { return last_progress_; }
-  const DiskSpeed& get_disk_speed() const { return disk_speed_; }
   bool is_unreachable() const { return failure_count_ >= unreachable_failure_count; }
 
   void record_contact() { last_contact_ = core_.get_time(); }
@@ -20,7 +19,6 @@ class BackupHealth {
   void record_progress() { last_progress_ = last_contact_; }
   // No commit waits for the peer.
   void record_idle_time(TimePoint now) { last_progress_ = now; }
-  void record_status(const ReplicaStatus& status) { disk_speed_ = status.disk_speed; }
   // `is_required`: commits wait for the peer. `has_uncommitted_records` describes this log.
   void record_acknowledgement(const Acknowledgement& acknowledgement, bool is_required,
                               bool has_uncommitted_records);
@@ -43,7 +41,6 @@ class BackupHealth {
   bool is_log_incompatible_ = false;
   bool is_full_ = false;
   Duration disk_stall_{};
-  DiskSpeed disk_speed_;
   uint64_t log_sequence_ = 0;
   TimePoint last_contact_ = core_.get_time();
   TimePoint last_progress_ = last_contact_;

@@ -41,12 +41,12 @@ Lsn BackupLink::get_commit_limit() const {
   if (is_required_) {
     return acknowledged_lsn_;
   }
-  return resync_ && resync_->is_blocking_commits() ? 0 : UINT64_MAX;
+  return resync_ && resync_->is_blocking_commits() && !is_rejoin_deferred() ? 0 : UINT64_MAX;
 }
 
 std::optional<TimePoint> BackupLink::get_stable_since() const {
   if (state_ != State::streaming || is_peer_stopping_ || health_.get_failure() ||
-      !is_in_sync(core_.get_entry(), peer_)) {
+      core_.should_exclude_slow_peer(peer_) || !is_in_sync(core_.get_entry(), peer_)) {
     return std::nullopt;
   }
   return stable_since_;
@@ -58,6 +58,9 @@ std::optional<ShardChange> BackupLink::get_change() const {
   }
   if (const std::optional<ExclusionReason> reason = health_.get_failure()) {
     return core_.make_exclusion(peer_, *reason);
+  }
+  if (core_.should_exclude_slow_peer(peer_)) {
+    return core_.make_exclusion(peer_, ExclusionReason::peer_slow);
   }
   if (core_.view->is_out_of_service(peer_)) {
     if (!erase_guard_.may_exclude_drained_peer()) {
@@ -87,7 +90,7 @@ std::string BackupLink::describe_wait() const {
         name, *resync_->get_unreadable_extent());
   }
   if (is_rejoin_deferred()) {
-    return fmt::format("{} stays out of sync until its disk is no longer slow", name);
+    return fmt::format("{} stays out of sync until it is no longer slow", name);
   }
   return {};
 }
@@ -183,7 +186,6 @@ void BackupLink::on_status(const ReplicaStatus& status) {
                                           shipping_.is_log_committed);
   peer_incarnation_ = status.incarnation;
   data_capacity_ = status.data_capacity;
-  health_.record_status(status);
   accepts_hand_over_ = false;
   core_.schedule_update();
   if (!is_required_) {
@@ -298,7 +300,7 @@ void BackupLink::on_record_committed(const AppendRecord& record) {
 }
 
 bool BackupLink::is_rejoin_deferred() const {
-  return state_ == State::copying && core_.should_keep_slow_peer_out(health_.get_disk_speed());
+  return state_ == State::copying && core_.should_exclude_slow_peer(peer_);
 }
 
 std::vector<BlockSet> BackupLink::abandon_unreadable_blocks() {
@@ -311,7 +313,6 @@ void BackupLink::send_keepalive() {
     connection_->send(
         Keepalive{.committed_lsn = get_committed_lsn(),
                   .resync_remaining_bytes = resync_ ? resync_->get_remaining_bytes() : 0,
-                  .disk_speed = core_.disk_speed.get_speed(),
                   .does_copy_fit = planner_.does_copy_fit(data_capacity_.value_or(0)),
                   .metadata_overflow = planner_.get_metadata_overflow(data_capacity_.value_or(0))});
   }
@@ -363,7 +364,7 @@ void BackupLink::on_tick() {
     }
   }
   if (is_rejoin_deferred() && resync_->is_blocking_commits()) {
-    close_connection({ErrorCode::timeout, "the joiner's disk is too slow"});
+    close_connection({ErrorCode::timeout, "the joiner is too slow"});
     planner_.postpone_attempt();
   }
   // The next shard's copy would keep this log from draining for the hand-over.

@@ -81,7 +81,7 @@ class BackupLink {
   void start_copy(const ReplicaStatus& status, ResyncPlan plan);
   void start_streaming(Lsn peer_lsn);
   void send_keepalive();
-  // The copy follows the writes, but does not end, because the peer's disk is slow.
+  // The copy follows the writes, but does not end, because the peer is slow.
   bool is_rejoin_deferred() const;
   Lsn get_committed_lsn() const { return core_.store.get_committed_state().position.lsn; }
 

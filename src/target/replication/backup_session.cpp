@@ -509,7 +509,6 @@ Status BackupSession::compare_digest(Lsn committed_lsn) {
 void BackupSession::on_keepalive(const Keepalive& keepalive) {
   advance_commit(keepalive.committed_lsn);
   resync_remaining_bytes_ = keepalive.resync_remaining_bytes;
-  primary_disk_speed_ = keepalive.disk_speed;
   does_copy_fit_ = keepalive.does_copy_fit;
   metadata_overflow_ = keepalive.metadata_overflow;
   send_acknowledgement();
@@ -556,8 +555,7 @@ void BackupSession::send_acknowledgement() {
                                      .space_stall = store_.get_space_stall(),
                                      .log_sequence = log_sequence,
                                      .is_stopping = core_.is_stopping,
-                                     .accepts_hand_over = accepts_hand_over,
-                                     .disk_speed = core_.disk_speed.get_speed()});
+                                     .accepts_hand_over = accepts_hand_over});
 }
 
 void BackupSession::resume_requests() {

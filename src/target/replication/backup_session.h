@@ -22,7 +22,6 @@ class BackupSession {
   // The replica destroys a failed session, unless it lacks_space().
   const std::optional<Error>& get_error() const { return error_; }
   uint64_t get_resync_remaining_bytes() const { return resync_remaining_bytes_; }
-  const DiskSpeed& get_primary_disk_speed() const { return primary_disk_speed_; }
   // The store has accepted a quota of the primary during this session.
   bool has_reserved_quota() const { return has_reserved_quota_; }
   // The error was sent to the primary, which closes the connection once it has received it.
@@ -87,7 +86,6 @@ class BackupSession {
   uint64_t awaited_copy_quota_ = 0;
   uint64_t later_copy_quota_ = 0;
   uint64_t resync_remaining_bytes_ = 0;
-  DiskSpeed primary_disk_speed_;
   uint64_t metadata_overflow_ = 0;  // See Keepalive.
   bool does_copy_fit_ = false;      // See Keepalive.
   bool has_reserved_quota_ = false;

@@ -1,10 +1,5 @@
-// Tells a disk that is much slower than its peer's from a backlog, and from two slow disks.
-//
-// Both targets write the same records, so the durations of their log writes are comparable. Unlike
-// the time until a commit, those do not include the wait behind other writes.
-//
-// A second tracker samples the reads. Their durations can include a queue, so they only move the
-// primary role, and exclude nobody.
+// Tells a lastingly slow disk from a backlog, without its peer's figures. It excludes nobody: slow
+// writes are named in `status`, and slow reads move the primary role.
 #pragma once
 
 #include <algorithm>
@@ -15,7 +10,6 @@
 
 namespace fencevol {
 
-// What a target tells its peer.
 struct DiskSpeed {
   // Both are false while the disk is in between.
   bool is_fast = true;   // No write has been nearly slow for the observation time.
@@ -33,8 +27,9 @@ class DiskSpeedTracker {
   // The early sign of DiskSpeed::is_slow, for `status`.
   bool has_slow_writes() const { return has_slow_writes_; }
 
-  // Call at each tick, with the count and the total duration of the log's writes.
-  void record_sample(uint64_t write_count, Duration write_time, TimePoint now) {
+  // Call at each tick, with the count and the total duration of the log's writes. Returns the
+  // mean duration of those since the last call.
+  std::optional<Duration> record_sample(uint64_t write_count, Duration write_time, TimePoint now) {
     const auto count = static_cast<int64_t>(write_count - std::exchange(write_count_, write_count));
     const Duration duration = write_time - std::exchange(write_time_, write_time);
     if (count != 0) {
@@ -68,6 +63,7 @@ class DiskSpeedTracker {
     if (speed_.is_fast) {
       slow_time_ = {};
     }
+    return count != 0 ? std::optional(duration / count) : std::nullopt;
   }
 
  private:

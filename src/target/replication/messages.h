@@ -7,7 +7,6 @@
 #include "base/time.h"
 #include "cluster/view.h"
 #include "protocol/connection.h"
-#include "target/replication/disk_speed.h"
 
 namespace fencevol {
 
@@ -126,7 +125,6 @@ struct AppendRecord {
 struct Keepalive {
   Lsn committed_lsn = 0;
   uint64_t resync_remaining_bytes = 0;
-  DiskSpeed disk_speed;
   // A joiner that lacks space will have it once its other shards have caught up.
   bool does_copy_fit = false;
   // ShardStore::get_metadata_overflow() of the sender, or 0 if the receiver's store is smaller.
@@ -150,7 +148,6 @@ struct ReplicaStatus {
   bool needs_full_copy = false;  // See StagedCopy.
   bool may_lack_stamps = false;  // The log may end before the upgrade from release 0.1.0.
   uint64_t data_capacity = 0;    // See ShardStore.
-  DiskSpeed disk_speed;
   // With DiskState::absent: the store is formatted once the primary has verified its own blocks.
   bool has_damaged_store = false;
 };
@@ -175,7 +172,6 @@ struct Acknowledgement {
   // The sender has reached the primary on a connection of its own, as it must once it is the
   // primary, and does not decline because of slow reads.
   bool accepts_hand_over = false;
-  DiskSpeed disk_speed;
 };
 
 // The sender's committed versions, and what identifies them (block_versions.h).

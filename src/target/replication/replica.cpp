@@ -260,10 +260,23 @@ Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request) {
   return {};
 }
 
+// Unlike the time until a commit, a write's duration does not include the wait behind others.
+void Replica::sample_log_writes() {
+  const TimePoint now = core_.get_time();
+  const std::optional<Duration> mean_duration = core_.disk_speed.record_sample(
+      core_.store.get_log_sequence(), core_.store.get_log_write_time(), now);
+  const Duration stall = core_.store.get_write_stall();
+  if (!core_.view || !core_.view->is_speed_comparable()) {
+    core_.write_latencies.clear_samples();
+  } else if (mean_duration || stall > Duration::zero()) {
+    core_.write_latencies.record_sample(mean_duration.value_or(stall), now);
+  }
+  write_latency_ = core_.write_latencies.compute_range(now);
+}
+
 void Replica::on_tick() {
   core_.timeouts.record_tick(core_.store.get_write_stall());
-  core_.disk_speed.record_sample(core_.store.get_log_sequence(), core_.store.get_log_write_time(),
-                                 core_.get_time());
+  sample_log_writes();
   const ReadTotals reads = core_.store.get_read_totals();
   core_.read_speed.record_sample(reads.count, reads.duration, core_.get_time());
   if (core_.read_speed.get_speed().was_slow) {
@@ -323,8 +336,8 @@ void Replica::fill_backup_report(ShardReport& report) {
     }
     if (core_.timeouts.is_peer_silent(last_primary_contact_)) {
       report.change = core_.make_exclusion(primary, ExclusionReason::peer_silent);
-    } else if (core_.should_exclude_slow_peer(session_->get_primary_disk_speed())) {
-      report.change = core_.make_exclusion(primary, ExclusionReason::peer_stalled);
+    } else if (core_.should_exclude_slow_peer(primary)) {
+      report.change = core_.make_exclusion(primary, ExclusionReason::peer_slow);
     }
   } else if (core_.view->is_override_unconfirmed(core_.shard)) {
     report.waiting_reason = "waiting for `force` to confirm its override";
@@ -360,6 +373,7 @@ void Replica::publish_report() {
     report.committed_position = std::max(report.committed_position, state.resync_cursor->position);
   }
   report.is_old_copy = core_.proof.get_state() == DiskState::stale;
+  report.write_latency = write_latency_;
   report.logged_view = state.view;
   if (core_.store.get_durable_lsn() < state.position.lsn) {
     report.logged_view.id = core_.store.get_committed_state().view.id;  // The tail's may be lost.

@@ -57,6 +57,7 @@ class Replica {
   Status send_blocks(PeerConnectionId id, const FetchBlocks& request);
   void end_session();
 
+  void sample_log_writes();
   void on_tick();
   void update_state();
   bool has_same_generations(const View& first, const View& second, TargetId peer) const;
@@ -72,6 +73,7 @@ class Replica {
   PeerServer server_;
   std::unique_ptr<Timer> tick_timer_;
 
+  LatencyRange write_latency_;  // As of the last tick.
   TimePoint last_primary_contact_;
   bool had_session_ = false;
   std::string last_session_error_;

@@ -57,13 +57,8 @@ ShardChange ReplicaCore::make_exclusion(TargetId peer, ExclusionReason reason) c
           .reason = reason};
 }
 
-bool ReplicaCore::should_exclude_slow_peer(const DiskSpeed& peer_speed) const {
-  return peer_speed.is_slow && disk_speed.get_speed().is_fast &&
-         should_keep_slow_peer_out(peer_speed);
-}
-
-bool ReplicaCore::should_keep_slow_peer_out(const DiskSpeed& peer_speed) const {
-  return peer_speed.was_slow && !disk_speed.get_speed().was_slow && view->min_copies == 1 &&
+bool ReplicaCore::should_exclude_slow_peer(TargetId peer) const {
+  return view->get_target(peer).slow_part != SlowPart::none && view->min_copies == 1 &&
          view->is_fully_in_sync(get_self()) && !view->get_target(get_self()).is_drained &&
          !view->get_target(get_self()).is_store_lost();
 }
@@ -98,8 +93,7 @@ ReplicaStatus ReplicaCore::make_status() const {
           .needs_full_copy = must_stage_in_memory,
           // The release that added the stamps also added the record of the quota.
           .may_lack_stamps = state.position.lsn != 0 && state.quota.reserved_count == 0,
-          .data_capacity = store.get_data_capacity(),
-          .disk_speed = disk_speed.get_speed()};
+          .data_capacity = store.get_data_capacity()};
 }
 
 }  // namespace fencevol

@@ -1,6 +1,7 @@
 // The state of a replica that outlives its roles.
 #pragma once
 
+#include "target/replication/disk_speed.h"
 #include "target/replication/peer_timeouts.h"
 #include "target/replication/recovery/disk_proof.h"
 #include "target/replication/repair/block_versions.h"
@@ -45,10 +46,8 @@ struct ReplicaCore {
   bool is_self_in_sync() const { return view && is_in_sync(get_entry(), get_self()); }
   Sender make_sender() const { return {get_self(), member.get_incarnation(), *view}; }
   ShardChange make_exclusion(TargetId peer, ExclusionReason reason) const;
-  // The peer's disk is slow and this one is fast, and the volume can continue without the peer.
-  bool should_exclude_slow_peer(const DiskSpeed& peer_speed) const;
-  // The peer would soon be excluded again.
-  bool should_keep_slow_peer_out(const DiskSpeed& peer_speed) const;
+  // The view marks `peer` as slow, and the volume can continue without it.
+  bool should_exclude_slow_peer(TargetId peer) const;
   // This backup's reads are slow, and the primary can keep the shard.
   bool should_decline_hand_over() const;
 
@@ -69,6 +68,7 @@ struct ReplicaCore {
   PeerTimeouts timeouts;
   DiskSpeedTracker disk_speed{timeouts.get_timeout()};  // Of the log's writes.
   DiskSpeedTracker read_speed{timeouts.get_timeout()};
+  LatencyHistory write_latencies;  // One sample for each tick with a write of the log.
   std::unique_ptr<Timer> update_timer;
   ViewPointer view;  // Null until the first one is adopted.
   ReplicaStatistics statistics;

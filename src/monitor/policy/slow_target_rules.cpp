@@ -1,0 +1,143 @@
+// The policy's rules for a target that is far worse than its peer. They only set
+// TargetEntry::slow_part; the peer then requests an ordinary exclusion, so safety never depends on
+// them. Each verdict needs a fast counterpart on the peer, which a common overload lacks.
+// journal/slow-targets.md has the reasons for the constants.
+#include "base/backoff.h"
+#include "base/counters.h"
+#include "monitor/policy/target_health.h"
+
+namespace fencevol {
+namespace {
+
+constexpr int min_latency_ratio = 10;
+// Of target_timeout: 17.5 and 50 ms by default.
+constexpr int slow_write_divisor = 40;
+constexpr int slow_round_trip_divisor = 14;
+// In multiples of target_timeout: 10.5 s, doubled at each relapse up to 5.6 min.
+constexpr int first_recovery_timeout_count = 15;
+constexpr int max_recovery_timeout_count = 480;
+
+struct Verdict {
+  SlowPart part{};
+  std::string detail;
+};
+
+class SlowTargetRules {
+ public:
+  SlowTargetRules(PolicyRound& round, TargetId id)
+      : round_(round),
+        health_(round),
+        id_(id),
+        peer_id_(TargetId{1 - to_integer(id)}),
+        target_(round.evidence.get_target(id)),
+        peer_(round.evidence.get_target(peer_id_)),
+        timeout_(round.settings.target_timeout),
+        timers_(round.timers.targets[to_integer(id)]) {}
+
+  // Returns whether it has marked the target as slow.
+  bool apply() {
+    const TimePoint now = round_.evidence.now;
+    const bool is_marked = round_.view.get_target(id_).slow_part != SlowPart::none;
+    const std::optional<Verdict> verdict = find_verdict(is_marked);
+    const Duration slow_duration = timers_.slowness.update(
+        !is_marked && verdict && round_.view.is_fully_in_sync(id_) && is_peer_healthy(), now);
+    const Duration fast_duration = timers_.recovery.update(is_marked && !verdict, now);
+    const Backoff backoff{first_recovery_timeout_count * timeout_,
+                          max_recovery_timeout_count * timeout_};
+    if (slow_duration >= timeout_) {
+      increment_counter<"membership.target_slow">();
+      const bool is_relapse =
+          timers_.recovery_time != TimePoint{} && now - timers_.recovery_time < backoff.max_limit;
+      timers_.relapse_count = is_relapse ? timers_.relapse_count + 1 : 0;
+      set_slow_part(verdict->part, "slow", verdict->detail);
+      return true;
+    }
+    if (is_marked && !has_peer_every_block()) {
+      set_slow_part(SlowPart::none, "recovered", "its peer needs it");
+    } else if (fast_duration >= backoff.get_limit(timers_.relapse_count)) {
+      timers_.recovery_time = now;
+      set_slow_part(
+          SlowPart::none, "recovered",
+          fmt::format("it has not been slower than its peer for {} s", fast_duration / 1s));
+    }
+    return false;
+  }
+
+ private:
+  bool has_peer_every_block() const {
+    const TargetEntry& peer = round_.view.get_target(peer_id_);
+    return round_.view.is_fully_in_sync(peer_id_) && !peer.is_drained &&
+           peer.store_condition == StoreCondition::present;
+  }
+
+  bool is_peer_healthy() const {
+    return has_peer_every_block() && round_.view.get_target(peer_id_).slow_part == SlowPart::none &&
+           peer_.has_lease() && !health_.is_disk_stalling(peer_id_) &&
+           !health_.is_silent_to_hosts(peer_id_) && !health_.is_in_backoff(peer_id_);
+  }
+
+  // A marked target stays so at half of the thresholds.
+  std::optional<Verdict> find_verdict(bool is_marked) const {
+    if (!target_.is_recent || !peer_.is_recent) {
+      return std::nullopt;
+    }
+    const int factor = is_marked ? 2 : 1;
+    const auto is_far_worse = [&](Duration latency, int divisor, Duration peer_latency) {
+      return factor * latency >= timeout_ / divisor &&
+             factor * latency / min_latency_ratio >= peer_latency;
+    };
+    const TargetHeartbeat& own = *target_.find_heartbeat();
+    const TargetHeartbeat& other = *peer_.find_heartbeat();
+    if (!own.store.is_readable && other.store.recent_read_error_count == 0) {
+      return Verdict{SlowPart::reads, "reads: its store is unreadable"};
+    }
+    for (const ShardReport& report : target_.get_reports()) {
+      const ShardReport* peer_report = peer_.find_report(report.shard);
+      if (peer_report != nullptr && is_far_worse(report.write_latency.low, slow_write_divisor,
+                                                 peer_report->write_latency.high)) {
+        return Verdict{
+            SlowPart::disk,
+            fmt::format("disk: a write of its log takes {} ms, and {} us on its peer",
+                        report.write_latency.low / 1ms, peer_report->write_latency.high / 1us)};
+      }
+    }
+    // The probes cannot tell which end is slow, but the monitors' answers can. If both targets get
+    // those quickly, the same one is kept as after a cut.
+    const Duration round_trip = std::max(own.peer_round_trip, other.peer_round_trip);
+    if (is_far_worse(round_trip, slow_round_trip_divisor, other.monitor_round_trip) &&
+        (is_marked || !is_far_worse(round_trip, slow_round_trip_divisor, own.monitor_round_trip) ||
+         health_.rank_preference(peer_id_) > health_.rank_preference(id_))) {
+      return Verdict{SlowPart::link,
+                     fmt::format("link: a round trip to its peer takes {} ms, and one from the "
+                                 "peer to the monitors {} us",
+                                 round_trip / 1ms, other.monitor_round_trip / 1us)};
+    }
+    return std::nullopt;
+  }
+
+  void set_slow_part(SlowPart part, std::string kind, std::string detail) {
+    round_.draft.edit_view().targets[to_integer(id_)].slow_part = part;
+    round_.draft.add_event(std::move(kind), round_.view.get_target(id_).name, std::move(detail));
+  }
+
+  PolicyRound& round_;
+  const TargetHealth health_;
+  const TargetId id_;
+  const TargetId peer_id_;
+  const TargetEvidence& target_;
+  const TargetEvidence& peer_;
+  const Duration timeout_;
+  TargetTimers& timers_;
+};
+
+}  // namespace
+
+// At most one target is marked.
+void apply_slow_target_rules(PolicyRound& round) {
+  if (round.view.targets.size() == targets_per_pair &&
+      !SlowTargetRules(round, TargetId{0}).apply()) {
+    SlowTargetRules(round, TargetId{1}).apply();
+  }
+}
+
+}  // namespace fencevol
