@@ -53,6 +53,28 @@ groups:
         annotations:
           summary: The store of {{ $labels.node }} is {{ $value | humanizePercentage }} full.
 
+      - alert: FencevolTargetSlow
+        expr: max by (cluster_id, target, part) (fencevol_cluster_target_slow) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.target }} is far slower than its peer. The slow part is its {{ $labels.part }}.'
+
+      - alert: FencevolTargetReplaced
+        expr: >
+          max by (cluster_id, target) (fencevol_cluster_target_replacements) > 0
+          unless max by (cluster_id, target) (fencevol_cluster_target_replacements offset 1d)
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.target }} has replaced a failed target within the last day. Add a new spare.'
+
+      - alert: FencevolReplacementWaits
+        expr: max by (cluster_id, target) (fencevol_cluster_target_replacement_due) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: No spare replaces {{ $labels.target }} until its peer has verified its copy. `fencevol status` says why.
+
       - alert: FencevolNodeDown
         expr: up{job="fencevol"} == 0
         for: 2m

@@ -173,12 +173,16 @@ class Cluster:
         return self._find_nodes("target")
 
     @property
+    def spares(self) -> list[Node]:
+        return self._find_nodes("spare")
+
+    @property
     def hosts(self) -> list[Node]:
         return self._find_nodes("host")
 
     @property
     def nodes(self) -> list[Node]:
-        return self.monitors + self.targets + self.hosts
+        return self.monitors + self.targets + self.spares + self.hosts
 
     def start_cluster(
         self,

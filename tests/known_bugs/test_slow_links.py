@@ -60,17 +60,3 @@ def test_new_blocks_are_written_while_each_target_has_a_sole_copy(unstarted_clus
     handle = create_sole_copies(unstarted_cluster, target_links, store_size="64M")
     is_answered = wait_for_reply(handle, start_saved_write(handle, 0, 8 * MIB), timeout=3)
     report_bug_if(not is_answered, "a write to a shard that is served waits, in an empty store")
-
-
-@expect_bug("K59", is_deterministic=False)
-def test_slow_link_does_not_delay_saved_writes_for_good(unstarted_cluster, target_links):
-    """A disk with this delay is excluded after 14 s."""
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, settings=target_links.settings)
-    handle = connect_handle(cluster.hosts[0], cluster.create_disk())
-    target_links.set_conditions(Conditions(delay=0.2))
-    deadline = time.monotonic() + 18
-    while time.monotonic() < deadline:
-        handle.pwrite(b"data", 0, nbd.CMD_FLAG_FUA)
-    is_answered = wait_for_reply(handle, start_saved_write(handle), timeout=0.2)
-    report_bug_if(not is_answered, "each saved write still waits for the link")

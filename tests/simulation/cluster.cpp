@@ -9,7 +9,15 @@
 namespace fencevol {
 namespace {
 
+// The faults treat a spare as a target.
+bool is_spare(const ClusterConfig& config, const std::string& name) {
+  return std::ranges::count(config.spares, name, &NodeConfig::name) != 0;
+}
+
 std::unique_ptr<Node> start_role(Role role, const NodeContext& context) {
+  if (is_spare(context.cluster, context.node.name)) {
+    return start_spare_node(context);
+  }
   return role == Role::monitor  ? start_monitor_node(context)
          : role == Role::target ? start_target_node(context)
                                 : start_host_node(context);
@@ -65,11 +73,12 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
   simulator_.get_cluster_config() = std::move(config);
   add_nodes(Role::monitor, get_config().monitors);
   add_nodes(Role::target, get_config().targets);
+  add_nodes(Role::target, get_config().spares);
   add_nodes(Role::host, get_config().hosts);
   for (ClusterNode& node : nodes_) {
     if (node.role == Role::host) {
       history_.hosts.push_back({node.get_name()});
-    } else {
+    } else if (!is_spare(get_config(), node.get_name())) {
       format_node(node);
     }
   }

@@ -25,8 +25,13 @@ Task<Status> retry_while_unavailable(SimulatedCluster& cluster,
   }
 }
 
+// A copy, because the view can change during a request.
+std::vector<TargetEntry> list_targets(SimulatedCluster& cluster) {
+  return cluster.get_observer().get_view().targets;
+}
+
 Task<Status> scrub_targets_once(SimulatedCluster& cluster) {
-  for (const NodeConfig& target : cluster.get_config().targets) {
+  for (const TargetEntry& target : list_targets(cluster)) {
     const auto response = co_await call_target(cluster.get_controller_loop(), target.address,
                                                ScrubRequest{}, request_timeout);
     if (!response) {
@@ -46,7 +51,7 @@ Task<Status> scrub_targets_once(SimulatedCluster& cluster) {
 
 Task<Status> compare_replicas_once(SimulatedCluster& cluster) {
   std::set<ShardId> equal_shards;
-  for (const NodeConfig& target : cluster.get_config().targets) {
+  for (const TargetEntry& target : list_targets(cluster)) {
     const auto response = co_await call_target(cluster.get_controller_loop(), target.address,
                                                CompareReplicasRequest{}, request_timeout);
     if (!response) {

@@ -106,7 +106,7 @@ void SimulatedProcess::exit_with_error(const Error& error) {
 NodeContext SimulatedProcess::get_context() {
   const ClusterConfig& cluster = simulator_.get_cluster_config();
   const NodeConfig* node = &default_node_;
-  for (const auto* nodes : {&cluster.monitors, &cluster.targets, &cluster.hosts}) {
+  for (const auto* nodes : {&cluster.monitors, &cluster.targets, &cluster.spares, &cluster.hosts}) {
     const auto found = std::ranges::find(*nodes, machine_.get_name(), &NodeConfig::name);
     node = found == nodes->end() ? node : &*found;
   }

@@ -1,4 +1,4 @@
-// A target whose disk stays much slower than its peer's is excluded, and stays out.
+// A target whose disk, link or reads stay far worse than its peer's is excluded, and stays out.
 #include <gtest/gtest.h>
 
 #include "target/replication/disk_speed.h"
@@ -20,23 +20,113 @@ class SlowDisk : public testing::TestWithParam<size_t> {
     const std::vector kept{static_cast<TargetId>(1 - GetParam())};
     const auto is_alone = [&](const ShardEntry& entry) { return entry.in_sync == kept; };
     return cluster_.wait_until(
-        [&] { return std::ranges::all_of(cluster_.get_view().shards, is_alone); }, 20s);
+        [&] { return std::ranges::all_of(cluster_.get_view().shards, is_alone); }, 3s);
+  }
+
+  void set_link_latency(SimulatedMachine& other, Duration latency) {
+    SimulatedMachine& slow = cluster_.get_machine(GetParam());
+    cluster_.get_network().get_link(slow, other).conditions = {latency, latency + 200us};
+    cluster_.get_network().get_link(other, slow).conditions = {latency, latency + 200us};
+  }
+
+  void set_machine_latency(Duration latency) {
+    set_link_latency(cluster_.get_machine(1 - GetParam()), latency);
+    for (const char* name : {"monitor-0", "monitor-1", "monitor-2"}) {
+      set_link_latency(cluster_.get_simulator().get_machine(name), latency);
+    }
+  }
+
+  void expect_lasting_exclusion(SlowPart part) {
+    ASSERT_TRUE(wait_for_exclusion()) << cluster_.describe_state();
+    const std::vector<uint64_t> revisions = cluster_.get_revisions();
+    cluster_.run_for(70s);
+    EXPECT_EQ(cluster_.get_revisions(), revisions);
+    EXPECT_EQ(cluster_.get_view().targets[GetParam()].slow_part, part);
   }
 
   TestCluster cluster_{{.store_size = 64 * mebibyte, .workload = {.interval = 40ms}}};
 };
 
-TEST_P(SlowDisk, IsNamedThenExcludedUntilItRecovers) {
+TEST_P(SlowDisk, IsNamedAndExcludedUntilItRecovers) {
   set_disk_conditions(cluster_, GetParam(), slow_disk);
-  cluster_.run_for(4s);
+  expect_lasting_exclusion(SlowPart::disk);
   EXPECT_NE(cluster_.describe_state().find("its disk is slow"), std::string::npos);
-  ASSERT_TRUE(wait_for_exclusion()) << cluster_.describe_state();
-  const std::vector<uint64_t> revisions = cluster_.get_revisions();
-  cluster_.run_for(70s);
-  EXPECT_EQ(cluster_.get_revisions(), revisions);
   set_disk_conditions(cluster_, GetParam(), {});
   cluster_.verify_replicas();
 }
+
+TEST_P(SlowDisk, Of20MillisecondsIsExcluded) {
+  set_disk_conditions(cluster_, GetParam(), {.min_latency = 20ms, .max_latency = 21ms});
+  expect_lasting_exclusion(SlowPart::disk);
+}
+
+TEST_P(SlowDisk, ThatCannotReadIsExcludedUntilItRecovers) {
+  set_disk_conditions(cluster_, GetParam(), {.read_failure_probability = 1});
+  expect_lasting_exclusion(SlowPart::reads);
+  set_disk_conditions(cluster_, GetParam(), {});
+  cluster_.verify_replicas();
+}
+
+TEST_P(SlowDisk, ThatRelapsesStaysOutLongerEachTime) {
+  Duration previous_duration{};
+  for (int round = 0; round < 3; ++round) {
+    set_disk_conditions(cluster_, GetParam(), slow_disk);
+    ASSERT_TRUE(wait_for_exclusion()) << cluster_.describe_state();
+    set_disk_conditions(cluster_, GetParam(), {});
+    const Duration start_time = cluster_.get_simulator().get_time();
+    ASSERT_TRUE(cluster_.wait_until_healthy());
+    const Duration duration = cluster_.get_simulator().get_time() - start_time;
+    EXPECT_GT(duration, previous_duration + 8s);
+    previous_duration = duration;
+  }
+}
+
+TEST_P(SlowDisk, ForLessThanASecondIsKept) {
+  const std::vector<uint64_t> revisions = cluster_.get_revisions();
+  for (int round = 0; round < 10; ++round) {
+    set_disk_conditions(cluster_, GetParam(), slow_disk);
+    cluster_.run_for(700ms);
+    set_disk_conditions(cluster_, GetParam(), {});
+    cluster_.run_for(1500ms);
+  }
+  EXPECT_EQ(cluster_.get_revisions(), revisions);
+}
+
+using SlowLink = SlowDisk;
+
+TEST_P(SlowLink, OfOneMachineExcludesItUntilItRecovers) {
+  for (const Duration latency : {30ms, 200ms}) {
+    set_machine_latency(latency);
+    expect_lasting_exclusion(SlowPart::link);
+    set_machine_latency(20us);
+    cluster_.verify_replicas();
+  }
+}
+
+TEST_P(SlowLink, OfBothMachinesExcludesNeither) {
+  const std::vector<uint64_t> revisions = cluster_.get_revisions();
+  set_machine_latency(50ms);
+  for (const char* name : {"monitor-0", "monitor-1", "monitor-2"}) {
+    cluster_.get_network()
+        .get_link(cluster_.get_machine(1 - GetParam()), cluster_.get_simulator().get_machine(name))
+        .conditions = {30ms, 40ms};
+  }
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.get_revisions(), revisions);
+}
+
+TEST_P(SlowLink, IsNotInferredFromPauses) {
+  const std::vector<uint64_t> revisions = cluster_.get_revisions();
+  for (int round = 0; round < 20; ++round) {
+    cluster_.get_process(GetParam()).pause_process();
+    cluster_.run_for(450ms);
+    cluster_.get_process(GetParam()).resume_process();
+    cluster_.run_for(500ms);
+  }
+  EXPECT_EQ(cluster_.get_revisions(), revisions);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowLink, testing::Values(0, 1));
 
 TEST_P(SlowDisk, RejoinsOnceItsPeerIsSlowToo) {
   set_disk_conditions(cluster_, GetParam(), slow_disk);
@@ -52,13 +142,13 @@ TEST(SlowDisks, OfBothTargetsExcludeNeither) {
   TestCluster cluster({.store_size = 64 * mebibyte, .workload = {.interval = 40ms}});
   const std::vector<uint64_t> revisions = cluster.get_revisions();
   set_disk_conditions(cluster, 0, slow_disk);
-  cluster.run_for(5s);
+  cluster.run_for(1s);
   set_disk_conditions(cluster, 1, {.min_latency = 100ms, .max_latency = 150ms});
   cluster.run_for(40s);
   set_disk_conditions(cluster, 1, slow_disk);
   cluster.run_for(30s);
   set_disk_conditions(cluster, 1, {});
-  cluster.run_for(5s);
+  cluster.run_for(1s);
   set_disk_conditions(cluster, 0, {});
   cluster.verify_replicas();
   EXPECT_EQ(cluster.get_revisions(), revisions);
