@@ -20,8 +20,10 @@ makes its disk look stale, and the shard waited for `force`, in 40 of 40 seeds o
 by the same withdrawal. That requires an unconfirmed exclusion, a restarted primary whose log ends before the floor, an excluded target that reaches it, and no known commit beyond it.
 `Arbitration.UncommittedFloorOfTheWinnerBlocksNoShard` fails without that rule.
 
-Still open: if most monitors reboot too, their cold start waits for an in-sync log that reaches the floor, and no rule changes an unconfirmed view (I22). No fix of that was tried.
-`Arbitration.UncommittedFloorOfTheWinnerBlocksNoColdStart` is the expected failure.
+That rule left the wait after a reboot of most monitors, and, as another timing showed, after a torn last batch of the loser, whose store then stayed closed.
+Letting the excluded log end the cold start was tried, and did not pass the test. The cause was that the minority's floor counted at all. The withdrawal now saves the final floor in the view, and
+`final_floor_epoch` voids every floor of the ended epochs. That hides no old disk, because a view without the one lacks the other too. The second withdrawal rule is deleted.
+`models/final_floor.pml` and `Arbitration.UncommittedFloorOfTheWinnerBlocksNoColdStart` check this.
 
 **Cost.** None.
 

@@ -16,7 +16,7 @@ struct Floors {
   // Returns the position that an in-sync log must reach. An override voids the earlier floors.
   LogPosition get_required_position(const View& view, ShardId shard) const {
     const ShardEntry& entry = view.get_shard(shard);
-    return get_floor(shard).epoch >= entry.override_epoch
+    return get_floor(shard).epoch >= std::max(entry.override_epoch, entry.final_floor_epoch)
                ? std::max(get_floor(shard), entry.committed_floor)
                : entry.committed_floor;
   }

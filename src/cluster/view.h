@@ -129,6 +129,9 @@ struct ShardEntry {
   // Excluded targets, until a primary serves without them. They take part in every commit until the
   // primary adopts the exclusion, so they may hold commits beyond committed_floor (I16).
   std::vector<TargetId> unconfirmed_exclusions;
+  // committed_floor has the final floor of all earlier epochs. A higher floor of those, on a
+  // minority of the monitors, was never committed.
+  ShardEpoch final_floor_epoch{};
 };
 
 struct View {

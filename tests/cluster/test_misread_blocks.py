@@ -130,9 +130,10 @@ def test_force_stops_if_the_opened_log_is_older_than_the_peers(unstarted_cluster
     expect_data(cluster, disk, block)
 
 
-def stop_target_with_the_last_good_copy(cluster):
+def stop_target_with_the_last_good_copy(cluster, extra_settings=()):
     """Returns a disk and its first block, which is corrupt on target-0."""
-    cluster.start_cluster(store_size="32M", settings=["target.cache_size=0", "data_shard_count=1"])
+    settings = ["target.cache_size=0", "data_shard_count=1", *extra_settings]
+    cluster.start_cluster(store_size="32M", settings=settings)
     disk, block = cluster.create_disk(), os.urandom(BLOCK_SIZE)
     with open_disk(cluster.hosts[0], disk) as writer:
         writer.pwrite(block, 0, nbd.CMD_FLAG_FUA)

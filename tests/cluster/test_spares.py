@@ -2,11 +2,14 @@
 
 import hashlib
 import shutil
+import time
 
 from clients import run_qemu_io
 from harness import MIB, wait_until
-from store_files import get_store_path
+from store_files import get_store_path, wait_for_reason
 from test_alert_inputs import fetch_cluster_values
+from test_damaged_log_end import expect_data
+from test_misread_blocks import stop_target_with_the_last_good_copy
 from verifying_load import run_load
 
 SETTINGS = ["spare_delay=2s"]
@@ -155,6 +158,19 @@ def test_monitors_from_before_the_replacement_adopt_the_spare(unstarted_cluster)
     cluster.reopen_cluster()
     assert list_target_names(cluster) == ["target-0", "spare-0"]
     run_qemu_io(cluster.hosts[0], disk, "read -P 2 0 1M")
+
+
+def test_target_with_the_only_intact_copy_of_a_block_is_not_replaced(unstarted_cluster):
+    cluster = unstarted_cluster
+    disk, block = stop_target_with_the_last_good_copy(cluster, SETTINGS)
+    start_new_spare(cluster)
+    wait_for_reason(cluster, cluster.targets[0], "a spare replaces target-1, which waits until")
+    metric = "fencevol_cluster_target_replacement_due"
+    wait_until(lambda: fetch_cluster_values(cluster, metric, '"target-1"') == [1], "it is due")
+    time.sleep(2)  # The spare repeats its offer four times.
+    assert list_target_names(cluster) == ["target-0", "target-1"]
+    cluster.targets[1].start_process()
+    expect_data(cluster, disk, block)
 
 
 def test_unsuitable_spares_are_named_and_not_used(unstarted_cluster):

@@ -38,12 +38,17 @@ def test_target_with_a_bad_disk_is_excluded_until_it_recovers(scenario, part, fa
     scenario.check_promises()
 
 
-def test_slow_link_excludes_one_target_until_it_recovers(unstarted_cluster, target_links):
+@pytest.mark.parametrize(
+    "conditions", [Conditions(delay=0.2), Conditions(loss_probability=0.2)], ids=["delay", "loss"]
+)
+def test_bad_link_excludes_one_target_until_it_recovers(
+    unstarted_cluster, target_links, conditions
+):
     """K59."""
     cluster = unstarted_cluster
     cluster.start_cluster(settings=target_links.settings)
     with run_load(cluster) as load:
-        target_links.set_conditions(Conditions(delay=0.2))
+        target_links.set_conditions(conditions)
         wait_for_slow_target(cluster, "link")
         load.wait_for_writes(100)
         target_links.set_conditions(Conditions())

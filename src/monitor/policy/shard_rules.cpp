@@ -51,8 +51,7 @@ class ShardRules {
       timers_.common_stall_time = evidence_.now;
     }
     if (!raise_epoch_above_peer() && !apply_primary_request() && !apply_exclusion_requests() &&
-        !apply_unproven_requests() && !withdraw_unused_arbitration() &&
-        !withdraw_exclusion_of_floor_holder()) {
+        !apply_unproven_requests() && !withdraw_unused_arbitration()) {
       replace_failed_primary();
     }
   }
@@ -210,39 +209,18 @@ class ShardRules {
         round_.view.is_leaving(loser) || !has_every_known_commit(loser)) {
       return false;
     }
-    return withdraw_exclusion(loser, "its peer has failed before it committed a record alone");
-  }
-
-  // A monitor that was not heard at the withdrawal of an arbitration can have an uncommitted floor
-  // of the winner. If the loser restarts before its first record, only the winner reaches it.
-  bool withdraw_exclusion_of_floor_holder() {
-    if (entry_.unconfirmed_exclusions.empty() || entry_.in_sync.size() != 1 ||
-        !is_replaced_primary(entry_.primary) || round_.view.is_unverified(shard_)) {
-      return false;
-    }
-    const TargetId peer = entry_.unconfirmed_exclusions.front();
-    const ShardReport* primary_report = evidence_.find_recent_report(entry_.primary, shard_);
-    const ShardReport* peer_report = evidence_.find_recent_report(peer, shard_);
-    const LogPosition floor = evidence_.floors.get_floor(shard_);
-    return primary_report != nullptr && primary_report->revision == entry_.revision &&
-           primary_report->has_records() && primary_report->last_position < floor &&
-           peer_report != nullptr && peer_report->revision == entry_.revision &&
-           !peer_report->is_old_copy && peer_report->last_position >= floor &&
-           floor.epoch >= entry_.override_epoch &&
-           floor == find_newest_commit(round_.view, evidence_, shard_).position &&
-           withdraw_exclusion(peer, "reaches a floor that its restarted peer lacks");
-  }
-
-  // Requires that `target` reaches the floor. A new epoch first makes that floor final (I22).
-  bool withdraw_exclusion(TargetId target, std::string_view reason) {
     if (entry_.primary_incarnation != Incarnation{}) {
       start_epoch_without_primary(entry_.primary);
-    } else if (evidence_.are_floors_final) {
-      increment_counter<"membership.arbitration_withdrawn">();
-      add_in_sync_target(target, reason);
-    } else {
+      return true;
+    }
+    if (!evidence_.are_floors_final) {
       return false;
     }
+    increment_counter<"membership.arbitration_withdrawn">();
+    add_in_sync_target(loser, "its peer has failed before it committed a record alone");
+    ShardEntry& entry = round_.draft.edit_shard(shard_);
+    entry.committed_floor = evidence_.floors.get_required_position(round_.view, shard_);
+    entry.final_floor_epoch = entry.epoch;  // models/final_floor.pml
     return true;
   }
 

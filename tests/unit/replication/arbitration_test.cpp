@@ -1,7 +1,6 @@
 // The link between the targets fails, and then the target that the monitors keep.
 #include <gtest/gtest.h>
 
-#include "known_bugs/known_bug.h"
 #include "simulation/simulator/environment.h"
 #include "test_cluster.h"
 
@@ -93,9 +92,9 @@ TEST(Arbitration, UncommittedFloorOfTheWinnerBlocksNoColdStart) {
   cluster.reboot_monitors();
   cluster.start_target(1 - loser);
   cluster.start_target(loser);
-  const bool is_blocked = !cluster.wait_for_commits(30s);
-  ASSERT_EQ(cluster.wait_for_idle_leader().get_consensus().is_view_unconfirmed(), is_blocked);
-  expect_bug("K63", is_blocked, "the intact disk of the loser counts as an old copy");
+  ASSERT_TRUE(cluster.wait_for_commits(30s)) << cluster.describe_state();
+  cluster.set_writing(false);
+  cluster.verify_replicas();
 }
 
 void run_random_schedule(uint64_t seed) {

@@ -11,6 +11,9 @@ namespace {
 // Shards 1 and 2 share a log on each target. Target 1 is the primary of shard 1.
 class Overload : public testing::Test {
  protected:
+  explicit Overload(uint32_t min_copies = 1)
+      : cluster({.store_size = 256 * mebibyte, .min_copies = min_copies}) {}
+
   void append_backlog(size_t shard, uint64_t size) {
     std::vector<BlockIndex> blocks(WorkloadOptions{}.blocks_per_extent);
     std::iota(blocks.begin(), blocks.end(), 0);
@@ -41,7 +44,7 @@ class Overload : public testing::Test {
     cluster.verify_replicas();
   }
 
-  TestCluster cluster{{.store_size = 256 * mebibyte}};
+  TestCluster cluster;
   const std::vector<uint64_t> revisions = cluster.get_revisions();
 };
 
@@ -63,7 +66,13 @@ TEST_F(Overload, PrimaryIsNotExcludedForACommonStallThatHasEnded) {
   expect_no_exclusion();
 }
 
-TEST_F(Overload, BackupMayWriteTheBacklogOfAnotherShardFirst) {
+// With two required copies a slow disk is not excluded as such, but every stall rule applies.
+class OverloadOfOneDisk : public Overload {
+ protected:
+  OverloadOfOneDisk() : Overload(2) {}
+};
+
+TEST_F(OverloadOfOneDisk, BackupMayWriteTheBacklogOfAnotherShardFirst) {
   set_disk_conditions(1, {.min_latency = 250ms, .max_latency = 250ms});
   append_backlog(1, 48 * mebibyte);
   cluster.run_for(15 * Settings{}.target_timeout);
@@ -71,7 +80,7 @@ TEST_F(Overload, BackupMayWriteTheBacklogOfAnotherShardFirst) {
   expect_no_exclusion();
 }
 
-TEST_F(Overload, BacklogDoesNotShortenTheTimeoutOfADiskStall) {
+TEST_F(OverloadOfOneDisk, BacklogDoesNotShortenTheTimeoutOfADiskStall) {
   set_disk_conditions(1, {.min_latency = 500ms, .max_latency = 650ms});
   append_backlog(1, 16 * mebibyte);
   cluster.run_for(5s);
