@@ -12,6 +12,8 @@ are history; [docs/](../docs/) describes the present.
 - [operations](operations.md): Changing a running cluster: `min_copies`, drains, addresses, store growth
 - [overrides](overrides.md): What `force` may discard: extent stamps, staged metadata, and whom to fence
 - [pairs](pairs.md): Monitors and commands for several pairs, holds across pairs, and wire versions
+- [spares](spares.md): Who assigns a spare, and how the replaced target stays out
+- [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's
 
 ## Replication and the store
 

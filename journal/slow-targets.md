@@ -1,0 +1,51 @@
+# A slow target is a failed target
+
+## Problem
+
+A target was excluded only after 14 s of writes over 175 ms. A disk of 150 ms, a slow or lossy link (K59) and an unreadable store delayed every saved write for as long as they lasted.
+The goal is the usual latency within 3 s, with no flapping, and no exclusion under a common overload, which [had happened before](false-exclusions.md).
+
+## Options
+
+None of the rejected ones was built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who compares? | The leader, from both targets' heartbeats | Each target, as before: its peer's figures arrive behind the link's queue, and seven shards reach seven verdicts |
+| What is a slow disk? | A ratio of ten between a low quantile of one and a high quantile of the other, above 17.5 ms | A lower absolute threshold, which a shared or overloaded disk exceeds on both. The commit latency, which includes the backlog |
+| What measures the link? | A probe on its own connection and the heartbeat thread | The keepalives, which were up to 0.8 s late in a prefill with no fault |
+| How many probes are in flight? | One, so a pause is one sample, and four are needed | One for each tick: a pause of 500 ms would be five samples, more than 10% loss causes |
+| Which end of the link is slow? | The one whose heartbeats are slow too | Always the same one, which can keep the target with the bad adapter |
+| How is recovery seen? | The resync follows the writes without ending | A trial rejoin, which costs the clients 2 s each time |
+
+Samples from a resync are discarded. Its large writes would otherwise mark a target just after it has joined.
+
+## Measurements
+
+One host, and one client that saves a block of 4 KiB every 2 ms; stores in memory; the targets' link goes through a proxy. Nine such clusters shared four cores of a busy machine.
+Each row has three runs of 12 s. The rules' own bound is about 1.9 s: 12 ticks, or 0.9 s of slow probes, and then `target_timeout`.
+
+| Fault | Last shard excluded after, s | Mean saved write from 3 s on, ms | Longest, ms |
+|---|---|---|---|
+| Disk of 20 ms | 2.05, 2.11, 2.11 | 1.0 to 1.1 | 15 |
+| Disk of 50 ms | 2.03, 2.05, 2.07 | 1.0 to 1.2 | 14 |
+| Disk of 150 ms | 1.99, 2.07, 2.10 | 1.0 to 1.1 | 7 |
+| Both disks of 150 ms | never | 154 to 155 | 161 |
+| Every read fails | 1.16, 1.43, 1.79 | 1.0 to 1.1 | 28 |
+| Link, 30 ms each way | 2.32, 2.33, 2.38 | 1.0 to 1.1 | 18 |
+| Link, 200 ms each way | 2.55, 2.57, 2.58 | 0.9 to 1.0 | 7 |
+| 5% of the chunks wait 200 ms | 2.31, 2.79, **4.07** | 1.0 to 1.3 | 203 |
+| 20% | 2.31, 2.43, 2.45 | 1.0 to 1.1 | 21 |
+
+No run had a second verdict or a rejoin. The proxy imitates a loss by TCP's retransmission delay; real packets were not dropped.
+
+## Wrong guesses
+
+- That 5% loss would stay below the threshold. It is at it, so the time varies, and one run missed the 3 s.
+- That only the slow-disk tests assumed the 14 s. Two tests of the stall rules made one disk a thousand times slower than its peer, and expected it to stay. They now run with `min_copies = 2`.
+
+## What remains
+
+- A disk that is slow only in its reads still loses its primaries after 14 s. A read's duration includes a queue, and the two targets do not read the same blocks.
+- A link that lacks only bandwidth is found only if the probes queue behind the records.
+- Without writes nothing measures a marked disk, so it rejoins after the backoff, and the next writes wait for 2 s again.
