@@ -21,9 +21,10 @@ by the same withdrawal. That requires an unconfirmed exclusion, a restarted prim
 `Arbitration.UncommittedFloorOfTheWinnerBlocksNoShard` fails without that rule.
 
 That rule left the wait after a reboot of most monitors, and, as another timing showed, after a torn last batch of the loser, whose store then stayed closed.
-Letting the excluded log end the cold start was tried, and did not pass the test. The cause was that the minority's floor counted at all. The withdrawal now saves the final floor in the view, and
+The cause of both was that the minority's floor counted at all. The withdrawal now saves the final floor in the view, and
 `final_floor_epoch` voids every floor of the ended epochs. That hides no old disk, because a view without the one lacks the other too. The second withdrawal rule is deleted.
-`models/final_floor.pml` and `Arbitration.UncommittedFloorOfTheWinnerBlocksNoColdStart` check this.
+`models/final_floor.pml` and `Arbitration.UncommittedFloorOfTheWinnerBlocksNoColdStart` check this. As an expected failure, that test had failed for a second reason too:
+its records named hosts that no view had, so no cold start could have ended.
 
 **Cost.** None.
 

@@ -87,7 +87,7 @@ TEST(Arbitration, UncommittedFloorOfTheWinnerBlocksNoShard) {
 }
 
 TEST(Arbitration, UncommittedFloorOfTheWinnerBlocksNoColdStart) {
-  TestCluster cluster;
+  TestCluster cluster({.workload = {.has_host_requests = false}});
   const size_t loser = stop_targets_with_uncommitted_floor(cluster);
   cluster.reboot_monitors();
   cluster.start_target(1 - loser);

@@ -157,7 +157,9 @@ void OracleService::zero_blocks(const BlockSet& blocks) {
 
 void OracleService::append_record(RecordBody body, Bytes data, ShardOracle::Changes changes) {
   const RequestId id{HostId{draw_below(3)}, HostEpoch{1}, draw_below(4), oracle_.take_value()};
-  log_.append({{id, id.sequence}}, std::move(body), std::move(data));
+  std::vector<AppliedRequest> requests(oracle_.options.has_host_requests ? 1 : 0,
+                                       {id, id.sequence});
+  log_.append(std::move(requests), std::move(body), std::move(data));
   for (const auto& [block, value] : changes) {
     last_change_lsns_[block / blocks_per_extent] = log_.get_state().position.lsn;
   }

@@ -17,6 +17,8 @@ struct WorkloadOptions {
   uint32_t blocks_per_extent = 24;
   uint32_t max_uncommitted_count = 16;
   uint64_t desired_quota = 128;
+  // The records name hosts that no view has, which a cold start takes for a lost view.
+  bool has_host_requests = true;
 };
 
 class OracleService;
