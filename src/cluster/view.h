@@ -38,6 +38,7 @@ struct HostEntry {
   HostEpoch revoked_epoch{};
   bool is_held = false;      // It starts no epoch; see host_hold.h.
   HostEpoch fenced_epoch{};  // The last one that ended without a clean stop.
+  HostEpoch move_epoch{};    // The last one in which it began to move a disk with clients here.
   bool operator==(const HostEntry&) const = default;
 };
 
@@ -236,6 +237,7 @@ struct View {
   std::vector<NodeAddress> added_targets;
   uint64_t checksum_key = 0;  // See BlockChecksum. Zero until a target has opened its store.
   NameFilter name_filter;
+  bool is_closed = false;  // By `pair remove`. The name filter refuses additions.
 };
 
 struct HostIdentity {
