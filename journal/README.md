@@ -39,6 +39,7 @@ are history; [docs/](../docs/) describes the present.
 - [hot-blocks](hot-blocks.md): Hold time and direct mode for contended blocks
 - [repeated-resets](repeated-resets.md): A lock holder that keeps reconnecting
 - [attachments](attachments.md): Tokens as the identity of a VM, and the handover of a disk
+- [host-recovery](host-recovery.md): The crash log, its drain under the old epoch, and guests under libvirt
 - [needless-fences](needless-fences.md): Locks that leave with their disk, opens that skip readers, and slow clusters
 - [application-locks](application-locks.md): Application locks, and how a client learns of their loss
 

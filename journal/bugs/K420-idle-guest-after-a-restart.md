@@ -1,6 +1,6 @@
 # K420: Without a reconnect delay, an idle guest is paused after a restart of its host
 
-**Not fixed.**
+**Not fixed** in QEMU. The libvirt hook now [resumes such a guest](../host-recovery.md#libvirt).
 
 - **Found by** the clients tester, a model, with libvirt and with plain QEMU.
 - **Symptom.** A guest was idle during a clean restart. Its next request failed, long after the host was back. The manual named only guests that do I/O during the restart.

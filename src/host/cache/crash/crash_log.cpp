@@ -19,6 +19,17 @@ namespace {
 constexpr uint32_t max_idle_tick_count = 50;
 constexpr int max_released_chunk_count = 4;
 
+// Only the next process reads a slot, so non-temporal stores spare the fetch of its old bytes. They
+// need no fence: the exit of this process completes them.
+void copy_past_caches(const uint8_t* block, uint8_t* slot_data) {
+  using Vector = uint8_t __attribute__((vector_size(16)));
+  for (size_t offset = 0; offset < block_size; offset += sizeof(Vector)) {
+    Vector value;
+    std::memcpy(&value, block + offset, sizeof(value));
+    __builtin_nontemporal_store(value, reinterpret_cast<Vector*>(slot_data + offset));
+  }
+}
+
 }  // namespace
 
 CrashLog::CrashLog(const NodeContext& context, HostIdentity identity, size_t shard_count)
@@ -128,9 +139,10 @@ void CrashLog::record_write(ShardId shard, uint64_t sequence,
 
 void CrashLog::record_zero(ShardId shard, uint64_t sequence, const BlockSet& blocks) {
   if (is_active_) {
+    std::array<uint8_t, block_size> data{};
+    encode_into(data.data(), blocks.mask);
     const SlotId slot = publish_entry(
-        shard, {.sequence = sequence, .index = blocks.extent, .kind = EntryKind::zero},
-        encode(blocks.mask));
+        shard, {.sequence = sequence, .index = blocks.extent, .kind = EntryKind::zero}, data);
     sent_entries_[to_integer(shard)].push_back({sequence, slot});
   }
   record_write(shard, sequence, {});
@@ -157,11 +169,10 @@ CrashLog::SlotId CrashLog::publish_entry(ShardId shard, crash_log::Entry entry, 
   const uint32_t slot = chunk.free_slots.back();
   chunk.free_slots.pop_back();
   chunk.idle_tick_count = 0;
-  uint8_t* const slot_data = chunk.mapping.get_data(slot);
-  std::memcpy(slot_data, data.data(), data.size());
+  copy_past_caches(data.data(), chunk.mapping.get_data(slot));
   entry.shard = static_cast<uint16_t>(to_integer(shard));
   entry.serial = ++last_serial_;
-  entry.checksum = entry.compute_checksum(slot_data);
+  entry.checksum = entry.compute_checksum(data.data());
   entry.serial = 0;
   crash_log::Entry& stored = chunk.mapping.get_entry(slot);
   stored = entry;

@@ -56,6 +56,7 @@ class CrashLog {
   };
 
   void replace_block_entry(CachedBlock& block);
+  // `data` has block_size bytes.
   SlotId publish_entry(ShardId shard, crash_log::Entry entry, ByteView data);
   void free_slot(SlotId slot);
   bool add_chunk();
