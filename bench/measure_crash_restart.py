@@ -21,7 +21,7 @@ from time_operations import FENCEVOL, MEBIBYTE, Cluster, run_command
 
 BLOCK_SIZE = 4096
 RETRY_INTERVAL = 0.01
-RESTART_DELAY = 0.05  # That of the systemd unit.
+RESTART_DELAY = 0.2  # That of the systemd unit.
 FIO_WORKLOADS = {
     "4 KiB, flush per 5": ["--rw=randwrite", "--bs=4k", "--fsync=5", "--io_size=64M"],
     "4 KiB, depth 32": ["--rw=randwrite", "--bs=4k", "--iodepth=32", "--io_size=512M"],

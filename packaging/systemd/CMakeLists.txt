@@ -21,7 +21,7 @@ ProtectProc=invisible]])
 endforeach()
 
 # A crashed host can commit its writes only until it is fenced, which may take just fence_timeout.
-install_node_unit(host 50ms [[
+install_node_unit(host 200ms [[
 # At shutdown, the VMs stop before the host.
 Before=libvirtd.service libvirt-guests.service pacemaker.service virt-guest-shutdown.target]] [[
 PrivateDevices=yes
